@@ -9,6 +9,12 @@
   <artifactId>roost-client</artifactId>
   <description>The Java client for files and jobs</description>
 
+  <properties>
+    <!-- Part of the Hadoop connector. -->
+    <maven.compiler.release>${connector.java}</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>roost</groupId>

@@ -9,6 +9,12 @@
   <artifactId>roost-folders</artifactId>
   <description>The layout, syncing and removal of local folders</description>
 
+  <properties>
+    <!-- Part of the Hadoop connector. -->
+    <maven.compiler.release>${connector.java}</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>roost</groupId>

@@ -9,6 +9,12 @@
   <artifactId>roost-wire</artifactId>
   <description>Messages, authenticated RPC and the checksummed frame format</description>
 
+  <properties>
+    <!-- Part of the Hadoop connector. -->
+    <maven.compiler.release>${connector.java}</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.google.protobuf</groupId>

@@ -25,6 +25,7 @@ import roost.client.write.StreamUpload;
 import roost.folders.WorkerFolder;
 import roost.throttle.Throttle;
 import roost.wire.MetaClient;
+import roost.wire.RackBudget;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Chown;
@@ -68,7 +69,8 @@ public final class RoostClient implements AutoCloseable {
     namespace = new Namespace(meta);
     reader = new BlockReader(meta, workers, local);
     writer =
-        new BlockWriter(meta, workers, reader, local == null ? Throttle.NONE : local.throttle());
+        new BlockWriter(
+            meta, workers, reader, local == null ? RackBudget.UNLIMITED : local.throttle());
     ownsConnections = local == null;
   }
 
@@ -78,7 +80,11 @@ public final class RoostClient implements AutoCloseable {
    * @param node the worker to read and write through, or null for the one on this host, if any
    */
   public static RoostClient connect(ClientConfig config, @Nullable String node) {
-    MetaClient meta = new MetaClient(config.rpc(), config.metaAddresses());
+    return over(new MetaClient(config.rpc(), config.metaAddresses()), node);
+  }
+
+  /** As {@link #connect}, over connections that the caller has set up. The client closes them. */
+  public static RoostClient over(MetaClient meta, @Nullable String node) {
     return new RoostClient(meta, Workers.near(meta, node), null);
   }
 

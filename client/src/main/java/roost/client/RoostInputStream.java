@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import roost.client.read.ReadScope;
+import roost.wire.Numbers;
 import roost.wire.proto.FileData;
 
 /**
@@ -89,7 +90,7 @@ public final class RoostInputStream extends InputStream {
 
   @Override
   public long skip(long count) {
-    long skipped = Math.clamp(count, 0, size() - position);
+    long skipped = Numbers.clamp(count, 0, size() - position);
     if (skipped <= SMALL_FILE_BYTES) {
       position += skipped;
     } else {

@@ -31,7 +31,7 @@ public final class Room {
   /** One of these folders on different disks. Consecutive keys take turns among those with room. */
   public static Path inTurn(List<Path> folders, long key) {
     if (folders.size() == 1) {
-      return folders.getFirst();
+      return folders.get(0);
     }
     Map<Path, Long> free = new HashMap<>();
     folders.forEach(folder -> free.put(folder, freeBytes(folder)));

@@ -72,7 +72,7 @@ public record WorkerFolder(List<Path> disks) {
   /** The disk that has the block, or the first if none has. */
   public Path diskOf(long block) {
     Path found = disks.size() == 1 ? null : find(block);
-    return found == null ? disks.getFirst() : found;
+    return found == null ? disks.get(0) : found;
   }
 
   /** The disk that has the block. Once a lost disk is back there may be two: the longer copy's. */
@@ -92,6 +92,6 @@ public record WorkerFolder(List<Path> disks) {
 
   /** How far the scrubber has got. */
   public Path scrubCursor() {
-    return disks.getFirst().resolve("scrub.cursor");
+    return disks.get(0).resolve("scrub.cursor");
   }
 }

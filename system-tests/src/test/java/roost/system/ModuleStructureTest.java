@@ -71,6 +71,20 @@ class ModuleStructureTest {
         .check(CLASSES);
   }
 
+  /** The Hadoop connector has the client without the throttle, which needs Java 25. */
+  @Test
+  void onlyAClientOnAWorkerKnowsTheThrottle() {
+    noClasses()
+        .that()
+        .resideInAPackage("roost.client..")
+        .and()
+        .haveNameNotMatching(".*\\.(RoostClient|LocalBlocks)")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("roost.throttle..")
+        .check(CLASSES);
+  }
+
   @Test
   void theCheckOfAScanSharesNoCodeWithIt() {
     noClasses()

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import roost.wire.RackBudget;
 import roost.wire.proto.Traffic;
 
 /**
@@ -28,7 +29,7 @@ import roost.wire.proto.Traffic;
  * access ends, so that one thread can keep several devices busy and then {@link #awaitTime} the
  * latest. An interrupt ends a wait early, and stays set.
  */
-public final class Throttle {
+public final class Throttle implements RackBudget {
   public static final Throttle NONE = new Throttle(Map.of(), null, null, null);
 
   /** A turn this long spends a twentieth of a disk on its seek (journal/disk-queue.md). */
@@ -148,10 +149,12 @@ public final class Throttle {
     awaitTime(bookDisk(traffic, fileId, offset, bytes));
   }
 
+  @Override
   public void sendAcrossRacks(Traffic traffic, long bytes) {
     awaitTime(bookSend(traffic, bytes));
   }
 
+  @Override
   public void receiveAcrossRacks(Traffic traffic, long bytes) {
     awaitTime(bookReceive(traffic, bytes));
   }
@@ -217,7 +220,7 @@ public final class Throttle {
 
   /** Whether bytes between these racks pass uplinks. An empty label is outside the cluster. */
   public static boolean crossesRacks(String rack, String otherRack) {
-    return !rack.isEmpty() && !otherRack.isEmpty() && !rack.equals(otherRack);
+    return RackBudget.crossesRacks(rack, otherRack);
   }
 
   private static long bookTransfer(@Nullable Uplink uplink, Traffic traffic, long bytes) {

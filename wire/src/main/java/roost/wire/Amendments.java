@@ -134,6 +134,6 @@ public final class Amendments {
   }
 
   private static int indexOf(@Nullable WorkerInfo source, Map<WorkerInfo, Integer> named) {
-    return source == null ? -1 : named.computeIfAbsent(source, _ -> named.size());
+    return source == null ? -1 : named.computeIfAbsent(source, unused -> named.size());
   }
 }

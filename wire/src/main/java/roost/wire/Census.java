@@ -2,11 +2,11 @@ package roost.wire;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import roost.wire.methods.MemberMethods;
 import roost.wire.methods.MetaMethods;
@@ -45,10 +45,10 @@ public final class Census {
     addresses.putAll(addressesByName);
     members.keySet().removeAll(addressesByName.keySet());
     Map<String, MemberStatus> answers = new ConcurrentSkipListMap<>();
-    try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
-      addressesByName.forEach(
-          (name, address) -> askers.execute(() -> ask(name, address, rpc, answers)));
-    }
+    List<Runnable> questions = new ArrayList<>();
+    addressesByName.forEach(
+        (name, address) -> questions.add(() -> ask(name, address, rpc, answers)));
+    Threads.runAll(questions);
     answers.forEach(
         (asked, status) -> {
           String name = status.getName();

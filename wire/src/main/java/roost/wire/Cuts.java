@@ -28,8 +28,8 @@ public final class Cuts {
     lostByWorker.forEach(
         (worker, lost) -> {
           for (String other : lost) {
-            lostLinks.computeIfAbsent(worker, _ -> new HashSet<>()).add(other);
-            lostLinks.computeIfAbsent(other, _ -> new HashSet<>()).add(worker);
+            lostLinks.computeIfAbsent(worker, unused -> new HashSet<>()).add(other);
+            lostLinks.computeIfAbsent(other, unused -> new HashSet<>()).add(worker);
             accusers.merge(other, 1, Integer::sum);
           }
         });
@@ -42,7 +42,7 @@ public final class Cuts {
       cutOff.add(worst);
       for (String other : Objects.requireNonNull(lostLinks.remove(worst))) {
         lostLinks.computeIfPresent(
-            other, (_, links) -> links.remove(worst) && links.isEmpty() ? null : links);
+            other, (unused, links) -> links.remove(worst) && links.isEmpty() ? null : links);
       }
     }
     return Set.copyOf(cutOff);

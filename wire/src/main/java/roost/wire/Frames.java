@@ -44,7 +44,7 @@ public final class Frames {
 
   /** The bytes that an extent of this length takes in its block. */
   public static long storedLength(long length) {
-    return length + HEADER_BYTES * Math.ceilDiv(length, DATA_BYTES);
+    return length + HEADER_BYTES * Numbers.ceilDiv(length, DATA_BYTES);
   }
 
   public static long storedEnd(Extent extent) {

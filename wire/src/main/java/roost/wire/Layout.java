@@ -35,7 +35,9 @@ public final class Layout {
   public Layout(JobRecord job, int reduces) {
     this.boundaries = job.getBoundaries();
     this.reduces =
-        boundaries.getPartEndsCount() > 0 ? boundaries.getPartEndsList().getLast() : reduces;
+        boundaries.getPartEndsCount() > 0
+            ? boundaries.getPartEnds(boundaries.getPartEndsCount() - 1)
+            : reduces;
     this.wanted = new KeyRanges(job.getSpec());
     this.gathers = job.getSpec().getHasGatherer();
   }

@@ -32,10 +32,12 @@ final class MemberList {
 
   /** Until the Rpc is closed. The member in use is asked first, since it has a connection. */
   void keepFresh(Supplier<String> inUse) {
-    Thread.startVirtualThread(
+    Threads.start(
         () -> {
           try {
-            for (Thread.sleep(REFRESH); !rpc.isClosed(); Thread.sleep(REFRESH)) {
+            for (Thread.sleep(REFRESH.toMillis());
+                !rpc.isClosed();
+                Thread.sleep(REFRESH.toMillis())) {
               refresh(inUse.get());
             }
           } catch (InterruptedException e) {

@@ -59,7 +59,7 @@ public final class MetaClient {
     this.members = new MemberList(rpc, members);
     this.patience = patience;
     this.dates = new CommandDates(rpc);
-    this.current = new Target(members.getFirst(), true);
+    this.current = new Target(members.get(0), true);
     this.members.keepFresh(() -> current.address());
   }
 
@@ -171,7 +171,7 @@ public final class MetaClient {
     try {
       for (int i = 0; i < members.size(); i++) {
         String address = members.get((from + i) % members.size());
-        Thread.ofPlatform().daemon().name("meta-probe").start(() -> probe(address, responded));
+        Threads.startDaemon("meta-probe", () -> probe(address, responded));
         String first = responded.poll(HEAD_START_MILLIS, TimeUnit.MILLISECONDS);
         if (first != null) {
           return first;
@@ -208,7 +208,7 @@ public final class MetaClient {
 
   private void pause(int tries) throws InterruptedIOException {
     try {
-      Thread.sleep(Math.clamp(10L * (tries - members().size()), 0, LONGEST_PAUSE_MILLIS));
+      Thread.sleep(Numbers.clamp(10L * (tries - members().size()), 0, LONGEST_PAUSE_MILLIS));
     } catch (InterruptedException e) {
       throw interrupted();
     }

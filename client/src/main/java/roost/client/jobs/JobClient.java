@@ -75,7 +75,7 @@ public final class JobClient {
     JobReportsRequest.Builder request = JobReportsRequest.newBuilder();
     while (jobs.addAll(
         client.meta().call(SchedulerMethods.JOB_REPORTS, request.build()).getJobsList())) {
-      request.setAfterJob(jobs.getLast().getId());
+      request.setAfterJob(jobs.get(jobs.size() - 1).getId());
     }
     return jobs;
   }

@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Workers;
 import roost.client.read.HolderReader.Source;
-import roost.throttle.Throttle;
 import roost.wire.MetaClient;
+import roost.wire.RackBudget;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.StoreMethods;
@@ -38,7 +38,7 @@ public final class BlockReader {
     this.meta = meta;
     this.workers = workers;
     this.local = local;
-    holders = new HolderReader(meta.rpc(), local == null ? Throttle.NONE : local.throttle());
+    holders = new HolderReader(meta.rpc(), local == null ? RackBudget.UNLIMITED : local.throttle());
   }
 
   boolean isOnWorker() {
@@ -61,7 +61,7 @@ public final class BlockReader {
       throw new RoostException(
           ErrorCode.NOT_FOUND, "Placement group " + group + " is gone. Was the file removed?");
     }
-    return found.getFirst();
+    return found.get(0);
   }
 
   /** The sweep's size follows from where a scan's bytes come from, so other reads pass null. */
@@ -72,7 +72,7 @@ public final class BlockReader {
         && local.load(pages, location, scope.meter(), sweeps)) {
       return;
     }
-    ReadRequest.Builder request = ReadRequest.newBuilder().setBlock(pages.getFirst().block);
+    ReadRequest.Builder request = ReadRequest.newBuilder().setBlock(pages.get(0).block);
     WorkerInfo own = workers.own();
     if (own != null) {
       request.setRack(own.getRack()).setMachine(own.getMachine());
@@ -111,8 +111,8 @@ public final class BlockReader {
     List<Source> sources = new ArrayList<>(holders.nearestFirst(range, location));
     if (own != null && (local != null || !holders.doubts(own))) {
       boolean cached = local != null || range.getShared();
-      sources.addFirst(
-          new Source(own, StoreMethods.FETCH, cached ? CACHE_PATIENCE : OWN_WORKER_PATIENCE));
+      sources.add(
+          0, new Source(own, StoreMethods.FETCH, cached ? CACHE_PATIENCE : OWN_WORKER_PATIENCE));
     }
     return sources;
   }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import roost.client.FileReader;
 import roost.wire.Frames;
+import roost.wire.Numbers;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
@@ -49,7 +50,7 @@ final class ExtentReader implements FileReader {
   public int read(long position, byte[] into, int offset, int length) throws IOException {
     Objects.checkFromIndexSize(offset, length, into.length);
     Objects.checkIndex(position, Long.MAX_VALUE);
-    int total = Math.clamp(size() - position, 0, length);
+    int total = Numbers.clamp(size() - position, 0, length);
     synchronized (pagesLock) {
       for (int done = 0; done < total; ) {
         ByteBuffer bytes = bytesAt(position + done, position + total);

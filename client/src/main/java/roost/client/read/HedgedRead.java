@@ -16,9 +16,10 @@ import roost.client.cluster.Pause;
 import roost.client.cluster.Suspects;
 import roost.client.read.HolderReader.Sink;
 import roost.client.read.HolderReader.Source;
-import roost.throttle.Throttle;
 import roost.wire.Frames;
+import roost.wire.RackBudget;
 import roost.wire.RoostException;
+import roost.wire.Threads;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Locality;
@@ -52,7 +53,7 @@ final class HedgedRead {
   private record Failed(Stream stream, Throwable cause) implements Event {}
 
   private final Rpc rpc;
-  private final Throttle throttle;
+  private final RackBudget throttle;
   private final Suspects suspects;
   private final ReadRequest request;
   private final long end;
@@ -70,7 +71,7 @@ final class HedgedRead {
   private boolean allLackIt = true;
 
   HedgedRead(
-      Rpc rpc, Throttle throttle, Suspects suspects, ReadRequest request, List<Source> sources) {
+      Rpc rpc, RackBudget throttle, Suspects suspects, ReadRequest request, List<Source> sources) {
     this.rpc = rpc;
     this.throttle = throttle;
     this.suspects = suspects;
@@ -90,14 +91,16 @@ final class HedgedRead {
                   .formatted(
                       Frames.blockName(request.getBlock()), next, String.join("; ", reasons)));
         }
-        Event event = awaitEvent(running.getLast().source);
+        Event event = awaitEvent(running.get(running.size() - 1).source);
         if (event == null) {
           askAnother();
         } else if (running.contains(event.stream())) {
-          switch (event) {
-            case Chunk chunk -> deliver(chunk, sink);
-            case Failed failed -> moveOn(failed);
-            case Alive alive -> bearWith(alive.stream());
+          if (event instanceof Chunk chunk) {
+            deliver(chunk, sink);
+          } else if (event instanceof Failed failed) {
+            moveOn(failed);
+          } else {
+            bearWith(event.stream());
           }
         }
       }
@@ -185,8 +188,8 @@ final class HedgedRead {
 
   /** It can only ask the same holders, and would show life for as long as it is cut off. */
   private void dropOverdueFetch() {
-    if (running.size() == 1 && running.getFirst().source.method().equals(StoreMethods.FETCH)) {
-      Stream fetch = running.removeFirst();
+    if (running.size() == 1 && running.get(0).source.method().equals(StoreMethods.FETCH)) {
+      Stream fetch = running.remove(0);
       fetch.thread.interrupt();
       suspects.add(fetch.source.worker().getName());
     }
@@ -200,10 +203,8 @@ final class HedgedRead {
 
     Stream(Source source, long start) {
       this.source = source;
-      thread =
-          Thread.ofVirtual()
-              .uncaughtExceptionHandler((_, e) -> events.add(new Failed(this, e)))
-              .unstarted(() -> receiveFrom(start));
+      thread = Threads.unstarted(() -> receiveFrom(start));
+      thread.setUncaughtExceptionHandler((unused, e) -> events.add(new Failed(this, e)));
     }
 
     private void receiveFrom(long start) {
@@ -240,7 +241,7 @@ final class HedgedRead {
       if (offset + length == end) {
         exchange.finish();
       }
-      if (Throttle.crossesRacks(request.getRack(), source.worker().getRack())) {
+      if (RackBudget.crossesRacks(request.getRack(), source.worker().getRack())) {
         throttle.receiveAcrossRacks(request.getTraffic(), length);
       }
       Distance distance = Distance.between(request, source.worker());

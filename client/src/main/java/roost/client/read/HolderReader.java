@@ -9,7 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import roost.client.cluster.Patience;
 import roost.client.cluster.Suspects;
-import roost.throttle.Throttle;
+import roost.wire.RackBudget;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Locality;
@@ -39,11 +39,11 @@ public final class HolderReader {
 
   private final Patience patience = new Patience();
   private final Rpc rpc;
-  private final Throttle throttle;
+  private final RackBudget throttle;
   private final Suspects suspects = new Suspects();
 
   /** Charges the throttle for what it receives from other racks. */
-  public HolderReader(Rpc rpc, Throttle throttle) {
+  public HolderReader(Rpc rpc, RackBudget throttle) {
     this.rpc = rpc;
     this.throttle = throttle;
   }

@@ -38,14 +38,14 @@ public record LocalBlocks(Rpc rpc, WorkerInfo worker, WorkerFolder folder, Throt
     if (!holds(location)) {
       return false;
     }
-    long block = pages.getFirst().block;
-    long reached = pages.getFirst().start;
+    long block = pages.get(0).block;
+    long reached = pages.get(0).start;
     long bytes = 0;
     Path path = folder.block(block);
     QueuedFile queued = new QueuedFile(path, block, throttle, FileWork.Threads.CALLERS);
     try (FileChannel file = FileChannel.open(path);
         QueuedFile.Loaded loaded =
-            queued.load(Traffic.FOREGROUND, reached, pages.getLast().end())) {
+            queued.load(Traffic.FOREGROUND, reached, pages.get(pages.size() - 1).end())) {
       if (sweeps != null && loaded.cameFromDisk()) {
         sweeps.cameFromDisk(queued.unitBytes());
       } else if (sweeps != null) {

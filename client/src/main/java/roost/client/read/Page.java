@@ -33,12 +33,12 @@ final class Page {
 
   /** Adds a run to an ascending list, joining it to the last one if they touch. */
   static void append(List<Run> runs, Run run) {
-    boolean touches = !runs.isEmpty() && runs.getLast().end() == run.start();
-    runs.add(touches ? new Run(runs.removeLast().start(), run.end()) : run);
+    boolean touches = !runs.isEmpty() && runs.get(runs.size() - 1).end() == run.start();
+    runs.add(touches ? new Run(runs.remove(runs.size() - 1).start(), run.end()) : run);
   }
 
   long end() {
-    return runs.getLast().end();
+    return runs.get(runs.size() - 1).end();
   }
 
   int length() {

@@ -12,6 +12,7 @@ import roost.client.FileRange;
 import roost.client.FileReader;
 import roost.client.RangeScan;
 import roost.client.cluster.Pause;
+import roost.wire.Threads;
 
 /**
  * Loads a plan's pages one sweep after another, as far ahead of the reader as {@link SweepSize}
@@ -23,7 +24,7 @@ import roost.client.cluster.Pause;
 final class ReadAhead implements RangeScan {
   /** Platform threads, since reading a file would block a virtual thread's carrier. */
   private static final Executor LOADERS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("read-ahead").factory());
+      Executors.newCachedThreadPool(Threads.daemons("read-ahead"));
 
   private static final int PAGES_OF_A_LONG_READ = 16;
   private static final int STREAMING_SWEEPS = 3;
@@ -132,7 +133,7 @@ final class ReadAhead implements RangeScan {
     lastLoad =
         scope.shared() || isStreaming() || mayBeOnAnotherDisk
             ? CompletableFuture.supplyAsync(() -> load(sweep), loader)
-            : lastLoad.handleAsync((_, _) -> load(sweep), loader);
+            : lastLoad.handleAsync((loaded, failure) -> load(sweep), loader);
     while (loads.size() < end) {
       loads.add(lastLoad);
     }
@@ -151,7 +152,7 @@ final class ReadAhead implements RangeScan {
   private void releaseBefore(int end) {
     for (; released < end; released++) {
       Page page = pages.get(released);
-      var _ = loads.get(released).whenComplete((_, _) -> page.release());
+      var unused = loads.get(released).whenComplete((loaded, failure) -> page.release());
     }
   }
 

@@ -59,7 +59,7 @@ public final class ReadScope {
   }
 
   public FileReader reader(FileData data) {
-    return new ExtentReader(data, this, new Object(), (_, _) -> null);
+    return new ExtentReader(data, this, new Object(), (block, offset) -> null);
   }
 
   public RangeScan scan(List<FileRange> ranges) {
@@ -118,7 +118,7 @@ public final class ReadScope {
 
   /** Fills ascending pages of one block. When no holder delivers, asks where the group is now. */
   private void load(List<Page> pages, @Nullable SweepSize sweeps) throws IOException {
-    int group = Frames.group(pages.getFirst().block);
+    int group = Frames.group(pages.get(0).block);
     GroupLocation location = locations.get(group);
     long start = System.nanoTime();
     for (int round = 1; ; round++) {

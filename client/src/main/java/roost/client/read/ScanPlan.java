@@ -51,7 +51,7 @@ final class ScanPlan {
 
   private void addFrame(long block, long start, long end) {
     if (!pages.isEmpty()) {
-      Page page = pages.getLast();
+      Page page = pages.get(pages.size() - 1);
       if (page.holds(block, start)) {
         return;
       }

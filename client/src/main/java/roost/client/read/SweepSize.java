@@ -1,5 +1,7 @@
 package roost.client.read;
 
+import roost.wire.Numbers;
+
 /**
  * How many pages to read ahead in one go. A disk needs long sweeps to pay for its seeks. The page
  * cache needs none: a task that reads it on its own thread finds the bytes in its core's cache.
@@ -26,7 +28,7 @@ final class SweepSize {
   int sweepsFor(int disks) {
     return PagePool.scarce()
         ? 1
-        : Math.clamp(PAGES_PER_TASK / Math.max(1, pages) - 1, 1, 2 * disks - 1);
+        : Numbers.clamp(PAGES_PER_TASK / Math.max(1, pages) - 1, 1, 2 * disks - 1);
   }
 
   synchronized void cameFromMemory() {

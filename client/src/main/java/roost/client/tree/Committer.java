@@ -180,7 +180,7 @@ final class Committer implements AutoCloseable {
     while (due && !waiting.isEmpty() && before - waitingBytes < window.commitBytes()) {
       lastTaken = System.nanoTime();
       group.add(waiting.removeFirst());
-      waitingBytes -= group.getLast().bytes();
+      waitingBytes -= group.get(group.size() - 1).bytes();
     }
     committing -= group.isEmpty() ? 1 : 0;
     notifyAll();

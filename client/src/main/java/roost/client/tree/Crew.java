@@ -3,8 +3,10 @@ package roost.client.tree;
 import java.io.IOException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Pause;
+import roost.wire.Threads;
 
 /** Runs a bounded number of jobs at once. The first failure is thrown by every later call. */
 final class Crew implements AutoCloseable {
@@ -20,7 +22,7 @@ final class Crew implements AutoCloseable {
   /** Uses platform threads, since the jobs block on files. */
   Crew(String name, int size) {
     this.size = size;
-    threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name(name).factory());
+    threads = Executors.newCachedThreadPool(Threads.daemons(name));
   }
 
   /** Waits for a free thread. */
@@ -46,14 +48,26 @@ final class Crew implements AutoCloseable {
 
   /** Lets the running jobs end undisturbed. */
   void drain() {
-    threads.close();
+    threads.shutdown();
+    boolean interrupted = false;
+    while (!threads.isTerminated()) {
+      try {
+        threads.awaitTermination(1, TimeUnit.DAYS);
+      } catch (InterruptedException e) {
+        interrupted = true;
+        threads.shutdownNow();
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Interrupts the running jobs, and waits until they have cleaned up. */
   @Override
   public void close() {
     threads.shutdownNow();
-    threads.close();
+    drain();
   }
 
   private void run(Job job) {

@@ -20,12 +20,11 @@ record Intake(Spread spread, Loader loader, int lanes) {
       for (var wave = waves.next(); !wave.isEmpty(); wave = waves.next()) {
         for (Spread.Load load : spread.plan(wave)) {
           Batch batch = all.part();
-          switch (load) {
-            case Spread.Run run -> crew.start(() -> loader.write(run, batch));
-            case Spread.Cut cut -> {
-              for (Crew.Job piece : loader.jobsFor(cut, batch)) {
-                crew.start(piece);
-              }
+          if (load instanceof Spread.Run run) {
+            crew.start(() -> loader.write(run, batch));
+          } else {
+            for (Crew.Job piece : loader.jobsFor((Spread.Cut) load, batch)) {
+              crew.start(piece);
             }
           }
         }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import roost.client.Progress;
 import roost.client.cluster.Pause;
 import roost.client.cluster.RoostPaths;
+import roost.wire.Numbers;
 
 /**
  * Finds a tree's files and empty folders on several threads, following links. Work goes to a free
@@ -105,7 +106,7 @@ final class LocalWalk implements AutoCloseable {
       if (!names.hasNext()) {
         emitItself(folder);
       }
-      int most = Math.clamp(SLICE_PATH_CHARS / folder.target().length(), 1, SLICE_NAMES);
+      int most = Numbers.clamp(SLICE_PATH_CHARS / folder.target().length(), 1, SLICE_NAMES);
       while (names.hasNext()) {
         List<Path> slice = new ArrayList<>();
         while (slice.size() < most && names.hasNext()) {

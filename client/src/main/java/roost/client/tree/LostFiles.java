@@ -11,6 +11,7 @@ import roost.client.RoostClient;
 import roost.client.cluster.EntryStream;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.Threads;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Health;
@@ -58,7 +59,7 @@ public final class LostFiles {
   }
 
   private void readDoubtful() throws IOException {
-    Executor threads = Thread::startVirtualThread;
+    Executor threads = Threads::start;
     List<CompletableFuture<Boolean>> verdicts =
         doubtful.stream()
             .map(path -> CompletableFuture.supplyAsync(() -> isUnreadable(path), threads))

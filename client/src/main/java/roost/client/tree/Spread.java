@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import roost.wire.Numbers;
 
 /**
  * Deals a tree's bytes out to the workers that will head their blocks. Does no I/O.
@@ -74,10 +75,10 @@ final class Spread {
     for (LocalFile file : wave) {
       totalBytes += file.size();
     }
-    long share = Math.ceilDiv(totalBytes, emptiest.size());
+    long share = Numbers.ceilDiv(totalBytes, emptiest.size());
 
     long runBytes = Math.max(share / RUNS_PER_SHARE, Math.min(share, totalBytes / MOST_RUNS));
-    long largeBytes = Math.clamp(runBytes / 2, SHORTEST_RUN_BYTES, longestPieceBytes);
+    long largeBytes = Numbers.clamp(runBytes / 2, SHORTEST_RUN_BYTES, longestPieceBytes);
     List<LocalFile> large = new ArrayList<>();
     List<LocalFile> small = new ArrayList<>();
     for (LocalFile file : wave) {
@@ -90,7 +91,7 @@ final class Spread {
     for (LocalFile file : large) {
       loads.add(place(file, share));
     }
-    pack(small, share, Math.clamp(runBytes, SHORTEST_RUN_BYTES, LONGEST_RUN_BYTES), loads);
+    pack(small, share, Numbers.clamp(runBytes, SHORTEST_RUN_BYTES, LONGEST_RUN_BYTES), loads);
     return loads;
   }
 
@@ -98,7 +99,7 @@ final class Spread {
     List<Piece> pieces = new ArrayList<>();
     for (long start = 0; start < file.size(); ) {
       long room = share - emptiest.element().bytes();
-      long end = start + Math.clamp(room, shortestPieceBytes, longestPieceBytes);
+      long end = start + Numbers.clamp(room, shortestPieceBytes, longestPieceBytes);
       if (end >= file.size() || file.size() - start < 2 * shortestPieceBytes) {
         end = file.size();
       } else {
@@ -109,12 +110,13 @@ final class Spread {
     }
     return pieces.size() > 1
         ? new Cut(file, pieces)
-        : new Run(pieces.getFirst().worker(), List.of(file));
+        : new Run(pieces.get(0).worker(), List.of(file));
   }
 
   private void pack(List<LocalFile> files, long share, long longest, List<Load> loads) {
     for (int first = 0; first < files.size(); ) {
-      long runBytes = Math.clamp(share - emptiest.element().bytes(), SHORTEST_RUN_BYTES, longest);
+      long runBytes =
+          Numbers.clamp(share - emptiest.element().bytes(), SHORTEST_RUN_BYTES, longest);
       int end = first;
       long bytes = 0;
       int pathChars = 0;

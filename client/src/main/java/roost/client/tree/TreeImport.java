@@ -15,6 +15,7 @@ import roost.client.cluster.Namespace;
 import roost.client.cluster.Workers;
 import roost.client.write.Batch;
 import roost.client.write.BlockWriter;
+import roost.wire.Numbers;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
@@ -127,7 +128,7 @@ public final class TreeImport {
         Committer committer = new Committer(writer, progress, COMMIT_EVERY, naming)) {
       new Intake(
               Spread.ofWholeFiles(1),
-              new Loader(_ -> heads.next(liveHeads()), committer, skips, progress),
+              new Loader(unused -> heads.next(liveHeads()), committer, skips, progress),
               LANES)
           .load(() -> nextWave(share), all);
       crossRackBytes += all.crossRackBytes();
@@ -156,7 +157,7 @@ public final class TreeImport {
           && bytes < BYTES_PER_LOOK_UP
           && share.hasNext()) {
         entries.add(share.next());
-        bytes += entries.getLast().size();
+        bytes += entries.get(entries.size() - 1).size();
       }
       for (ImportEntry entry : unstored.among(entries, Function.identity())) {
         FileTime modified = FileTime.from(entry.modified());
@@ -193,9 +194,7 @@ public final class TreeImport {
           return;
         }
         if (clashes >= MOST_CLASHES && files.size() + folders.size() == tried) {
-          skips.add(
-              files.isEmpty() ? folders.getFirst() : files.getFirst().getPath(),
-              "" + e.getMessage());
+          skips.add(files.isEmpty() ? folders.get(0) : files.get(0).getPath(), "" + e.getMessage());
           return;
         }
       }
@@ -208,7 +207,7 @@ public final class TreeImport {
    */
   private void nameInHalves(long job, Batch batch, List<NamedFile> files, List<String> folders)
       throws IOException {
-    int someFiles = Math.ceilDiv(files.size(), 2);
+    int someFiles = Numbers.ceilDiv(files.size(), 2);
     int someFolders = folders.size() / 2;
     nameUnstored(job, batch, files.subList(0, someFiles), folders.subList(0, someFolders));
     nameUnstored(

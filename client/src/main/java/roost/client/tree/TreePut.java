@@ -27,6 +27,7 @@ import roost.client.cluster.Workers;
 import roost.client.write.Batch;
 import roost.client.write.BlockWriter;
 import roost.client.write.Lane;
+import roost.wire.Numbers;
 import roost.wire.RoostException;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
@@ -59,7 +60,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     progress.addFound(1, attributes.size());
     Source.OnDisk file = new Source.OnDisk(local, attributes);
     try (FileChannel source = FileChannel.open(local)) {
-      int pieces = Math.clamp(2 * attributes.size() / workers.blockSize(), 1, MOST_PIECES);
+      int pieces = Numbers.clamp(2 * attributes.size() / workers.blockSize(), 1, MOST_PIECES);
       if (pieces == 1) {
         putOne(source, file.name(), attributes.isRegularFile() ? file : null, path);
       } else {
@@ -84,7 +85,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     // Only what is missing counts as found, so that a progress bar can reach its end.
     try (LocalWalk walk =
         new LocalWalk(local, Exclusions.NONE, path, WALK_THREADS, skips, new Progress())) {
-      putWaves(() -> nextMissing(walk, unstored), skips, path, _ -> true);
+      putWaves(() -> nextMissing(walk, unstored), skips, path, unused -> true);
     }
   }
 
@@ -155,7 +156,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
 
   /** A name that is taken fails the put when its turn comes, with earlier files saved. */
   public void put(Iterator<MemoryFile> files, String path) throws IOException {
-    putWaves(() -> nextWave(files, path), new Skips(progress), path, _ -> true);
+    putWaves(() -> nextWave(files, path), new Skips(progress), path, unused -> true);
   }
 
   /** The same, with every first copy on the machine of the client's own worker. */
@@ -200,7 +201,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       } catch (RoostException e) {
         throw withOutcome(e, false, path);
       }
-      putWaves(() -> walk.nextWave(), skips, path, _ -> true);
+      putWaves(() -> walk.nextWave(), skips, path, unused -> true);
     }
   }
 
@@ -216,7 +217,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       new Intake(
               new Spread(heads.size(), workers.blockSize()),
               new Loader(heads::get, committer, skips, progress),
-              Math.clamp(lanes, FEWEST_LANES, MOST_LANES))
+              Numbers.clamp(lanes, FEWEST_LANES, MOST_LANES))
           .load(waves, all);
       skips.failIfAny();
     } catch (RoostException e) {

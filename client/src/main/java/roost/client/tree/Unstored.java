@@ -86,7 +86,7 @@ final class Unstored {
           chars < PATH_CHARS_PER_LOOK_UP
               && entries.size() < PATHS_PER_LOOK_UP
               && from + entries.size() < all.size();
-          chars += entries.getLast().target().length()) {
+          chars += entries.get(entries.size() - 1).target().length()) {
         entries.add(describe.apply(all.get(from + entries.size())));
       }
       List<T> some = all.subList(from, from + entries.size());

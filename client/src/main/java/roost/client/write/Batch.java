@@ -56,7 +56,7 @@ public final class Batch implements AutoCloseable {
 
   /** A lane that starts on this head, or with null on the client's own worker or any. */
   public Lane lane(@Nullable WorkerInfo head) {
-    return new Lane(this, writer.pipelines, head, _ -> true);
+    return new Lane(this, writer.pipelines, head, unused -> true);
   }
 
   /** A lane that asks before it sends to a range, and fails if it may not. */

@@ -16,9 +16,10 @@ import roost.client.cluster.Pause;
 import roost.client.cluster.Suspects;
 import roost.client.cluster.Workers;
 import roost.client.read.BlockReader;
-import roost.throttle.Throttle;
 import roost.wire.MetaClient;
+import roost.wire.RackBudget;
 import roost.wire.RoostException;
+import roost.wire.Threads;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Extent;
 import roost.wire.proto.KeepBlocks;
@@ -51,7 +52,7 @@ public final class BlockWriter implements AutoCloseable {
   private final AtomicBoolean rescuing = new AtomicBoolean();
   private volatile Set<Long> lastKept = Set.of();
 
-  public BlockWriter(MetaClient meta, Workers workers, BlockReader reader, Throttle throttle) {
+  public BlockWriter(MetaClient meta, Workers workers, BlockReader reader, RackBudget throttle) {
     this.meta = meta;
     this.reader = reader;
     pipelines = new Pipelines(meta.rpc(), workers, throttle);
@@ -128,7 +129,7 @@ public final class BlockWriter implements AutoCloseable {
               .distinct()
               .toList();
       if (!own.isEmpty()) {
-        batch.mover.move(own, _ -> true);
+        batch.mover.move(own, unused -> true);
       }
     }
   }
@@ -159,7 +160,7 @@ public final class BlockWriter implements AutoCloseable {
     open.forEach(Batch::leaveStrandedBlocks);
     if (!latest.isEmpty() && rescuing.compareAndSet(false, true)) {
       // It may take minutes, in which renewals must go on.
-      Thread.startVirtualThread(this::rescue);
+      Threads.start(this::rescue);
     }
   }
 

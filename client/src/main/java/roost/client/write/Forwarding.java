@@ -24,13 +24,13 @@ final class Forwarding {
     for (Batch batch : batches) {
       for (Holdings.Move move : batch.holdings.moves()) {
         moves
-            .computeIfAbsent(move.from().getBlock(), _ -> new TreeMap<>())
+            .computeIfAbsent(move.from().getBlock(), unused -> new TreeMap<>())
             .put(move.from().getOffset(), move);
       }
       for (Holdings.Litter left : batch.holdings.litter()) {
         litter
-            .computeIfAbsent(left.of().getBlock(), _ -> new TreeMap<>())
-            .computeIfAbsent(left.of().getOffset(), _ -> new ArrayList<>())
+            .computeIfAbsent(left.of().getBlock(), unused -> new TreeMap<>())
+            .computeIfAbsent(left.of().getOffset(), unused -> new ArrayList<>())
             .addAll(left.copies());
       }
     }

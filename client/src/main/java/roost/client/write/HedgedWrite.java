@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import roost.client.cluster.Patience;
 import roost.client.cluster.Pause;
+import roost.wire.Threads;
 import roost.wire.proto.StrayCopy;
 
 /**
@@ -33,7 +34,7 @@ final class HedgedWrite {
 
     synchronized boolean admit(int number, StrayCopy range) {
       if (!decided && range.getStart() < range.getEnd()) {
-        sentByTry.computeIfAbsent(number, _ -> new ArrayList<>()).add(range);
+        sentByTry.computeIfAbsent(number, unused -> new ArrayList<>()).add(range);
       }
       return !decided;
     }
@@ -53,12 +54,12 @@ final class HedgedWrite {
     if (contents.stream().mapToLong(ByteBuffer::remaining).sum() > Patience.SMALL_BYTES) {
       return writeOnce(batch, contents, race, 1).drafts;
     }
-    CompletionService<Synced> tries = new ExecutorCompletionService<>(Thread::startVirtualThread);
+    CompletionService<Synced> tries = new ExecutorCompletionService<>(Threads::start);
     try {
       Future<Synced> first = null;
       for (int started = 1; first == null; started++) {
         int number = started;
-        var _ = tries.submit(() -> writeOnce(batch, contents, race, number));
+        var unused = tries.submit(() -> writeOnce(batch, contents, race, number));
         // Each try waits twice as long, since what holds them up may be a full link.
         first =
             started < MOST_TRIES

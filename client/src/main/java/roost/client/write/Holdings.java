@@ -64,7 +64,7 @@ final class Holdings {
         || piece.block != block
         || piece.offset + Frames.storedLength(piece.length) != offset) {
       piece = new Piece(file, block, offset);
-      unmoved.computeIfAbsent(block, _ -> new TreeMap<>()).put(offset, piece);
+      unmoved.computeIfAbsent(block, unused -> new TreeMap<>()).put(offset, piece);
     }
     piece.length += length;
     return piece;

@@ -28,7 +28,7 @@ public final class Lane implements WritableByteChannel {
   /** Makes new lanes start in one group, so that the pieces of one file stay together. */
   public static void startTogether(List<Lane> lanes) throws IOException {
     List<Window> others = lanes.stream().skip(1).map(lane -> lane.window).toList();
-    lanes.getFirst().window.shareGroupWith(others);
+    lanes.get(0).window.shareGroupWith(others);
   }
 
   /**

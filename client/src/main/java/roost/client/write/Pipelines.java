@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Pause;
 import roost.client.cluster.Suspects;
 import roost.client.cluster.Workers;
-import roost.throttle.Throttle;
+import roost.wire.RackBudget;
 import roost.wire.RoostException;
+import roost.wire.Threads;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.WorkerInfo;
@@ -38,12 +39,12 @@ final class Pipelines {
 
   private final Rpc rpc;
   private final Workers workers;
-  private final Throttle throttle;
+  private final RackBudget throttle;
   private final Suspects suspects = new Suspects();
   private final Ticker<WriteSession> sessions = new Ticker<>(SHOW_LIFE_EVERY, this::watch);
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
-  Pipelines(Rpc rpc, Workers workers, Throttle throttle) {
+  Pipelines(Rpc rpc, Workers workers, RackBudget throttle) {
     this.rpc = rpc;
     this.workers = workers;
     this.throttle = throttle;
@@ -216,9 +217,9 @@ final class Pipelines {
     // What may block gets its own thread, so as not to hold up the other sessions.
     for (WriteSession session : all) {
       if (session.isGranted()) {
-        Thread.startVirtualThread(session::keepAlive);
+        Threads.start(session::keepAlive);
       } else if (session.age().compareTo(USUAL_GRANT) > 0) {
-        Thread.startVirtualThread(() -> leaveIfSilent(session));
+        Threads.start(() -> leaveIfSilent(session));
       }
     }
   }

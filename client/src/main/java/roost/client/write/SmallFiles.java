@@ -8,10 +8,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import roost.client.cluster.Namespace;
 import roost.wire.RoostException;
+import roost.wire.Threads;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NamedFile;
 
@@ -46,7 +45,7 @@ final class SmallFiles {
       if (flights < MOST_FLIGHTS) {
         flights++;
         // Not on this thread, whose interrupt would fail the others' files.
-        Thread.startVirtualThread(this::fly);
+        Threads.start(this::fly);
       }
     }
     try {
@@ -109,13 +108,13 @@ final class SmallFiles {
 
   /** A refused command changed nothing, and one file's name must not fail the others. */
   private static void commitApart(Batch batch, List<Closing> files, List<NamedFile> synced) {
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (int i = 0; i < files.size(); i++) {
-        List<Closing> file = List.of(files.get(i));
-        List<NamedFile> named = List.of(synced.get(i));
-        threads.execute(() -> commit(batch, file, named));
-      }
+    List<Runnable> commits = new ArrayList<>();
+    for (int i = 0; i < files.size(); i++) {
+      List<Closing> file = List.of(files.get(i));
+      List<NamedFile> named = List.of(synced.get(i));
+      commits.add(() -> commit(batch, file, named));
     }
+    Threads.runAll(commits);
     for (Closing file : files) {
       file.saved().completeExceptionally(new IOException("its commit ended without an answer"));
     }

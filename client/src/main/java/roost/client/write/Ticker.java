@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import roost.wire.Threads;
 
 /** Tends a set at intervals, on a thread that runs only while the set has members. Thread-safe. */
 final class Ticker<T> {
@@ -22,7 +23,7 @@ final class Ticker<T> {
     members.add(member);
     if (!running) {
       running = true;
-      Thread.startVirtualThread(this::run);
+      Threads.start(this::run);
     }
   }
 
@@ -41,7 +42,7 @@ final class Ticker<T> {
   private void run() {
     try {
       while (goesOn()) {
-        Thread.sleep(interval);
+        Thread.sleep(interval.toMillis());
         tend.accept(members);
       }
     } catch (InterruptedException e) {

@@ -10,8 +10,9 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Pause;
-import roost.throttle.Throttle;
+import roost.wire.RackBudget;
 import roost.wire.RoostException;
+import roost.wire.Threads;
 import roost.wire.proto.Traffic;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WriteAck;
@@ -34,10 +35,10 @@ final class WriteSession {
   private final Exchange exchange;
   private final WorkerInfo head;
   private final String ownRack;
-  private final Throttle throttle;
+  private final RackBudget throttle;
   private final long startNanos = System.nanoTime();
   private final ReentrantLock sending = new ReentrantLock();
-  private final Thread listener = Thread.ofVirtual().unstarted(this::listen);
+  private final Thread listener = Threads.unstarted(this::listen);
   private volatile WriteGrant grant = WriteGrant.getDefaultInstance();
   private long sentOffset;
   private long syncAskedOffset;
@@ -47,7 +48,7 @@ final class WriteSession {
   private boolean lastSent;
   private @Nullable BrokenPipeline broken;
 
-  WriteSession(Exchange exchange, WorkerInfo head, String ownRack, Throttle throttle) {
+  WriteSession(Exchange exchange, WorkerInfo head, String ownRack, RackBudget throttle) {
     this.exchange = exchange;
     this.head = head;
     this.ownRack = ownRack;
@@ -89,7 +90,7 @@ final class WriteSession {
     int crossings = 0;
     String rack = ownRack;
     for (WorkerInfo worker : grant.getPipelineList()) {
-      crossings += Throttle.crossesRacks(rack, worker.getRack()) ? 1 : 0;
+      crossings += RackBudget.crossesRacks(rack, worker.getRack()) ? 1 : 0;
       rack = worker.getRack();
     }
     return crossings;
@@ -149,7 +150,7 @@ final class WriteSession {
 
   /** Gives the block back without waiting. Hanging up would seal it for the other writers. */
   void leave() {
-    Thread.startVirtualThread(
+    Threads.start(
         () -> {
           try {
             step(LAST, ByteBuffer.allocate(0));
@@ -170,7 +171,7 @@ final class WriteSession {
   }
 
   private void sendFrames(WriteStep step, ByteBuffer frames) throws IOException, BrokenPipeline {
-    if (Throttle.crossesRacks(ownRack, head.getRack())) {
+    if (RackBudget.crossesRacks(ownRack, head.getRack())) {
       throttle.sendAcrossRacks(Traffic.FOREGROUND, frames.remaining());
     }
     try {
@@ -180,7 +181,7 @@ final class WriteSession {
     } catch (RoostException e) {
       try {
         // The head may have named the worker that is really to blame.
-        listener.join(VERDICT_WAIT);
+        listener.join(VERDICT_WAIT.toMillis());
       } catch (InterruptedException interrupt) {
         throw Pause.interrupted();
       }

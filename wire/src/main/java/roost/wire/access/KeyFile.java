@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.IDN;
 import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -29,6 +31,9 @@ public final class KeyFile {
   private static final int SEQUENCE = 0x30;
   private static final int DNS_NAME = 0x82;
   private static final int IP_ADDRESS = 0x87;
+  private static final String OCTET = "(25[0-5]|2[0-4][0-9]|[01]?[0-9]{1,2})";
+  private static final Pattern LITERAL_ADDRESS =
+      Pattern.compile(OCTET + "(\\." + OCTET + "){3}|\\[?\\p{XDigit}*:.*");
 
   private KeyFile() {}
 
@@ -68,10 +73,13 @@ public final class KeyFile {
   }
 
   private static byte[] subjectName(String host) {
-    try {
-      return der(IP_ADDRESS, InetAddress.ofLiteral(host).getAddress());
-    } catch (IllegalArgumentException notLiteral) {
+    if (!LITERAL_ADDRESS.matcher(host).matches()) {
       return der(DNS_NAME, IDN.toASCII(host).getBytes(UTF_8));
+    }
+    try {
+      return der(IP_ADDRESS, InetAddress.getByName(host).getAddress());
+    } catch (UnknownHostException e) {
+      throw new IllegalArgumentException("'" + host + "' is not an IP address", e);
     }
   }
 

@@ -14,16 +14,29 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tls {
   /** Without a key: enough to call anyone, and to serve this machine. */
-  public static final Tls ON = new Tls(true, null);
+  public static final Tls ON = new Tls(Reach.OTHER_MACHINES, null, null);
 
-  public static final Tls OFF = new Tls(false, null);
+  public static final Tls OFF = new Tls(Reach.NONE, null, null);
 
-  private final boolean on;
+  /** For a client that encrypts even what stays on its machine. */
+  public static final Tls ALWAYS = new Tls(Reach.ALL, null, null);
+
+  private static final int FIRST_JAVA_WITH_CHANNEL_BINDING = 25;
+
+  private enum Reach {
+    NONE,
+    OTHER_MACHINES,
+    ALL
+  }
+
+  private final Reach reach;
   private final @Nullable SSLContext server;
+  private final TlsSession.@Nullable Opener clientLibrary;
 
-  private Tls(boolean on, @Nullable SSLContext server) {
-    this.on = on;
+  private Tls(Reach reach, @Nullable SSLContext server, TlsSession.@Nullable Opener clientLibrary) {
+    this.reach = reach;
     this.server = server;
+    this.clientLibrary = clientLibrary;
   }
 
   public static Tls of(boolean on) {
@@ -31,11 +44,24 @@ public final class Tls {
   }
 
   public Tls withKey(Path keyFile) throws IOException {
-    return new Tls(on, KeyFile.load(keyFile));
+    return new Tls(reach, KeyFile.load(keyFile), clientLibrary);
+  }
+
+  /** Calls others through this library, in place of the JDK's TLS, which must be Java 25's. */
+  public Tls withClientLibrary(TlsSession.Opener library) {
+    return new Tls(reach, server, library);
+  }
+
+  public TlsSession.@Nullable Opener clientLibrary() {
+    return clientLibrary;
+  }
+
+  public boolean always() {
+    return reach == Reach.ALL;
   }
 
   public boolean on() {
-    return on;
+    return reach != Reach.NONE;
   }
 
   public boolean hasKey() {
@@ -48,7 +74,7 @@ public final class Tls {
    * @throws IllegalArgumentException if it needs a key, and there is none
    */
   public Optional<SSLContext> serverContext(InetAddress bound) {
-    if (!on || bound.isLoopbackAddress()) {
+    if (!on() || bound.isLoopbackAddress()) {
       return Optional.empty();
     }
     if (server == null) {
@@ -74,11 +100,22 @@ public final class Tls {
   }
 
   private static SSLEngine configure(SSLEngine engine, boolean client) {
+    if (Runtime.version().feature() < FIRST_JAVA_WITH_CHANNEL_BINDING) {
+      throw new UnsupportedOperationException(
+          "Roost's Java client needs Java 25 for TLS. On an older Java, use the Hadoop connector.");
+    }
     engine.setUseClientMode(client);
     // Both ends are Roost, so nothing needs negotiating. A second group would cost a second key.
     SSLParameters only =
         new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
-    only.setNamedGroups(new String[] {"x25519"});
+    try {
+      // Called by name, since this module is compiled for Java 17.
+      SSLParameters.class
+          .getMethod("setNamedGroups", String[].class)
+          .invoke(only, (Object) new String[] {"x25519"});
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("This Java should have named groups", e);
+    }
     engine.setSSLParameters(only);
     return engine;
   }

@@ -2,6 +2,7 @@ package roost.wire.rpc;
 
 import java.time.Duration;
 import roost.wire.RoostException;
+import roost.wire.Threads;
 import roost.wire.access.Caller;
 import roost.wire.access.Role;
 import roost.wire.proto.Detour;
@@ -35,7 +36,7 @@ final class Detours {
       caller.send(target.receive(Joined.parser()));
       target.timeout(Rpc.SILENCE, NO_LIMIT);
       caller.timeout(IdleLinks.lifetimeFor(who.role()).multipliedBy(2));
-      Thread.startVirtualThread(() -> passOn(target.link(), caller.link()));
+      Threads.start(() -> passOn(target.link(), caller.link()));
       passOn(caller.link(), target.link());
     }
   }

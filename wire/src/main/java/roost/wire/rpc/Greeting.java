@@ -29,7 +29,7 @@ final class Greeting {
   }
 
   static Greeting of(Tls tls, InetAddress self, InetAddress peer, InetSocketAddress server) {
-    boolean sameMachine = peer.isLoopbackAddress() || peer.equals(self);
+    boolean sameMachine = !tls.always() && (peer.isLoopbackAddress() || peer.equals(self));
     int flags =
         (tls.on() ? 0 : TLS_OFF) | (sameMachine ? SAME_MACHINE : 0) | (tls.hasKey() ? HAS_KEY : 0);
     ByteBuffer buffer = ByteBuffer.allocate(BYTES).putInt(MAGIC);

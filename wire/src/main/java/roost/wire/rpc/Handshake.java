@@ -13,6 +13,7 @@ import roost.wire.access.Caller;
 import roost.wire.access.Credential;
 import roost.wire.access.Security;
 import roost.wire.access.Tls;
+import roost.wire.access.TlsSession;
 import roost.wire.proto.ErrorCode;
 
 /**
@@ -32,7 +33,11 @@ final class Handshake {
     byte[] binding = PLAIN;
     if (!ours.allowsPlainWith(theirs)) {
       requireKey(theirs, link);
-      binding = link.encrypt(Tls.clientEngine(server.getHostString(), server.getPort()));
+      TlsSession.Opener library = tls.clientLibrary();
+      binding =
+          library == null
+              ? link.encrypt(Tls.clientEngine(server.getHostString(), server.getPort()))
+              : link.encrypt(library);
     }
     byte[] transcript = transcript(ours, theirs, binding);
     byte[] identity =

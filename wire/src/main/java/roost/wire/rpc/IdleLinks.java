@@ -5,9 +5,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.wire.access.Role;
 
@@ -23,8 +23,8 @@ final class IdleLinks {
   private static final int MOST_SPARES = 192;
 
   private final Duration lifetime;
-  private final SequencedMap<String, Deque<Link>> byPeer = new LinkedHashMap<>();
-  private final SequencedSet<Link> spares = new LinkedHashSet<>();
+  private final Map<String, Deque<Link>> byPeer = new LinkedHashMap<>();
+  private final Set<Link> spares = new LinkedHashSet<>();
   private boolean closed;
 
   IdleLinks(Role caller) {
@@ -60,18 +60,19 @@ final class IdleLinks {
       return;
     }
     link.rest(lifetime);
-    Deque<Link> links = byPeer.computeIfAbsent(link.peer(), _ -> new ArrayDeque<>(2));
+    Deque<Link> links = byPeer.computeIfAbsent(link.peer(), unused -> new ArrayDeque<>(2));
     if (!links.isEmpty() && spares.add(links.getFirst())) {
       links.getFirst().limit(LIFETIME);
     }
     links.addFirst(link);
     if (spares.size() > MOST_SPARES) {
-      Link oldest = spares.removeFirst();
+      Link oldest = spares.iterator().next();
+      spares.remove(oldest);
       Objects.requireNonNull(byPeer.get(oldest.peer())).remove(oldest);
       oldest.close();
     }
     if (byPeer.size() > MOST_PEERS) {
-      discard(byPeer.pollFirstEntry().getValue());
+      discard(Objects.requireNonNull(byPeer.remove(byPeer.keySet().iterator().next())));
     }
   }
 

@@ -14,6 +14,7 @@ import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import roost.wire.RoostException;
 import roost.wire.Versions;
+import roost.wire.access.TlsSession;
 import roost.wire.proto.ErrorCode;
 
 /**
@@ -43,7 +44,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
   private volatile String peer;
   private volatile int protocol;
   private ByteBuffer buffered = ByteBuffer.allocate(BUFFER_BYTES).flip();
-  private @Nullable TlsRecords tls;
+  private @Nullable TlsSession tls;
   private volatile long closeAt = NEVER;
   private volatile long silenceNanos;
   private volatile long stallNanos;
@@ -160,9 +161,13 @@ final class Link implements AutoCloseable, Watchdog.Watched {
 
   /** Encrypts all that follows. Returns a value that only the two ends of this TLS session know. */
   byte[] encrypt(SSLEngine engine) throws RoostException {
+    return encrypt((early, receive, send) -> new TlsRecords(engine, early, receive, send));
+  }
+
+  byte[] encrypt(TlsSession.Opener opener) throws RoostException {
     try {
-      TlsRecords records = new TlsRecords(engine, buffered, this::readSocket, this::writeSocket);
-      buffered = ByteBuffer.allocate(TlsRecords.RECORD_BYTES).flip();
+      TlsSession records = opener.open(buffered, this::readSocket, this::writeSocket);
+      buffered = ByteBuffer.allocate(TlsSession.RECORD_BYTES).flip();
       tls = records;
       return records.shakeHands();
     } catch (IOException e) {
@@ -178,7 +183,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
           int length = Math.min(buffered.remaining(), into.remaining());
           into.put(buffered.slice(buffered.position(), length));
           buffered.position(buffered.position() + length);
-        } else if (into.remaining() >= (tls == null ? BUFFER_BYTES : TlsRecords.RECORD_BYTES)) {
+        } else if (into.remaining() >= (tls == null ? BUFFER_BYTES : TlsSession.RECORD_BYTES)) {
           readSome(into);
         } else {
           refill();
@@ -206,7 +211,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
   private void refill() throws IOException {
     if (tls != null && buffered.capacity() == 0) {
       tls.awaitBytes();
-      buffered = ByteBuffer.allocate(TlsRecords.RECORD_BYTES);
+      buffered = ByteBuffer.allocate(TlsSession.RECORD_BYTES);
     }
     try {
       readSome(buffered.clear());

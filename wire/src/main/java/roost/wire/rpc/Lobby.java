@@ -2,7 +2,7 @@ package roost.wire.rpc;
 
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.Set;
 
 /**
  * The connections that have shown no credential yet. When it is full the oldest goes, so silent
@@ -12,13 +12,15 @@ final class Lobby {
   static final int SEATS = 1024;
   private static final Duration LONGEST_STAY = Duration.ofSeconds(30);
 
-  private final SequencedSet<Link> waiting = new LinkedHashSet<>();
+  private final Set<Link> waiting = new LinkedHashSet<>();
 
   synchronized void enter(Link link) {
     link.limit(LONGEST_STAY);
     waiting.add(link);
     if (waiting.size() > SEATS) {
-      waiting.removeFirst().close();
+      Link oldest = waiting.iterator().next();
+      waiting.remove(oldest);
+      oldest.close();
     }
   }
 

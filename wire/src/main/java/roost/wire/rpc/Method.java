@@ -23,6 +23,6 @@ public record Method<Q extends Message, R extends Message>(
 
   /** A method whose requests all need the same role. */
   public Method(int id, Role least, Supplier<Parser<Q>> request, Supplier<Parser<R>> reply) {
-    this(id, least, request, reply, _ -> least);
+    this(id, least, request, reply, unused -> least);
   }
 }

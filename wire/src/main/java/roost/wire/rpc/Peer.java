@@ -8,6 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import roost.wire.Threads;
 import roost.wire.access.Credential;
 
 /**
@@ -134,7 +135,7 @@ final class Peer {
   private void knockSoon() {
     if (Watchdog.now() - knockedAt >= BETWEEN_KNOCKS_NANOS && knocking.compareAndSet(false, true)) {
       knockedAt = Watchdog.now();
-      Thread.startVirtualThread(this::knock);
+      Threads.start(this::knock);
     }
   }
 
@@ -142,7 +143,7 @@ final class Peer {
   private void knock() {
     try (Link link = Link.connect(address, KNOCK_TIMEOUT)) {
       resolved = link.remoteAddress();
-      var _ = Greeting.read(link);
+      var unused = Greeting.read(link);
       reached();
     } catch (IOException ignored) {
       // It stays as it was.

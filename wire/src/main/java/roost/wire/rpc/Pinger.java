@@ -81,7 +81,7 @@ final class Pinger implements Watchdog.Watched {
 
   private void stop() {
     Watchdog.forget(this);
-    try (DatagramChannel _ = channel) {
+    try (DatagramChannel unused = channel) {
       channel = null;
     } catch (IOException ignored) {
       // The descriptor is released even so.

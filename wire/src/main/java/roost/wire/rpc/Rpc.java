@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import roost.wire.RoostException;
+import roost.wire.Threads;
 import roost.wire.access.Credential;
 import roost.wire.access.Security;
 import roost.wire.access.Tls;
@@ -130,7 +131,7 @@ public final class Rpc implements AutoCloseable {
 
   /** Finds out in the background whether an address belongs in {@link #outOfReach}. */
   public void check(String address) {
-    Thread.startVirtualThread(
+    Threads.start(
         () -> {
           try {
             greet(peer(address), SILENCE);
@@ -150,12 +151,12 @@ public final class Rpc implements AutoCloseable {
 
   private static void greet(Peer peer, Duration timeout) throws IOException {
     try (Link link = Link.connect(peer, timeout)) {
-      var _ = Greeting.read(link);
+      var unused = Greeting.read(link);
     }
   }
 
   private Peer peer(String address) {
-    return peers.computeIfAbsent(address, _ -> new Peer(address, credential));
+    return peers.computeIfAbsent(address, unused -> new Peer(address, credential));
   }
 
   private <Q extends Message> Exchange start(

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
+import roost.wire.Threads;
 import roost.wire.access.Caller;
 import roost.wire.access.Role;
 import roost.wire.access.Security;
@@ -82,7 +83,7 @@ public final class RpcServer implements AutoCloseable {
       throw new IOException("Cannot listen on " + bindAddress + ": the host name is unknown");
     }
     // Fails now, not at each connection, if the address needs a key and there is none.
-    var _ = security.tls().serverContext(local.getAddress());
+    var unused = security.tls().serverContext(local.getAddress());
     this.security = security;
     try {
       port = Port.bind(local);
@@ -103,18 +104,18 @@ public final class RpcServer implements AutoCloseable {
 
   public <Q extends Message, R extends Message> void handle(
       Method<Q, R> method, Handler<Q, R> handler) {
-    handleWithCaller(method, (request, _) -> handler.handle(request));
+    handleWithCaller(method, (request, unused) -> handler.handle(request));
   }
 
   public <Q extends Message, R extends Message> void handleWithCaller(
       Method<Q, R> method, CallerHandler<Q, R> handler) {
     Service service =
-        (call, caller, _) -> call.send(handler.handle(request(method, call, caller), caller));
+        (call, caller, unused) -> call.send(handler.handle(request(method, call, caller), caller));
     add(new Route(method, service, false));
   }
 
   public <Q extends Message> void stream(Method<Q, ?> method, StreamHandler<Q> handler) {
-    streamWithCaller(method, _ -> handler);
+    streamWithCaller(method, unused -> handler);
   }
 
   public <Q extends Message> void streamWithCaller(
@@ -139,7 +140,7 @@ public final class RpcServer implements AutoCloseable {
    */
   public void relayTo(Supplier<String> leader, Rpc rpc) {
     Service relay =
-        (call, caller, _) -> {
+        (call, caller, unused) -> {
           String to = request(Detours.JOIN, call, caller).getTo();
           if (to.isEmpty() || !to.equals(leader.get())) {
             throw new RoostException(ErrorCode.NOT_LEADER, address + " does not follow " + to);
@@ -147,7 +148,7 @@ public final class RpcServer implements AutoCloseable {
           Detours.relay(call, caller, rpc, to);
         };
     Service relayed =
-        (call, caller, _) -> {
+        (call, caller, unused) -> {
           OnBehalf behalf = request(Detours.ON_BEHALF, call, caller);
           // The relay may not have restarted since a withdrawal.
           if (security.hasWithdrawn(behalf.getIdentity())) {
@@ -194,9 +195,9 @@ public final class RpcServer implements AutoCloseable {
   }
 
   public void start() {
-    Thread.ofPlatform().daemon().name("rpc-accept").start(this::accept);
-    Thread.ofPlatform().daemon().name("rpc-pings").start(() -> port.answerPings(security));
-    Thread.startVirtualThread(() -> tasks.watchStreams(port.calls()::isOpen));
+    Threads.startDaemon("rpc-accept", this::accept);
+    Threads.startDaemon("rpc-pings", () -> port.answerPings(security));
+    Threads.start(() -> tasks.watchStreams(port.calls()::isOpen));
   }
 
   private void accept() {
@@ -207,7 +208,7 @@ public final class RpcServer implements AutoCloseable {
         String peer = "" + socket.socket().getRemoteSocketAddress();
         Link link = new Link(socket, peer, STALL_TIMEOUT);
         lobby.enter(link);
-        Thread.startVirtualThread(() -> converse(socket, link));
+        Threads.start(() -> converse(socket, link));
       } catch (IOException e) {
         room.release();
         if (port.calls().isOpen()) {
@@ -246,7 +247,7 @@ public final class RpcServer implements AutoCloseable {
 
   /** Returns whether the connection can take another request. */
   private boolean serveOne(Link link, Caller caller, Allowance.Share memory) throws RoostException {
-    Exchange exchange = new Exchange(link, _ -> {}, memory);
+    Exchange exchange = new Exchange(link, unused -> {}, memory);
     // Longer than the client's, so that a request never meets a closing connection.
     exchange.timeout(IdleLinks.lifetimeFor(caller.role()).multipliedBy(2));
     link.shrink();

@@ -24,7 +24,7 @@ final class TaskGate {
   private static final Duration LOOK_AT_STREAMS_EVERY = Duration.ofSeconds(2);
 
   private final Map<Link, Caller> streams = new ConcurrentHashMap<>();
-  private volatile RpcServer.JobCheck jobs = (_, _) -> false;
+  private volatile RpcServer.JobCheck jobs = (unused, alsoUnused) -> false;
 
   void checkBy(RpcServer.JobCheck jobs) {
     this.jobs = jobs;

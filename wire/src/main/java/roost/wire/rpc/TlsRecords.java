@@ -12,6 +12,7 @@ import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import roost.wire.access.TlsSession;
 
 /**
  * Drives the JDK's TLS engine over a blocking socket. One thread may read while another writes, but
@@ -20,23 +21,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Unlike an SSLSocket, it moves several records in a system call, works straight on the caller's
  * buffers, and holds large buffers only while bytes flow.
  */
-final class TlsRecords {
-  /** Room for the largest record, encrypted or not. */
-  static final int RECORD_BYTES = 17 << 10;
-
+final class TlsRecords implements TlsSession {
   private static final int BATCH_BYTES = 5 * RECORD_BYTES;
   private static final int QUIET_BYTES = 1 << 10;
-  private static final int BINDING_BYTES = 32;
   private static final BlockingQueue<ByteBuffer> SPARE_BATCHES = new ArrayBlockingQueue<>(64);
 
   /** Without a limit, a crowd of new callers makes the old ones time out, and join the crowd. */
   private static final Turnstile HANDSHAKES =
       new Turnstile(Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
-
-  /** Reads at least one byte, or writes all. */
-  interface Transfer {
-    void move(ByteBuffer buffer) throws IOException;
-  }
 
   private final SSLEngine engine;
   private final Transfer receive;
@@ -56,26 +48,33 @@ final class TlsRecords {
     batch = borrow().put(early).flip();
   }
 
-  /** Returns the session's channel binding, as RFC 9266 defines it. */
-  byte[] shakeHands() throws IOException {
+  @Override
+  public byte[] shakeHands() throws IOException {
     engine.beginHandshake();
     ByteBuffer nothing = ByteBuffer.allocate(0);
     for (oblige(); engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING; oblige()) {
       unwrap(nothing);
     }
-    return ((ExtendedSSLSession) engine.getSession())
-        .exportKeyingMaterialData("EXPORTER-Channel-Binding", new byte[0], BINDING_BYTES);
+    try {
+      // Called by name, since this module is compiled for Java 17.
+      return (byte[])
+          ExtendedSSLSession.class
+              .getMethod("exportKeyingMaterialData", String.class, byte[].class, int.class)
+              .invoke(engine.getSession(), BINDING_LABEL, new byte[0], BINDING_BYTES);
+    } catch (ReflectiveOperationException e) {
+      throw new SSLException("the session has no channel binding", e);
+    }
   }
 
-  /** Reads one record, which may be empty, into a buffer with room for {@link #RECORD_BYTES}. */
-  void read(ByteBuffer into) throws IOException {
+  @Override
+  public void read(ByteBuffer into) throws IOException {
     if (unwrap(into) != HandshakeStatus.NOT_HANDSHAKING) {
       oblige();
     }
   }
 
-  /** Waits until there is something to read. */
-  void awaitBytes() throws IOException {
+  @Override
+  public void awaitBytes() throws IOException {
     if (!(batch == null ? quiet : batch).hasRemaining()) {
       receiveMore();
     }
@@ -131,12 +130,13 @@ final class TlsRecords {
 
   private void returnEmptyBatch() {
     if (batch != null && !batch.hasRemaining()) {
-      var _ = SPARE_BATCHES.offer(batch);
+      var unused = SPARE_BATCHES.offer(batch);
       batch = null;
     }
   }
 
-  void write(ByteBuffer... buffers) throws IOException {
+  @Override
+  public void write(ByteBuffer... buffers) throws IOException {
     writing.lock();
     try {
       ByteBuffer outgoing = borrow();
@@ -153,7 +153,7 @@ final class TlsRecords {
           outgoing.clear();
         }
       } while (more);
-      var _ = SPARE_BATCHES.offer(outgoing);
+      var unused = SPARE_BATCHES.offer(outgoing);
     } finally {
       writing.unlock();
     }

@@ -7,6 +7,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.AwakeClock;
+import roost.wire.Threads;
 
 /** The process's one thread that times connections and sends pings, and its clock. */
 final class Watchdog {
@@ -18,7 +19,7 @@ final class Watchdog {
   private static final Set<Watched> WATCHED = ConcurrentHashMap.newKeySet();
 
   static {
-    Thread.ofPlatform().daemon().name("rpc-watchdog").start(Watchdog::run);
+    Threads.startDaemon("rpc-watchdog", Watchdog::run);
   }
 
   interface Watched {
@@ -55,7 +56,7 @@ final class Watchdog {
       watched.look(now);
     } catch (RuntimeException | Error e) {
       // The log's disk may hang.
-      Thread.startVirtualThread(() -> LOG.error("Cannot time a connection", e));
+      Threads.start(() -> LOG.error("Cannot time a connection", e));
     }
   }
 }
