@@ -61,7 +61,7 @@ final class CalledColumns {
     if (!solver.keepsAll(sums.informative, information.columns)) {
       return false;
     }
-    if (slopes < row.model().varyingSlopes) {
+    if (slopes < row.model().ranks().varyingSlopes()) {
       setLeast(row, 0);
       solver.factor(sums.informative);
       if (solver.keptSlopes() != slopes) {
@@ -76,12 +76,12 @@ final class CalledColumns {
   private void setLeast(Row row, double timesUncalled) {
     solver.matrix.set(information);
     solver.matrix.add(timesUncalled, byChance);
-    row.model().removeRounding(sums.present, solver.matrix);
+    row.model().overall().removeRounding(sums.present, solver.matrix);
   }
 
   /** Only those without copies count, so that they also show the genotype to be no covariate. */
   private void hearWitnesses(Row row, double timesUncalled) {
-    int[] witnesses = row.model().witnesses;
+    int[] witnesses = row.model().witnesses();
     witnessedSlopes = 0;
     witnessedShare = 1;
     if (witnesses.length == 0) {

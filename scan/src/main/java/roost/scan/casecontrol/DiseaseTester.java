@@ -49,7 +49,7 @@ public final class DiseaseTester {
     samples = diseases.samples;
     models = diseases.models;
     this.progress = progress;
-    long each = models.stream().mapToLong(model -> model.bytes).max().orElse(0) + 1;
+    long each = models.stream().mapToLong(model -> model.stored().bytes()).max().orElse(0) + 1;
     width = Math.clamp(Math.min(models.size(), panelBytes / 2 / each), 1, Floats.STRIP);
     drawBytes = panelBytes / width - each;
     buffers = Stream.generate(DoubleStore.Buffer::new).limit(3L * width).toList();
@@ -102,7 +102,7 @@ public final class DiseaseTester {
     sums.setCounts(totals, panelSums.of(variant), lane);
     rows.take(
         variant,
-        row.model().trait,
+        row.model().trait(),
         sums.count,
         sums.units,
         result -> {
@@ -120,12 +120,12 @@ public final class DiseaseTester {
       return Outcome.NO_CASE_OR_CONTROL;
     }
     double otherCopies = 2.0 * sums.count - sums.copies();
-    if (sums.count - row.model().trait.rank() >= 2) {
+    if (sums.count - row.model().trait().rank() >= 2) {
       if (sums.units == 0 || otherCopies == 0) {
         return Outcome.MONOMORPHIC;
       }
       // An exact P needs the carriers of the rarer allele, and only the counted one's are listed.
-      boolean hasDraws = row.model().drawEnds.length > 0;
+      boolean hasDraws = row.model().drawEnds().length > 0;
       if (hasDraws && otherCopies > 2 * FewCarriers.MOST && quick.test(row, result)) {
         return Outcome.TESTED;
       }

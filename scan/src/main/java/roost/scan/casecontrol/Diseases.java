@@ -32,31 +32,15 @@ public final class Diseases {
       Runnable progress)
       throws IOException {
     Samples samples = new Samples(covariates);
-    float[] luck = new float[samples.slots];
-    for (int slot = 0; slot < luck.length; slot++) {
-      long seed =
-          names.apply(slot).chars().asLongStream().reduce(0, (sum, c) -> sum * 1_000_003 + c);
-      luck[slot] = (float) new SplittableRandom(seed).nextDouble();
-    }
+    NullFitter fitter = new NullFitter(samples, names, store, progress);
     try {
-      return new Diseases(
-          samples,
-          diseases.parallelStream()
-              .map(
-                  disease -> {
-                    try {
-                      return new NullModel(disease, samples, luck, store, progress);
-                    } catch (IOException e) {
-                      throw new UncheckedIOException(e);
-                    }
-                  })
-              .toList());
+      return new Diseases(samples, diseases.parallelStream().map(fitter::fit).toList());
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
   }
 
   public List<Trait> traits() {
-    return models.stream().map(model -> model.trait).toList();
+    return models.stream().map(model -> model.trait()).toList();
   }
 }

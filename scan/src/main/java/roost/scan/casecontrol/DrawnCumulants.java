@@ -97,8 +97,14 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
     double error =
         2 * doubt.figure()
             + Math.abs(t) * (estimate.scoreError + strideError / 2)
-            + t * t * estimate.varianceError / 2;
+            + errorOfVariance(Math.abs(t));
     return new Saddlepoint.Point(value, slope, curvature, curvature > 0 ? error : Double.NaN);
+  }
+
+  /** Far out, a carrier's term grows with t and no longer with its square. */
+  private double errorOfVariance(double t) {
+    double apart = t / stride * estimate.varianceError + t * t * estimate.unlistedError / 2;
+    return Math.min(apart, t * t * estimate.varianceError / 2);
   }
 
   private static void setExponents(Terms terms, float t, float[] into) {

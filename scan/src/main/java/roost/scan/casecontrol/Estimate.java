@@ -28,6 +28,9 @@ final class Estimate {
   /** The part of the last that is owed to weights. */
   double inexactWeights;
 
+  /** The figure of the part of V that is not the listed carriers'. */
+  double unlistedError;
+
   /** Σwg̃² over the draw alone. */
   double drawnVariance;
 
@@ -61,23 +64,27 @@ final class Estimate {
     Doubt ofScore = new Doubt();
     Doubt ofVariance = new Doubt();
     variance = 1 / fit.solver.inversePivot(genotype);
+    double listedVariance = 0;
     drawnVariance = 0;
     inexactWeights = 0;
     Arrays.fill(exposure, 0);
     for (Terms terms : draw.terms) {
       terms.predict(direction, terms.adjusted);
       addVariance(terms);
-      if (!terms.listed) {
+      if (terms.listed) {
+ listedVariance = drawnVariance;
+} else {
         doubt(terms, ofScore, ofVariance);
       }
     }
-    double gross = sums.grossLength(direction);
     double left = STEPS_LEFT * fit.stepLength;
     unfinishedScore = left * (Math.sqrt(inexactWeights) + fit.stepMove * Math.sqrt(variance) / 2);
     scoreError = ofScore.figure() + rounding(direction) + unfinishedScore;
     double bent = fit.stepMove * fit.stepMove * variance + inexactWeights;
-    double rounded = SlotSums.PRODUCT_ROUNDING * fit.tangent.slope() * gross * gross;
+    double rounded = fit.tangent.slope() * sums.varianceRounding(direction);
     varianceError = ofVariance.figure() + rounded + errorAlong(exposure) + bent;
+    double unlistedShare = Math.abs(1 - listedVariance / variance);
+    unlistedError = ofVariance.figure() + rounded + inexactWeights + unlistedShare * varianceError;
     unfinishedVariance = unfinished + bent;
     return draw.listsAllCarriers()
         || (drawnVariance > variance / 2 && drawnVariance < 2 * variance);

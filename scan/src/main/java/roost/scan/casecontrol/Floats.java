@@ -7,6 +7,7 @@ import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LT;
 
+import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
@@ -33,6 +34,12 @@ final class Floats {
 
   private static final float LN_2 = 0.6931472f;
   private static final int ROOT_HALF_BITS = 0x3f3504f3;
+
+  static final float[] ONES = new float[Members.MOST];
+
+  static {
+    Arrays.fill(ONES, 1);
+  }
 
   private Floats() {}
 
@@ -121,23 +128,23 @@ final class Floats {
   }
 
   /**
-   * Adds each column's dot product with some values to its sum.
+   * Adds the dot product of some values with each column from the first on, to its sum.
    *
    * @param partial room for four strips
    */
   static void addDots(
-      float[][] columns, float[] values, int length, float[] partial, double[] sums) {
-    int j = 0;
+      float[][] columns, int first, float[] values, int length, float[] partial, double[] sums, int at) {
+    int j = first;
     for (; j + 4 <= columns.length; j += 4) {
       for (int lane = 0; lane < STRIP; lane += LANES) {
         dotFour(columns, j, values, lane, length, partial);
       }
       for (int k = 0; k < 4; k++) {
-        sums[j + k] += total(partial, k);
+        sums[at + j + k] += total(partial, k);
       }
     }
     for (; j < columns.length; j++) {
-      sums[j] += dot(columns[j], values, length, partial);
+      sums[at + j] += dot(columns[j], values, length, partial);
     }
   }
 
@@ -173,6 +180,10 @@ final class Floats {
       sum.intoArray(partial, lane);
     }
     return total(partial, 0);
+  }
+
+  static double sum(float[] values, int length, float[] partial) {
+    return dot(values, ONES, length, partial);
   }
 
   private static double total(float[] partial, int strip) {

@@ -22,14 +22,14 @@ final class Lane implements FittedDisease {
   Lane(Samples samples, NullModel model, List<DoubleStore.Buffer> buffers) {
     this.samples = samples;
     this.model = model;
-    odds = model.odds.fetch(buffers.get(0));
-    listSums = model.listSums.fetch(buffers.get(1));
-    members = model.members.fetch(buffers.get(2));
+    odds = model.stored().odds().fetch(buffers.get(0));
+    listSums = model.stored().listSums().fetch(buffers.get(1));
+    members = model.stored().members().fetch(buffers.get(2));
   }
 
   @Override
   public Trait trait() {
-    return model.trait;
+    return model.trait();
   }
 
   @Override
@@ -51,13 +51,13 @@ final class Lane implements FittedDisease {
 
   @Override
   public double offset(int slot) {
-    return model.disease.offsets().applyAsDouble(slot);
+    return model.disease().offsets().applyAsDouble(slot);
   }
 
   /** The members that a draw has beyond those of the one before. */
   List<Members> addedBy(int draw) {
     while (added.size() <= draw) {
-      int[] ends = model.drawEnds;
+      int[] ends = model.drawEnds();
       added.add(gather(added.isEmpty() ? 0 : ends[added.size() - 1], ends[added.size()]));
     }
     return added.get(draw);
@@ -81,7 +81,7 @@ final class Lane implements FittedDisease {
   /** Forgets the draws that take more heap than this. */
   void trim(long bytes) {
     while (!added.isEmpty()
-        && model.drawEnds[added.size() - 1] * Members.bytesEach(samples) > bytes) {
+        && model.drawEnds()[added.size() - 1] * Members.bytesEach(samples) > bytes) {
       added.removeLast();
     }
   }

@@ -98,7 +98,7 @@ final class QuickTest {
     while (Draws.SMALLEST << size < MEMBERS_PER_COLUMN * reached.length) {
       size++;
     }
-    while (size < row.model().drawEnds.length) {
+    while (size < row.model().drawEnds().length) {
       draw.take(row, size);
       double excess = called.set(row, draw) ? attempt.applyAsDouble(row) : FAILED;
       if (excess <= 1) {
@@ -110,7 +110,7 @@ final class QuickTest {
       // Figures fall about as the size to the power of 2/3.
       int doublings =
           excess > 1 ? Math.min(4, Math.getExponent(2.5 * excess * Math.sqrt(excess))) : 2;
-      size = Math.max(size + 1, Math.min(size + doublings, row.model().drawEnds.length - 1));
+      size = Math.max(size + 1, Math.min(size + doublings, row.model().drawEnds().length - 1));
     }
     tier = Tier.EVERYONE;
     return samples.raw.withRoom(draw.bytesOfEveryone(), progress, () -> tryEveryone(row, attempt))
@@ -131,11 +131,11 @@ final class QuickTest {
   private boolean hasRank(Row row, boolean atAnyCost) {
     NullModel model = row.model();
     slopes = called.slopes + called.witnessedSlopes;
-    if (called.slopes != model.varyingSlopes && called.witnessedSlopes != 0) {
+    if (called.slopes != model.ranks().varyingSlopes() && called.witnessedSlopes != 0) {
       return false;
     }
     Calls calls = row.genotype().calls;
-    return slopes == model.slopes
+    return slopes == model.ranks().slopes()
         || slopes == samples.raw.slopesAmong(calls.lists(), row.lane(), progress)
         || (atAnyCost
             && slopes

@@ -135,7 +135,7 @@ final class RowFit {
       coefficients[i] += share * step[i];
     }
     travelled += Math.abs(share) * sums.grossLength(step);
-    tangent = Tangent.at(row.model().typicalChance, meanShift());
+    tangent = Tangent.at(row.model().overall().typicalChance, meanShift());
     Information matrix = solver.matrix;
     matrix.clear();
     matrix.add(tangent.slope(), called.information);
@@ -209,7 +209,7 @@ final class RowFit {
     for (int i = genotype + 1; i < step.length; i++) {
       weight += called.free[i] ? coverage.matrix.diagonal(i) : 0;
     }
-    coverage.matrix.add(-weight * LEAST_COVER * Draws.SMALLEST / draw.size(), row.model().spread);
+    coverage.matrix.add(-weight * LEAST_COVER * Draws.SMALLEST / draw.size(), row.model().overall().spread);
     coverage.factor(called.free);
     return coverage.keptSlopes() == called.slopes;
   }

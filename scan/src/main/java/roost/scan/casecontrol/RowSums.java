@@ -98,14 +98,14 @@ final class RowSums {
     setGenotypeProduct(slopes, squares);
     gradient[slopes] = carriers.total(SlotSums.SCORE, lane) * perUnit;
     for (int i = 0; i < lengths.length; i++) {
-      double byGrid = i == slopes ? 0 : model.gridError / SlotSums.PRODUCT_ROUNDING;
+      double byGrid = i == slopes ? 0 : model.overall().gridError / SlotSums.PRODUCT_ROUNDING;
       lengths[i] = Math.sqrt(present.diagonal(i) + byGrid);
     }
 
     scoreRounding = SlotSums.ROUNDING * carriers.total(SlotSums.SCORE_SIZE, lane) * perUnit;
     // Σ|rx| ≤ √(Σ|r| Σx²), and no covariate's squares add up to more than the slots.
     double uncalled = sums.uncalled.total(SlotSums.SCORE_SIZE, lane);
-    double ofLists = 0x1p-23 * Math.sqrt(model.misses * samples.slots) + model.gridError;
+    double ofLists = 0x1p-23 * Math.sqrt(model.overall().misses * samples.slots) + model.overall().gridError;
     slopeRounding = SlotSums.PRODUCT_ROUNDING * Math.sqrt(uncalled * samples.slots) + ofLists;
     levelRounding = SlotSums.ROUNDING * uncalled + ofLists;
   }
@@ -135,6 +135,13 @@ final class RowSums {
       levels += v[i] * v[i] * lengths[i] * lengths[i];
     }
     return columns + Math.sqrt(levels);
+  }
+
+  /** The most that rounding has done to V, given the coefficients of g̃. */
+  double varianceRounding(double[] adjusted) {
+    double gross = grossLength(adjusted);
+    double squares = present.diagonal(slopes);
+    return SlotSums.ROUNDING * squares + SlotSums.PRODUCT_ROUNDING * (gross * gross - squares);
   }
 
   /** The most that rounding has done to the gradient's product with a vector. */

@@ -27,12 +27,6 @@ final class Terms {
   /** A chance falls no further from the null model's, so that a float holds it. */
   private static final float MAX_FALL = 20;
 
-  private static final float[] ONES = new float[Members.MOST];
-
-  static {
-    Arrays.fill(ONES, 1);
-  }
-
   Members members;
   int length;
 
@@ -184,7 +178,7 @@ final class Terms {
 
   /** Adds each member's columns and level, times its factor, to a vector. */
   void addProducts(float[] factors, double[] into) {
-    Floats.addDots(columns, factors, length, partial, into);
+    Floats.addDots(columns, 0, factors, length, partial, into, 0);
     if (samples.levels == 1) {
       into[columns.length] += sum(factors);
     } else {
@@ -195,7 +189,7 @@ final class Terms {
   }
 
   double sum(float[] values) {
-    return dot(values, ONES);
+    return Floats.sum(values, length, partial);
   }
 
   double dot(float[] left, float[] right) {
@@ -321,6 +315,6 @@ final class Terms {
     times(times(remainder, values, first), isChancy, first);
     doubt.add(
         dot(first, first),
-        largest(ifAny, withoutCopies) + (copies == 0 ? 0 : copies * largest(ifCalled, ONES)));
+        largest(ifAny, withoutCopies) + (copies == 0 ? 0 : copies * largest(ifCalled, Floats.ONES)));
   }
 }

@@ -17,7 +17,7 @@ final class TileSummer {
   /** With two vectors each, their sums fit AVX2's registers. */
   static final int LANES_AT_ONCE = 4;
 
-  private static final int TILE_FLOATS = 150_000;
+  private static final int TILE_FLOATS = Integer.getInteger("tile",150000);
 
   /** The slots of a tile. It decides where sums are rounded, so only the design may change it. */
   final int size;

@@ -1,0 +1,110 @@
+package roost.scan.casecontrol;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import roost.scan.stats.LogisticFit;
+import roost.scan.stats.LogisticFit.Fitted;
+import roost.scan.stats.Trait;
+import roost.scan.text.DoubleStore;
+
+/** Makes null models. Thread-safe. */
+final class NullFitter {
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Draft(Fitted fit, float[] odds, Overall overall, float[] listSums, Ranks ranks) {
+    /** Each group of certain samples has a leverage of 1. An outlier that is leaving has too. */
+    boolean isSound() {
+      double leverage = fit.certain().stream().mapToDouble(fit::leverage).sum();
+      return fit.certain().isEmpty() == (ranks.groups() == 0) && Math.abs(leverage - ranks.groups()) < 0.5;
+    }
+  }
+
+  /** About so many for each covariate that needs them. */
+  private static final int WITNESSES = 32;
+
+  private final Samples samples;
+  private final DoubleStore store;
+  private final Runnable progress;
+  private final float[][][] tiles;
+
+  /** A uniform random number for each slot, which its sample's name decides. */
+  private final float[] luck;
+
+  NullFitter(Samples samples, IntFunction<String> names, DoubleStore store, Runnable progress) {
+    this.samples = samples;
+    this.store = store;
+    this.progress = progress;
+    tiles = FloatFit.tiles(samples);
+    luck = new float[samples.slots];
+    for (int slot = 0; slot < luck.length; slot++) {
+      long seed = names.apply(slot).chars().asLongStream().reduce(0, (sum, c) -> sum * 1_000_003 + c);
+      luck[slot] = (float) new SplittableRandom(seed).nextDouble();
+    }
+  }
+
+  /** Raises {@link UncheckedIOException} if it can't be stored. */
+  NullModel fit(Disease disease) {
+    double[] outcomes = disease.outcomes().get();
+    int[] slots = IntStream.range(0, samples.slots).filter(s -> !Double.isNaN(outcomes[s])).toArray();
+    Draft draft =
+        new FloatFit(samples, tiles, outcomes, disease.offsets())
+            .fit(slots, progress)
+            .map(fit -> draft(disease, slots, outcomes, fit))
+            .filter(Draft::isSound)
+            .orElseGet(() -> draft(disease, slots, outcomes, fitInFull(disease, slots, outcomes)));
+    Draws draws = Draws.of(slots, draft.odds(), draft.fit(), luck);
+    return new NullModel(
+        disease,
+        Trait.ofDisease(disease.index(), disease.name(), slots.length, disease.rank()),
+        store(draft.odds(), draft.listSums(), draws.members()),
+        draws.ends(),
+        draft.overall(),
+        draft.ranks(),
+        witnesses(slots, draft),
+        deep(slots, draft.fit()));
+  }
+
+  private Fitted fitInFull(Disease disease, int[] slots, double[] outcomes) {
+    return LogisticFit.fitPhenotype(samples.raw, slots, disease.rank(), outcomes, disease.offsets(), progress);
+  }
+
+  private Draft draft(Disease disease, int[] slots, double[] outcomes, Fitted fit) {
+    float[] odds = new float[samples.slots];
+    for (int i = 0; i < slots.length; i++) {
+      boolean isCase = outcomes[slots[i]] > 0;
+      odds[slots[i]] = fit.certain().get(i) ? Odds.ofCertain(isCase, fit.leverage(i)) : Odds.of(isCase, fit.logOdds()[i]);
+    }
+    Overall overall = new Overall(samples, odds);
+    float[] listSums = new ListTotals(samples).sumEachList(odds, overall.grid);
+    int clear = overall.addUp(listSums);
+    return new Draft(fit, odds, overall, listSums, Ranks.of(disease, samples, slots, odds, clear, progress));
+  }
+
+  private int[] witnesses(int[] slots, Draft draft) {
+    int lost = draft.ranks().slopes() - draft.ranks().varyingSlopes();
+    double chance = (double) WITNESSES * lost / draft.fit().certain().cardinality();
+    return draft.fit().certain().stream().map(i -> slots[i]).filter(slot -> luck[slot] < chance).toArray();
+  }
+
+  private static NullModel.Deep deep(int[] slots, Fitted fit) {
+    int[] places =
+        IntStream.range(0, slots.length)
+            .filter(i -> Math.abs(fit.logOdds()[i]) > Odds.DEPTH && !fit.certain().get(i))
+            .toArray();
+    return new NullModel.Deep(
+        Arrays.stream(places).map(i -> slots[i]).toArray(),
+        Arrays.stream(places).mapToDouble(i -> Math.abs(fit.logOdds()[i]) - Odds.DEPTH).toArray());
+  }
+
+  private NullModel.Stored store(float[] odds, float[] listSums, float[] members) {
+    long bytes = Float.BYTES * ((long) odds.length + listSums.length + members.length);
+    try {
+      return new NullModel.Stored(store.add(odds), store.add(listSums), store.add(members), bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
