@@ -1,6 +1,8 @@
 package roost.scan.casecontrol;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * The null model's information among a row's called samples, as a draw estimates it, and the
@@ -9,6 +11,9 @@ import java.util.Arrays;
 final class CalledColumns {
   /** What the uncalled take away in a direction is doubted by so many of its standard errors. */
   private static final double STANDARD_ERRORS = 8;
+
+  /** In standard deviations. It only guides a guess. */
+  private static final double APART = 0.1;
 
   final Information information;
 
@@ -71,6 +76,34 @@ final class CalledColumns {
     hearWitnesses(row, 1 + margin);
     information.add(1, byChance);
     return true;
+  }
+
+  /**
+   * The usable slots at which a covariate that was left out differs from what the others predict.
+   */
+  BitSet outsiders(Row row) {
+    BitSet outside = new BitSet();
+    double[] direction = samples.newVector();
+    int level =
+        IntStream.range(information.columns, free.length)
+            .filter(i -> free[i])
+            .findFirst()
+            .orElse(information.columns);
+    for (int j = 0; j < samples.slopes; j++) {
+      if (!solver.keeps(j)) {
+        solver.adjusted(j, direction);
+        for (int slot = 0; slot < samples.slots; slot++) {
+          double left = direction[level];
+          for (int k = 0; k <= j; k++) {
+            left += direction[k] * samples.design.covariate(slot, k);
+          }
+          if (Math.abs(left) > APART && row.lane().has(slot)) {
+            outside.set(slot);
+          }
+        }
+      }
+    }
+    return outside;
   }
 
   private void setLeast(Row row, double timesUncalled) {

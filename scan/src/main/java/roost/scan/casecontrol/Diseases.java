@@ -3,7 +3,6 @@ package roost.scan.casecontrol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Trait;

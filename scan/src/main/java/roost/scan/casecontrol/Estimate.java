@@ -72,16 +72,17 @@ final class Estimate {
       terms.predict(direction, terms.adjusted);
       addVariance(terms);
       if (terms.listed) {
- listedVariance = drawnVariance;
-} else {
+        listedVariance = drawnVariance;
+      } else {
         doubt(terms, ofScore, ofVariance);
       }
     }
+    double gross = sums.grossLength(direction);
     double left = STEPS_LEFT * fit.stepLength;
     unfinishedScore = left * (Math.sqrt(inexactWeights) + fit.stepMove * Math.sqrt(variance) / 2);
     scoreError = ofScore.figure() + rounding(direction) + unfinishedScore;
     double bent = fit.stepMove * fit.stepMove * variance + inexactWeights;
-    double rounded = fit.tangent.slope() * sums.varianceRounding(direction);
+    double rounded = SlotSums.ROUNDING * (1.5 * fit.tangent.slope() * gross * gross + variance);
     varianceError = ofVariance.figure() + rounded + errorAlong(exposure) + bent;
     double unlistedShare = Math.abs(1 - listedVariance / variance);
     unlistedError = ofVariance.figure() + rounded + inexactWeights + unlistedShare * varianceError;
@@ -161,10 +162,10 @@ final class Estimate {
     return doubt.figure() + rounding(direction) + unfinished;
   }
 
+  /** The remainder's sums have half as many terms in a float as those of the quadratic part. */
   private double rounding(double[] along) {
     double moved = fit.tangent.slope() * fit.travelled;
-    return sums.gradientRounding(along)
-        + 2 * SlotSums.PRODUCT_ROUNDING * sums.grossLength(along) * moved;
+    return sums.gradientRounding(along) + 1.5 * SlotSums.ROUNDING * sums.grossLength(along) * moved;
   }
 
   /** The error figure of the logarithm of the chance of the listed carriers' outcomes. */

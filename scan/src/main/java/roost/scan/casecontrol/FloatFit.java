@@ -157,7 +157,11 @@ final class FloatFit {
     int end = Math.min(samples.slots, (tile + 1) * MOST);
     for (int from = tile * MOST, to; from < end; from = to) {
       to = Math.min(end, samples.design.endOfLevel(from));
-      Arrays.fill(scratch, from - tile * MOST, to - tile * MOST, (float) vector[samples.slopes + 1 + samples.design.level(from)]);
+      Arrays.fill(
+          scratch,
+          from - tile * MOST,
+          to - tile * MOST,
+          (float) vector[samples.slopes + 1 + samples.design.level(from)]);
     }
     Floats.combine(tiles[tile], vector, columnsUsed, scratch, MOST);
   }
@@ -175,7 +179,9 @@ final class FloatFit {
     }
   }
 
-  /** The log odds come from doubles, since rows can't correct what isn't in the covariates' span. */
+  /**
+   * The log odds come from doubles, since rows can't correct what isn't in the covariates' span.
+   */
   private Fitted finish(int[] slots) {
     double[] last = new double[step.length - 1];
     for (int i = 0; i < last.length; i++) {

@@ -8,9 +8,11 @@ import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LT;
 
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -24,7 +26,11 @@ final class Floats {
           ? FloatVector.SPECIES_512
           : FloatVector.SPECIES_PREFERRED;
   static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
+  static final VectorSpecies<Double> DOUBLES = FLOATS.withLanes(double.class);
   static final int LANES = FLOATS.length();
+
+  private static final VectorSpecies<Float> HALF =
+      FLOATS.withShape(VectorShape.forBitSize(Math.max(Long.SIZE, FLOATS.vectorBitSize() / 2)));
 
   /** Exponents are held within this. */
   static final float LIMIT = 80;
@@ -121,6 +127,21 @@ final class Floats {
     }
   }
 
+  /** Adds multiples of floats to doubles. */
+  static void addWidened(double[] into, int to, double times, float[] values, int from, int count) {
+    int i = 0;
+    DoubleVector factor = DoubleVector.broadcast(DOUBLES, times);
+    for (; i + HALF.length() <= count; i += DOUBLES.length()) {
+      DoubleVector widened =
+          (DoubleVector)
+              fromArray(HALF, values, from + i).convertShape(VectorOperators.F2D, DOUBLES, 0);
+      widened.fma(factor, DoubleVector.fromArray(DOUBLES, into, to + i)).intoArray(into, to + i);
+    }
+    for (; i < count; i++) {
+      into[to + i] = Math.fma(times, values[from + i], into[to + i]);
+    }
+  }
+
   static void multiply(float[] left, float[] right, float[] into, int length) {
     for (int i = 0; i < length; i += LANES) {
       fromArray(FLOATS, left, i).mul(fromArray(FLOATS, right, i)).intoArray(into, i);
@@ -133,7 +154,13 @@ final class Floats {
    * @param partial room for four strips
    */
   static void addDots(
-      float[][] columns, int first, float[] values, int length, float[] partial, double[] sums, int at) {
+      float[][] columns,
+      int first,
+      float[] values,
+      int length,
+      float[] partial,
+      double[] sums,
+      int at) {
     int j = first;
     for (; j + 4 <= columns.length; j += 4) {
       for (int lane = 0; lane < STRIP; lane += LANES) {

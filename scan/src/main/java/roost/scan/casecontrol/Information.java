@@ -2,17 +2,16 @@ package roost.scan.casecontrol;
 
 import static jdk.incubator.vector.DoubleVector.broadcast;
 import static jdk.incubator.vector.DoubleVector.fromArray;
+import static roost.scan.casecontrol.Floats.DOUBLES;
 
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * A matrix Σwxxᵀ, where x is the covariates, then the genotype, then an indicator for each level.
  * Vectors have that order too. Levels share no sample, so each needs just one row.
  */
 final class Information {
-  private static final VectorSpecies<Double> DOUBLES = Floats.FLOATS.withLanes(double.class);
   private static final int LANES = DOUBLES.length();
 
   /** The covariates and the genotype. */

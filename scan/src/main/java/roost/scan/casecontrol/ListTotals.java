@@ -104,17 +104,17 @@ final class ListTotals {
   void change(int[] lists, BitSet wanted, float[] all, int[] starts) {
     for (int list : lists) {
       double sign = wanted.get(list) ? 1 : -1;
-      add(0, sign, all, starts[list], shared);
+      Floats.addWidened(sums, 0, sign, all, starts[list], shared);
       int[] cells = samples.cells[list];
       for (int cell = 0; cell < cells.length; cell++) {
-        add(levelAt(cells[cell]), sign, all, starts[list] + levelAt(cell), slopes + BESIDE_SLOPES);
+        Floats.addWidened(
+            sums,
+            levelAt(cells[cell]),
+            sign,
+            all,
+            starts[list] + levelAt(cell),
+            slopes + BESIDE_SLOPES);
       }
-    }
-  }
-
-  private void add(int to, double sign, float[] all, int from, int count) {
-    for (int i = 0; i < count; i++) {
-      sums[to + i] += sign * all[from + i];
     }
   }
 

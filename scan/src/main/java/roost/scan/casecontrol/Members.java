@@ -1,6 +1,7 @@
 package roost.scan.casecontrol;
 
 import java.util.Arrays;
+import jdk.incubator.vector.FloatVector;
 
 /** Some samples of one disease, as its null model has them, with an array for each quantity. */
 final class Members {
@@ -35,6 +36,7 @@ final class Members {
   final int[] present;
 
   final int[] uncalled;
+  private final int[] starts;
   long markedFor = -1;
   int count;
 
@@ -45,6 +47,7 @@ final class Members {
     int room = Floats.roundUp(capacity, Floats.STRIP);
     slots = new int[room];
     levels = new int[room];
+    starts = new int[room];
     kinds = new int[room];
     covariates = new float[samples.slopes][room];
     odds = new float[room];
@@ -60,7 +63,7 @@ final class Members {
   }
 
   static long bytesEach(Samples samples) {
-    return Float.BYTES * (samples.slopes + 12L);
+    return Float.BYTES * (samples.slopes + 13L);
   }
 
   /** Fills in all else for the first slots. */
@@ -71,12 +74,14 @@ final class Members {
     // Short loops keep many fetches under way at once.
     for (int i = 0; i < size; i++) {
       odds[i] = oddsBySlot[slots[i]];
+      starts[i] = slots[i] * samples.slopes;
       levels[i] = samples.design.level(slots[i]);
     }
-    for (int j = 0; j < covariates.length; j++) {
-      float[] column = covariates[j];
-      for (int i = 0; i < size; i++) {
-        column[i] = samples.covariates[slots[i] * samples.slopes + j];
+    Arrays.fill(starts, size, length, 0);
+    for (int i = 0; i < length; i += Floats.LANES) {
+      for (int j = 0; j < covariates.length; j++) {
+        FloatVector.fromArray(Floats.FLOATS, samples.covariates, j, starts, i)
+            .intoArray(covariates[j], i);
       }
     }
     for (int i = 0; i < size; i++) {
@@ -87,6 +92,7 @@ final class Members {
       excess[i] = model.excess(slots[i]);
       depth[i] = chance[i] > 0 ? 0.69f * Math.abs(Math.getExponent(against)) + excess[i] : 1e9f;
     }
+    Arrays.fill(present, size, length, 0);
     Arrays.fill(chance, size, length, 0);
     Arrays.fill(weight, size, length, 0);
   }

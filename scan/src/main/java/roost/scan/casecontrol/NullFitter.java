@@ -18,7 +18,8 @@ final class NullFitter {
     /** Each group of certain samples has a leverage of 1. An outlier that is leaving has too. */
     boolean isSound() {
       double leverage = fit.certain().stream().mapToDouble(fit::leverage).sum();
-      return fit.certain().isEmpty() == (ranks.groups() == 0) && Math.abs(leverage - ranks.groups()) < 0.5;
+      return fit.certain().isEmpty() == (ranks.groups() == 0)
+          && Math.abs(leverage - ranks.groups()) < 0.5;
     }
   }
 
@@ -40,7 +41,8 @@ final class NullFitter {
     tiles = FloatFit.tiles(samples);
     luck = new float[samples.slots];
     for (int slot = 0; slot < luck.length; slot++) {
-      long seed = names.apply(slot).chars().asLongStream().reduce(0, (sum, c) -> sum * 1_000_003 + c);
+      long seed =
+          names.apply(slot).chars().asLongStream().reduce(0, (sum, c) -> sum * 1_000_003 + c);
       luck[slot] = (float) new SplittableRandom(seed).nextDouble();
     }
   }
@@ -48,7 +50,8 @@ final class NullFitter {
   /** Raises {@link UncheckedIOException} if it can't be stored. */
   NullModel fit(Disease disease) {
     double[] outcomes = disease.outcomes().get();
-    int[] slots = IntStream.range(0, samples.slots).filter(s -> !Double.isNaN(outcomes[s])).toArray();
+    int[] slots =
+        IntStream.range(0, samples.slots).filter(s -> !Double.isNaN(outcomes[s])).toArray();
     Draft draft =
         new FloatFit(samples, tiles, outcomes, disease.offsets())
             .fit(slots, progress)
@@ -63,30 +66,39 @@ final class NullFitter {
         draws.ends(),
         draft.overall(),
         draft.ranks(),
+        new Redundancies(samples.slots),
         witnesses(slots, draft),
         deep(slots, draft.fit()));
   }
 
   private Fitted fitInFull(Disease disease, int[] slots, double[] outcomes) {
-    return LogisticFit.fitPhenotype(samples.raw, slots, disease.rank(), outcomes, disease.offsets(), progress);
+    return LogisticFit.fitPhenotype(
+        samples.raw, slots, disease.rank(), outcomes, disease.offsets(), progress);
   }
 
   private Draft draft(Disease disease, int[] slots, double[] outcomes, Fitted fit) {
     float[] odds = new float[samples.slots];
     for (int i = 0; i < slots.length; i++) {
       boolean isCase = outcomes[slots[i]] > 0;
-      odds[slots[i]] = fit.certain().get(i) ? Odds.ofCertain(isCase, fit.leverage(i)) : Odds.of(isCase, fit.logOdds()[i]);
+      odds[slots[i]] =
+          fit.certain().get(i)
+              ? Odds.ofCertain(isCase, fit.leverage(i))
+              : Odds.of(isCase, fit.logOdds()[i]);
     }
     Overall overall = new Overall(samples, odds);
     float[] listSums = new ListTotals(samples).sumEachList(odds, overall.grid);
     int clear = overall.addUp(listSums);
-    return new Draft(fit, odds, overall, listSums, Ranks.of(disease, samples, slots, odds, clear, progress));
+    return new Draft(
+        fit, odds, overall, listSums, Ranks.of(disease, samples, slots, odds, clear, progress));
   }
 
   private int[] witnesses(int[] slots, Draft draft) {
     int lost = draft.ranks().slopes() - draft.ranks().varyingSlopes();
     double chance = (double) WITNESSES * lost / draft.fit().certain().cardinality();
-    return draft.fit().certain().stream().map(i -> slots[i]).filter(slot -> luck[slot] < chance).toArray();
+    return draft.fit().certain().stream()
+        .map(i -> slots[i])
+        .filter(slot -> luck[slot] < chance)
+        .toArray();
   }
 
   private static NullModel.Deep deep(int[] slots, Fitted fit) {

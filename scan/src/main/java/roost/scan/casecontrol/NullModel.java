@@ -12,8 +12,18 @@ import roost.scan.text.DoubleStore.StoredFloats;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record NullModel(
-    Disease disease, Trait trait, Stored stored, int[] drawEnds, Overall overall, Ranks ranks, int[] witnesses, Deep deep) {
-  /** Each slot's {@link Odds}, the sums of {@link ListTotals}, and the members of the {@link Draws}. */
+    Disease disease,
+    Trait trait,
+    Stored stored,
+    int[] drawEnds,
+    Overall overall,
+    Ranks ranks,
+    Redundancies redundancies,
+    int[] witnesses,
+    Deep deep) {
+  /**
+   * Each slot's {@link Odds}, the sums of {@link ListTotals}, and the members of the {@link Draws}.
+   */
   record Stored(StoredFloats odds, StoredFloats listSums, StoredFloats members, long bytes) {}
 
   /** The slots whose log odds pass {@link Odds#DEPTH}, and by how much. */

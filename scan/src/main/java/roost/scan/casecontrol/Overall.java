@@ -45,7 +45,9 @@ final class Overall {
     spread = new Information(samples);
   }
 
-  /** Sets the spread from all lists' sums, and returns the covariates that are more than rounding. */
+  /**
+   * Sets the spread from all lists' sums, and returns the covariates that are more than rounding.
+   */
   int addUp(float[] listSums) {
     BitSet all = new BitSet();
     all.set(0, samples.lists.size());
@@ -63,8 +65,11 @@ final class Overall {
     Arrays.fill(wanted, 0, spread.columns, false);
     solver.matrix.set(spread);
     solver.factor(wanted);
-    double weight = IntStream.range(spread.columns, spread.size).mapToDouble(spread::diagonal).sum();
-    Arrays.setAll(spread.values, i -> i < spread.columns * spread.stride ? solver.matrix.values[i] / weight : 0);
+    double weight =
+        IntStream.range(spread.columns, spread.size).mapToDouble(spread::diagonal).sum();
+    Arrays.setAll(
+        spread.values,
+        i -> i < spread.columns * spread.stride ? solver.matrix.values[i] / weight : 0);
     return clear;
   }
 

@@ -8,7 +8,6 @@ import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Tier;
 import roost.scan.stats.Saddlepoint;
-import roost.scan.sums.Calls;
 
 /**
  * Tests a row on ever larger draws, and at last on everyone, until its error figures fit the
@@ -75,6 +74,7 @@ final class QuickTest {
   boolean test(Row row, Result result) {
     tier = Tier.DRAWN;
     warm = false;
+    draw.clear();
     if (!climb(row, this::tryScore)) {
       return false;
     }
@@ -95,17 +95,15 @@ final class QuickTest {
 
   private boolean climb(Row row, ToDoubleFunction<Row> attempt) {
     int size = 0;
-    while (Draws.SMALLEST << size < MEMBERS_PER_COLUMN * reached.length) {
+    double share = Math.min(1, 3.0 * sums.count / row.model().trait().usable());
+    while (Math.scalb(share * Draws.SMALLEST, size) < MEMBERS_PER_COLUMN * reached.length) {
       size++;
     }
-    while (size < row.model().drawEnds().length) {
+    while (size < row.model().drawEnds().length && isWorthDrawing(row, size)) {
       draw.take(row, size);
       double excess = called.set(row, draw) ? attempt.applyAsDouble(row) : FAILED;
       if (excess <= 1) {
-        if (hasRank(row, false)) {
-          return true;
-        }
-        break;
+        return hasRank(row);
       }
       // Figures fall about as the size to the power of 2/3.
       int doublings =
@@ -114,7 +112,12 @@ final class QuickTest {
     }
     tier = Tier.EVERYONE;
     return samples.raw.withRoom(draw.bytesOfEveryone(), progress, () -> tryEveryone(row, attempt))
-        && hasRank(row, true);
+        && hasRank(row);
+  }
+
+  /** A draw is from all of a disease's samples, and few of them may be the row's. */
+  private boolean isWorthDrawing(Row row, int size) {
+    return 2L * Draws.SMALLEST << size < sums.count + row.genotype().calls.missing().size();
   }
 
   private boolean tryEveryone(Row row, ToDoubleFunction<Row> attempt) {
@@ -124,23 +127,21 @@ final class QuickTest {
     return fits;
   }
 
-  /**
-   * Whether all that the fit left out is redundant. Sums can't tell a small pivot from none, but
-   * the called samples have no more rank than a set that holds them.
-   */
-  private boolean hasRank(Row row, boolean atAnyCost) {
+  /** Whether all that the fit left out is redundant. */
+  private boolean hasRank(Row row) {
     NullModel model = row.model();
     slopes = called.slopes + called.witnessedSlopes;
     if (called.slopes != model.ranks().varyingSlopes() && called.witnessedSlopes != 0) {
       return false;
     }
-    Calls calls = row.genotype().calls;
     return slopes == model.ranks().slopes()
-        || slopes == samples.raw.slopesAmong(calls.lists(), row.lane(), progress)
-        || (atAnyCost
-            && slopes
-                == samples.raw.slopesAmong(
-                    row.lane().usable(calls.calledSlots(samples.lists)), progress));
+        || model
+            .redundancies()
+            .confirm(
+                row.genotype().calls.calledSlots(samples.lists),
+                slopes,
+                () -> called.outsiders(row),
+                set -> samples.raw.slopesAmong(row.lane().usable(set), progress));
   }
 
   private double tryScore(Row row) {

@@ -1,8 +1,6 @@
 package roost.scan.casecontrol;
 
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.stream.IntStream;
 
 /**
  * How many covariates aren't redundant in a disease's null model.
@@ -13,14 +11,18 @@ import java.util.stream.IntStream;
  */
 record Ranks(int slopes, int varyingSlopes, int groups) {
   /** Takes the covariates that are more than rounding in its sums. */
-  static Ranks of(Disease disease, Samples samples, int[] slots, float[] odds, int clear, Runnable progress) {
+  static Ranks of(
+      Disease disease, Samples samples, int[] slots, float[] odds, int clear, Runnable progress) {
     int[] varying = Arrays.stream(slots).filter(slot -> Odds.varies(odds[slot])).toArray();
     int levels = levels(samples, slots);
     boolean spanned = clear == samples.raw.columns() || clear + levels == disease.rank();
     int slopes = spanned ? clear : samples.raw.slopesAmong(slots, progress);
     int varyingSlopes =
-        slopes == clear || varying.length == slots.length ? slopes : samples.raw.slopesAmong(varying, progress);
-    return new Ranks(slopes, varyingSlopes, slopes - varyingSlopes + levels - levels(samples, varying));
+        slopes == clear || varying.length == slots.length
+            ? slopes
+            : samples.raw.slopesAmong(varying, progress);
+    return new Ranks(
+        slopes, varyingSlopes, slopes - varyingSlopes + levels - levels(samples, varying));
   }
 
   private static int levels(Samples samples, int[] slots) {

@@ -4,6 +4,7 @@ import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import roost.scan.stats.FewCarriers;
 import roost.scan.sums.CarrierLister;
@@ -45,7 +46,8 @@ final class RowDraw {
 
   void take(Row row, int draw) {
     size = Draws.SMALLEST << draw;
-    listCarriers(row, (int) size);
+    // Up to here, listing the carriers costs less than a draw that has enough of them.
+    listCarriers(row, (int) Math.max(2 * size, Math.sqrt(32.0 * samples.slots)));
     for (int smaller = 0; smaller <= draw; smaller++) {
       for (Members members : row.lane().addedBy(smaller)) {
         addDrawn(row, members);
@@ -58,11 +60,12 @@ final class RowDraw {
     size = Double.POSITIVE_INFINITY;
     listCarriers(row, samples.slots / 8);
     float[] odds = row.lane().odds;
-    for (int slot = 0; slot < samples.slots; ) {
-      Members members = new Members(samples, Members.MOST);
+    BitSet present = samples.lists.slotsOf(row.genotype().calls.lists());
+    for (int slot = present.nextSetBit(0); slot >= 0; ) {
+      Members members = nextMembers();
       int count = 0;
-      for (; slot < samples.slots && count < Members.MOST; slot++) {
-        if (Odds.varies(odds[slot]) && bits.isPresent(slot, row.bit())) {
+      for (; slot >= 0 && count < Members.MOST; slot = present.nextSetBit(slot + 1)) {
+        if (Odds.varies(odds[slot])) {
           members.slots[count++] = slot;
         }
       }
@@ -71,22 +74,24 @@ final class RowDraw {
     }
   }
 
+  /** Must come between one row and the next. */
   void clear() {
     terms.clear();
+    cut = 0;
   }
 
   private void listCarriers(Row row, int most) {
-    clear();
-    cut = sums.copies() <= 2 * FewCarriers.MOST ? 1 : row.genotype().cutFor(most, lister);
+    int wanted = sums.copies() <= 2 * FewCarriers.MOST ? 1 : row.genotype().cutFor(most, lister);
+    if (wanted == cut) {
+      terms.removeIf(some -> !some.listed);
+      terms.forEach(some -> some.start(some.members, true));
+      return;
+    }
+    terms.clear();
+    cut = wanted;
     Listed list = row.genotype().reaching(cut, lister);
-    float[] odds = row.lane().odds;
     for (int at = list.from(); at < list.to(); ) {
-      int place = terms.size();
-      Members members =
-          place < spareMembers.size()
-              ? spareMembers.get(place)
-              : new Members(samples, Members.MOST);
-      keep(spareMembers, place, members);
+      Members members = nextMembers();
       Terms added = nextTerms(members);
       int count = 0;
       for (; at < list.to() && count < Members.MOST; at++) {
@@ -95,15 +100,24 @@ final class RowDraw {
           added.genotype[count++] = list.units()[at] / (float) UNITS_PER_COPY;
         }
       }
-      members.load(samples, row.model(), odds, count);
+      members.load(samples, row.model(), row.lane().odds, count);
       added.start(members, true);
       for (int i = 0; i < added.length; i++) {
         added.present[i] = i < count && members.odds[i] != 0 ? 1 : 0;
         added.called[i] = isSilent(members, i) || members.weight[i] == 0 ? 0 : 1;
       }
+      Arrays.fill(members.uncalled, 0, added.length, 0);
       Arrays.fill(added.chancy, 0, added.length, 0);
       Arrays.fill(added.isChancy, 0, added.length, 0);
     }
+  }
+
+  private Members nextMembers() {
+    int place = terms.size();
+    Members next =
+        place < spareMembers.size() ? spareMembers.get(place) : new Members(samples, Members.MOST);
+    keep(spareMembers, place, next);
+    return next;
   }
 
   private Terms nextTerms(Members members) {
@@ -147,11 +161,13 @@ final class RowDraw {
   }
 
   /** A silent level counts as uncalled, but the gradient still has its residuals. */
-  void removeSilentResiduals(Row row, Terms some) {
+  void removeSilentResiduals(Row row, Terms some, float known) {
     Members members = some.members;
     for (int i = 0; sums.silentLevels > 0 && i < members.count; i++) {
       if (isSilent(members, i) && (members.uncalled[i] & row.bit()) == 0) {
-        some.remainder[i] += (float) (some.present[i] * Odds.residual(members.odds[i]));
+        some.remainder[i] +=
+            (float)
+                (some.present[i] * (Odds.residual(members.odds[i]) - known * members.weight[i]));
       }
     }
   }
@@ -159,6 +175,10 @@ final class RowDraw {
   /** About how many samples were drawn, or infinity for everyone. */
   double size() {
     return size;
+  }
+
+  boolean isByChance() {
+    return Double.isFinite(size);
   }
 
   boolean listsAllCarriers() {

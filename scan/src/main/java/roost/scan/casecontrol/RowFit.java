@@ -3,6 +3,7 @@ package roost.scan.casecontrol;
 import static roost.scan.stats.Vectors.dot;
 
 import java.util.Arrays;
+import roost.scan.stats.Vectors;
 
 /**
  * Newton's method on a row's likelihood: its exact quadratic part, and the remainder that a draw
@@ -14,6 +15,9 @@ final class RowFit {
 
   /** In log odds. */
   private static final double MAX_MOVE = 3;
+
+  /** If all log odds move further, it pays to sum what that does to the uncalled exactly. */
+  private static final double LARGE_SHIFT = 0.6;
 
   /** The share of its spread that the smallest draw needs a row to keep, in every direction. */
   private static final double LEAST_COVER = 0.4;
@@ -135,13 +139,16 @@ final class RowFit {
       coefficients[i] += share * step[i];
     }
     travelled += Math.abs(share) * sums.grossLength(step);
-    tangent = Tangent.at(row.model().overall().typicalChance, meanShift());
+    double shift = meanShift();
+    tangent = Tangent.at(row.model().overall().typicalChance, shift);
+    boolean shifted = sums.hasGaps && Math.abs(shift) > LARGE_SHIFT && draw.isByChance();
+    float known = shifted ? (float) (tangent.constant() + tangent.slope() * shift) : 0;
     Information matrix = solver.matrix;
     matrix.clear();
     matrix.add(tangent.slope(), called.information);
     for (Terms terms : draw.terms) {
-      terms.advance((float) share, tangent, sums.hasGaps ? 1 : 0);
-      draw.removeSilentResiduals(row, terms);
+      terms.advance((float) share, tangent, sums.hasGaps ? 1 : 0, known);
+      draw.removeSilentResiduals(row, terms, known);
       terms.addChanges((float) tangent.slope(), terms.listed ? 0 : band, matrix, sample);
     }
     coverage.matrix.set(matrix);
@@ -154,6 +161,9 @@ final class RowFit {
       penalty.apply(solver, called.free);
     }
     setGradient();
+    if (shifted) {
+      Vectors.addScaled(gradient, known, sums.uncalledWeights(row));
+    }
     return true;
   }
 
@@ -209,7 +219,8 @@ final class RowFit {
     for (int i = genotype + 1; i < step.length; i++) {
       weight += called.free[i] ? coverage.matrix.diagonal(i) : 0;
     }
-    coverage.matrix.add(-weight * LEAST_COVER * Draws.SMALLEST / draw.size(), row.model().overall().spread);
+    coverage.matrix.add(
+        -weight * LEAST_COVER * Draws.SMALLEST / draw.size(), row.model().overall().spread);
     coverage.factor(called.free);
     return coverage.keptSlopes() == called.slopes;
   }

@@ -3,6 +3,7 @@ package roost.scan.casecontrol;
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.Arrays;
+import roost.scan.sums.Listed;
 
 /** A row's counts, and the quadratic part of its likelihood around the null model. It is reused. */
 final class RowSums {
@@ -35,6 +36,7 @@ final class RowSums {
   private final int slopes;
   private final double[] lengths;
   private final int[] calledByLevel;
+  private double[] uncalledWeights = {};
   private double scoreRounding;
   private double slopeRounding;
   private double levelRounding;
@@ -79,6 +81,7 @@ final class RowSums {
 
   void setProducts(ListTotals totals, PanelSums.OfVariant sums, int lane, NullModel model) {
     totals.copyTo(present, gradient);
+    uncalledWeights = new double[0];
     SlotSums carriers = sums.carriers;
     filler = sums.common ? (float) (copies() / count) : 0;
     double perUnit = 1.0 / UNITS_PER_COPY;
@@ -98,16 +101,37 @@ final class RowSums {
     setGenotypeProduct(slopes, squares);
     gradient[slopes] = carriers.total(SlotSums.SCORE, lane) * perUnit;
     for (int i = 0; i < lengths.length; i++) {
-      double byGrid = i == slopes ? 0 : model.overall().gridError / SlotSums.PRODUCT_ROUNDING;
+      double byGrid = i == slopes ? 0 : model.overall().gridError / SlotSums.ROUNDING;
       lengths[i] = Math.sqrt(present.diagonal(i) + byGrid);
     }
 
     scoreRounding = SlotSums.ROUNDING * carriers.total(SlotSums.SCORE_SIZE, lane) * perUnit;
     // Σ|rx| ≤ √(Σ|r| Σx²), and no covariate's squares add up to more than the slots.
     double uncalled = sums.uncalled.total(SlotSums.SCORE_SIZE, lane);
-    double ofLists = 0x1p-23 * Math.sqrt(model.overall().misses * samples.slots) + model.overall().gridError;
-    slopeRounding = SlotSums.PRODUCT_ROUNDING * Math.sqrt(uncalled * samples.slots) + ofLists;
+    double ofLists =
+        0x1p-23 * Math.sqrt(model.overall().misses * samples.slots) + model.overall().gridError;
+    slopeRounding = SlotSums.ROUNDING * Math.sqrt(uncalled * samples.slots) + ofLists;
     levelRounding = SlotSums.ROUNDING * uncalled + ofLists;
+  }
+
+  /** Σwx over the uncalled samples, made on first use. */
+  double[] uncalledWeights(Row row) {
+    if (uncalledWeights.length == 0) {
+      uncalledWeights = samples.newVector();
+      Listed missing = row.genotype().calls.missing();
+      float[] odds = new float[missing.size()];
+      for (int i = 0; i < odds.length; i++) {
+        odds[i] = row.lane().odds[missing.slots()[missing.from() + i]];
+      }
+      for (int i = 0; i < odds.length; i++) {
+        int slot = missing.slots()[missing.from() + i];
+        double weight = Odds.weight(odds[i]);
+        Floats.addWidened(uncalledWeights, 0, weight, samples.covariates, slot * slopes, slopes);
+        uncalledWeights[slopes] += weight * filler;
+        uncalledWeights[slopes + 1 + samples.design.level(slot)] += weight;
+      }
+    }
+    return uncalledWeights;
   }
 
   private void setGenotypeProduct(int row, double value) {
@@ -135,13 +159,6 @@ final class RowSums {
       levels += v[i] * v[i] * lengths[i] * lengths[i];
     }
     return columns + Math.sqrt(levels);
-  }
-
-  /** The most that rounding has done to V, given the coefficients of g̃. */
-  double varianceRounding(double[] adjusted) {
-    double gross = grossLength(adjusted);
-    double squares = present.diagonal(slopes);
-    return SlotSums.ROUNDING * squares + SlotSums.PRODUCT_ROUNDING * (gross * gross - squares);
   }
 
   /** The most that rounding has done to the gradient's product with a vector. */

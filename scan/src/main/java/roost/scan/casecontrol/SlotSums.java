@@ -24,78 +24,69 @@ final class SlotSums {
   static final int FACTORS = 7;
   static final int KINDS = 8;
 
+  private static final int OF_LEVEL = KINDS - COUNT;
+
   /** Floats take so many terms before their sum moves to a double. */
   static final int RUN = 64;
 
-  private static final int PRODUCT_RUN = 1024;
-
-  /** The most that rounding does to those sums, as a share of the sum of their terms' sizes. */
+  /** The most that rounding does to such a sum, as a share of the sum of its terms' sizes. */
   static final double ROUNDING = (RUN + 8) * 0x1p-24;
 
-  static final double PRODUCT_ROUNDING = (PRODUCT_RUN + 8) * 0x1p-24;
-
-  /** For each lane, the latest terms of the covariates' sums. */
-  final float[] recent;
-
-  private final int slopes;
+  /** A whole strip, unless the panels are so narrow that most of it would be waste. */
   private final int lanes;
-  private final double[] products;
+
+  /** The lanes of each kind and then of each covariate, over all levels. */
   private final double[] totals;
-  private int terms;
+
+  private final double[] byLevel;
 
   SlotSums(Samples samples, int width) {
-    slopes = samples.slopes;
-    lanes = Floats.roundUp(width, TileSummer.LANES_AT_ONCE);
-    recent = new float[lanes * TileSummer.stride(slopes)];
-    products = new double[lanes * slopes];
-    totals = new double[lanes * (COUNT + (KINDS - COUNT) * samples.levels)];
+    lanes = width <= TileSummer.NARROW ? width : STRIP;
+    totals = new double[(KINDS + samples.slopes) * lanes];
+    byLevel = new double[samples.levels == 1 ? 0 : samples.levels * OF_LEVEL * lanes];
   }
 
   long bytes() {
-    return (long) Float.BYTES * recent.length
-        + (long) Double.BYTES * (products.length + totals.length);
+    return (long) Double.BYTES * (totals.length + byLevel.length);
   }
 
   void clear() {
-    Arrays.fill(products, 0);
     Arrays.fill(totals, 0);
-    Arrays.fill(recent, 0);
-    terms = 0;
+    Arrays.fill(byLevel, 0);
   }
 
-  /** Takes a strip of each kind of sum, over a run of slots whose products have been added. */
-  void addRun(float[] strips, int level, int count) {
-    for (int kind = 0; kind < KINDS; kind++) {
-      for (int lane = 0, at = at(kind, level); lane < lanes; lane++) {
-        totals[at + lane] += strips[kind * STRIP + lane];
-      }
-    }
-    terms += count;
-    if (terms + RUN > PRODUCT_RUN) {
-      for (int lane = 0; lane < lanes; lane++) {
-        for (int j = 0; j < slopes; j++) {
-          products[lane * slopes + j] = product(j, lane);
-        }
-      }
-      Arrays.fill(recent, 0);
-      terms = 0;
+  /** Takes the strips of a run of slots. */
+  void addRun(float[] strips, int level) {
+    add(totals, 0, strips, 0, totals.length);
+    if (byLevel.length > 0) {
+      add(byLevel, level * OF_LEVEL * lanes, strips, COUNT * STRIP, OF_LEVEL * lanes);
     }
   }
 
-  private int at(int kind, int level) {
-    return lanes * (kind < COUNT ? kind : kind + (KINDS - COUNT) * level);
+  private void add(double[] into, int to, float[] strips, int from, int count) {
+    if (lanes == STRIP) {
+      Floats.addWidened(into, to, 1, strips, from, count);
+      return;
+    }
+    for (int lane = 0; lane < lanes; lane++) {
+      for (int i = lane, at = from + lane; i < count; i += lanes, at += STRIP) {
+        into[to + i] += strips[at];
+      }
+    }
   }
 
   double total(int kind, int lane) {
-    return ofLevel(kind, 0, lane);
+    return totals[kind * lanes + lane];
   }
 
   double ofLevel(int kind, int level, int lane) {
-    return totals[at(kind, level) + lane];
+    return byLevel.length == 0
+        ? total(kind, lane)
+        : byLevel[(level * OF_LEVEL + kind - COUNT) * lanes + lane];
   }
 
   /** The sum of one covariate times the factor. */
   double product(int slope, int lane) {
-    return products[lane * slopes + slope] + recent[lane * TileSummer.stride(slopes) + slope];
+    return total(KINDS + slope, lane);
   }
 }

@@ -21,6 +21,9 @@ final class Terms {
   /** The arrays that it has. */
   static final int ARRAYS = 18;
 
+  /** So many members cost as much, one by one, as adding up the strips of all columns' products. */
+  private static final int FEW = 20;
+
   /** Log odds beyond this give a sample next to no weight. */
   private static final float REMOTE = 10;
 
@@ -142,15 +145,17 @@ final class Terms {
    * Takes the members without a call out of one matrix if they were sure to be drawn, else another.
    */
   void removeUncalled(Information sure, Information byChance, double[] row) {
-    for (int from = 0; from < length; from += LANES) {
-      long gaps =
-          fromArray(FLOATS, present, from).compare(GT, fromArray(FLOATS, called, from)).toLong();
-      for (; gaps != 0; gaps &= gaps - 1) {
-        int i = from + Long.numberOfTrailingZeros(gaps);
-        addMember(
-            i, -present[i] * (double) members.weight[i], chancy[i] > 0 ? byChance : sure, row);
-      }
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector lost =
+          fromArray(FLOATS, called, i)
+              .sub(fromArray(FLOATS, present, i))
+              .mul(fromArray(FLOATS, members.weight, i));
+      FloatVector drawn = lost.mul(fromArray(FLOATS, isChancy, i));
+      lost.sub(drawn).intoArray(first, i);
+      drawn.intoArray(second, i);
     }
+    addMembers(first, sure, row);
+    addMembers(second, byChance, row);
   }
 
   private void addMember(int i, double amount, Information into, double[] row) {
@@ -179,12 +184,21 @@ final class Terms {
   /** Adds each member's columns and level, times its factor, to a vector. */
   void addProducts(float[] factors, double[] into) {
     Floats.addDots(columns, 0, factors, length, partial, into, 0);
+    addByLevel(factors, into, columns.length, 1);
+  }
+
+  private void addByLevel(float[] values, double[] into, int at, int stride) {
     if (samples.levels == 1) {
-      into[columns.length] += sum(factors);
-    } else {
-      for (int i = 0; i < length; i++) {
-        into[columns.length + members.levels[i]] += factors[i];
+      into[at] += sum(values);
+      return;
+    }
+    for (int i = 0; i < length; ) {
+      int level = members.levels[i];
+      double sum = 0;
+      for (; i < length && members.levels[i] == level; i++) {
+        sum += values[i];
       }
+      into[at + level * stride] += sum;
     }
   }
 
@@ -226,8 +240,9 @@ final class Terms {
    *
    * @param line how the quadratic part takes μ to follow them
    * @param gaps 1 if the row has uncalled samples, or else 0
+   * @param known the part of an uncalled sample's change, over its weight, that is summed exactly
    */
-  void advance(float share, Tangent line, float gaps) {
+  void advance(float share, Tangent line, float gaps, float known) {
     for (int i = 0; i < length; i += LANES) {
       FloatVector moved =
           fromArray(FLOATS, step, i).fma(broadcast(FLOATS, share), fromArray(FLOATS, shift, i));
@@ -239,7 +254,7 @@ final class Terms {
       held.sub(x).intoArray(excess, i);
     }
     tilt(members.chance, members.weight, first, chance, weight);
-    setRemainders(first, (float) line.constant(), (float) line.slope(), gaps);
+    setRemainders(first, (float) line.constant(), (float) line.slope(), gaps, known);
   }
 
   /**
@@ -263,21 +278,22 @@ final class Terms {
     }
   }
 
-  private void setRemainders(float[] changes, float constant, float slope, float gaps) {
+  private void setRemainders(
+      float[] changes, float constant, float slope, float gaps, float known) {
     for (int i = 0; i < length; i += LANES) {
       FloatVector change = fromArray(FLOATS, changes, i);
       FloatVector assumed =
           fromArray(FLOATS, shift, i)
               .fma(slope, constant)
               .mul(fromArray(FLOATS, members.weight, i));
-      change
-          .mul(fromArray(FLOATS, called, i))
-          .sub(assumed.mul(fromArray(FLOATS, present, i)))
-          .intoArray(remainder, i);
+      FloatVector own = change.sub(assumed);
+      FloatVector gap = fromArray(FLOATS, members.weight, i).mul(known).sub(assumed);
+      FloatVector has = fromArray(FLOATS, called, i);
+      own.fma(has, gap.mul(fromArray(FLOATS, present, i).sub(has))).intoArray(remainder, i);
       FloatVector share = fromArray(FLOATS, chancy, i);
-      FloatVector withCall = change.sub(assumed).abs().mul(share);
+      FloatVector withCall = own.abs().mul(share);
       withCall.intoArray(ifCalled, i);
-      assumed.abs().mul(gaps).fma(share, withCall).intoArray(ifAny, i);
+      gap.abs().mul(gaps).fma(share, withCall).intoArray(ifAny, i);
     }
   }
 
@@ -298,8 +314,29 @@ final class Terms {
     addMembers(first, into, row);
   }
 
-  /** Adds the members to a matrix, with weights of which few aren't 0. */
+  /** Adds the members to a matrix, one by one if few of their weights aren't 0. */
   void addMembers(float[] weights, Information into, double[] row) {
+    int count = 0;
+    for (int i = 0; i < length; i += LANES) {
+      count += fromArray(FLOATS, weights, i).compare(NE, 0).trueCount();
+    }
+    if (count > FEW + length / 8) {
+      addAllMembers(weights, into);
+    } else if (count > 0) {
+      addEachMember(weights, into, row);
+    }
+  }
+
+  private void addAllMembers(float[] weights, Information into) {
+    for (int j = 0; j < columns.length; j++) {
+      times(weights, columns[j], third);
+      Floats.addDots(columns, j / 4 * 4, third, length, partial, into.values, j * into.stride);
+      addByLevel(third, into.values, columns.length * into.stride + j, into.stride);
+    }
+    addByLevel(weights, into.values, columns.length * (into.stride + 1), into.stride);
+  }
+
+  private void addEachMember(float[] weights, Information into, double[] row) {
     for (int from = 0; from < length; from += LANES) {
       for (long bits = fromArray(FLOATS, weights, from).compare(NE, 0).toLong();
           bits != 0;
@@ -315,6 +352,7 @@ final class Terms {
     times(times(remainder, values, first), isChancy, first);
     doubt.add(
         dot(first, first),
-        largest(ifAny, withoutCopies) + (copies == 0 ? 0 : copies * largest(ifCalled, Floats.ONES)));
+        largest(ifAny, withoutCopies)
+            + (copies == 0 ? 0 : copies * largest(ifCalled, Floats.ONES)));
   }
 }

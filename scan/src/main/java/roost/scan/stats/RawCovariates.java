@@ -113,7 +113,7 @@ public final class RawCovariates {
   }
 
   /** The same among a phenotype's slots in some lists. */
-  public int slopesAmong(BitSet chosen, TraitSlots usable, Runnable progress) {
+  private int slopesAmong(BitSet chosen, TraitSlots usable, Runnable progress) {
     Pattern pattern = new Pattern(usable.trait().index(), chosen);
     Integer slopes = slopesByPattern.get(pattern);
     if (slopes == null) {

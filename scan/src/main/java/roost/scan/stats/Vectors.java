@@ -31,7 +31,7 @@ public final class Vectors {
     return a + b + c + d;
   }
 
-  static void addScaled(double[] into, double factor, double[] values) {
+  public static void addScaled(double[] into, double factor, double[] values) {
     for (int i = 0; i < into.length; i++) {
       into[i] += factor * values[i];
     }
