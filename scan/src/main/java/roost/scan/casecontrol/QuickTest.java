@@ -24,7 +24,7 @@ final class QuickTest {
   private static final double NEAR = 0.1;
 
   /** Firth's fit stops when so many standard errors are left. More may be the way past a saddle. */
-  private static final double STILL = 2e-3;
+  private static final double STILL = 2e-4;
 
   /**
    * The methods for P differ among themselves, so a shortcut may use only so much of its tolerance.
@@ -117,7 +117,7 @@ final class QuickTest {
 
   /** A draw is from all of a disease's samples, and few of them may be the row's. */
   private boolean isWorthDrawing(Row row, int size) {
-    return 2L * Draws.SMALLEST << size < sums.count + row.genotype().calls.missing().size();
+    return 2 * (Draws.SMALLEST << size) < sums.count + row.genotype().calls.missing().size();
   }
 
   private boolean tryEveryone(Row row, ToDoubleFunction<Row> attempt) {
@@ -146,9 +146,7 @@ final class QuickTest {
 
   private double tryScore(Row row) {
     if (draw.listsAllCarriers() && draw.sumOverListed((terms, i) -> terms.called[i]) == 0) {
-      score = 0;
-      variance = NO_INFORMATION;
-      return sums.levelsHaveOthers && sums.copies() >= 1 ? 0 : FAILED;
+      return tryWithoutInformation(row);
     }
     if (!(warm ? fit.startFrom(row, reached, false) : fit.start(row))) {
       warm = false;
@@ -186,6 +184,18 @@ final class QuickTest {
         return FAILED;
       }
     }
+  }
+
+  /** No carrier could have had another outcome. The fit only shows that others could. */
+  private double tryWithoutInformation(Row row) {
+    score = 0;
+    variance = NO_INFORMATION;
+    called.free[samples.slopes] = false;
+    boolean sound = sums.levelsHaveOthers && sums.copies() >= 1 && fit.start(row);
+    while (sound && fit.stepMove > NEAR) {
+      sound = fit.takeStep(row);
+    }
+    return sound ? 0 : FAILED;
   }
 
   private void rememberIfClose(double excess) {
@@ -261,7 +271,9 @@ final class QuickTest {
     for (double before = 0; sound; sound = fit.takeStep(row)) {
       double shrinking = fit.stepLength / before;
       before = fit.stepLength;
-      if (fit.stepMove <= NEAR / 10 && fit.stepLength <= STILL * Math.max(0.01, 1 - shrinking)) {
+      // The penalty can flatten the likelihood only where V is small.
+      double stiffness = Math.clamp(1 / fit.solver.inversePivot(samples.slopes), 1, 10);
+      if (fit.stepMove <= NEAR / 10 && fit.stepLength <= STILL * stiffness * Math.max(0.01, 1 - shrinking)) {
         if (!estimate.set(row)) {
           return FAILED;
         }
