@@ -5,6 +5,7 @@ import static jdk.incubator.vector.VectorOperators.LT;
 import static roost.scan.casecontrol.Floats.FLOATS;
 import static roost.scan.casecontrol.Floats.LANES;
 
+import java.util.stream.IntStream;
 import jdk.incubator.vector.FloatVector;
 import roost.scan.stats.Exponential;
 import roost.scan.stats.Saddlepoint;
@@ -21,6 +22,9 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
 
   private double furthest;
 
+  /** Is false if the fit has turned a chance so near to 1 that a float has lost the other. */
+  private boolean hasDigits = true;
+
   DrawnCumulants(RowDraw draw, Estimate estimate, double filler) {
     this.draw = draw;
     this.estimate = estimate;
@@ -30,6 +34,10 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
       setPowers(terms, (float) filler);
       cubes += terms.sum(terms.first);
       fourths += terms.dot(terms.first, terms.second);
+      hasDigits &=
+          terms.largest(terms.chance, Floats.ONES) < 0.999
+              || IntStream.range(0, terms.length)
+                  .allMatch(i -> terms.chance[i] < 0.999 || terms.called[i] == 0);
       heaviest = Math.max(heaviest, terms.largest(terms.chancy, terms.weight));
       furthest = Math.max(furthest, terms.largest(terms.isChancy, terms.third));
     }
@@ -74,31 +82,55 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
     double value = undrawn * t * t / 2;
     double slope = undrawn * t;
     double curvature = undrawn;
+    for (Terms terms : draw.terms) {
+      float[] changes = tilt(terms, t);
+      float[] counted = terms.times(terms.called, terms.adjusted, terms.third);
+      slope += terms.dot(counted, changes);
+      curvature += terms.dot(terms.times(counted, terms.adjusted, counted), terms.second);
+      value += terms.sum(cumulants(terms, t));
+    }
+    return new Saddlepoint.Point(curvature > 0 && hasDigits ? value : Double.NaN, slope, curvature);
+  }
+
+  /** Returns the changes of μ, and leaves the weights in the second array. */
+  private static float[] tilt(Terms terms, double t) {
+    setExponents(terms, (float) t, terms.first);
+    terms.tilt(terms.chance, terms.weight, terms.first, terms.third, terms.second);
+    return terms.first;
+  }
+
+  /** Returns the terms of K, and leaves their chancy parts in the third array. */
+  private static float[] cumulants(Terms terms, double t) {
+    float[] logs = terms.first;
+    setExponents(terms, (float) t, logs);
+    Floats.expm1(logs, terms.second, terms.length);
+    Floats.log1p(terms.times(logs, terms.chance, logs), terms.length);
+    setCumulants(terms, (float) t, logs, terms.third);
+    return logs;
+  }
+
+  @Override
+  public double errorAt(double t) {
     double reach = Math.abs(t) * furthest;
     double unseen = heaviest * (Exponential.of(reach) - 1 - reach - reach * reach / 2);
     Doubt doubt = new Doubt();
     for (Terms terms : draw.terms) {
-      float[] changes = terms.first;
-      setExponents(terms, (float) t, changes);
-      terms.tilt(terms.chance, terms.weight, changes, terms.third, terms.second);
-      float[] counted = terms.times(terms.called, terms.adjusted, terms.third);
-      slope += terms.dot(counted, changes);
-      curvature += terms.dot(terms.times(counted, terms.adjusted, counted), terms.second);
-
-      float[] logs = terms.first;
-      setExponents(terms, (float) t, logs);
-      Floats.expm1(logs, terms.second, terms.length);
-      Floats.log1p(terms.times(logs, terms.chance, logs), terms.length);
-      setCumulants(terms, (float) t, logs, terms.third);
-      value += terms.sum(logs);
+      cumulants(terms, t);
       doubt.add(terms.dot(terms.third, terms.third), unseen);
     }
     // The factor before the exponential errs by less than the exponent does.
-    double error =
-        2 * doubt.figure()
-            + Math.abs(t) * (estimate.scoreError + strideError / 2)
-            + errorOfVariance(Math.abs(t));
-    return new Saddlepoint.Point(value, slope, curvature, curvature > 0 ? error : Double.NaN);
+    return 2 * doubt.figure()
+        + Math.abs(t) * (estimate.scoreError + strideError / 2)
+        + errorOfVariance(Math.abs(t))
+        + estimate.errorOfLogOdds(terms -> exposure(terms, t), Math.abs(t));
+  }
+
+  /** How K changes with each member's log odds. */
+  private static float[] exposure(Terms terms, double t) {
+    float[] changes = tilt(terms, t);
+    Floats.addScaled(
+        changes, (float) -t, terms.times(terms.weight, terms.adjusted, terms.second), terms.length);
+    return terms.times(changes, terms.called, changes);
   }
 
   /** Far out, a carrier's term grows with t and no longer with its square. */
@@ -113,6 +145,7 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
           .mul(fromArray(FLOATS, terms.members.sign, i))
           .mul(t)
           .sub(fromArray(FLOATS, terms.excess, i))
+          .blend(0, fromArray(FLOATS, terms.called, i).eq(0))
           .intoArray(into, i);
     }
   }

@@ -6,6 +6,7 @@ import static roost.scan.casecontrol.Floats.LANES;
 import static roost.scan.stats.Vectors.dot;
 
 import java.util.Arrays;
+import java.util.function.Function;
 import jdk.incubator.vector.FloatVector;
 
 /**
@@ -168,19 +169,16 @@ final class Estimate {
     return sums.gradientRounding(along) + 1.5 * SlotSums.ROUNDING * sums.grossLength(along) * moved;
   }
 
-  /** The error figure of the logarithm of the chance of the listed carriers' outcomes. */
-  double errorOfListedOutcomes() {
+  /**
+   * The error figure of a weighted sum of the members' log odds, each with so many times its g̃.
+   */
+  double errorOfLogOdds(Function<Terms, float[]> factors, double timesAdjusted) {
     Arrays.fill(exposure, 0);
     for (Terms terms : draw.terms) {
-      if (terms.listed) {
-        Members members = terms.members;
-        for (int i = 0; i < terms.length; i++) {
-          float seen = members.odds[i] * members.sign[i] > 0 ? 1 : 0;
-          terms.first[i] = terms.called[i] * members.sign[i] * (seen - terms.chance[i]);
-        }
-        terms.addProducts(terms.first, exposure);
-      }
+      terms.addProducts(factors.apply(terms), exposure);
     }
-    return errorAlong(exposure);
+    double ofFit = errorAlong(exposure);
+    double ofRegression = Math.sqrt(inexactWeights) + varianceError / Math.sqrt(variance);
+    return ofFit + timesAdjusted * ofRegression * Math.sqrt(Math.abs(dot(exposure, direction)));
   }
 }

@@ -3,7 +3,6 @@ package roost.scan.casecontrol;
 import java.util.function.ToDoubleFunction;
 import roost.scan.stats.Called;
 import roost.scan.stats.Exponential;
-import roost.scan.stats.FewCarriers;
 import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Tier;
@@ -31,7 +30,8 @@ final class QuickTest {
    */
   private static final double P_SHARE = 0.5;
 
-  private static final double LN_10 = StrictMath.log(10);
+  /** A peak that is neared so slowly may be none. */
+  private static final int MOST_SLOW_STEPS = 12;
 
   /** A try whose excess is under this is a good start for the next. */
   private static final double CLOSE = 20;
@@ -230,33 +230,9 @@ final class QuickTest {
     if (Reporting.isNormal(score / Math.sqrt(variance))) {
       return 0;
     }
-    double error = estimate.errorOfListedOutcomes() / LN_10;
-    FewCarriers few = new FewCarriers();
-    if (sums.copies() <= 2 * FewCarriers.MOST
-        && draw.sumOverListed((terms, i) -> add(terms, i, few) ? 0 : 1) == 0) {
-      log10P = few.log10P(0);
-      // A far tail that starts at an outcome gains or loses it with the least change.
-      double shift = estimate.scoreError + Math.abs(few.score() - score);
-      error +=
-          Math.max(few.log10P(-shift), few.log10P(shift))
-              - Math.min(few.log10P(-shift), few.log10P(shift));
-      error += shift * Math.abs(score) / variance / LN_10;
-    } else {
-      Saddlepoint.Tails tails =
-          new Saddlepoint(new DrawnCumulants(draw, estimate, sums.filler), variance).tails(score);
-      log10P = tails.log10P();
-      error += tails.error();
-    }
-    return 1.03 * error / (0.15 + 0.03 * Math.abs(log10P)) / P_SHARE;
-  }
-
-  private static boolean add(Terms terms, int i, FewCarriers few) {
-    boolean isCase = terms.members.odds[i] > 0;
-    double less = terms.chance[i];
-    double more = less < 0.5 ? 1 - less : terms.weight[i] / less;
-    double odds = terms.members.sign[i] > 0 ? less / more : more / less;
-    double ifCertain = isCase ? 1e30 : 0;
-    return few.add(terms.genotype[i], isCase, terms.called[i] > 0 ? odds : ifCertain);
+    Saddlepoint.Tails tails = new QuickTails(sums, draw, estimate).of(score);
+    log10P = tails.log10P();
+    return tails.error() / (0.15 + 0.03 * Math.abs(log10P)) / P_SHARE;
   }
 
   /** A level of two samples has a symmetry that would hold Firth's fit at a saddle. */
@@ -268,12 +244,15 @@ final class QuickTest {
 
   private double tryEffect(Row row) {
     boolean sound = fit.startFrom(row, reached, true);
-    for (double before = 0; sound; sound = fit.takeStep(row)) {
+    double before = 0;
+    for (int slow = 0; sound && slow < MOST_SLOW_STEPS; sound = fit.takeStep(row)) {
       double shrinking = fit.stepLength / before;
       before = fit.stepLength;
+      slow += fit.stepLength < 0.1 && shrinking > 0.8 ? 1 : 0;
       // The penalty can flatten the likelihood only where V is small.
       double stiffness = Math.clamp(1 / fit.solver.inversePivot(samples.slopes), 1, 10);
-      if (fit.stepMove <= NEAR / 10 && fit.stepLength <= STILL * stiffness * Math.max(0.01, 1 - shrinking)) {
+      if (fit.stepMove <= NEAR / 10
+          && fit.stepLength <= STILL * stiffness * Math.max(0.01, 1 - shrinking)) {
         if (!estimate.set(row)) {
           return FAILED;
         }

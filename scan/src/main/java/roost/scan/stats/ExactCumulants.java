@@ -21,6 +21,11 @@ final class ExactCumulants implements Saddlepoint.Cumulants {
   }
 
   @Override
+  public double errorAt(double t) {
+    return 0;
+  }
+
+  @Override
   public double stride() {
     return stride;
   }
@@ -44,6 +49,6 @@ final class ExactCumulants implements Saddlepoint.Cumulants {
       slope += a * (odds * inverse - chance);
       curvature += a * a * (odds * inverse) * inverse;
     }
-    return new Saddlepoint.Point(value + logs.value(), slope, curvature, 0);
+    return new Saddlepoint.Point(value + logs.value(), slope, curvature);
   }
 }

@@ -6,14 +6,15 @@ public final class Saddlepoint {
   public interface Cumulants {
     Point at(double t);
 
+    /** The error figure of the logarithm of a tail whose saddlepoint is here. */
+    double errorAt(double t);
+
     /** How far U moves when the outcome changes of a sample that matters to its tails. */
     double stride();
   }
 
-  /**
-   * K, its two derivatives, and the error figure of the logarithm of a tail that is found there.
-   */
-  public record Point(double value, double slope, double curvature, double error) {}
+  /** K and its two derivatives. */
+  public record Point(double value, double slope, double curvature) {}
 
   /** Both tails together, and the error figure of that logarithm. */
   public record Tails(double log10P, double error) {}
@@ -64,8 +65,11 @@ public final class Saddlepoint {
       double gap = u - sign * point.slope();
       // Chernoff's bound holds at any t. At the edge of the score's range it is the exact chance.
       double bound = point.value() - t * u;
-      if (bound < floor || steps == MAX_STEPS || Double.isNaN(point.error())) {
-        return new Tail(bound, point.error());
+      if (!(bound >= floor)) {
+        return new Tail(bound, cumulants.errorAt(sign * t));
+      }
+      if (steps == MAX_STEPS) {
+        return new Tail(bound, cumulants.errorAt(sign * t) == 0 ? 0 : Double.NaN);
       }
       if (gap * gap < 1e-7 * curvature && Math.abs(gap) < 1e-4 * u) {
         double w = Math.sqrt(-2 * bound);
@@ -74,7 +78,7 @@ public final class Saddlepoint {
             z > 0
                 ? PValues.logNormalTail(z)
                 : StrictMath.log1p(-StrictMath.exp(PValues.logNormalTail(-z)));
-        return new Tail(Math.min(bound, tail), point.error());
+        return new Tail(Math.min(bound, tail), cumulants.errorAt(sign * t));
       }
       if (gap > 0) {
         low = t;
