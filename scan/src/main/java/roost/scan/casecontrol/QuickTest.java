@@ -195,7 +195,7 @@ final class QuickTest {
     while (sound && fit.stepMove > NEAR) {
       sound = fit.takeStep(row);
     }
-    return sound ? 0 : FAILED;
+    return sound && fit.isCovered(row) ? 0 : FAILED;
   }
 
   private void rememberIfClose(double excess) {
@@ -258,10 +258,7 @@ final class QuickTest {
         }
         double excess = excessOfEffect(fit.coefficients[samples.slopes]);
         rememberIfClose(excess);
-        if (excess <= 1 || !(estimate.inexactWeights > estimate.varianceError / 4)) {
-          return excess;
-        }
-        fit.weighExactly();
+        return excess;
       }
     }
     return FAILED;

@@ -16,6 +16,9 @@ final class RowFit {
   /** In log odds. */
   private static final double MAX_MOVE = 3;
 
+  /** With less, the covariates may tell all cases from all controls. */
+  private static final double LEAST_WEIGHT = 0.05;
+
   /** If all log odds move further, it pays to sum what that does to the uncalled exactly. */
   private static final double LARGE_SHIFT = 0.6;
 
@@ -105,7 +108,8 @@ final class RowFit {
     penalised = withPenalty;
     steps = 0;
     travelled = 0;
-    band = 0.2f;
+    // Firth's leverages come from the matrix, so there it must be exact.
+    band = withPenalty ? 0 : 0.2f;
     Arrays.fill(coefficients, 0);
   }
 
@@ -222,7 +226,7 @@ final class RowFit {
     coverage.matrix.add(
         -weight * LEAST_COVER * Draws.SMALLEST / draw.size(), row.model().overall().spread);
     coverage.factor(called.free);
-    return coverage.keptSlopes() == called.slopes;
+    return weight > LEAST_WEIGHT && coverage.keptSlopes() == called.slopes;
   }
 
   /** Σxᵀ H⁻¹x over the listed carriers, without the genotype. */
