@@ -107,26 +107,27 @@ final class CallsBuilder {
     return end - carriers.size;
   }
 
-  /** Returns the variant of the pieces so far, and starts afresh. */
-  Calls build() {
+  /**
+   * Returns the variant of the pieces so far, and starts afresh.
+   *
+   * @param ofRef whether the allele that they were taken to count is REF
+   */
+  Calls build(boolean ofRef) {
     long called = (long) covered - missing.size;
-    // Under half as many carriers as samples can't have most of the alleles.
-    boolean countsRef =
-        2L * (carriers.size + planes.carriers()) > called
-            && carriers.totalUnits() + planes.units() > called * UNITS_PER_COPY;
+    // Under half as many carriers as samples can't have most of the alleles. A tie counts ALT.
+    boolean turned =
+        2L * (carriers.size + planes.carriers()) >= called
+            && carriers.totalUnits() + planes.units() + (ofRef ? 1 : 0) > called * UNITS_PER_COPY;
     boolean inOrder = !listTwice && lists.areInOrder(present);
     Listed uncalled = inOrder ? missing.join(missingSlabs) : sortMissing();
     boolean listed =
-        inOrder
-            && !countsRef
-            && planes.carriers() == 0
-            && (dosages || !planes.suits(carriers.size));
+        inOrder && !turned && planes.carriers() == 0 && (dosages || !planes.suits(carriers.size));
     Calls calls =
         new Calls(
             present,
             uncalled,
-            listed ? carriers.join(carrierSlabs) : throughPlanes(countsRef, uncalled),
-            countsRef);
+            listed ? carriers.join(carrierSlabs) : throughPlanes(turned, uncalled),
+            turned != ofRef);
     present = new BitSet(lists.size());
     listTwice = false;
     dosages = false;
@@ -157,9 +158,9 @@ final class CallsBuilder {
     return kept;
   }
 
-  private Carriers throughPlanes(boolean countsRef, Listed uncalled) {
+  private Carriers throughPlanes(boolean turned, Listed uncalled) {
     planes.add(carriers, dosages);
-    if (countsRef) {
+    if (turned) {
       BitSet called = lists.slotsOf(present);
       for (int i = uncalled.from(); i < uncalled.to(); i++) {
         called.clear(uncalled.slots()[i]);

@@ -45,7 +45,7 @@ public final class RowWriter {
   private final RowOutput output;
   private final List<Part> parts = new ArrayList<>();
   private final CallsBuilder calls;
-  private final RarePieces pieces;
+  private final HeldPieces pieces;
   private final RowFilters filters;
   private final List<Variant> block = new ArrayList<>();
   private final long maxBlockBytes;
@@ -66,7 +66,7 @@ public final class RowWriter {
     tally = new RowTally(traits.size());
     output = format.open(traits.stream().map(Part::shown).toList(), context);
     calls = new CallsBuilder(study.lists());
-    pieces = new RarePieces(study.lists(), calls);
+    pieces = new HeldPieces(study.lists(), calls);
     this.filters = filters;
     maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
     RowText text = new RowText();
@@ -119,17 +119,18 @@ public final class RowWriter {
    * @param halved whether g counts half, as on Y and MT
    */
   public void endVariant(Bytes site, long end, boolean halved) throws IOException {
-    if (pieces.endVariant()) {
+    Calls built = pieces.endVariant();
+    if (built == null) {
       tooRare++;
       return;
     }
-    Calls built = calls.build();
+
     hold(new Variant(site(site, end), halved, false, built, calls.takeHaploids(built)));
   }
 
   /** Adds a variant that a file repeats, and so has no pieces. */
   public void repeatedVariant(Bytes site, long end) throws IOException {
-    hold(new Variant(site(site, end), false, true, calls.build(), null));
+    hold(new Variant(site(site, end), false, true, calls.build(false), null));
   }
 
   private static Site site(Bytes cells, long end) {

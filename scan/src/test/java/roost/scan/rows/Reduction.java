@@ -118,7 +118,7 @@ final class Reduction {
   private Calls callsOf(int variant) {
     CallsBuilder builder = new CallsBuilder(study.lists());
     addPieces(variant, new Random(seed), builder::add);
-    return builder.build();
+    return builder.build(false);
   }
 
   private interface PieceReader {

@@ -114,6 +114,23 @@ class SameBytesTest {
     assertThat(alone.run().text("Y2")).isEqualTo(all.text("Y2"));
   }
 
+  /** The seed decides which are flipped. Every other variant has as much ALT as REF. */
+  @Test
+  void whetherOrNotAllPiecesAreFlipped() throws IOException {
+    Cohort cohort = new Cohort(300, 1);
+    double[] age = cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
+    cohort.phenotype("Y", i -> age[i] + cohort.random.nextGaussian());
+    for (int variant = 0; variant < 60; variant++) {
+      double frequency = cohort.random.nextDouble();
+      double scale = variant % 2 == 0 ? 1 : 0.9;
+      cohort.variant(_ -> cohort.sometimesMissing(0.02, scale * cohort.call(frequency)));
+      cohort.variant(i -> i % 3);
+    }
+    Reduction other = reduction(cohort, folder);
+    other.seed = 1;
+    assertThat(everything(other.run())).isEqualTo(everything(reduction(cohort, folder).run()));
+  }
+
   /** The least memory leaves one phenotype in a panel, and most panels in files. */
   @ParameterizedTest
   @ValueSource(ints = {5, 12, 1000})
