@@ -94,9 +94,11 @@ public final class JobShuffle implements AutoCloseable {
       boolean here = home.getWorker().getName().equals(services.self().getName());
       (here ? own : elsewhere).addAll(home.getPartitionsList());
     }
+    known.source.expect(own.size() + elsewhere.size(), setup.getMappersCount());
     known.home.assign(layout, own, elsewhere, setup.getMappersList());
     if (named != null) {
       known.home.name(named);
+      known.source.outputsNamed();
     }
   }
 
@@ -111,12 +113,11 @@ public final class JobShuffle implements AutoCloseable {
         kept == null
             ? new JobSource(
                 services.outputs(),
-                services.outputs().shelf(scratch, Shelf.NO_NOTICES),
+                new Shelf(scratch, Shelf.NO_NOTICES),
                 scratch,
-                layout.partitions(),
+                layout.notes(),
                 (_, _) -> false)
-            : new JobSource(
-                services.outputs(), kept.shelf(), scratch, layout.partitions(), kept::keep);
+            : new JobSource(services.outputs(), kept.shelf(), scratch, layout.notes(), kept::keep);
     JobHome.Shelves shelves =
         kept == null
             ? new JobHome.Shelves(records, () -> true, notices, layout.notices())
@@ -153,6 +154,7 @@ public final class JobShuffle implements AutoCloseable {
     Parts known = parts;
     if (known != null) {
       known.home.name(outputs);
+      known.source.outputsNamed();
       // While a map runs again, an output that is not named may yet be.
       if (!outputs.getSourcesList().contains(-1)) {
         known.source.dropAllBut(Set.copyOf(outputs.getOutputsList()));

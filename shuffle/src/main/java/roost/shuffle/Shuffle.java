@@ -192,7 +192,7 @@ public final class Shuffle implements Closeable {
     }
     home.timeout(HOME_TIMEOUT);
     JobShuffle job = jobs.get(pull.getJob());
-    new PullAnswer(services.outputs(), pull, home, uplink).send(job == null ? null : job.log());
+    new PullAnswer(services.outputs(), pull, job == null ? null : job.log(), home, uplink).send();
   }
 
   private LiveOutputs liveOutputs(AskOutputs request) {

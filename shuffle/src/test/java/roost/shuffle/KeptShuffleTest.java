@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -363,6 +364,50 @@ class KeptShuffleTest {
     Files.writeString(old.resolve("pack"), "genotypes");
     worker.start();
     assertThat(old).doesNotExist();
+  }
+
+  @Test
+  void soIsWhatWasKeptWithALogForEachOutput() throws Exception {
+    for (Worker worker : cluster.workers) {
+      worker.stop();
+    }
+    for (Worker worker : cluster.workers) {
+      byte[] state = Files.readAllBytes(stateOf(worker));
+      Files.write(stateOf(worker), ByteBuffer.wrap(state).putInt(5).array());
+      worker.start();
+      assertThat(worker.files()).isEmpty();
+    }
+    assertThat(night(PARTITIONS)).hasSize(30);
+  }
+
+  @Test
+  void aLostAttemptLeavesTheSegmentsThatItSharesWithKeptOnes() throws Exception {
+    Worker source = cluster.worker(0);
+    try (TestJob job = cluster.keptJob(PARTITIONS, PARTITIONS)) {
+      for (int map = 0; map < 20; map++) {
+        int file = 40 + map % 2;
+        job.acceptsMaps = file == 41;
+        job.mapKept(map, source, List.of(100 + map), _ -> pairs(file).subList(0, 500));
+      }
+      assertThat(copiesOf(40, source)).isPositive();
+    }
+    TestCluster.await(() -> copiesOf(40) == 0 && copiesOf(41, source) >= 10 * 500);
+  }
+
+  @Test
+  void theSegmentsOfManyNightsAreMergedAndRefillAHome() throws Exception {
+    for (int first = 30; first < 60; first += 6) {
+      files.addAll(IntStream.range(first, first + 6).map(file -> file * 7).boxed().toList());
+      assertThat(night(PARTITIONS)).hasSize(6);
+    }
+    int spilledAtMost = 256 << 10;
+    TestCluster.await(
+        () ->
+            saved(cluster.worker(0)).getSegmentsList().stream()
+                .anyMatch(each -> each.getIndex().getEndsList().getLast() > 3 * spilledAtMost));
+    restartAll();
+    cluster.worker(1).stop();
+    night(PARTITIONS);
   }
 
   private long copiesOf(int file) throws IOException {

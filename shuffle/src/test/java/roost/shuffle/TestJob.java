@@ -60,6 +60,10 @@ final class TestJob implements AutoCloseable {
 
   final List<OutputsMissing> missing = new CopyOnWriteArrayList<>();
   final Set<String> barred = new HashSet<>();
+
+  /** Homes don't pull from these, which to them is as if all homes had stalled. */
+  final Set<Worker> unlisted = new HashSet<>();
+
   boolean mirrorsBarred;
   boolean acceptsMaps = true;
   final AtomicBoolean throwsOnce = new AtomicBoolean();
@@ -111,8 +115,10 @@ final class TestJob implements AutoCloseable {
     JobSetup.Builder setup = JobSetup.newBuilder().setJob(record).setReduces(reduces).setMaps(maps);
     Arrays.setAll(homes, p -> homes[p].up ? homes[p] : live.get(p % live.size()));
     for (Worker worker : live) {
-      PartitionHome.Builder home =
-          setup.addMappers(worker.info).addHomesBuilder().setWorker(worker.info);
+      if (!unlisted.contains(worker)) {
+        setup.addMappers(worker.info);
+      }
+      PartitionHome.Builder home = setup.addHomesBuilder().setWorker(worker.info);
       IntStream.range(0, homes.length)
           .filter(p -> homes[p].equals(worker))
           .forEach(home::addPartitions);

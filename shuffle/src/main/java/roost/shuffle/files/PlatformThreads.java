@@ -23,7 +23,7 @@ public final class PlatformThreads {
     return Thread.currentThread().isVirtual() ? await(POOL.submit(work::get)) : work.get();
   }
 
-  static <T> T await(Future<T> work) throws IOException {
+  public static <T> T await(Future<T> work) throws IOException {
     try {
       return work.get();
     } catch (InterruptedException e) {

@@ -11,7 +11,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Traffic;
 
-/** A log or a run. One thread at a time appends to it, and any may read what is there. */
+/** A segment or a run. One thread at a time appends to it, and any may read what is there. */
 public final class ShuffleFile {
 
   /** At 200 MB/s and 8 ms a seek, this gets 83% of a disk. See journal/shuffle-at-homes.md. */
@@ -25,12 +25,15 @@ public final class ShuffleFile {
   /** What the folder counts for it. */
   private final AtomicLong counted = new AtomicLong();
 
+  private volatile long syncedBytes;
+
   ShuffleFile(ShuffleFolder folder, int disk, long id, DiskFile file) {
     this.folder = folder;
     this.disk = disk;
     this.id = id;
     this.file = file;
     count(file.size());
+    syncedBytes = file.size();
   }
 
   private void count(long bytes) {
@@ -92,8 +95,13 @@ public final class ShuffleFile {
     }
   }
 
+  /** Costs nothing if nothing has been appended since the last time. */
   public void sync(Traffic traffic) throws IOException {
-    file.sync(traffic);
+    long length = length();
+    if (length > syncedBytes) {
+      file.sync(traffic);
+      syncedBytes = length;
+    }
   }
 
   /** Doesn't wait for the disk. */

@@ -142,6 +142,8 @@ public final class Lot {
               .setSource(source)
               .setNextBatch(batch.number() + 1)
               .setHasRecords(receipt.getHasRecords() || !empty)
+              // A source goes on sending purged cells until it has rewritten their segments.
+              .clearCleared()
               .build());
       if (empty) {
         return;

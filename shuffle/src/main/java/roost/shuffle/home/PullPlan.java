@@ -1,8 +1,8 @@
 package roost.shuffle.home;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.records.BitSets;
 import roost.wire.proto.Claim;
@@ -38,16 +39,8 @@ public final class PullPlan {
    */
   public static final int LANES = 12;
 
-  private static final long MILLIS = 1_000_000;
-
-  /** A source that had little is asked again once each has had this long, or after the least. */
-  private static final long PAUSE_PER_SOURCE = 8 * MILLIS;
-
-  private static final long LEAST_PAUSE = 40 * MILLIS;
   private static final long WORTH_ASKING_AGAIN_BYTES = 64 << 10;
-  private static final long RETRY = 500 * MILLIS;
-  private static final long UNREACHABLE_AFTER = 1000 * MILLIS;
-  private static final long REPORT_AGAIN = 1000 * MILLIS;
+  private static final long REPORT_AGAIN = Duration.ofSeconds(1).toNanos();
   private static final int MOST_NAMED = 2000;
 
   /**
@@ -60,31 +53,32 @@ public final class PullPlan {
   private static final class Source {
     LogCursor cursor = LogCursor.getDefaultInstance();
     final Set<Long> lacking = new HashSet<>();
-    boolean listed;
-    boolean busy;
-    int failures;
-    long failingSince;
-    long due;
+
+    /** By output, the maps that wait for it. */
+    final Map<Long, Set<Integer>> needs = new LinkedHashMap<>();
+
+    boolean inAHurry;
     long reportDue;
   }
 
   private final LongFunction<Receipt> receipts;
   private final boolean takesClaims;
-  private final Comparator<String> order;
-  private final Map<String, Source> sources;
+  private final Rounds rounds;
+  private final Map<String, Source> sources = new HashMap<>();
   private final Map<Long, OutputEnd> ends = new HashMap<>();
   private final Map<Integer, List<Long>> outputsByMap = new HashMap<>();
 
-  /** By source and output, the maps that wait for it. */
-  private final Map<String, Map<Long, List<Integer>>> needs;
+  /** The sources about which there may be something to report. */
+  private final Set<String> suspects = new TreeSet<>();
 
   private final Set<Long> mirrors = new HashSet<>();
   private final BitSet unsettled = new BitSet();
+
+  /** The maps to look at again. */
+  private final BitSet stale = new BitSet();
+
   private Selection selection = new Selection();
   private @Nullable MapOutputs named;
-  private boolean stale;
-  private int listed;
-  private int lanesInUse;
 
   /**
    * Starts with no mappers.
@@ -95,12 +89,7 @@ public final class PullPlan {
   public PullPlan(LongFunction<Receipt> receipts, boolean takesClaims, int seed) {
     this.receipts = receipts;
     this.takesClaims = takesClaims;
-    order =
-        Comparator.<String>comparingInt(
-                name -> Integer.reverse((name.hashCode() + seed) * 0x9E3779B1) * (2 * seed + 1))
-            .thenComparing(Comparator.naturalOrder());
-    sources = new TreeMap<>(order);
-    needs = new TreeMap<>(order);
+    rounds = new Rounds(seed);
   }
 
   private Source source(String name, long now) {
@@ -108,26 +97,26 @@ public final class PullPlan {
         name,
         _ -> {
           Source source = new Source();
-          source.due = now;
           source.reportDue = now;
           return source;
         });
   }
 
   public void mappers(Set<String> names, long now) {
-    names.forEach(name -> source(name, now));
-    sources.forEach((name, source) -> source.listed = names.contains(name));
-    listed = names.size();
+    rounds.list(names, now);
+    names.forEach(name -> review(name, now));
+    sources.keySet().stream().filter(name -> !names.contains(name)).forEach(suspects::add);
   }
 
   public void name(MapOutputs outputs, long now) {
-    boolean changed = named == null || named.getDigest() != outputs.getDigest();
+    MapOutputs before = named;
     named = outputs;
-    if (changed) {
+    if (before == null || before.getDigest() != outputs.getDigest()) {
       startOver();
-      sources.values().forEach(source -> source.due = source.failures == 0 ? now : source.due);
+      rounds.resume(now);
+    } else {
+      forgetNeeds();
     }
-    stale = true;
   }
 
   /** Looks at every map again, since the lot may have lost an output. */
@@ -135,7 +124,17 @@ public final class PullPlan {
     selection = new Selection();
     unsettled.clear();
     unsettled.set(0, named == null ? 0 : named.getMapDigestsCount());
-    stale = true;
+    forgetNeeds();
+  }
+
+  private void forgetNeeds() {
+    sources.values().forEach(source -> source.needs.clear());
+    stale.or(unsettled);
+  }
+
+  private void forgetNeeds(Source source) {
+    source.needs.values().forEach(maps -> maps.forEach(stale::set));
+    source.needs.clear();
   }
 
   /** Null until the lot has an output of every map, and all that those adopted. */
@@ -145,70 +144,42 @@ public final class PullPlan {
 
   /** A pull that may start now, which must then be {@link #ended}. */
   public @Nullable Order next(long now) {
-    if (named == null) {
-      return follow(now);
-    }
-    Order pull = askByName(now);
-    if (pull == null && stale && (lanesInUse < LANES || needs.isEmpty())) {
-      assess(named, now);
-      pull = askByName(now);
-    }
-    return pull;
-  }
-
-  /** How long nothing new will be due, unless a pull ends. */
-  public long idleNanos(long now) {
-    return sources.entrySet().stream()
-        .filter(entry -> named == null || needs.containsKey(entry.getKey()))
-        .map(Map.Entry::getValue)
-        .filter(source -> source.listed && !source.busy && source.due - now > 0)
-        .mapToLong(source -> source.due - now)
-        .min()
-        .orElse(RETRY);
-  }
-
-  private boolean mayAsk(Source source, long now) {
-    return source.listed
-        && !source.busy
-        && now - source.due >= 0
-        && (source.failures > 0 || lanesInUse < LANES);
-  }
-
-  private @Nullable Order follow(long now) {
-    return sources.entrySet().stream()
-        .filter(entry -> mayAsk(entry.getValue(), now))
-        .min(Comparator.comparingLong(entry -> entry.getValue().due - now))
-        .map(entry -> begin(entry.getKey(), entry.getValue(), List.of()))
-        .orElse(null);
-  }
-
-  private @Nullable Order askByName(long now) {
-    for (Map.Entry<String, Map<Long, List<Integer>>> need : needs.entrySet()) {
-      Source source = source(need.getKey(), now);
-      if (mayAsk(source, now)) {
-        List<WantedOutput> wanted =
-            need.getValue().keySet().stream()
-                .filter(output -> !source.lacking.contains(output))
-                .limit(MOST_NAMED)
-                .map(
-                    output ->
-                        WantedOutput.newBuilder()
-                            .setOutput(output)
-                            .setFromBatch(receipts.apply(output).getNextBatch())
-                            .build())
-                .toList();
-        if (!wanted.isEmpty()) {
-          return begin(need.getKey(), source, wanted);
-        }
+    assess(now);
+    for (String name = rounds.next(now); name != null; name = rounds.next(now)) {
+      Source source = source(name, now);
+      List<WantedOutput> wanted = askable(source).limit(MOST_NAMED).map(this::rest).toList();
+      if (named == null || !wanted.isEmpty()) {
+        return new Order(name, source.cursor, wanted, rounds.isFailing(name));
       }
+      rounds.passOver(name, now);
     }
     return null;
   }
 
-  private Order begin(String name, Source source, List<WantedOutput> wanted) {
-    source.busy = true;
-    lanesInUse += source.failures == 0 ? 1 : 0;
-    return new Order(name, source.cursor, wanted, source.failures > 0);
+  /** How long nothing new will be due, unless a pull ends. */
+  public long idleNanos(long now) {
+    return rounds.idleNanos(now);
+  }
+
+  private Stream<Long> askable(Source source) {
+    return source.needs.entrySet().stream()
+        .filter(need -> need.getValue().stream().anyMatch(unsettled::get))
+        .map(Map.Entry::getKey)
+        .filter(output -> !source.lacking.contains(output));
+  }
+
+  private WantedOutput rest(long output) {
+    return WantedOutput.newBuilder()
+        .setOutput(output)
+        .setFromBatch(receipts.apply(output).getNextBatch())
+        .build();
+  }
+
+  /** There may be something new to ask of the source, or to say about it. */
+  private Source review(String name, long now) {
+    rounds.want(name, now);
+    suspects.add(name);
+    return source(name, now);
   }
 
   /** Takes note of a message, once the lot has been given what it brought. */
@@ -217,6 +188,7 @@ public final class PullPlan {
     if (message.hasCursor()) {
       source.cursor = message.getCursor();
     }
+    source.inAHurry = message.getHurry();
     if (message.hasLacking() && source.lacking.add(message.getOutput())) {
       source.reportDue = now;
     }
@@ -227,6 +199,10 @@ public final class PullPlan {
       outputsByMap
           .computeIfAbsent(message.getEnd().getMap(), _ -> new ArrayList<>())
           .add(message.getOutput());
+      // The number comes from a job's runner.
+      if (message.getEnd().getMap() >= 0 && unsettled.get(message.getEnd().getMap())) {
+        stale.set(message.getEnd().getMap());
+      }
     }
   }
 
@@ -239,24 +215,28 @@ public final class PullPlan {
   /** A pull that broke off after it had brought something counts as answered. */
   public void ended(Order pull, boolean answered, long bytes, long now) {
     Source source = source(pull.source, now);
-    source.busy = false;
-    lanesInUse -= pull.probe ? 0 : 1;
-    if (answered) {
-      source.failures = 0;
-      boolean more = named != null || bytes >= WORTH_ASKING_AGAIN_BYTES;
-      source.due = now + (more ? 0 : Math.max(LEAST_PAUSE, listed * PAUSE_PER_SOURCE));
+    boolean hasMore = named != null || bytes >= WORTH_ASKING_AGAIN_BYTES;
+    if (!answered) {
+      rounds.failed(pull.source, now);
+    } else if (source.inAHurry) {
+      rounds.hurry(pull.source, now);
+      // By name, only the shared pass is in a hurry, and that has nothing more just now.
+      rounds.answered(pull.source, hasMore && pull.wanted.isEmpty(), now);
     } else {
-      source.failingSince = source.failures++ == 0 ? now : source.failingSince;
-      source.due = now + (source.failures == 1 ? 0 : RETRY);
+      rounds.answered(pull.source, hasMore, now);
     }
-    needs.remove(pull.source);
-    stale = true;
+    forgetNeeds(source);
   }
 
-  private void assess(MapOutputs outputs, long now) {
-    stale = false;
-    needs.clear();
-    for (int map = unsettled.nextSetBit(0); map >= 0; map = unsettled.nextSetBit(map + 1)) {
+  private void assess(long now) {
+    MapOutputs outputs = named;
+    if (outputs == null || stale.isEmpty()) {
+      return;
+    }
+    stale.and(unsettled);
+    int[] maps = stale.stream().toArray();
+    stale.clear();
+    for (int map : maps) {
       if (settle(map, outputs.getMapDigests(map))) {
         unsettled.clear(map);
       } else if (outputs.getSources(map) >= 0) {
@@ -291,12 +271,12 @@ public final class PullPlan {
   private void addNeeds(int map, String source, long output, long now) {
     OutputEnd end = ends.get(output);
     if (end == null || !receipts.apply(output).getWhole()) {
-      need(source, output, map);
+      need(source, output, map, now);
       return;
     }
     for (Claim claim : claims(end)) {
       if (!has(claim)) {
-        need(claim.getSource(), claim.getOutput(), map);
+        need(claim.getSource(), claim.getOutput(), map, now);
         if (claim.getMirror()) {
           mirrors.add(claim.getOutput());
         }
@@ -308,11 +288,8 @@ public final class PullPlan {
     }
   }
 
-  private void need(String source, long output, int map) {
-    needs
-        .computeIfAbsent(source, _ -> new LinkedHashMap<>())
-        .computeIfAbsent(output, _ -> new ArrayList<>())
-        .add(map);
+  private void need(String name, long output, int map, long now) {
+    review(name, now).needs.computeIfAbsent(output, _ -> new TreeSet<>()).add(map);
   }
 
   /** What the scheduler should hear now. */
@@ -322,27 +299,37 @@ public final class PullPlan {
     if (outputs == null) {
       return reports;
     }
-    needs.forEach(
-        (name, mapsByOutput) -> {
-          Source source = source(name, now);
-          boolean unreachable =
-              !source.listed
-                  || (source.failures > 1 && now - source.failingSince >= UNREACHABLE_AFTER);
-          if (now - source.reportDue < 0 || (!unreachable && source.lacking.isEmpty())) {
-            return;
-          }
-          OutputsMissing.Builder report =
-              OutputsMissing.newBuilder().setSource(name).setUnreachable(unreachable);
-          mapsByOutput.entrySet().stream()
-              .filter(need -> unreachable || source.lacking.contains(need.getKey()))
-              .flatMap(need -> need.getValue().stream())
-              .distinct()
-              .forEach(map -> report.addMaps(map).addOutputs(outputs.getOutputs(map)));
-          if (report.getMapsCount() > 0) {
-            source.reportDue = now + REPORT_AGAIN;
-            reports.add(report.setOnlyMirrors(!unreachable && mirrors.containsAll(source.lacking)));
-          }
-        });
+    assess(now);
+    for (String name : List.copyOf(suspects)) {
+      Source source = source(name, now);
+      boolean unreachable = rounds.isUnreachable(name, now);
+      boolean troubled = unreachable || !source.lacking.isEmpty();
+      if (source.needs.isEmpty() || (!troubled && !rounds.isFailing(name))) {
+        suspects.remove(name);
+      } else if (troubled && now - source.reportDue >= 0) {
+        OutputsMissing.Builder report = report(source, unreachable, outputs).setSource(name);
+        if (report.getMapsCount() > 0) {
+          source.reportDue = now + REPORT_AGAIN;
+          reports.add(report);
+          // Another job that shares the lot may bring them from elsewhere.
+          forgetNeeds(source);
+        }
+      }
+    }
     return reports;
+  }
+
+  private OutputsMissing.Builder report(Source source, boolean unreachable, MapOutputs outputs) {
+    OutputsMissing.Builder report =
+        OutputsMissing.newBuilder()
+            .setUnreachable(unreachable)
+            .setOnlyMirrors(!unreachable && mirrors.containsAll(source.lacking));
+    source.needs.entrySet().stream()
+        .filter(need -> unreachable || source.lacking.contains(need.getKey()))
+        .flatMap(need -> need.getValue().stream())
+        .filter(unsettled::get)
+        .distinct()
+        .forEach(map -> report.addMaps(map).addOutputs(outputs.getOutputs(map)));
+    return report;
   }
 }

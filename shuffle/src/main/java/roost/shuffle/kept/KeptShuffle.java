@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Lot;
@@ -78,7 +79,7 @@ public final class KeptShuffle {
     job.getBoundariesBuilder().setKept(layout);
     Layout partitions = new Layout(job.build(), 1);
     notes = partitions.notes();
-    shelf = outputs.shelf(folder, partitions.notices());
+    shelf = new Shelf(folder, partitions.notices());
     this.memory = memory;
     this.mostHeapBytes = mostHeapBytes;
     this.form = form;
@@ -100,11 +101,10 @@ public final class KeptShuffle {
         new KeptShuffle(saved.getForm(), saved.getLayout(), folder, outputs, memory, mostHeapBytes);
     shuffle.usedMillis = saved.getUsedMillis();
     Set<Long> files = new HashSet<>();
+    saved.getSegmentsList().forEach(segment -> files.add(segment.getFile()));
+    Set<Long> loaded = outputs.load(saved, shuffle.shelf);
     for (SavedOutput entry : saved.getOutputsList()) {
-      Output output = Output.load(entry, shuffle.shelf).orElse(null);
-      if (output != null) {
-        outputs.add(output);
-        files.add(entry.getFile());
+      if (loaded.contains(entry.getId())) {
         shuffle.kept.put(
             entry.getId(),
             KeptOutput.of(
@@ -159,7 +159,7 @@ public final class KeptShuffle {
   long weigh() {
     long listed = liveOutputs().values().stream().mapToLong(KeptOutput::heapBytes).sum();
     heapBytes.set(listed);
-    return listed + lots.all().stream().mapToLong(Lot::indexBytes).sum();
+    return listed + shelf.indexBytes() + lots.all().stream().mapToLong(Lot::indexBytes).sum();
   }
 
   /** Call as it goes from unused to used. */
@@ -276,36 +276,41 @@ public final class KeptShuffle {
         state.addLots(saved);
       }
     }
-    try {
-      for (Map.Entry<Long, KeptOutput> entry : kept.entrySet()) {
-        save(entry.getKey(), entry.getValue(), state);
-      }
-    } finally {
-      outputs.forgetEvicted();
-    }
+    Set<Output> listed = heldOutputs();
+    outputs.spill(shelf, listed);
+    shelf.save(state);
+    listed.forEach(output -> describe(output, state));
     StateFile.write(state.build(), folder);
     mirrorDue.set(true);
   }
 
-  private void save(long id, KeptOutput described, SavedShuffle.Builder state) throws IOException {
-    Output output = outputs.get(id);
-    if (output != null) {
-      SavedOutput.Builder saved = output.save();
-      // One that was dropped meanwhile has described itself as empty.
-      if (!output.dropped()) {
-        state.addOutputs(
-            saved
-                .setCells(described.encodedCells())
-                .setMadeMillis(described.madeMillis())
-                .setUsedMillis(described.usedMillis().get()));
-      }
+  private Set<Output> heldOutputs() {
+    return kept.keySet().stream()
+        .map(outputs::get)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
+  }
+
+  private void describe(Output output, SavedShuffle.Builder state) {
+    KeptOutput described = kept.get(output.id());
+    SavedOutput.Builder saved = output.describe();
+    // One that was dropped meanwhile has described itself as empty.
+    if (described != null && !output.dropped()) {
+      state.addOutputs(
+          saved
+              .setCells(described.encodedCells())
+              .setMadeMillis(described.madeMillis())
+              .setUsedMillis(described.usedMillis().get()));
     }
   }
 
-  /** Puts a purged copy and its cells in an output's place, as one step for {@link #save}. */
-  synchronized void replace(Output output, Output copy, KeptOutput described) {
-    if (outputs.replace(output, copy)) {
-      kept.put(output.id(), described);
+  /** Gives up some of an output's cells and lists the rest, as one step for {@link #save}. */
+  synchronized void purge(Output output, BitSet cells, KeptOutput rest) throws IOException {
+    outputs.spill(shelf, Set.of(output));
+    output.purge(cells);
+    // A mirror may have been replaced meanwhile, and the new one still has those cells.
+    if (!output.dropped()) {
+      kept.put(output.id(), rest);
     }
   }
 
@@ -323,7 +328,7 @@ public final class KeptShuffle {
   void delete() throws IOException {
     deleted = true;
     lots.discardAll();
-    outputs.dropAll(kept.keySet().stream().map(outputs::get).filter(Objects::nonNull).toList());
+    outputs.dropAll(heldOutputs());
     folder.delete();
   }
 }

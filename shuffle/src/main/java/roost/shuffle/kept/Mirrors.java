@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import roost.shuffle.home.HomeMemory;
 import roost.shuffle.records.Batch;
+import roost.shuffle.source.LogReader;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
 import roost.shuffle.streams.Payloads;
@@ -138,24 +139,25 @@ public final class Mirrors {
             .setBytes(described.encodedCells().size())
             .build(),
         described.encodedCells().asReadOnlyByteBuffer());
-    for (int number = 0; number < end.getBatches(); number++) {
-      Outputs.Announcer announcer =
-          slices -> {
-            if (Throttle.crossesRacks(self.getRack(), mate.getRack())) {
-              throttle.sendAcrossRacks(Traffic.REPAIR, Batch.bytesOf(slices));
-            }
-            return MirrorPart.newBuilder().setSlices(slices).build();
-          };
-      if (!outputs.send(
-          output, number, partitions::contains, Traffic.REPAIR, exchange, announcer)) {
-        throw gone(id);
-      }
+    LogReader.Announcer announcer =
+        slices -> {
+          // After a purge, they may lack cells that the mate has been promised.
+          if (!end.equals(output.end())) {
+            throw gone(id);
+          }
+          if (Throttle.crossesRacks(self.getRack(), mate.getRack())) {
+            throttle.sendAcrossRacks(Traffic.REPAIR, Batch.bytesOf(slices));
+          }
+          return MirrorPart.newBuilder().setSlices(slices).build();
+        };
+    if (!LogReader.sendAll(output, partitions, exchange, announcer)) {
+      throw gone(id);
     }
   }
 
   private static RoostException gone(long output) {
     return new RoostException(
-        ErrorCode.NOT_FOUND, "Map output %x has just been dropped".formatted(output));
+        ErrorCode.NOT_FOUND, "Map output %x has just been dropped or purged".formatted(output));
   }
 
   public void receive(MirrorOffer offer, Exchange source) throws IOException {
@@ -190,7 +192,7 @@ public final class Mirrors {
       throws IOException {
     KeptCells cells = KeptCells.parseFrom(Payloads.receive(source, head.getBytes()));
     Output mirror =
-        Output.write(
+        outputs.mirror(
             head.getOutput(),
             shuffle.shelf(),
             partitions,

@@ -14,7 +14,7 @@ import roost.wire.proto.Traffic;
 /** The file that says what a kept shuffle's other files hold. It is replaced whole. */
 public final class StateFile {
   static final String NAME = "state";
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private StateFile() {}

@@ -23,6 +23,7 @@ import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Lot;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
+import roost.shuffle.source.Rewrite;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.ShuffleMethods;
@@ -36,7 +37,7 @@ import roost.wire.proto.WorkerState;
 import roost.wire.rpc.Rpc;
 
 /**
- * Takes the records of withdrawn files out of a worker's kept shuffles, and merges their runs.
+ * Takes the records of withdrawn files out of a worker's kept shuffles, and merges their files.
  *
  * <p>A source asks the metadata service which of its cells still have a file, and a home asks its
  * sources. Each does so within {@link #LONGEST_PAUSE} and an hour, and a silent source takes one
@@ -69,8 +70,11 @@ public final class Sweeper implements AutoCloseable {
   private final Map<String, Long> silentSince = new HashMap<>();
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
-  /** Those whose runs could not be rewritten while a job was using them. */
+  /** Those whose files could not be rewritten while a job was using them. */
   private final Set<KeptShuffle> awaitingRoom = new HashSet<>();
+
+  /** Those whose segments could not be merged since their last sweep. */
+  private final Set<KeptShuffle> unmergeable = new HashSet<>();
 
   private volatile boolean closed;
 
@@ -128,6 +132,7 @@ public final class Sweeper implements AutoCloseable {
     List<KeptShuffle> all = shuffles.all();
     sweptAt.keySet().retainAll(all);
     awaitingRoom.retainAll(all);
+    unmergeable.retainAll(all);
     all.forEach(shuffle -> attempt(() -> sweepIfDue(shuffle)));
   }
 
@@ -144,6 +149,7 @@ public final class Sweeper implements AutoCloseable {
             : awaitingRoom.contains(shuffle) ? longest : Math.min(10 * pause, longest);
     if (!closed && now - last >= pause + forJobs) {
       awaitingRoom.remove(shuffle);
+      unmergeable.remove(shuffle);
       sweep(shuffle, now - last < pause + longest);
       shuffle.mirrorDue.set(true);
       if (!awaitingRoom.contains(shuffle)) {
@@ -152,6 +158,7 @@ public final class Sweeper implements AutoCloseable {
     }
     if (!closed && shuffle.jobs.get() == 0) {
       tidy(shuffle);
+      mergeSmallSegments(shuffle);
     }
   }
 
@@ -172,6 +179,7 @@ public final class Sweeper implements AutoCloseable {
         live.load(entry.getValue().bytesByGroup().keySet());
         changed |= sweepOutput(shuffle, entry.getKey(), entry.getValue(), live);
       }
+      changed |= cleanSegments(shuffle, mayWaitForJobs);
       for (Lot lot : shuffle.lots().all()) {
         IOSupplier<Boolean> purge = purgeOf(lot);
         try {
@@ -212,11 +220,10 @@ public final class Sweeper implements AutoCloseable {
       outputs.drop(output);
       return true;
     }
-    // A batch, and its copy in two steps.
-    try (HomeMemory.Lease _ = shuffle.memory.leaseLargeBuffers(3L * output.largestBatchBytes())) {
-      shuffle.replace(
+    try {
+      shuffle.purge(
           output,
-          output.without(dead),
+          dead,
           KeptOutput.of(
               left, described.isMirror(), described.madeMillis(), described.usedMillis().get()));
     } catch (IOException e) {
@@ -227,6 +234,49 @@ public final class Sweeper implements AutoCloseable {
       outputs.drop(output);
     }
     return true;
+  }
+
+  /** Rewrites the segments with records that must go, and returns whether there were any. */
+  private boolean cleanSegments(KeptShuffle shuffle, boolean mayWaitForJobs) {
+    boolean any = false;
+    for (Optional<Rewrite> next = Rewrite.ofDirty(shuffle.shelf());
+        next.isPresent();
+        next = Rewrite.ofDirty(shuffle.shelf())) {
+      try (Rewrite rewrite = next.get()) {
+        run(rewrite, shuffle);
+      } catch (IOException e) {
+        if (closed || (mayWaitForJobs && shuffle.jobs.get() > 0 && lacksSpace(e))) {
+          awaitingRoom.add(shuffle);
+          break;
+        }
+        LOG.warn("Dropping the map outputs in a segment: {}", e.toString());
+        outputs.dropAll(next.get().outputs());
+      }
+      any = true;
+    }
+    return any;
+  }
+
+  private static void run(Rewrite rewrite, KeptShuffle shuffle) throws IOException {
+    try (HomeMemory.Lease _ = shuffle.memory.leaseLargeBuffers(rewrite.memoryBytes())) {
+      rewrite.run();
+    }
+  }
+
+  /** The old files stay until the state names the new one, so a crash meanwhile loses nothing. */
+  private void mergeSmallSegments(KeptShuffle shuffle) throws IOException {
+    Optional<Rewrite> next =
+        unmergeable.contains(shuffle) ? Optional.empty() : Rewrite.ofSmall(shuffle.shelf());
+    if (next.isPresent()) {
+      try (Rewrite rewrite = next.get()) {
+        run(rewrite, shuffle);
+        shuffle.save();
+      } catch (IOException e) {
+        unmergeable.add(shuffle);
+        shuffles.saveSoon(shuffle);
+        throw e;
+      }
+    }
   }
 
   private IOSupplier<Boolean> purgeOf(Lot lot) throws IOException {

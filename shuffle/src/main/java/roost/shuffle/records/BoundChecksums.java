@@ -4,10 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** Checksums that sound bytes from another file, or from another place in it, don't pass. */
-final class BoundChecksums {
+public final class BoundChecksums {
   private BoundChecksums() {}
 
-  static int of(long identity, long place, ByteBuffer bytes) {
+  public static int of(long identity, long place, ByteBuffer bytes) {
     CRC32C crc = begin(identity, place);
     crc.update(bytes.duplicate());
     return (int) crc.getValue();

@@ -33,7 +33,8 @@ public final class JobSource implements AutoCloseable {
 
   private final Outputs outputs;
   private final Shelf shelf;
-  private final ShuffleFolder scratch;
+  private final Shelf noticeShelf;
+  private final int lastPartition;
   private final Keeper keeper;
   private final JobLog log;
   private final Set<Output> own = new HashSet<>();
@@ -42,21 +43,33 @@ public final class JobSource implements AutoCloseable {
   private boolean closed;
 
   public JobSource(
-      Outputs outputs, Shelf shelf, ShuffleFolder scratch, int partitions, Keeper keeper) {
+      Outputs outputs, Shelf shelf, ShuffleFolder scratch, int lastPartition, Keeper keeper) {
     this.outputs = outputs;
     this.shelf = shelf;
-    this.scratch = scratch;
+    noticeShelf = new Shelf(scratch, Shelf.NO_NOTICES);
+    this.lastPartition = lastPartition;
     this.keeper = keeper;
-    log = new JobLog(partitions, System::nanoTime);
+    log = new JobLog(shelf, outputs.passMemory);
   }
 
   public JobLog log() {
     return log;
   }
 
+  /** So many partitions have homes, among so many workers. */
+  public void expect(int housedPartitions, int workers) {
+    log.followers.expect(housedPartitions, workers);
+    shelf.readBy(workers);
+  }
+
+  /** From now on, homes ask only for what they lack, by name. */
+  public void outputsNamed() {
+    log.followers.outputsNamed();
+  }
+
   /** Holds the conversation of {@link roost.wire.proto.PutMapOutput}. */
   public void put(long id, Exchange runner) throws IOException, InterruptedException {
-    Output output = new Output(id, shelf, scratch);
+    Output output = new Output(id, shelf, noticeShelf);
     begin(output);
     try {
       PutPart part = runner.receive(PutPart.parser());
@@ -91,18 +104,28 @@ public final class JobSource implements AutoCloseable {
       throws IOException, InterruptedException {
     check(output);
     requireAtMost(MOST_BATCH_BYTES, part);
-    outputs.take(part.getBytes());
+    long room = part.getBytes() + (long) SliceHeader.BYTES * part.getBatch().getPartitionsCount();
+    outputs.memory.take(room);
     Batch batch;
     try {
       batch = new Batch(output.id(), output.batches(), part.getBatch(), receive(part, runner));
       batch.verifyForm();
+      if (batch.index().getPartitionsList().stream().anyMatch(each -> each > lastPartition)) {
+        throw new RoostException(ErrorCode.INVALID, "A map handed over an unknown partition");
+      }
     } catch (IOException | RuntimeException e) {
-      outputs.giveBack(part.getBytes());
+      outputs.memory.giveBack(room);
       throw e;
     }
-    output.add(batch);
-    int place = log.add(output, batch.number());
-    outputs.settle(output, batch, () -> log.awaited(place));
+    append(output, batch, room);
+    outputs.memory.spillAhead();
+  }
+
+  /** As one step, so that the log is in the order of serials. */
+  private synchronized void append(Output output, Batch batch, long room) {
+    HeldBatch held = output.add(batch, outputs.nextSerial());
+    log.add(held);
+    outputs.memory.settle(held, room, log.followers);
   }
 
   private static void requireAtMost(int bytes, PutPart part) throws RoostException {
@@ -123,7 +146,7 @@ public final class JobSource implements AutoCloseable {
       throws RoostException {
     check(output);
     output.finish(end);
-    log.add(output, JobLog.END);
+    log.addEnd(output);
     cellsByOutput.put(output.id(), cells);
   }
 
@@ -159,6 +182,7 @@ public final class JobSource implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    log.pass.close();
     kept.forEach(Output::dropNotices);
     outputs.dropAll(own);
     own.clear();

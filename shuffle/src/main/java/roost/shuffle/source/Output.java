@@ -1,17 +1,15 @@
 package roost.shuffle.source;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import roost.shuffle.files.ShuffleFile;
-import roost.shuffle.files.ShuffleFolder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.records.Origin;
@@ -20,14 +18,17 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.OutputEnd;
 import roost.wire.proto.SavedBatch;
 import roost.wire.proto.SavedOutput;
-import roost.wire.proto.Traffic;
 
 /**
- * What one attempt of a map has made, at its source. Each batch is in memory or in the output's
- * log. In a kept shuffle the notices have batches and a log of their own, which go with the job.
- * Thread-safe.
+ * What one attempt of a map has made, at its source. In a kept shuffle the notices have batches of
+ * their own, which go with the job. Thread-safe.
  */
 public final class Output {
+  private static final Logger LOG = LoggerFactory.getLogger(Output.class);
+
+  /** Reading this much costs a disk about as much as a few seeks. */
+  private static final int BYTES_VERIFIED_TO_ADOPT = 8 << 20;
+
   private final long id;
   private final Shelf shelf;
 
@@ -35,85 +36,61 @@ public final class Output {
   private final @Nullable Set<Integer> only;
 
   private final List<HeldBatch> batches = new ArrayList<>();
-  private final BitSet noticeBatches = new BitSet();
-  private final BatchLog log;
 
-  /** Held while a log is written, and taken before the output's own lock. */
-  private final Object logging = new Object();
+  /** Null once its job has ended. */
+  private @Nullable Shelf noticeShelf;
 
-  private @Nullable BatchLog noticeLog;
   private @Nullable OutputEnd end;
   private boolean dropped;
-  private volatile long verifiedForJob;
 
-  /** Gives an output's batches in order. */
-  public interface Batches {
-    Batch get(int number) throws IOException;
+  /** Begins one of a running job. */
+  public Output(long id, Shelf shelf, Shelf noticeShelf) {
+    this(id, shelf, noticeShelf, null);
   }
 
-  /** Begins one of a running job, which has this scratch folder. */
-  public Output(long id, Shelf shelf, ShuffleFolder scratch) {
-    this(id, shelf, null, null);
-    noticeLog = new BatchLog(scratch, null);
-  }
-
-  private Output(long id, Shelf shelf, @Nullable Set<Integer> only, @Nullable ShuffleFile file) {
+  Output(long id, Shelf shelf, @Nullable Shelf noticeShelf, @Nullable Set<Integer> only) {
     this.id = id;
     this.shelf = shelf;
+    this.noticeShelf = noticeShelf;
     this.only = only;
-    log = new BatchLog(shelf.folder, file);
   }
 
-  /** As it was saved, unless its file is gone. */
-  public static Optional<Output> load(SavedOutput saved, Shelf shelf) throws IOException {
-    ShuffleFile file = shelf.folder.find(saved.getFile()).orElse(null);
-    if (file == null && saved.getBatchesList().stream().anyMatch(batch -> batch.getBytes() > 0)) {
-      return Optional.empty();
-    }
+  /** As it was saved. Its batches have yet to be given their segments. */
+  static Output of(SavedOutput saved, Shelf shelf) {
     Set<Integer> only = saved.getMirror() ? Set.copyOf(saved.getPartitionsList()) : null;
-    Output output = new Output(saved.getId(), shelf, only, file);
+    Output output = new Output(saved.getId(), shelf, null, only);
     output.end = saved.getEnd();
     for (SavedBatch batch : saved.getBatchesList()) {
-      shelf.indexes.take(batch.getIndex());
-      output.batches.add(new HeldBatch(batch, null, file));
+      output.batches.add(
+          new HeldBatch(output, output.batches.size(), batch.getSerial(), batch.getBytes(), shelf));
     }
-    return Optional.of(output);
-  }
-
-  /** Makes a finished output that is all in its log, as background work. */
-  public static Output write(
-      long id, Shelf shelf, @Nullable Set<Integer> only, OutputEnd end, Batches batches)
-      throws IOException {
-    Output output = new Output(id, shelf, only, null);
-    try {
-      for (int number = 0; number < end.getBatches(); number++) {
-        output.add(batches.get(number));
-        output.evict(number, Traffic.REPAIR);
-      }
-    } catch (IOException | RuntimeException e) {
-      output.drop();
-      throw e;
-    }
-    output.finish(end);
     return output;
   }
 
   /** Once false, it stays so. */
   public synchronized boolean has(List<Integer> partitions) {
     return (only == null || only.containsAll(partitions))
-        && (noticeLog != null || !partitions.contains(shelf.notices));
+        && (noticeShelf != null || !partitions.contains(shelf.notices));
   }
 
   public long id() {
     return id;
   }
 
-  public synchronized int batches() {
+  boolean isMirror() {
+    return only != null;
+  }
+
+  synchronized int batches() {
     return batches.size();
   }
 
+  synchronized List<HeldBatch> batchesFrom(int number) {
+    return List.copyOf(batches.subList(Math.min(number, batches.size()), batches.size()));
+  }
+
   public synchronized int largestBatchBytes() {
-    return batches.stream().mapToInt(batch -> batch.described().getBytes()).max().orElse(0);
+    return batches.stream().mapToInt(batch -> batch.bytes).max().orElse(0);
   }
 
   /** Null until the attempt has handed over everything. */
@@ -125,145 +102,101 @@ public final class Output {
     return dropped;
   }
 
-  synchronized void add(Batch batch) {
-    noticeBatches.set(
-        batches.size(), batch.index().getPartitionsList().equals(List.of(shelf.notices)));
-    batches.add(dropped ? HeldBatch.EMPTY : HeldBatch.of(batch));
+  synchronized HeldBatch add(Batch batch, long serial) {
+    List<Integer> partitions = batch.index().getPartitionsList();
+    Shelf place =
+        noticeShelf != null && partitions.equals(List.of(shelf.notices)) ? noticeShelf : shelf;
+    HeldBatch held = new HeldBatch(this, batches.size(), serial, batch.bytes().length, place);
+    held.content = dropped || partitions.isEmpty() ? null : batch;
+    batches.add(held);
+    return held;
   }
 
   synchronized void finish(OutputEnd end) {
     this.end = end;
   }
 
-  synchronized boolean inMemory(int number) {
-    return batches.get(number).bytes() != null;
+  private synchronized List<Segment> segments() {
+    return batches.stream()
+        .filter(batch -> !isNotices(batch))
+        .flatMap(batch -> Stream.ofNullable(batch.segment))
+        .distinct()
+        .toList();
   }
 
-  Slices slices(int number, IntPredicate partitions, Traffic traffic) throws IOException {
-    return new Slices(id, number, held(number), partitions, traffic);
+  private boolean isNotices(HeldBatch batch) {
+    return !batch.shelf.equals(shelf);
   }
 
-  private synchronized HeldBatch held(int number) {
-    return batches.get(number);
-  }
-
-  /** Reads this much of its start, once for each job. Damage is CORRUPT. */
-  void verifyFor(long job, int mostBytes) throws IOException {
+  /**
+   * Drops it if its first segments are damaged. A map then decodes those cells at once, where it
+   * would otherwise run twice.
+   */
+  void verifyFor(long job) throws RoostException {
     long bytes = 0;
-    for (int number = 0; number < batches() && verifiedForJob != job; number++) {
-      bytes += held(number).described().getBytes();
-      if (bytes > mostBytes) {
-        break;
-      }
-      slices(number, partition -> partition != shelf.notices, Traffic.FOREGROUND).copyTo(_ -> {});
-    }
-    verifiedForJob = job;
-  }
-
-  /** Moves a batch from memory to its log. */
-  void evict(int number, Traffic traffic) throws IOException {
-    synchronized (logging) {
-      HeldBatch held = held(number);
-      BatchLog into = logOf(number);
-      if (held.bytes() == null || into == null) {
+    for (Segment segment : segments()) {
+      bytes += segment.bytes();
+      if (bytes > BYTES_VERIFIED_TO_ADOPT) {
         return;
       }
-      boolean appending = false;
-      try {
-        into.makeFile();
-        appending = true;
-        settle(number, into.append(held, shelf.indexes, traffic));
-      } catch (IOException e) {
-        if (!inMemory(number)) {
-          return;
-        }
-        if (appending
-            && !(e instanceof RoostException refusal && refusal.code() == ErrorCode.NO_SPACE)) {
-          // The log takes no more, so its other batches would hold their memory for good.
-          drop();
-        }
-        throw e;
-      }
+      segment.verifyFor(job);
     }
   }
 
-  private synchronized @Nullable BatchLog logOf(int number) {
-    return noticeBatches.get(number) ? noticeLog : log;
-  }
-
-  /** Unless the batch has been let go of meanwhile. */
-  private synchronized void settle(int number, HeldBatch logged) {
-    (inMemory(number) ? batches.set(number, logged) : logged).release(shelf.indexes);
-  }
-
-  /** Puts all of a finished output but its notices on the disk, and describes it. */
-  public SavedOutput.Builder save() throws IOException {
+  /** Describes a finished output without its notices. */
+  public synchronized SavedOutput.Builder describe() {
     SavedOutput.Builder saved = SavedOutput.newBuilder().setId(id);
     if (only != null) {
       saved.setMirror(true).addAllPartitions(only);
     }
-    for (int number = 0; number < batches(); number++) {
-      if (isNotices(number)) {
-        saved.addBatches(HeldBatch.EMPTY.described());
-      } else {
-        evict(number, Traffic.FOREGROUND);
-        saved.addBatches(held(number).described());
-      }
-    }
-    synchronized (logging) {
-      try {
-        saved.setFile(log.sync());
-      } catch (IOException e) {
-        if (!dropped()) {
-          throw e;
-        }
-      }
+    for (HeldBatch batch : batches) {
+      saved
+          .addBatchesBuilder()
+          .setSerial(batch.serial)
+          .setBytes(isNotices(batch) || batch.isEmpty() ? 0 : batch.bytes);
     }
     // With its claims, since its job may still be running, and a home may ask for it.
-    return saved.setEnd(Objects.requireNonNull(end()));
+    return saved.setEnd(Objects.requireNonNull(end));
   }
 
-  private synchronized boolean isNotices(int number) {
-    return noticeBatches.get(number);
+  /**
+   * Gives up cells of a finished output that has been {@link Outputs#spill spilled}. Their records
+   * go when its segments are rewritten.
+   */
+  public synchronized void purge(BitSet cells) {
+    OutputEnd last = Objects.requireNonNull(end);
+    end = last.toBuilder().setPurged(BitSets.union(last.getPurged(), BitSets.bytes(cells))).build();
+    segments().forEach(segment -> segment.dirty = true);
   }
 
-  /** A copy of a finished output, in a log of its own, without these cells and all notices. */
-  public Output without(BitSet cells) throws IOException {
-    OutputEnd last = Objects.requireNonNull(end());
-    return write(
-        id,
-        shelf,
-        only,
-        last.toBuilder().setPurged(BitSets.union(last.getPurged(), BitSets.bytes(cells))).build(),
-        number -> {
-          Batch batch =
-              slices(number, partition -> partition != shelf.notices, Traffic.REPAIR).toBatch();
-          if (dropped()) {
-            throw new IOException("It was dropped while it was copied");
-          }
-          return batch.filter(
-              origin -> origin.cell() == Origin.NO_CELL || !cells.get(origin.cell()));
-        });
+  /** What takes the records of its purged cells out of slices. */
+  synchronized UnaryOperator<Batch> purging() {
+    BitSet cells = end == null ? new BitSet() : BitSets.of(end.getPurged());
+    return cells.isEmpty()
+        ? UnaryOperator.identity()
+        : batch -> batch.filter(from -> from.cell() == Origin.NO_CELL || !cells.get(from.cell()));
+  }
+
+  /** Drops it if the failure is damage. Otherwise throws that. */
+  synchronized void condemn(RoostException failure) throws RoostException {
+    if (failure.code() != ErrorCode.CORRUPT) {
+      throw failure;
+    }
+    if (!dropped) {
+      LOG.warn("Dropping map output {}: {}", Long.toHexString(id), failure.getMessage());
+      drop();
+    }
   }
 
   /** Its job has ended. Doesn't wait for the disk. */
   synchronized void dropNotices() {
-    noticeBatches.stream().forEach(this::empty);
-    if (noticeLog != null) {
-      noticeLog.delete();
-      noticeLog = null;
-    }
+    noticeShelf = null;
+    batches.stream().filter(this::isNotices).forEach(batch -> batch.shelf.letGo(batch));
   }
 
   /** Doesn't wait for the disk. */
   synchronized void drop() {
     dropped = true;
-    dropNotices();
-    IntStream.range(0, batches.size()).forEach(this::empty);
-    log.delete();
-  }
-
-  private void empty(int number) {
-    batches.set(number, HeldBatch.EMPTY).release(shelf.indexes);
+    batches.forEach(batch -> batch.shelf.letGo(batch));
   }
 }

@@ -2,134 +2,189 @@ package roost.shuffle.source;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.records.Batch;
 import roost.shuffle.streams.Payloads;
 import roost.shuffle.streams.Uplink;
 import roost.wire.RoostException;
+import roost.wire.proto.BatchIndex;
 import roost.wire.proto.Empty;
-import roost.wire.proto.LogCursor;
 import roost.wire.proto.Pull;
 import roost.wire.proto.Pulled;
 import roost.wire.proto.Traffic;
 import roost.wire.proto.WantedOutput;
 import roost.wire.rpc.Exchange;
 
-/** Answers one {@link Pull}. */
+/** Answers one {@link Pull}, with batches in the order in which they came. */
 public final class PullAnswer {
-
   /** What a message counts for against the limit, so that empty batches end an answer too. */
   private static final int MESSAGE_BYTES = 64;
 
+  private static final int MOST_FOLLOWED = 4096;
+
   private final Outputs outputs;
   private final Pull pull;
+  private final List<Integer> lot;
+  private final @Nullable JobLog log;
   private final Exchange home;
   private final Uplink uplink;
-  private final BitSet partitions = new BitSet();
+  private final Pulled.Builder last = Pulled.newBuilder().setLast(false);
+
+  /** The outputs that the home has been told it can't have. */
+  private final Set<Long> lacking = new HashSet<>();
+
   private long sent;
 
-  public PullAnswer(Outputs outputs, Pull pull, Exchange home, Uplink uplink) {
-    this.outputs = outputs;
-    this.pull = pull;
-    this.home = home;
-    this.uplink = uplink;
-    pull.getPartitionsList().forEach(partitions::set);
-  }
+  /** Of the whole batches that the slices came from. */
+  private long passed;
+
+  private int place;
 
   /** The log is null if this worker knows nothing of the job, and may still have kept outputs. */
-  public void send(@Nullable JobLog log) throws IOException {
-    Pulled.Builder last = Pulled.newBuilder();
+  public PullAnswer(
+      Outputs outputs, Pull pull, @Nullable JobLog log, Exchange home, Uplink uplink) {
+    this.outputs = outputs;
+    this.pull = pull;
+    // A map that reads notes is no home.
+    this.log = pull.getAdopting() ? null : log;
+    this.home = home;
+    this.uplink = uplink;
+    lot = pull.getPartitionsList();
+  }
+
+  public void send() throws IOException {
     if (pull.getWantedCount() > 0) {
-      if (log != null) {
-        log.unfollow(pull);
-      }
-      sendWanted();
+      List<JobLog.Entry> wanted = wanted();
+      sendAll(wanted, 0, wanted.isEmpty() ? -1 : wanted.getLast().serial());
     } else if (log != null) {
-      last.setCursor(follow(log));
+      place = log.placeOf(pull.getCursor());
+      List<JobLog.Entry> entries = log.from(place, MOST_FOLLOWED);
+      last.setLast(entries.size() == MOST_FOLLOWED);
+      sendAll(entries, log.serialBefore(place) + 1, Followers.NO_END);
+      last.setCursor(log.cursorAt(place))
+          .setHurry(last.getHurry() || outputs.memory.isMuch(passed));
     }
-    home.send(last.setLast(full()).build());
+    home.send(last.build());
   }
 
-  private boolean full() {
-    return sent >= pull.getLimit();
-  }
-
-  private LogCursor follow(JobLog log) throws IOException {
-    int next = log.beginPull(pull);
-    try {
-      for (JobLog.Entry entry = log.get(next); entry != null && !full(); entry = log.get(next)) {
-        Pulled.Builder message = Pulled.newBuilder().setCursor(log.cursorAt(++next));
-        Output output = entry.output();
-        if (output.dropped() || !output.has(pull.getPartitionsList())) {
-          continue;
-        }
-        if (entry.number() == JobLog.END) {
-          sendEnd(output, message);
-        } else {
-          boolean inMemory = output.inMemory(entry.number());
-          sendBatch(output, entry.number(), message);
-          log.served(pull, next, inMemory);
-          outputs.recheck();
-        }
-      }
-      if (!full()) {
-        log.served(pull, next, true);
-      }
-      return log.cursorAt(next);
-    } finally {
-      log.endPull(pull);
-    }
-  }
-
-  private void sendWanted() throws IOException {
+  private List<JobLog.Entry> wanted() throws IOException {
+    List<JobLog.Entry> entries = new ArrayList<>();
     for (WantedOutput wanted : pull.getWantedList()) {
       Output output = outputs.get(wanted.getOutput());
       if (output != null && pull.getAdopting()) {
-        outputs.verifyFor(pull.getJob(), output);
+        output.verifyFor(pull.getJob());
       }
-      boolean sound =
-          output != null && output.end() != null && output.has(pull.getPartitionsList());
-      for (int number = wanted.getFromBatch();
-          output != null && sound && number < output.batches();
-          number++) {
-        if (full()) {
-          return;
-        }
-        sound = sendBatch(output, number, Pulled.newBuilder());
+      if (output == null || output.end() == null || !canGive(output)) {
+        lack(wanted.getOutput());
+        continue;
       }
-      // Its notices read as empty once its job has ended.
-      if (output != null && sound && output.has(pull.getPartitionsList())) {
-        sendEnd(output, Pulled.newBuilder());
-      } else if (Objects.equals(output, outputs.get(wanted.getOutput()))
-          || outputs.get(wanted.getOutput()) == null) {
-        // Otherwise a purged copy has just taken its place, and the home will ask again.
-        sendSmall(
-            Pulled.newBuilder()
-                .setOutput(wanted.getOutput())
-                .setLacking(Empty.getDefaultInstance()));
+      List<HeldBatch> batches = output.batchesFrom(wanted.getFromBatch());
+      batches.forEach(batch -> entries.add(new JobLog.Entry(batch)));
+      entries.add(
+          new JobLog.Entry(output, null, batches.isEmpty() ? -1 : batches.getLast().serial));
+    }
+    entries.sort(Comparator.comparingLong(JobLog.Entry::serial));
+    return entries;
+  }
+
+  /** With no batch among the entries, the home has got as far as {@code reached}. */
+  private void sendAll(List<JobLog.Entry> entries, long reached, long lastSerial)
+      throws IOException {
+    List<HeldBatch> batches =
+        entries.stream().map(JobLog.Entry::batch).filter(Objects::nonNull).toList();
+    if (log != null) {
+      log.followers.beginPull(
+          lot, batches.isEmpty() ? reached : batches.getFirst().serial, lastSerial);
+    }
+    SharedPass pass = log == null ? null : log.pass;
+    try (LogReader reader =
+        new LogReader(batches, lot, pull.getLimit(), Traffic.FOREGROUND, pass)) {
+      if (batches.isEmpty()) {
+        served(reached, true);
+      }
+      for (int i = 0; i < entries.size() && sendOne(entries.get(i), reader); i++) {
+        place++;
+      }
+    } finally {
+      if (log != null) {
+        log.followers.endPull(lot);
+        log.pass.endIfDone();
+      }
+      if (passed > 0) {
+        outputs.memory.recheck();
       }
     }
   }
 
-  /** Returns false if there is no good copy. */
-  private boolean sendBatch(Output output, int number, Pulled.Builder message) throws IOException {
-    return outputs.send(
-        output,
-        number,
-        partitions::get,
-        Traffic.FOREGROUND,
-        home,
-        slices -> {
-          uplink.send(pull.getRack(), Batch.bytesOf(slices));
-          sent += MESSAGE_BYTES + Batch.bytesOf(slices);
-          return message.setOutput(output.id()).setBatch(number).setSlices(slices).build();
-        });
+  /** Returns false if the answer ends before this entry. */
+  private boolean sendOne(JobLog.Entry entry, LogReader reader) throws IOException {
+    HeldBatch batch = entry.batch();
+    Output output = entry.output();
+    // What is read and then cut off by the limit would have to be read again.
+    if (sent >= pull.getLimit()
+        || (batch != null && !reader.hasNextAtHand() && sent > pull.getLimit() / 2)) {
+      last.setLast(true);
+      return false;
+    }
+    if (batch == null) {
+      if (canGive(output)) {
+        sendSmall(message(output).setEnd(Objects.requireNonNull(output.end())));
+      } else {
+        lack(output.id());
+      }
+      return true;
+    }
+    boolean inMemory = batch.segment == null;
+    served(batch.serial, inMemory);
+    Slices slices = reader.next();
+    if (slices == null) {
+      last.setHurry(true);
+      return false;
+    }
+    if (!canGive(output)
+        || !LogReader.send(output, slices, home, index -> announce(batch, index))) {
+      lack(output.id());
+    }
+    passed += batch.bytes;
+    served(batch.serial + 1, inMemory);
+    return true;
   }
 
-  private void sendEnd(Output output, Pulled.Builder message) throws RoostException {
-    sendSmall(message.setOutput(output.id()).setEnd(Objects.requireNonNull(output.end())));
+  /** Once false, it stays so. Notices read as empty when their job has ended. */
+  private boolean canGive(Output output) {
+    return !output.dropped() && output.has(lot);
+  }
+
+  private void served(long next, boolean fromMemory) {
+    if (log != null) {
+      log.followers.served(lot, next, fromMemory);
+    }
+  }
+
+  private Pulled announce(HeldBatch batch, BatchIndex slices) {
+    uplink.send(pull.getRack(), Batch.bytesOf(slices));
+    sent += MESSAGE_BYTES + Batch.bytesOf(slices);
+    return message(batch.output).setBatch(batch.number).setSlices(slices).build();
+  }
+
+  private Pulled.Builder message(Output output) {
+    Pulled.Builder message = Pulled.newBuilder().setOutput(output.id());
+    return log == null || pull.getWantedCount() > 0
+        ? message
+        : message.setCursor(log.cursorAt(place + 1));
+  }
+
+  /** A home that follows the log needn't hear of it, since the output may not count. */
+  private void lack(long output) throws RoostException {
+    if (pull.getWantedCount() > 0 && lacking.add(output)) {
+      sendSmall(Pulled.newBuilder().setOutput(output).setLacking(Empty.getDefaultInstance()));
+    }
   }
 
   private void sendSmall(Pulled.Builder message) throws RoostException {

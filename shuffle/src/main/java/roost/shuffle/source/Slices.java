@@ -2,81 +2,103 @@ package roost.shuffle.source;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.function.IOConsumer;
 import roost.shuffle.records.Batch;
 import roost.wire.proto.BatchIndex;
-import roost.wire.proto.Traffic;
 
-/** Some slices of a batch at its source. They are read and verified a window at a time. */
+/** The slices of a batch that one reader wants. They are read and verified a window at a time. */
 final class Slices {
-  /** Every home may be pulling at once, and each pull holds about twice this. */
+  /** Every home may be pulling at once, and each pull holds a few times this. */
   static final int WINDOW_BYTES = 2 << 20;
 
-  private final long output;
-  private final int number;
-  private final HeldBatch held;
-  private final Traffic traffic;
-  private final BatchIndex all;
-  private final int[] chosen;
-  final BatchIndex index;
+  private final HeldBatch batch;
+  private final Ranges source;
+  private final BatchIndex.Builder index = BatchIndex.newBuilder();
+  private final List<Long> positions = new ArrayList<>();
 
-  Slices(long output, int number, HeldBatch held, IntPredicate partitions, Traffic traffic)
-      throws IOException {
-    this.output = output;
-    this.number = number;
-    this.held = held;
-    this.traffic = traffic;
-    BatchIndex whole = held.index(traffic);
-    all = whole;
-    chosen =
-        IntStream.range(0, whole.getPartitionsCount())
-            .filter(slice -> partitions.test(whole.getPartitions(slice)))
-            .toArray();
-    BatchIndex.Builder some = BatchIndex.newBuilder();
-    for (int slice : chosen) {
-      some.addEnds(Batch.bytesOf(some) + all.getEnds(slice) - Batch.startOf(all, slice))
-          .addPartitions(all.getPartitions(slice))
-          .addRecords(all.getRecords(slice))
-          .addChecksums(all.getChecksums(slice));
-    }
-    index = some.build();
+  /** The first few, where they have been read already. */
+  private final List<byte[]> copies = new ArrayList<>();
+
+  /** Starts with none. */
+  Slices(HeldBatch batch, Ranges source) {
+    this.batch = batch;
+    this.source = source;
+  }
+
+  static Slices none(HeldBatch batch) {
+    return new Slices(batch, Ranges.of(new byte[0]));
+  }
+
+  static Slices inMemory(HeldBatch batch, Batch content, BitSet partitions) {
+    Slices slices = new Slices(batch, Ranges.of(content.bytes()));
+    BatchIndex all = content.index();
+    partitions.stream()
+        .map(partition -> Collections.binarySearch(all.getPartitionsList(), partition))
+        .filter(slice -> slice >= 0)
+        .forEach(
+            slice ->
+                slices.add(SliceHeader.of(all, slice, batch.serial), Batch.startOf(all, slice)));
+    return slices;
+  }
+
+  void add(SliceHeader slice, long position) {
+    slice.addTo(index);
+    positions.add(position);
+  }
+
+  /** Spares the source a second read of the next slice that has no copy. */
+  void addCopy(byte[] slice) {
+    copies.add(slice);
+  }
+
+  BatchIndex index() {
+    return index.build();
   }
 
   int bytes() {
     return Batch.bytesOf(index);
   }
 
-  Batch toBatch() throws IOException {
+  ByteBuffer joined() throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(bytes());
     copyTo(bytes::put);
-    return new Batch(output, number, index, bytes.array());
+    return bytes.flip();
   }
 
   /** A damaged slice is CORRUPT before its last piece is given. */
   void copyTo(IOConsumer<ByteBuffer> pieces) throws IOException {
     ByteBuffer window = ByteBuffer.allocate(0);
-    int windowStart = 0;
-    for (int slice : chosen) {
-      CRC32C crc = Batch.beginChecksum(output, number, all.getPartitions(slice));
-      int end = all.getEnds(slice);
-      for (int at = Batch.startOf(all, slice); at < end; ) {
+    long windowStart = 0;
+    for (int slice = 0; slice < positions.size(); slice++) {
+      int partition = index.getPartitions(slice);
+      CRC32C crc = Batch.beginChecksum(batch.output.id(), batch.number, partition);
+      for (long at = positions.get(slice), end = endOf(slice); at < end; ) {
         if (at >= windowStart + window.limit()) {
-          int left = all.getEnds(chosen[chosen.length - 1]) - at;
-          window = held.read(at, Math.min(WINDOW_BYTES, left), traffic);
+          long left = endOf(positions.size() - 1) - at;
+          window =
+              slice < copies.size()
+                  ? ByteBuffer.wrap(copies.get(slice))
+                  : source.read(at, (int) Math.min(WINDOW_BYTES, left));
           windowStart = at;
         }
-        ByteBuffer piece =
-            window.slice(at - windowStart, Math.min(end, windowStart + window.limit()) - at);
+        int offset = (int) (at - windowStart);
+        ByteBuffer piece = window.slice(offset, (int) Math.min(end - at, window.limit() - offset));
         at += piece.limit();
         crc.update(piece.duplicate());
-        if (at == end && (int) crc.getValue() != all.getChecksums(slice)) {
-          throw Batch.damaged(output, number, all.getPartitions(slice));
+        if (at == end && (int) crc.getValue() != index.getChecksums(slice)) {
+          throw Batch.damaged(batch.output.id(), batch.number, partition);
         }
         pieces.accept(piece);
       }
     }
+  }
+
+  private long endOf(int slice) {
+    return positions.get(slice) + index.getEnds(slice) - Batch.startOf(index, slice);
   }
 }

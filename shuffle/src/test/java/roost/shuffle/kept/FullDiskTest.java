@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +35,7 @@ import roost.wire.proto.Traffic;
 /** A disk of 160 KB has three kept shuffles of 30 KB each. A job is using the oldest. */
 class FullDiskTest {
   private static final int KB = 1000;
+  private static final int SLICE_HEADER_BYTES = 24;
 
   @TempDir Path root;
   private final Outputs outputs = new Outputs(1 << 20);
@@ -58,11 +61,13 @@ class FullDiskTest {
 
   private KeptShuffle keep(int id, int kilobytes) throws IOException {
     KeptShuffle shuffle = kept.acquire("form", KeptLayout.newBuilder().setId(id).build());
-    BatchIndex index = BatchIndex.getDefaultInstance();
+    byte[] slice = new byte[kilobytes * KB - SLICE_HEADER_BYTES];
+    BatchIndex.Builder index = BatchIndex.newBuilder();
+    Batch.describe(index, id, 0, 0, 1, ByteBuffer.wrap(slice));
     OutputEnd end = OutputEnd.newBuilder().setBatches(1).build();
     Output output =
-        Output.write(
-            id, shuffle.shelf(), null, end, _ -> new Batch(0, 0, index, new byte[kilobytes * KB]));
+        outputs.mirror(
+            id, shuffle.shelf(), Set.of(0), end, _ -> new Batch(id, 0, index.build(), slice));
     outputs.add(output);
     shuffle.keep(output, KeptCells.newBuilder().addCells(KeptCell.getDefaultInstance()).build());
     return shuffle;
@@ -138,7 +143,7 @@ class FullDiskTest {
     for (KeptShuffle shuffle : kept.all()) {
       for (int round = 1; round <= 2; round++) {
         Output output =
-            new Output(10L * round + shuffle.layout.getId(), shuffle.shelf(), shuffle.folder());
+            new Output(10L * round + shuffle.layout.getId(), shuffle.shelf(), shuffle.shelf());
         outputs.add(output);
         assertThat(shuffle.keep(output, cells.build())).isEqualTo(round == 1);
       }

@@ -1,0 +1,130 @@
+package roost.shuffle.source;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.shuffle.files.PlatformThreads;
+import roost.wire.RoostException;
+import roost.wire.proto.Traffic;
+
+/**
+ * Takes a crowd of one job's late homes through the log together. It holds one whole segment in
+ * memory, and moves on when all but a few of them have had it. So the log is read once and in
+ * order, however many they are. Thread-safe.
+ *
+ * <p>A home waits only for homes that are behind it, and never inside a pull, where it would hold a
+ * lane. No segment is loaded twice: whoever misses it reads its own slices from the disk.
+ */
+final class SharedPass implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedPass.class);
+
+  /** Fewer homes than this neither start a pass nor hold one back. */
+  static final int CROWD = 5;
+
+  /** A disk reads about this much in the time of a seek. */
+  private static final int SEEK_BYTES = 1 << 20;
+
+  private final Followers homes;
+  private final Shelf shelf;
+  private final Semaphore memory;
+  private final Set<Long> passedFiles = new HashSet<>();
+  private @Nullable Segment current;
+
+  /** Null while the current segment is being read. */
+  private byte @Nullable [] content;
+
+  private boolean closed;
+
+  /** The worker's passes share the memory, which has a permit for each byte. */
+  SharedPass(Followers homes, Shelf shelf, Semaphore memory) {
+    this.homes = homes;
+    this.shelf = shelf;
+    this.memory = memory;
+  }
+
+  /** Whether it has the segment, or reading it whole would cost less than each home's seek. */
+  synchronized boolean covers(Segment segment) {
+    return segment.equals(current)
+        || (!closed
+            && !passedFiles.contains(segment.file.id())
+            && shelf.has(segment)
+            && segment.bytes()
+                <= memory.availablePermits() + (current == null ? 0 : current.bytes())
+            && lacking(segment) >= Math.max(CROWD, segment.bytes() / SEEK_BYTES));
+  }
+
+  private int lacking(Segment segment) {
+    return homes.lacking(segment.firstSerial(), segment.lastSerial());
+  }
+
+  /** Where to read a segment that the caller has retained. Null if it should ask again soon. */
+  synchronized @Nullable Ranges open(Segment segment) {
+    if (segment.equals(current) || isLoading()) {
+      return content == null ? null : Ranges.of(content);
+    }
+    if (!covers(segment)) {
+      return segment.onDisk(Traffic.FOREGROUND);
+    }
+    if (homes.lacking(0, segment.firstSerial() - 1) >= CROWD) {
+      return null;
+    }
+    unload();
+    if (!memory.tryAcquire((int) segment.bytes())) {
+      return segment.onDisk(Traffic.FOREGROUND);
+    }
+    var _ = segment.retain();
+    current = segment;
+    passedFiles.add(segment.file.id());
+    PlatformThreads.start(() -> load(segment));
+    return null;
+  }
+
+  private void load(Segment segment) {
+    byte[] bytes = null;
+    try {
+      bytes = segment.onDisk(Traffic.FOREGROUND).read(0, (int) segment.bytes()).array();
+    } catch (RoostException e) {
+      LOG.warn("Late homes will each read a segment for themselves: {}", e.getMessage());
+    } finally {
+      segment.release();
+      loaded(bytes);
+    }
+  }
+
+  private synchronized void loaded(byte @Nullable [] bytes) {
+    content = bytes;
+    if (bytes == null || closed) {
+      unload();
+    }
+  }
+
+  private boolean isLoading() {
+    return current != null && content == null;
+  }
+
+  /** Frees the memory once the last home has had its slices. */
+  synchronized void endIfDone() {
+    if (current != null && content != null && lacking(current) == 0) {
+      unload();
+    }
+  }
+
+  private void unload() {
+    if (current != null) {
+      memory.release((int) current.bytes());
+    }
+    current = null;
+    content = null;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (!isLoading()) {
+      unload();
+    }
+  }
+}
