@@ -404,7 +404,7 @@ class KeptShuffleTest {
     TestCluster.await(
         () ->
             saved(cluster.worker(0)).getSegmentsList().stream()
-                .anyMatch(each -> each.getIndex().getEndsList().getLast() > 3 * spilledAtMost));
+                .anyMatch(each -> each.getIndex().getEndsList().getLast() > 3L * spilledAtMost));
     restartAll();
     cluster.worker(1).stop();
     night(PARTITIONS);
