@@ -120,7 +120,7 @@ public final class Compaction {
   }
 
   /**
-   * Removes whole outputs, and cells of others. Returns whether there was anything to remove.
+   * Removes whole outputs, and cells of others, from the runs that have any. Returns whether there was anything to remove.
    *
    * @param asked the receipts when the sources were asked
    * @param purged for each output that is still live, the cells that its source has removed
@@ -156,22 +156,29 @@ public final class Compaction {
               ? !after.containsKey(origin.output())
               : origin.cell() == Origin.NO_CELL || !dead.get(origin.cell());
         };
-    List<Run> merged = new ArrayList<>();
+    List<Run> rewritten = new ArrayList<>();
     lot.compacting.lock();
     try {
       lot.flush();
-      limitRuns(lot, 2);
       List<Run> runs = lot.runs();
-      // One run for each disk, so that later nights read them all.
-      int count = Math.min(runs.size(), lot.folder.paths().size());
-      for (int i = 0; i < count; i++) {
-        List<Run> some = runs.subList(i * runs.size() / count, (i + 1) * runs.size() / count);
-        merged.add(merge(lot, some, stays, Traffic.REPAIR));
+      List<Run> clean = new ArrayList<>();
+      for (Run run : runs) {
+        if (run.hasOnly(stays)) {
+          clean.add(run);
+        } else {
+          Run rest = merge(lot, List.of(run), stays, Traffic.REPAIR);
+          rewritten.add(rest);
+          if (rest.file().length() > 0) {
+            clean.add(rest);
+          } else {
+            rest.file().delete();
+          }
+        }
       }
-      lot.replace(runs, merged, asked, after);
+      lot.replace(runs, clean, asked, after);
       return true;
     } catch (IOException e) {
-      merged.forEach(run -> run.file().delete());
+      rewritten.forEach(run -> run.file().delete());
       throw e;
     } finally {
       lot.compacting.unlock();

@@ -1,5 +1,7 @@
 package roost.shuffle.home;
 
+import java.util.Collections;
+import java.util.WeakHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +50,9 @@ public final class Lot {
   private final Map<Long, Receipt> receipts = new HashMap<>();
   private final List<Batch> arrivals = new ArrayList<>();
   private final List<Run> runs = new ArrayList<>();
+
+  /** Found whole since the lot last lost anything, so that a short read needn't visit every output. */
+  private final Set<Selection> covered = Collections.newSetFromMap(new WeakHashMap<>());
 
   /** What to let go of once nobody reads the lot. */
   private final List<Runnable> retired = new ArrayList<>();
@@ -182,11 +187,12 @@ public final class Lot {
         + 3 * runs.stream().mapToLong(run -> run.index().getSerializedSize()).sum();
   }
 
-  /** Empty unless the lot has all of the selection. */
+  /** Empty unless the lot has all of the selection, which must be complete. */
   synchronized Optional<Snapshot> snapshot(Selection selection, int partition) {
-    if (discarded || !partitions.contains(partition) || !selection.isCoveredBy(this::receipt)) {
+    if (discarded || !partitions.contains(partition) || !(covered.contains(selection) || selection.isCoveredBy(this::receipt))) {
       return Optional.empty();
     }
+    covered.add(selection);
     readers++;
     return Optional.of(new Snapshot(this, List.copyOf(runs), List.copyOf(arrivals)));
   }
@@ -284,7 +290,7 @@ public final class Lot {
 
   /**
    * Puts merged runs in the place of some neighbours, and changes the receipts of the outputs that
-   * they lack records of. Does nothing if more of those outputs has arrived meanwhile.
+   * they lack records of. A run may be in both lists. Does nothing if more of those outputs has arrived meanwhile.
    *
    * @param after a default instance for an output that is to be forgotten
    */
@@ -301,9 +307,12 @@ public final class Lot {
               runs.subList(at, at + old.size()).clear();
               runs.addAll(at, merged);
               receipts.putAll(after);
+              covered.clear();
               receipts.values().removeIf(Receipt.getDefaultInstance()::equals);
             }
-            (valid ? old : merged).forEach(run -> retired.add(run.file()::delete));
+            List<Run> unused = new ArrayList<>(valid ? old : merged);
+            unused.removeAll(valid ? merged : old);
+            unused.forEach(run -> retired.add(run.file()::delete));
           });
     }
   }

@@ -1,5 +1,7 @@
 package roost.shuffle.home;
 
+import roost.shuffle.records.Origin;
+import java.util.function.Predicate;
 import static roost.shuffle.files.ReadAhead.MOST_BUFFER_BYTES;
 
 import java.io.IOException;
@@ -25,6 +27,8 @@ import roost.wire.proto.Traffic;
 
 /** A file with a sorted section for each of a lot's partitions that had records. Immutable. */
 record Run(RunIndex index, ShuffleFile file) {
+  private static final int TABLE_BUFFER_BYTES = 1 << 20;
+
   /** Gives a partition's records. */
   interface Content {
     RecordCursor of(int partition) throws IOException;
@@ -97,6 +101,17 @@ record Run(RunIndex index, ShuffleFile file) {
       }
     }
     return spans;
+  }
+
+  /** Whether all its records are of such origins. It reads only the tables, as background work. */
+  boolean hasOnly(Predicate<Origin> origins) throws IOException {
+    for (SectionIndex section : index.getSectionsList()) {
+      Span table = new Span(this, section, section.getRecordsStart(), section.getRecordsStart());
+      if (!table.open(TABLE_BUFFER_BYTES, 1, Traffic.REPAIR).get().origins().stream().allMatch(origins)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private Span span(SectionIndex section, KeyRange range) {

@@ -1,5 +1,8 @@
 package roost.shuffle.home;
 
+import roost.wire.proto.OutputEnd;
+import java.util.Map;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -63,6 +66,26 @@ class LotTest {
     assertThat(Compaction.tidy(lot)).isTrue();
     assertThat(lot.runs()).map(run -> run.file().length() >> 10).containsExactly(3L, 100L, 1L);
     assertThat(Compaction.tidy(lot)).isFalse();
+  }
+
+  @Test
+  void aPurgeRewritesOnlyTheRunsThatItConcernsAndEndsReadsThatNeedWhatItTook() throws IOException {
+    Selection all = new Selection();
+    for (int run = 0; run < 3; run++) {
+      arrive(10);
+      lot.acceptEnd("source", outputs, OutputEnd.newBuilder().setBatches(1).build());
+      all.add(outputs, List.of());
+      lot.flush();
+    }
+    lot.snapshot(all, 0).orElseThrow().close();
+    List<Run> before = lot.runs();
+
+    Compaction.purge(lot, lot.receipts(), Map.of(1L, ByteString.EMPTY, 3L, ByteString.EMPTY));
+
+    disks.settle();
+    assertThat(lot.runs()).containsExactly(before.getFirst(), before.getLast());
+    assertThat(before).map(run -> Files.exists(run.file().path())).containsExactly(true, false, true);
+    assertThat(lot.snapshot(all, 0)).isEmpty();
   }
 
   @Test
