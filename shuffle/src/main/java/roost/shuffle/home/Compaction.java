@@ -120,7 +120,8 @@ public final class Compaction {
   }
 
   /**
-   * Removes whole outputs, and cells of others, from the runs that have any. Returns whether there was anything to remove.
+   * Removes whole outputs, and cells of others, from the runs that have any. Returns whether there
+   * was anything to remove.
    *
    * @param asked the receipts when the sources were asked
    * @param purged for each output that is still live, the cells that its source has removed

@@ -1,14 +1,14 @@
 package roost.shuffle.home;
 
-import java.util.Collections;
-import java.util.WeakHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import roost.shuffle.files.ShuffleFolder;
@@ -51,7 +51,9 @@ public final class Lot {
   private final List<Batch> arrivals = new ArrayList<>();
   private final List<Run> runs = new ArrayList<>();
 
-  /** Found whole since the lot last lost anything, so that a short read needn't visit every output. */
+  /**
+   * Found whole since the lot last lost anything, so that a short read needn't visit every output.
+   */
   private final Set<Selection> covered = Collections.newSetFromMap(new WeakHashMap<>());
 
   /** What to let go of once nobody reads the lot. */
@@ -189,7 +191,9 @@ public final class Lot {
 
   /** Empty unless the lot has all of the selection, which must be complete. */
   synchronized Optional<Snapshot> snapshot(Selection selection, int partition) {
-    if (discarded || !partitions.contains(partition) || !(covered.contains(selection) || selection.isCoveredBy(this::receipt))) {
+    if (discarded
+        || !partitions.contains(partition)
+        || !(covered.contains(selection) || selection.isCoveredBy(this::receipt))) {
       return Optional.empty();
     }
     covered.add(selection);
@@ -290,7 +294,8 @@ public final class Lot {
 
   /**
    * Puts merged runs in the place of some neighbours, and changes the receipts of the outputs that
-   * they lack records of. A run may be in both lists. Does nothing if more of those outputs has arrived meanwhile.
+   * they lack records of. A run may be in both lists. Does nothing if more of those outputs has
+   * arrived meanwhile.
    *
    * @param after a default instance for an output that is to be forgotten
    */

@@ -39,6 +39,12 @@ public final class PullPlan {
    */
   public static final int LANES = 12;
 
+  /**
+   * A refill from many sources waits for their seeks, not for its link. So it splits each lane into
+   * this many, for pulls that are as much smaller. See journal/segments.md.
+   */
+  static final int NARROW_PER_LANE = 4;
+
   private static final long WORTH_ASKING_AGAIN_BYTES = 64 << 10;
   private static final long REPORT_AGAIN = Duration.ofSeconds(1).toNanos();
   private static final int MOST_NAMED = 2000;
@@ -47,8 +53,10 @@ public final class PullPlan {
    * A pull to make. With nothing wanted by name, it follows the source's log.
    *
    * @param probe the last pull of this source failed, so this one should hold up no other
+   * @param narrow see {@link #NARROW_PER_LANE}
    */
-  public record Order(String source, LogCursor cursor, List<WantedOutput> wanted, boolean probe) {}
+  public record Order(
+      String source, LogCursor cursor, List<WantedOutput> wanted, boolean probe, boolean narrow) {}
 
   private static final class Source {
     LogCursor cursor = LogCursor.getDefaultInstance();
@@ -145,11 +153,13 @@ public final class PullPlan {
   /** A pull that may start now, which must then be {@link #ended}. */
   public @Nullable Order next(long now) {
     assess(now);
-    for (String name = rounds.next(now); name != null; name = rounds.next(now)) {
+    boolean narrow = named != null && rounds.size() > LANES * NARROW_PER_LANE;
+    int lanes = narrow ? LANES * NARROW_PER_LANE : LANES;
+    for (String name = rounds.next(lanes, now); name != null; name = rounds.next(lanes, now)) {
       Source source = source(name, now);
       List<WantedOutput> wanted = askable(source).limit(MOST_NAMED).map(this::rest).toList();
       if (named == null || !wanted.isEmpty()) {
-        return new Order(name, source.cursor, wanted, rounds.isFailing(name));
+        return new Order(name, source.cursor, wanted, rounds.isFailing(name), narrow);
       }
       rounds.passOver(name, now);
     }

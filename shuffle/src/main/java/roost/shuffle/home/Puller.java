@@ -35,7 +35,7 @@ public final class Puller {
   private final Rpc rpc;
   private final String rack;
   private final HomeMemory memory;
-  private final Semaphore lanes = new Semaphore(PullPlan.LANES, true);
+  private final Semaphore lanes = new Semaphore(PullPlan.LANES * PullPlan.NARROW_PER_LANE, true);
 
   public Puller(Rpc rpc, String rack, HomeMemory memory) {
     this.rpc = rpc;
@@ -55,15 +55,16 @@ public final class Puller {
     if (!memory.awaitRoom(RECHECK)) {
       return new Outcome(true, 0);
     }
+    int width = order.narrow() ? 1 : PullPlan.NARROW_PER_LANE;
     if (!order.probe()) {
-      lanes.acquire();
+      lanes.acquire(width);
     }
     Pull request =
         Pull.newBuilder()
             .setJob(job)
             .setRack(rack)
             .addAllPartitions(lot.partitions())
-            .setLimit(memory.pullBytes())
+            .setLimit(memory.pullBytes() / PullPlan.NARROW_PER_LANE * width)
             .addAllWanted(order.wanted())
             .setCursor(order.cursor())
             .build();
@@ -101,7 +102,7 @@ public final class Puller {
       return new Outcome(bytes > 0 || e.code() == ErrorCode.NOT_FOUND, bytes);
     } finally {
       if (!order.probe()) {
-        lanes.release();
+        lanes.release(width);
       }
     }
   }

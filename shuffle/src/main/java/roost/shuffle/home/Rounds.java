@@ -72,6 +72,10 @@ final class Rounds {
     List.copyOf(sources.keySet()).forEach(name -> change(name, now, _ -> {}));
   }
 
+  int size() {
+    return listed.size();
+  }
+
   /** It has turns until it is {@link #passOver passed over}. */
   void want(String name, long now) {
     change(name, now, source -> source.wanted = true);
@@ -85,9 +89,8 @@ final class Rounds {
   }
 
   /** A source to ask now. {@link #answered}, {@link #failed} or {@link #passOver} must follow. */
-  @Nullable String next(long now) {
-    NavigableSet<Source> queue =
-        isDue(failing, now) || lanesInUse == PullPlan.LANES ? failing : sound;
+  @Nullable String next(int lanes, long now) {
+    NavigableSet<Source> queue = isDue(failing, now) || lanesInUse >= lanes ? failing : sound;
     if (!isDue(queue, now)) {
       return null;
     }

@@ -1,7 +1,5 @@
 package roost.shuffle.home;
 
-import roost.shuffle.records.Origin;
-import java.util.function.Predicate;
 import static roost.shuffle.files.ReadAhead.MOST_BUFFER_BYTES;
 
 import java.io.IOException;
@@ -12,12 +10,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.commons.io.function.IOSupplier;
 import roost.api.Bytes;
 import roost.shuffle.files.ReadAhead;
 import roost.shuffle.files.ShuffleFile;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.records.KeyRange;
+import roost.shuffle.records.Origin;
 import roost.shuffle.records.RecordCursor;
 import roost.shuffle.records.SectionReader;
 import roost.shuffle.records.SectionWriter;
@@ -107,7 +107,8 @@ record Run(RunIndex index, ShuffleFile file) {
   boolean hasOnly(Predicate<Origin> origins) throws IOException {
     for (SectionIndex section : index.getSectionsList()) {
       Span table = new Span(this, section, section.getRecordsStart(), section.getRecordsStart());
-      if (!table.open(TABLE_BUFFER_BYTES, 1, Traffic.REPAIR).get().origins().stream().allMatch(origins)) {
+      if (!table.open(TABLE_BUFFER_BYTES, 1, Traffic.REPAIR).get().origins().stream()
+          .allMatch(origins)) {
         return false;
       }
     }

@@ -1,17 +1,16 @@
 package roost.shuffle.home;
 
-import roost.wire.proto.OutputEnd;
-import java.util.Map;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,6 +23,7 @@ import roost.shuffle.records.Origin;
 import roost.shuffle.records.Slice;
 import roost.throttle.Throttle;
 import roost.wire.proto.BatchIndex;
+import roost.wire.proto.OutputEnd;
 
 /** A home's lots on one disk, in 1 MiB of memory. */
 class LotTest {
@@ -84,7 +84,9 @@ class LotTest {
 
     disks.settle();
     assertThat(lot.runs()).containsExactly(before.getFirst(), before.getLast());
-    assertThat(before).map(run -> Files.exists(run.file().path())).containsExactly(true, false, true);
+    assertThat(before)
+        .map(run -> Files.exists(run.file().path()))
+        .containsExactly(true, false, true);
     assertThat(lot.snapshot(all, 0)).isEmpty();
   }
 

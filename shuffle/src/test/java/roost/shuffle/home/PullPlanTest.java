@@ -3,14 +3,17 @@ package roost.shuffle.home;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import roost.api.FileId;
 import roost.shuffle.records.BitSets;
@@ -63,6 +66,47 @@ class PullPlanTest {
       assertThat(open).hasSize(PullPlan.LANES);
       plan.ended(open.poll(), true, 1 << 20, now);
     }
+  }
+
+  @Test
+  void aRefillGoesRoundManySourcesOnMoreAndNarrowerLanes() {
+    MapOutputs.Builder outputs = MapOutputs.newBuilder().setDigest(DIGEST);
+    for (int map = 0; map < 600; map++) {
+      outputs
+          .addMapDigests(5)
+          .addOutputs(map)
+          .addSources(map)
+          .addWorkersBuilder()
+          .setName("w" + map);
+    }
+    plan.mappers(
+        outputs.getWorkersList().stream().map(WorkerInfo::getName).collect(Collectors.toSet()), 0);
+    plan.name(outputs.build(), 0);
+    Set<String> asked = new HashSet<>();
+    for (long round = 1; round <= 12; round++) {
+      long now = round;
+      List<PullPlan.Order> open =
+          Stream.generate(() -> plan.next(now)).takeWhile(Objects::nonNull).toList();
+      assertThat(open).hasSize(48).allMatch(PullPlan.Order::narrow);
+      open.forEach(order -> asked.add(order.source()));
+      open.forEach(order -> plan.ended(order, true, 1 << 20, now));
+    }
+    assertThat(asked).hasSize(12 * 48);
+  }
+
+  @Test
+  void aSourceInAHurryIsAskedSoonerUntilItNoLongerSaysSo() {
+    plan.mappers(Set.of("a"), 0);
+    List<Long> pauseMillis = new ArrayList<>();
+    long now = 0;
+    for (boolean hurry : List.of(false, true, false, false, false, false)) {
+      PullPlan.Order order = plan.next(now);
+      plan.received(order, Pulled.newBuilder().setLast(false).setHurry(hurry).build(), now);
+      plan.ended(order, true, 0, now);
+      pauseMillis.add(plan.idleNanos(now) * 1000 / SECOND);
+      now += plan.idleNanos(now);
+    }
+    assertThat(pauseMillis).containsExactly(40L, 5L, 10L, 20L, 40L, 40L);
   }
 
   @Test
