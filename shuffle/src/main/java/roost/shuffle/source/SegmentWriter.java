@@ -17,6 +17,11 @@ final class SegmentWriter implements AutoCloseable {
   /** A reader may have to take this much on each side of what it wants. The index is 1/2,700. */
   static final int PAGE_BYTES = 64 << 10;
 
+  // A small segment has smaller pages, or every reader would read most of it.
+  private static final int FEWEST_PAGES = 64;
+  private static final int LEAST_PAGE_BYTES = 4 << 10;
+
+  private final int pageBytes;
   private final ShuffleFile file;
   private final OutputStream out;
   private final SegmentIndex.Builder index = SegmentIndex.newBuilder();
@@ -27,6 +32,7 @@ final class SegmentWriter implements AutoCloseable {
   private boolean finished;
 
   SegmentWriter(ShuffleFolder folder, long expectedBytes, Traffic traffic) throws IOException {
+    pageBytes = Math.clamp(expectedBytes / FEWEST_PAGES, LEAST_PAGE_BYTES, PAGE_BYTES);
     file = folder.create();
     out = file.appender(Math.clamp(expectedBytes, 1, ShuffleFile.REQUEST_BYTES), traffic);
   }
@@ -40,7 +46,7 @@ final class SegmentWriter implements AutoCloseable {
   void add(Batch batch, int slice, long serial) throws IOException {
     SliceHeader header = SliceHeader.of(batch.index(), slice, serial);
     long end = position + SliceHeader.BYTES + header.length();
-    if (end - pageStart > PAGE_BYTES) {
+    if (end - pageStart > pageBytes) {
       endPage();
     }
     if (position == pageStart) {

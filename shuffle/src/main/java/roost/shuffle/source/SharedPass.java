@@ -1,5 +1,7 @@
 package roost.shuffle.source;
 
+import java.util.Map;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -16,7 +18,7 @@ import roost.wire.proto.Traffic;
  * order, however many they are. Thread-safe.
  *
  * <p>A home waits only for homes that are behind it, and never inside a pull, where it would hold a
- * lane. No segment is loaded twice: whoever misses it reads its own slices from the disk.
+ * lane. Whoever misses a segment reads its own slices from the disk.
  */
 final class SharedPass implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedPass.class);
@@ -24,13 +26,16 @@ final class SharedPass implements AutoCloseable {
   /** Fewer homes than this neither start a pass nor hold one back. */
   static final int CROWD = 5;
 
+  /** A later crowd gets a pass of its own, but interleaved segments must not take turns for ever. */
+  private static final int MOST_LOADS = 3;
+
   /** A disk reads about this much in the time of a seek. */
   private static final int SEEK_BYTES = 1 << 20;
 
   private final Followers homes;
   private final Shelf shelf;
   private final Semaphore memory;
-  private final Set<Long> passedFiles = new HashSet<>();
+  private final Map<Long, Integer> loadsByFile = new HashMap<>();
   private @Nullable Segment current;
 
   /** Null while the current segment is being read. */
@@ -49,7 +54,7 @@ final class SharedPass implements AutoCloseable {
   synchronized boolean covers(Segment segment) {
     return segment.equals(current)
         || (!closed
-            && !passedFiles.contains(segment.file.id())
+            && loadsByFile.getOrDefault(segment.file.id(), 0) < MOST_LOADS
             && shelf.has(segment)
             && segment.bytes()
                 <= memory.availablePermits() + (current == null ? 0 : current.bytes())
@@ -77,7 +82,7 @@ final class SharedPass implements AutoCloseable {
     }
     var _ = segment.retain();
     current = segment;
-    passedFiles.add(segment.file.id());
+    loadsByFile.merge(segment.file.id(), 1, Integer::sum);
     PlatformThreads.start(() -> load(segment));
     return null;
   }
