@@ -1,5 +1,7 @@
 package roost.shuffle.home;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -73,7 +75,10 @@ public final class PullPlan {
   private final boolean takesClaims;
   private final Rounds rounds;
   private final Map<String, Source> sources = new HashMap<>();
-  private final Map<Long, OutputEnd> ends = new HashMap<>();
+
+  /** Encoded, since as objects their claims would take eight times the memory. */
+  private final Map<Long, ByteString> ends = new HashMap<>();
+
   private final Map<Integer, List<Long>> outputsByMap = new HashMap<>();
 
   /** The sources about which there may be something to report. */
@@ -205,7 +210,7 @@ public final class PullPlan {
     // A claimed output is of another job, whose maps are not this one's.
     if (message.hasEnd()
         && (pull.wanted.isEmpty() || isNamed(message.getOutput(), message.getEnd()))
-        && ends.put(message.getOutput(), message.getEnd()) == null) {
+        && ends.put(message.getOutput(), message.getEnd().toByteString()) == null) {
       outputsByMap
           .computeIfAbsent(message.getEnd().getMap(), _ -> new ArrayList<>())
           .add(message.getOutput());
@@ -258,7 +263,7 @@ public final class PullPlan {
 
   private boolean settle(int map, long digest) {
     for (long output : outputsByMap.getOrDefault(map, List.of())) {
-      OutputEnd end = Objects.requireNonNull(ends.get(output));
+      OutputEnd end = endOf(output);
       if (end.getDigest() == digest
           && receipts.apply(output).getWhole()
           && claims(end).stream().allMatch(this::has)) {
@@ -267,6 +272,14 @@ public final class PullPlan {
       }
     }
     return false;
+  }
+
+  private OutputEnd endOf(long output) {
+    try {
+      return OutputEnd.parseFrom(Objects.requireNonNull(ends.get(output)));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("It was encoded here", e);
+    }
   }
 
   private List<Claim> claims(OutputEnd end) {
@@ -279,12 +292,11 @@ public final class PullPlan {
   }
 
   private void addNeeds(int map, String source, long output, long now) {
-    OutputEnd end = ends.get(output);
-    if (end == null || !receipts.apply(output).getWhole()) {
+    if (!ends.containsKey(output) || !receipts.apply(output).getWhole()) {
       need(source, output, map, now);
       return;
     }
-    for (Claim claim : claims(end)) {
+    for (Claim claim : claims(endOf(output))) {
       if (!has(claim)) {
         need(claim.getSource(), claim.getOutput(), map, now);
         if (claim.getMirror()) {

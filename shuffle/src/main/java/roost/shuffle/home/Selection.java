@@ -18,12 +18,15 @@ public final class Selection implements Predicate<Origin> {
   private final Set<Long> whole = new HashSet<>();
   private final Map<Long, BitSet> cells = new HashMap<>();
 
+  /** Most outputs are adopted whole, so they share a few sets, which never change. */
+  private final Map<BitSet, BitSet> distinct = new HashMap<>();
+
   void add(long output, List<Claim> claims) {
     whole.add(output);
     for (Claim claim : claims) {
-      cells
-          .computeIfAbsent(claim.getOutput(), _ -> new BitSet())
-          .or(BitSets.ofRanges(claim.getCellsList()));
+      BitSet claimed = BitSets.ofRanges(claim.getCellsList());
+      claimed.or(cells.getOrDefault(claim.getOutput(), claimed));
+      cells.put(claim.getOutput(), distinct.computeIfAbsent(claimed, same -> same));
     }
   }
 

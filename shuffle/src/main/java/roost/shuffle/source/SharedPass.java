@@ -1,9 +1,7 @@
 package roost.shuffle.source;
 
-import java.util.Map;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +24,9 @@ final class SharedPass implements AutoCloseable {
   /** Fewer homes than this neither start a pass nor hold one back. */
   static final int CROWD = 5;
 
-  /** A later crowd gets a pass of its own, but interleaved segments must not take turns for ever. */
+  /**
+   * A later crowd gets a pass of its own, but interleaved segments must not take turns for ever.
+   */
   private static final int MOST_LOADS = 3;
 
   /** A disk reads about this much in the time of a seek. */

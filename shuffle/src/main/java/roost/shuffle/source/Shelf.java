@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -91,8 +90,7 @@ public final class Shelf {
     try (SegmentWriter writer = new SegmentWriter(folder, bytes, traffic)) {
       for (long slice : slices.build().sorted().toArray()) {
         int at = (int) SliceHeader.serialOf(slice);
-        writer.add(
-            contents.get(at), nextSlice[at]++, batches.get(at).serial);
+        writer.add(contents.get(at), nextSlice[at]++, batches.get(at).serial);
       }
       move(batches, writer.finish().orElse(null));
     }

@@ -1,26 +1,28 @@
 package roost.shuffle.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import java.util.ArrayDeque;
-import java.util.Optional;
-import roost.shuffle.files.Disks;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Set;
-import java.nio.ByteBuffer;
-import java.io.IOException;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.Queue;
-import java.util.ArrayList;
-import java.nio.file.Path;
 import roost.folders.WorkerFolder;
-import roost.throttle.Throttle;
-import roost.wire.proto.Traffic;
-import roost.wire.proto.BatchIndex;
-import java.nio.file.Files;
+import roost.shuffle.files.Disks;
 import roost.shuffle.records.Batch;
+import roost.throttle.Throttle;
+import roost.wire.proto.BatchIndex;
+import roost.wire.proto.Traffic;
+
 /** Ten batches of 100 bytes fill the memory, and five make a segment. */
 class BatchMemoryTest {
   @TempDir Path root;
@@ -36,7 +38,10 @@ class BatchMemoryTest {
   void fill() throws Exception {
     Files.createFile(root.resolve(WorkerFolder.IDENTITY));
     disks =
-        new Disks(List.of(root), Throttle.NONE, _ -> {
+        new Disks(
+            List.of(root),
+            Throttle.NONE,
+            _ -> {
               Optional.ofNullable(duringAWrite.poll()).ifPresent(Runnable::run);
               return new Disks.Room(1L << 40, 1L << 40);
             });
