@@ -50,7 +50,7 @@ public final class DiseaseTester {
     models = diseases.models;
     this.progress = progress;
     long each = models.stream().mapToLong(model -> model.stored().bytes()).max().orElse(0) + 1;
-    width = Math.clamp(Math.min(models.size(), panelBytes / 2 / each), 1, Floats.STRIP);
+    width = Math.clamp(Math.min(models.size(), panelBytes * 3 / 4 / each), 1, Floats.STRIP);
     drawBytes = panelBytes / width - each;
     buffers = Stream.generate(DoubleStore.Buffer::new).limit(3L * width).toList();
     panelSums = new PanelSums(samples, width);

@@ -3,8 +3,6 @@ package roost.scan.casecontrol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.function.IntFunction;
-import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Trait;
 import roost.scan.text.DoubleStore;
 
@@ -18,20 +16,11 @@ public final class Diseases {
     this.models = models;
   }
 
-  /**
-   * Fits them in parallel.
-   *
-   * @param names of the samples, by slot. They decide the draws, so that no order of files does
-   */
+  /** Fits them in parallel. */
   public static Diseases fit(
-      List<Disease> diseases,
-      RawCovariates covariates,
-      IntFunction<String> names,
-      DoubleStore store,
-      Runnable progress)
+      List<Disease> diseases, Samples samples, DoubleStore store, Runnable progress)
       throws IOException {
-    Samples samples = new Samples(covariates);
-    NullFitter fitter = new NullFitter(samples, names, store, progress);
+    NullFitter fitter = new NullFitter(samples, store, progress);
     try {
       return new Diseases(samples, diseases.parallelStream().map(fitter::fit).toList());
     } catch (UncheckedIOException e) {

@@ -12,7 +12,7 @@ import roost.scan.text.DoubleStore;
 final class Lane implements FittedDisease {
   final NullModel model;
   final float[] odds;
-  final float[] listSums;
+  final ListTotals.Source listSums;
 
   private final Samples samples;
   private final float[] members;
@@ -23,7 +23,9 @@ final class Lane implements FittedDisease {
     this.samples = samples;
     this.model = model;
     odds = model.stored().odds().fetch(buffers.get(0));
-    listSums = model.stored().listSums().fetch(buffers.get(1));
+    listSums =
+        new ListTotals.Source(
+            model.stored().listSums().fetch(buffers.get(1)), odds, model.overall().grid);
     members = model.stored().members().fetch(buffers.get(2));
   }
 

@@ -33,7 +33,6 @@ final class ListRoutes {
   private final List<Route> routes;
   private final Samples samples;
   private final ListTotals totals;
-  private final int[] places;
 
   ListRoutes(Samples samples, List<Calls> block) {
     int[] uses = new int[samples.lists.size()];
@@ -48,14 +47,13 @@ final class ListRoutes {
     toStarts = List.of(Route.from(sets.subList(0, 1), usual), Route.from(sets.subList(0, 2), all));
     routes = block.stream().map(calls -> Route.from(sets, calls.lists())).toList();
     totals = new ListTotals(samples);
-    places = totals.starts();
     this.samples = samples;
   }
 
   /**
    * Gives a disease's totals by the variant's place. Each is valid until the next, of any disease.
    */
-  IntFunction<ListTotals> of(float[] listSums) {
+  IntFunction<ListTotals> of(ListTotals.Source listSums) {
     List<ListTotals> starts = new ArrayList<>(List.of(new ListTotals(samples)));
     for (Route route : toStarts) {
       starts.add(follow(route, starts, listSums, new ListTotals(samples)));
@@ -64,9 +62,9 @@ final class ListRoutes {
   }
 
   private ListTotals follow(
-      Route route, List<ListTotals> starts, float[] listSums, ListTotals into) {
+      Route route, List<ListTotals> starts, ListTotals.Source listSums, ListTotals into) {
     into.set(starts.get(route.start()));
-    into.change(route.changed(), route.lists(), listSums, places);
+    into.change(route.changed(), route.lists(), listSums);
     return into;
   }
 }

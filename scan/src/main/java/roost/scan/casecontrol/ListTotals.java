@@ -3,6 +3,7 @@ package roost.scan.casecontrol;
 import java.util.Arrays;
 import java.util.BitSet;
 import roost.scan.sums.Grid;
+import roost.scan.sums.SampleLists;
 
 /**
  * A null model's sums over a set of sample lists. Each list's sums lie on a grid, so totals are
@@ -18,55 +19,74 @@ final class ListTotals {
   private static final int CASES = 3;
   private static final int BESIDE_SLOPES = 4;
 
+  /** A list that would take more for each of its samples is summed whenever it is needed. */
+  private static final int MOST_KEPT_EACH = 16;
+
+  /** The sums that are kept, and what the others are made from. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Source(float[] kept, float[] odds, Grid grid) {}
+
   private final Samples samples;
   private final int slopes;
   private final int shared;
   private final double[] sums;
+  private final int[] starts;
 
   ListTotals(Samples samples) {
     this.samples = samples;
     slopes = samples.slopes;
-    shared = slopes * (slopes + 3) / 2;
+    shared = length(slopes, 0);
     sums = new double[levelAt(samples.levels)];
+    starts = samples.listStarts;
   }
 
   private int levelAt(int level) {
-    return shared + level * (slopes + BESIDE_SLOPES);
+    return length(slopes, level);
   }
 
-  /** Where each list's sums start among those of all lists, and then where they end. */
-  int[] starts() {
-    int[] starts = new int[samples.cells.length + 1];
-    for (int list = 0; list < samples.cells.length; list++) {
-      starts[list + 1] = Math.addExact(starts[list], levelAt(samples.cells[list].length));
+  private static int length(int slopes, int levels) {
+    return slopes * (slopes + 3) / 2 + levels * (slopes + BESIDE_SLOPES);
+  }
+
+  /** Where each list's kept sums start, and then where they end. */
+  static int[] starts(SampleLists lists, int[][] cells, int slopes) {
+    int[] starts = new int[cells.length + 1];
+    for (int list = 0; list < cells.length; list++) {
+      int length = length(slopes, cells[list].length);
+      boolean kept = length <= (long) MOST_KEPT_EACH * lists.slotCount(list);
+      starts[list + 1] = Math.addExact(starts[list], kept ? length : 0);
     }
     return starts;
   }
 
-  /** Makes all lists' sums, on a grid that must hold their totals. */
-  float[] sumEachList(float[] odds, Grid grid) {
-    int[] starts = starts();
-    float[] all = new float[starts[starts.length - 1]];
-    Information products = new Information(samples);
+  /** Makes the kept sums, on a grid that must hold all totals. */
+  Source sumEachList(float[] odds, Grid grid) {
+    float[] kept = new float[starts[starts.length - 1]];
     for (int list = 0; list < samples.cells.length; list++) {
-      sumSamples(samples.lists.slotOfColumn(list), odds, products);
-      int at = starts[list];
-      for (int i = 0; i < shared; i++) {
-        all[at++] = (float) grid.round(sums[i]);
-      }
-      for (int level : samples.cells[list]) {
-        for (int i = 0; i < slopes + BESIDE_SLOPES; i++) {
-          double sum = sums[levelAt(level) + i];
-          all[at++] = (float) (i < slopes + COUNT ? grid.round(sum) : sum);
-        }
+      if (starts[list + 1] > starts[list]) {
+        sumList(list, odds, grid, kept, starts[list]);
       }
     }
-    return all;
+    return new Source(kept, odds, grid);
   }
 
-  private void sumSamples(int[] slots, float[] odds, Information products) {
-    clear();
-    products.clear();
+  private void sumList(int list, float[] odds, Grid grid, float[] into, int first) {
+    sumSamples(samples.lists.slotOfColumn(list), odds);
+    int at = first;
+    for (int i = 0; i < shared; i++) {
+      into[at++] = (float) grid.round(sums[i]);
+    }
+    for (int level : samples.cells[list]) {
+      for (int i = 0; i < slopes + BESIDE_SLOPES; i++) {
+        double sum = sums[levelAt(level) + i];
+        into[at++] = (float) (i < slopes + COUNT ? grid.round(sum) : sum);
+      }
+    }
+  }
+
+  private void sumSamples(int[] slots, float[] odds) {
+    Arrays.fill(sums, 0);
+    Information products = new Information(samples);
     double[] row = products.newRow();
     for (int slot : slots) {
       if (slot < samples.slots && odds[slot] != 0) {
@@ -92,29 +112,30 @@ final class ListTotals {
     }
   }
 
-  void clear() {
-    Arrays.fill(sums, 0);
-  }
-
   void set(ListTotals other) {
     System.arraycopy(other.sums, 0, sums, 0, sums.length);
   }
 
   /** Adds those of some lists that are wanted, and takes away the others. */
-  void change(int[] lists, BitSet wanted, float[] all, int[] starts) {
+  void change(int[] lists, BitSet wanted, Source source) {
     for (int list : lists) {
       double sign = wanted.get(list) ? 1 : -1;
-      Floats.addWidened(sums, 0, sign, all, starts[list], shared);
-      int[] cells = samples.cells[list];
-      for (int cell = 0; cell < cells.length; cell++) {
-        Floats.addWidened(
-            sums,
-            levelAt(cells[cell]),
-            sign,
-            all,
-            starts[list] + levelAt(cell),
-            slopes + BESIDE_SLOPES);
+      if (starts[list + 1] > starts[list]) {
+        add(list, sign, source.kept(), starts[list]);
+      } else {
+        float[] own = new float[levelAt(samples.cells[list].length)];
+        new ListTotals(samples).sumList(list, source.odds(), source.grid(), own, 0);
+        add(list, sign, own, 0);
       }
+    }
+  }
+
+  private void add(int list, double sign, float[] values, int first) {
+    Floats.addWidened(sums, 0, sign, values, first, shared);
+    int[] cells = samples.cells[list];
+    for (int cell = 0; cell < cells.length; cell++) {
+      Floats.addWidened(
+          sums, levelAt(cells[cell]), sign, values, first + levelAt(cell), slopes + BESIDE_SLOPES);
     }
   }
 

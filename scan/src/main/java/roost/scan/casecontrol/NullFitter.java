@@ -3,8 +3,6 @@ package roost.scan.casecontrol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.SplittableRandom;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import roost.scan.stats.LogisticFit;
 import roost.scan.stats.LogisticFit.Fitted;
@@ -14,7 +12,8 @@ import roost.scan.text.DoubleStore;
 /** Makes null models. Thread-safe. */
 final class NullFitter {
   @SuppressWarnings("ArrayRecordComponent")
-  private record Draft(Fitted fit, float[] odds, Overall overall, float[] listSums, Ranks ranks) {
+  private record Draft(
+      Fitted fit, float[] odds, Overall overall, ListTotals.Source listSums, Ranks ranks) {
     /** Each group of certain samples has a leverage of 1. An outlier that is leaving has too. */
     boolean isSound() {
       double leverage = fit.certain().stream().mapToDouble(fit::leverage).sum();
@@ -31,20 +30,11 @@ final class NullFitter {
   private final Runnable progress;
   private final float[][][] tiles;
 
-  /** A uniform random number for each slot, which its sample's name decides. */
-  private final float[] luck;
-
-  NullFitter(Samples samples, IntFunction<String> names, DoubleStore store, Runnable progress) {
+  NullFitter(Samples samples, DoubleStore store, Runnable progress) {
     this.samples = samples;
     this.store = store;
     this.progress = progress;
     tiles = FloatFit.tiles(samples);
-    luck = new float[samples.slots];
-    for (int slot = 0; slot < luck.length; slot++) {
-      long seed =
-          names.apply(slot).chars().asLongStream().reduce(0, (sum, c) -> sum * 1_000_003 + c);
-      luck[slot] = (float) new SplittableRandom(seed).nextDouble();
-    }
   }
 
   /** Raises {@link UncheckedIOException} if it can't be stored. */
@@ -58,11 +48,11 @@ final class NullFitter {
             .map(fit -> draft(disease, slots, outcomes, fit))
             .filter(Draft::isSound)
             .orElseGet(() -> draft(disease, slots, outcomes, fitInFull(disease, slots, outcomes)));
-    Draws draws = Draws.of(slots, draft.odds(), draft.fit(), luck);
+    Draws draws = Draws.of(slots, draft.odds(), draft.fit(), samples.luck);
     return new NullModel(
         disease,
         Trait.ofDisease(disease.index(), disease.name(), slots.length, disease.rank()),
-        store(draft.odds(), draft.listSums(), draws.members()),
+        store(draft.odds(), draft.listSums().kept(), draws.members()),
         draws.ends(),
         draft.overall(),
         draft.ranks(),
@@ -86,7 +76,7 @@ final class NullFitter {
               : Odds.of(isCase, fit.logOdds()[i]);
     }
     Overall overall = new Overall(samples, odds);
-    float[] listSums = new ListTotals(samples).sumEachList(odds, overall.grid);
+    ListTotals.Source listSums = new ListTotals(samples).sumEachList(odds, overall.grid);
     int clear = overall.addUp(listSums);
     return new Draft(
         fit, odds, overall, listSums, Ranks.of(disease, samples, slots, odds, clear, progress));
@@ -97,7 +87,7 @@ final class NullFitter {
     double chance = (double) WITNESSES * lost / draft.fit().certain().cardinality();
     return draft.fit().certain().stream()
         .map(i -> slots[i])
-        .filter(slot -> luck[slot] < chance)
+        .filter(slot -> samples.luck[slot] < chance)
         .toArray();
   }
 

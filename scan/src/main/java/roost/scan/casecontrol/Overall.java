@@ -48,11 +48,11 @@ final class Overall {
   /**
    * Sets the spread from all lists' sums, and returns the covariates that are more than rounding.
    */
-  int addUp(float[] listSums) {
+  int addUp(ListTotals.Source listSums) {
     BitSet all = new BitSet();
     all.set(0, samples.lists.size());
     ListTotals totals = new ListTotals(samples);
-    totals.change(all.stream().toArray(), all, listSums, totals.starts());
+    totals.change(all.stream().toArray(), all, listSums);
     totals.copyTo(spread, samples.newVector());
     Solver solver = new Solver(samples);
     boolean[] wanted = new boolean[spread.size];

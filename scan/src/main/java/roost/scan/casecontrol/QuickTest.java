@@ -2,7 +2,6 @@ package roost.scan.casecontrol;
 
 import java.util.function.ToDoubleFunction;
 import roost.scan.stats.Called;
-import roost.scan.stats.Exponential;
 import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Tier;
@@ -19,19 +18,18 @@ final class QuickTest {
   /** With fewer members for each column, a draw could miss a whole direction. */
   private static final int MEMBERS_PER_COLUMN = 11;
 
+  /**
+   * Over the cases, this guesses what a row that lacks many samples will need. It only saves tries.
+   */
+  private static final double LIKELY_MEMBERS = 30_000;
+
   /** Figures are not worth computing while a step moves log odds further. */
   private static final double NEAR = 0.1;
-
-  /** Firth's fit stops when so many standard errors are left. More may be the way past a saddle. */
-  private static final double STILL = 2e-4;
 
   /**
    * The methods for P differ among themselves, so a shortcut may use only so much of its tolerance.
    */
   private static final double P_SHARE = 0.5;
-
-  /** A peak that is neared so slowly may be none. */
-  private static final int MOST_SLOW_STEPS = 12;
 
   /** A try whose excess is under this is a good start for the next. */
   private static final double CLOSE = 20;
@@ -94,11 +92,7 @@ final class QuickTest {
   }
 
   private boolean climb(Row row, ToDoubleFunction<Row> attempt) {
-    int size = 0;
-    double share = Math.min(1, 3.0 * sums.count / row.model().trait().usable());
-    while (Math.scalb(share * Draws.SMALLEST, size) < MEMBERS_PER_COLUMN * reached.length) {
-      size++;
-    }
+    int size = firstSize(row);
     while (size < row.model().drawEnds().length && isWorthDrawing(row, size)) {
       draw.take(row, size);
       double excess = called.set(row, draw) ? attempt.applyAsDouble(row) : FAILED;
@@ -113,6 +107,18 @@ final class QuickTest {
     tier = Tier.EVERYONE;
     return samples.raw.withRoom(draw.bytesOfEveryone(), progress, () -> tryEveryone(row, attempt))
         && hasRank(row);
+  }
+
+  private int firstSize(Row row) {
+    double share = (double) sums.count / row.model().trait().usable();
+    double needed = MEMBERS_PER_COLUMN / Math.min(1, 3 * share);
+    double likely = LIKELY_MEMBERS * (1 - share) / Math.min(sums.cases, sums.count - sums.cases);
+    int size = 0;
+    while (Draws.SMALLEST << size
+        < Math.min(samples.slots, Math.max(needed, likely) * reached.length)) {
+      size++;
+    }
+    return size;
   }
 
   /** A draw is from all of a disease's samples, and few of them may be the row's. */
@@ -243,69 +249,8 @@ final class QuickTest {
   }
 
   private double tryEffect(Row row) {
-    boolean sound = fit.startFrom(row, reached, true);
-    double before = 0;
-    for (int slow = 0; sound && slow < MOST_SLOW_STEPS; sound = fit.takeStep(row)) {
-      double shrinking = fit.stepLength / before;
-      before = fit.stepLength;
-      slow += fit.stepLength < 0.1 && shrinking > 0.8 ? 1 : 0;
-      // The penalty can flatten the likelihood only where V is small.
-      double stiffness = Math.clamp(1 / fit.solver.inversePivot(samples.slopes), 1, 10);
-      if (fit.stepMove <= NEAR / 10
-          && fit.stepLength <= STILL * stiffness * Math.max(0.01, 1 - shrinking)) {
-        if (!estimate.set(row)) {
-          return FAILED;
-        }
-        double excess = excessOfEffect(fit.coefficients[samples.slopes]);
-        rememberIfClose(excess);
-        return excess;
-      }
-    }
-    return FAILED;
-  }
-
-  private double excessOfEffect(double beta) {
-    double information = estimate.variance;
-    double revived = revivedVariance(beta);
-    // The penalty can make the likelihood flatter than its information says.
-    double betaError = 2 * (estimate.scoreError + revived / information) / information;
-    double allowed = Math.max(0.25 / Math.sqrt(information), 0.05 * Math.abs(beta));
-    return Math.max(
-        1.1 * betaError / allowed, (estimate.varianceError + revived) / information / 0.1);
-  }
-
-  /**
-   * Firth's fit gives each group without cases half a case, which these fits leave out. This is
-   * twice what that adds to V.
-   */
-  private double revivedVariance(double beta) {
-    int groups = sums.silentLevels + called.witnessedSlopes;
-    if (groups == 0) {
-      return 0;
-    }
-    double listed =
-        draw.sumOverListed(
-            (terms, i) -> {
-              double copies = terms.genotype[i];
-              return terms.called[i] > 0
-                  ? 0
-                  : shareOfGroup(terms.members, i)
-                      * copies
-                      * copies
-                      * Exponential.of(Math.abs(beta) * copies);
-            });
-    double unlisted =
-        draw.listsAllCarriers() ? 0 : groups * draw.unlistedCopies() * draw.unlistedCopies();
-    return Math.min(groups, listed + unlisted)
-        + groups * estimate.variance / Math.min(sums.cases, sums.count - sums.cases);
-  }
-
-  private double shareOfGroup(Members members, int i) {
-    int level = members.levels[i];
-    double share =
-        Odds.varies(members.odds[i])
-            ? members.weight[i] / sums.present.diagonal(samples.slopes + 1 + level)
-            : Odds.leverageOfCertain(members.odds[i]);
-    return share / Math.min(called.witnessedShare, sums.calledShare(level));
+    double excess = new QuickFirth(samples, sums, draw, called, fit, estimate).excess(row, reached);
+    rememberIfClose(excess);
+    return excess;
   }
 }

@@ -47,7 +47,8 @@ final class RowDraw {
   void take(Row row, int draw) {
     size = Draws.SMALLEST << draw;
     // Up to here, listing the carriers costs less than a draw that has enough of them.
-    listCarriers(row, (int) Math.max(2 * size, Math.sqrt(32.0 * samples.slots)));
+    int most = (int) Math.max(2 * size, Math.sqrt(32.0 * samples.slots));
+    listCarriers(row, row.genotype().carriers <= most ? most : (int) size);
     for (int smaller = 0; smaller <= draw; smaller++) {
       for (Members members : row.lane().addedBy(smaller)) {
         addDrawn(row, members);

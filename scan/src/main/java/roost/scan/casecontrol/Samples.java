@@ -2,13 +2,15 @@ package roost.scan.casecontrol;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import roost.scan.stats.RawCovariates;
 import roost.scan.sums.Design;
 import roost.scan.sums.SampleLists;
 
 /** What all diseases share: each slot's covariates as floats, and its sample lists. Immutable. */
-final class Samples {
+public final class Samples {
   final RawCovariates raw;
   final Design design;
   final SampleLists lists;
@@ -23,8 +25,14 @@ final class Samples {
   /** Of each slot's covariates, with its 1. */
   final float[] squaredLengths;
 
+  /** A uniform random number for each slot. */
+  final float[] luck;
+
   /** A list's samples of one level are a cell. These are the levels of each list's cells. */
   final int[][] cells;
+
+  /** See {@link ListTotals#starts}. */
+  final int[] listStarts;
 
   /** Slots in the same lists are of one kind. A kind is an earlier kind and one more list. */
   final int[] kindOfSlot;
@@ -32,7 +40,8 @@ final class Samples {
   private final int[] parentOfKind;
   private final int[] listOfKind;
 
-  Samples(RawCovariates raw) {
+  /** Takes the samples' names, by slot. They decide the draws, so that no order of files does. */
+  public Samples(RawCovariates raw, IntFunction<String> names) {
     this.raw = raw;
     design = raw.design();
     lists = raw.lists();
@@ -50,6 +59,7 @@ final class Samples {
         squaredLengths[slot] += covariates[at] * covariates[at];
       }
     }
+    luck = luckOf(names, slots);
     cells = new int[lists.size()][];
     kindOfSlot = new int[slots];
     IntStream.Builder parents = IntStream.builder().add(0);
@@ -67,8 +77,19 @@ final class Samples {
       }
       kinds += before.length;
     }
+    listStarts = ListTotals.starts(lists, cells, slopes);
     parentOfKind = parents.build().toArray();
     listOfKind = added.build().toArray();
+  }
+
+  private static float[] luckOf(IntFunction<String> names, int slots) {
+    float[] luck = new float[slots];
+    for (int slot = 0; slot < luck.length; slot++) {
+      long seed =
+          names.apply(slot).chars().asLongStream().reduce(0, (sum, c) -> sum * 1_000_003 + c);
+      luck[slot] = (float) new SplittableRandom(seed).nextDouble();
+    }
+    return luck;
   }
 
   /** For the covariates, the genotype and the levels. */

@@ -6,8 +6,9 @@
  * listed carriers, and estimated from a weighted random draw of the other samples. The draw grows
  * until the row's error figures fit the stated accuracy. See journal/case-control-tiers.md.
  *
- * <p>{@link roost.scan.casecontrol.Diseases} and {@link roost.scan.casecontrol.DiseaseTester} are
- * the way in. Every sum has an order that no processor, panel or block changes.
+ * <p>{@link roost.scan.casecontrol.Samples}, {@link roost.scan.casecontrol.Diseases} and {@link
+ * roost.scan.casecontrol.DiseaseTester} are the way in. Every sum has an order that no processor,
+ * panel or block changes.
  */
 @NullMarked
 package roost.scan.casecontrol;

@@ -22,7 +22,7 @@ final class ContigTester {
     diseases =
         fitted == null
             ? null
-            : new DiseaseTester(fitted, 2 * study.budget().panel(), filters.maxLog10P(), progress);
+            : new DiseaseTester(fitted, study.budget().panel(), filters.maxLog10P(), progress);
   }
 
   /** The heap that the sums of each variant of a block take. */

@@ -127,7 +127,7 @@ final class Models {
       return null;
     }
     context.status("Fitting the case/control models");
-    return Diseases.fit(found, study.covariates(), study::nameOf, store, context::progress);
+    return Diseases.fit(found, study.diseaseSamples(), store, context::progress);
   }
 
   private Disease disease(int index) {

@@ -13,6 +13,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
+import roost.scan.casecontrol.Samples;
 import roost.scan.stats.LinearFit;
 import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Trait;
@@ -43,6 +44,7 @@ public final class Study {
   private final Map<Integer, SoftReference<Models>> byLine = new ConcurrentHashMap<>();
 
   private final ReentrantLock fitting = new ReentrantLock();
+  private @Nullable Samples diseaseSamples;
 
   /**
    * Fits the null models, unless they depend on the contig.
@@ -151,8 +153,12 @@ public final class Study {
         });
   }
 
-  String nameOf(int slot) {
-    return table.shownId(rowOfSlot[slot]);
+  /** Made on first use. */
+  synchronized Samples diseaseSamples() {
+    if (diseaseSamples == null) {
+      diseaseSamples = new Samples(covariates, slot -> table.shownId(rowOfSlot[slot]));
+    }
+    return diseaseSamples;
   }
 
   Table table() {

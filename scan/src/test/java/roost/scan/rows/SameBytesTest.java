@@ -107,11 +107,15 @@ class SameBytesTest {
       cohort.phenotype(
           "Y" + p, i -> cohort.sometimesMissing(0.1, almostExplained(cohort, age[i], g[i])));
     }
+    for (int p = 0; p < 5; p++) {
+      cohort.phenotype("D" + p, i -> cohort.sometimesMissing(0.1, cohort.isCase(age[i] - 3)));
+    }
     Reduction all = reduction(cohort, folder).run();
     assertThat(all.rows("Y2")).filteredOn(row -> row.error() > 0).hasSize(100);
     Reduction alone = reduction(cohort, folder);
-    alone.phenotypes = List.of("Y2");
+    alone.phenotypes = List.of("Y2", "D3");
     assertThat(alone.run().text("Y2")).isEqualTo(all.text("Y2"));
+    assertThat(alone.text("D3")).isEqualTo(all.text("D3"));
   }
 
   /** The seed decides which are flipped. Every other variant has as much ALT as REF. */

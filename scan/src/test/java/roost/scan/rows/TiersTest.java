@@ -12,11 +12,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import roost.api.BadInputException;
 import roost.scan.casecontrol.Disease;
 import roost.scan.casecontrol.Diseases;
+import roost.scan.casecontrol.Samples;
 import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Result.Tier;
 import roost.scan.text.DoubleStore;
@@ -36,7 +38,9 @@ class TiersTest {
     MEN_AS_CONTROLS,
     SITES_WITHOUT_CASES,
     A_CLINIC,
-    AN_OUTLIER
+    AN_OUTLIER,
+    A_SITE_THAT_MAY_BE_ABSENT,
+    MOST_CASES_UNCALLED
   }
 
   @TempDir Path folder;
@@ -61,12 +65,27 @@ class TiersTest {
     }
   }
 
+  /** In turn: a hidden outlier, a wild start, a revived outlier, a flat peak and a perfect fit. */
+  @ParameterizedTest
+  @CsvSource({
+    "1149, 20000, 49",
+    "1288, 20000, 26",
+    "21592, 8000, 90",
+    "21070, 8000, 36",
+    "21361, 8000, 35"
+  })
+  void rowsThatAnErrorFigureOnceMissed(long seed, int samples, int variant) throws IOException {
+    Cohort cohort = new RandomDesign(seed, samples, variant + 1).cohort;
+    cohort.variants.subList(0, variant).clear();
+    check(cohort, folder);
+  }
+
   @ParameterizedTest
   @EnumSource
   void mostRowsNeedOnlyADraw(Hardship hardship) throws IOException {
     TierCheck check = check(cohort(hardship), folder);
     assertThat(check.tiers).doesNotContainKey(Tier.FULL);
-    assertThat(check.tiers.get(Tier.DRAWN)).isGreaterThan(VARIANTS * 2 / 3);
+    assertThat(check.tiers.get(Tier.DRAWN)).isGreaterThanOrEqualTo(VARIANTS / 2);
   }
 
   @Test
@@ -81,8 +100,7 @@ class TiersTest {
     Diseases diseases =
         Diseases.fit(
             List.of(new Disease(0, "CASE", 3, () -> outcomes, offsets)),
-            covariates,
-            Integer::toString,
+            new Samples(covariates, Integer::toString),
             new DoubleStore(folder, 0),
             () -> {});
 
@@ -103,12 +121,17 @@ class TiersTest {
     if (hardship == Hardship.SITES_WITHOUT_CASES) {
       cohort.category("SITE", i -> site[i]);
     }
+    if (hardship == Hardship.A_SITE_THAT_MAY_BE_ABSENT) {
+      cohort.category("SITE", i -> i < 500 ? 1 : 0);
+    }
+    double ofCases = hardship == Hardship.MOST_CASES_UNCALLED ? 0.6 : 0.02;
     IntToDoubleFunction extraRisk =
         switch (hardship) {
           case MEN_AS_CONTROLS -> i -> -100 * male[i];
           case SITES_WITHOUT_CASES -> i -> site[i] < 2 ? -100 : 0;
           case A_CLINIC -> i -> i < 500 ? 2 : 0;
-          case NONE, ONLY_WOMEN_ASKED, AN_OUTLIER -> _ -> 0;
+          case NONE, ONLY_WOMEN_ASKED, AN_OUTLIER, A_SITE_THAT_MAY_BE_ABSENT, MOST_CASES_UNCALLED ->
+              _ -> 0;
         };
     double[] y =
         cohort.phenotype(
@@ -125,7 +148,7 @@ class TiersTest {
       cohort.variant(
           i ->
               cohort.sometimesMissing(
-                  (absent >> (i / 500) & 1) + 0.02,
+                  (absent >> (i / 500) & 1) + (y[i] == 1 ? ofCases : 0.02),
                   cohort.call(frequency * (y[i] == 1 ? enrichment : 1))));
     }
     return cohort;

@@ -1,0 +1,11 @@
+# A site without a member in the draw gave a wrong Z
+
+**Found by** an independent model tester, before any release had [the draws](../case-control-tiers.md).
+
+**How it showed.** Z = 4.70 for a true −1.03, at a variant of one site in 88, most of whose controls had no call.
+
+**Cause.** A small site expects about four members in the first draw, so one in a hundred has none. Its uncalled samples were then never taken out, and the error figure, which comes from the members, saw nothing.
+
+**Fix.** A disease's rows start from the first draw that holds a fair share of the information in every level and direction. A row also checks each level's estimated weight against its exact count of calls.
+
+**Test.** `TiersTest.allelesOfASiteWhoseControlsAreMostlyUncalled`.
