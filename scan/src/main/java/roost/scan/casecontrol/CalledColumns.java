@@ -75,7 +75,7 @@ final class CalledColumns {
     }
     hearWitnesses(row, 1 + margin);
     information.add(1, byChance);
-    return true;
+    return !draw.isByChance() || sums.fitsCounts(information);
   }
 
   /**

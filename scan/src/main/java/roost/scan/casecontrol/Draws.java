@@ -56,6 +56,27 @@ record Draws(int[] ends, float[] members) {
     return new Draws(ends, members);
   }
 
+  /**
+   * The first draw that rows may use. Error figures come from the members, so a group without any
+   * would go unnoticed.
+   */
+  int firstSound(Samples samples, float[] odds, Overall overall) {
+    for (int draw = 0; draw < ends.length; draw++) {
+      Information drawn = new Information(samples);
+      double[] row = drawn.newRow();
+      for (int i = 0; i < ends[draw]; i++) {
+        int slot = Float.floatToRawIntBits(members[2 * i]);
+        samples.copyCovariates(slot, row);
+        double chance = Math.min(1, (SMALLEST << draw) * members[2 * i + 1]);
+        drawn.addSample(row, samples.design.level(slot), Odds.weight(odds[slot]) / chance);
+      }
+      if (overall.isSeenBy(drawn)) {
+        return draw;
+      }
+    }
+    return ends.length;
+  }
+
   private static float[] chances(int[] slots, float[] odds, double[] spreads) {
     double weights = 0;
     double leverages = 0;

@@ -8,6 +8,7 @@ import static roost.scan.stats.Vectors.dot;
 import java.util.Arrays;
 import java.util.function.Function;
 import jdk.incubator.vector.FloatVector;
+import roost.scan.stats.Exponential;
 
 /**
  * V at a fit, and error figures for U and V. Each has three parts: what the draw leaves to chance,
@@ -88,8 +89,9 @@ final class Estimate {
     double unlistedShare = Math.abs(1 - listedVariance / variance);
     unlistedError = ofVariance.figure() + rounded + inexactWeights + unlistedShare * varianceError;
     unfinishedVariance = unfinished + bent;
+    double unlisted = Math.min(variance, drawnVariance) - listedVariance;
     return draw.listsAllCarriers()
-        || (drawnVariance > variance / 2 && drawnVariance < 2 * variance);
+        || Math.abs(variance - drawnVariance) < Math.max(unlisted, variance / 100);
   }
 
   /** Also adds how V changes with each coefficient. */
@@ -118,15 +120,37 @@ final class Estimate {
 
   private void doubt(Terms terms, Doubt ofScore, Doubt ofVariance) {
     float copies = draw.unlistedCopies();
+    float reach = Math.min(Floats.LIMIT, (float) Math.abs(fit.coefficients[genotype]) * copies);
+    float growth = (float) (Exponential.of(reach) - 1);
+    if (reach > 0) {
+      addEffect(terms, (float) fit.tangent.slope(), reach, growth);
+    }
     setChancyVariance(
-        terms, (float) fit.tangent.slope(), (float) sums.filler, copies, sums.hasGaps ? 1 : 0);
+        terms,
+        (float) fit.tangent.slope(),
+        (float) sums.filler,
+        copies,
+        growth,
+        sums.hasGaps ? 1 : 0);
     ofVariance.add(terms.dot(terms.first, terms.first), terms.largest(terms.second, terms.chancy));
     terms.doubtRemainders(terms.adjusted, terms.third, copies, ofScore);
   }
 
+  /** Were a member a carrier, the effect would move its log odds by up to a reach more. */
+  private static void addEffect(Terms terms, float slope, float reach, float growth) {
+    for (int i = 0; i < terms.length; i += LANES) {
+      FloatVector after = fromArray(FLOATS, terms.weight, i);
+      FloatVector change = after.sub(fromArray(FLOATS, terms.members.weight, i).mul(slope)).abs();
+      FloatVector more =
+          change.mul(reach).add(after.mul(growth - reach)).mul(fromArray(FLOATS, terms.chancy, i));
+      more.add(fromArray(FLOATS, terms.ifCalled, i)).intoArray(terms.ifCalled, i);
+      more.add(fromArray(FLOATS, terms.ifAny, i)).intoArray(terms.ifAny, i);
+    }
+  }
+
   /** Gives each member's term of V, the most that it could be, and g̃ as if it were uncalled. */
   private static void setChancyVariance(
-      Terms terms, float slope, float filler, float copies, float gaps) {
+      Terms terms, float slope, float filler, float copies, float growth, float gaps) {
     for (int i = 0; i < terms.length; i += LANES) {
       FloatVector adjusted = fromArray(FLOATS, terms.adjusted, i);
       FloatVector before = fromArray(FLOATS, terms.members.weight, i).mul(slope);
@@ -142,6 +166,7 @@ final class Estimate {
       after
           .sub(before)
           .abs()
+          .add(after.mul(growth))
           .fma(most.mul(most), before.mul(gaps).mul(filled.mul(filled)))
           .intoArray(terms.second, i);
       filled.intoArray(terms.third, i);

@@ -16,6 +16,7 @@ record NullModel(
     Trait trait,
     Stored stored,
     int[] drawEnds,
+    int firstDraw,
     Overall overall,
     Ranks ranks,
     Redundancies redundancies,

@@ -3,10 +3,16 @@ package roost.scan.casecontrol;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import roost.scan.stats.Vectors;
 import roost.scan.sums.Grid;
 
 /** A null model's sums over all of its samples. */
 final class Overall {
+  private static final double FAIR_SHARE = 0.3;
+
+  /** The variance that the slopes give a far sample's log odds. */
+  private static final double FAR_SPREAD = 0.5;
+
   /** Σ|r|. */
   final double misses;
 
@@ -22,10 +28,16 @@ final class Overall {
   /** The information that the levels leave of the covariates, for each unit of weight. */
   final Information spread;
 
+  /** Whether a sample whose outcome is certain lies so far out that it could sway Firth's fit. */
+  boolean hasFarCertain;
+
   private final Samples samples;
+  private final double[] levelWeights;
+  private int clear;
 
   Overall(Samples samples, float[] odds) {
     this.samples = samples;
+    levelWeights = new double[samples.levels];
     double weights = 0;
     double chances = 0;
     double sizes = 0;
@@ -34,6 +46,7 @@ final class Overall {
       double residual = Odds.residual(odds[slot]);
       double weight = Odds.weight(odds[slot]);
       weights += weight;
+      levelWeights[samples.design.level(slot)] += weight;
       chances += weight * ((odds[slot] > 0 ? 1 : 0) - residual);
       sizes += Math.abs(residual);
       squares += Math.abs(residual) * samples.squaredLengths[slot];
@@ -60,7 +73,8 @@ final class Overall {
     solver.matrix.set(spread);
     removeRounding(spread, solver.matrix);
     solver.factor(wanted);
-    int clear = solver.keptSlopes();
+    clear = solver.keptSlopes();
+    hasFarCertain = anyCertainIsFar(solver, listSums.odds());
 
     Arrays.fill(wanted, 0, spread.columns, false);
     solver.matrix.set(spread);
@@ -71,6 +85,45 @@ final class Overall {
         spread.values,
         i -> i < spread.columns * spread.stride ? solver.matrix.values[i] / weight : 0);
     return clear;
+  }
+
+  private boolean anyCertainIsFar(Solver total, float[] odds) {
+    int[] certain =
+        IntStream.range(0, samples.slots)
+            .filter(slot -> odds[slot] != 0 && !Odds.varies(odds[slot]))
+            .toArray();
+    double[] spreads = new double[certain.length];
+    double[] direction = samples.newVector();
+    double weight = Arrays.stream(levelWeights).sum();
+    for (int j = 0; j < samples.slopes; j++) {
+      total.adjusted(j, direction);
+      double intercept =
+          Vectors.dot(levelWeights, Arrays.copyOfRange(direction, spread.columns, spread.size))
+              / weight;
+      for (int i = 0; i < certain.length; i++) {
+        double left = intercept;
+        for (int k = 0; k <= j; k++) {
+          left += direction[k] * samples.covariates[certain[i] * samples.slopes + k];
+        }
+        spreads[i] += left * left * total.inversePivot(j);
+      }
+    }
+    return Arrays.stream(spreads).anyMatch(own -> own > FAR_SPREAD);
+  }
+
+  /** Whether a draw's estimate of the information has a fair share of it, in every direction. */
+  boolean isSeenBy(Information drawn) {
+    Solver solver = new Solver(samples);
+    solver.matrix.set(drawn);
+    solver.matrix.add(-FAIR_SHARE * Arrays.stream(levelWeights).sum(), spread);
+    removeRounding(drawn, solver.matrix);
+    boolean[] wanted = new boolean[spread.size];
+    Arrays.fill(wanted, true);
+    solver.factor(wanted);
+    return solver.keptSlopes() >= clear
+        && IntStream.range(0, levelWeights.length)
+            .allMatch(
+                level -> drawn.diagonal(drawn.columns + level) >= FAIR_SHARE * levelWeights[level]);
   }
 
   /** Takes from a matrix the most that rounding can have added to some totals, in any direction. */

@@ -81,7 +81,7 @@ final class QuickTest {
       result.setLog10P(log10P);
       if (Reporting.needsEffect(log10P, maxLog10P)) {
         nudge();
-        if (!climb(row, this::tryEffect)) {
+        if (row.model().overall().hasFarCertain || !climb(row, this::tryEffect)) {
           return false;
         }
         result.setEffect(reached[samples.slopes], 1 / Math.sqrt(estimate.variance), score);
@@ -113,7 +113,7 @@ final class QuickTest {
     double share = (double) sums.count / row.model().trait().usable();
     double needed = MEMBERS_PER_COLUMN / Math.min(1, 3 * share);
     double likely = LIKELY_MEMBERS * (1 - share) / Math.min(sums.cases, sums.count - sums.cases);
-    int size = 0;
+    int size = row.model().firstDraw();
     while (Draws.SMALLEST << size
         < Math.min(samples.slots, Math.max(needed, likely) * reached.length)) {
       size++;

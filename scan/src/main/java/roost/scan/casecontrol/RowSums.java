@@ -35,6 +35,7 @@ final class RowSums {
   private final Samples samples;
   private final int slopes;
   private final double[] lengths;
+  private final int[] presentByLevel;
   private final int[] calledByLevel;
   private double[] uncalledWeights = {};
   private double scoreRounding;
@@ -47,6 +48,7 @@ final class RowSums {
     present = new Information(samples);
     gradient = samples.newVector();
     lengths = samples.newVector();
+    presentByLevel = new int[samples.levels];
     calledByLevel = new int[samples.levels];
     informative = new boolean[gradient.length];
     Arrays.fill(informative, true);
@@ -64,6 +66,7 @@ final class RowSums {
       int ill = totals.cases(level) - (int) sums.uncalled.ofLevel(SlotSums.CASES, level, lane);
       boolean mixed = ill > 0 && ill < called;
       informative[slopes + 1 + level] = mixed;
+      presentByLevel[level] = totals.count(level);
       calledByLevel[level] = called;
       count += called;
       cases += ill;
@@ -136,6 +139,18 @@ final class RowSums {
 
   private void setGenotypeProduct(int row, double value) {
     present.values[row * present.stride + slopes] = value;
+  }
+
+  /** Whether some information gives no level far more weight than its share of calls would. */
+  boolean fitsCounts(Information estimated) {
+    for (int level = 0, i = slopes + 1; level < samples.levels; level++, i++) {
+      if (informative[i]
+          && estimated.diagonal(i) * presentByLevel[level]
+              > 1.5 * present.diagonal(i) * calledByLevel[level]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Of a level's slots, the share that is usable and called. */
