@@ -36,6 +36,7 @@ import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Health;
 import roost.wire.proto.Move;
+import roost.wire.proto.Replaces;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.Totals;
 import roost.wire.proto.WorkerInfo;
@@ -119,7 +120,15 @@ public final class RoostClient implements AutoCloseable {
    * a write or the close fails with ALREADY_EXISTS.
    */
   public RoostOutputStream create(String path) throws IOException {
-    return new NewFile(namespace, writer, RoostPaths.normalize(path));
+    return create(path, Replaces.NO_FILE);
+  }
+
+  /**
+   * The same, but the close may replace a file that the caller may remove. In one step, the old
+   * file goes to the {@link #trash}, unless it is empty, and the new one appears.
+   */
+  public RoostOutputStream create(String path, Replaces replaces) throws IOException {
+    return new NewFile(namespace, writer, RoostPaths.normalize(path), replaces);
   }
 
   /** Saves a stream as a new file, or nothing if reading it fails. */

@@ -251,6 +251,7 @@ public final class MetaState implements StateMachine {
       throw new RoostException(
           ErrorCode.DENIED, "A task saves files only for a running job. Nothing was changed");
     }
+    Pins.removeReplaced(store, index, sender, request.getFilesList());
     new Namespace(store, index, Tree.ROOT, actor)
         .create(request.getFoldersList(), request.getFilesList());
     blocks.commit(request.getFilesList());

@@ -16,10 +16,12 @@ import roost.wire.proto.CreateFiles;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.ListRequest;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Paths;
+import roost.wire.proto.Replaces;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
 import roost.wire.proto.Totals;
@@ -65,18 +67,26 @@ public record Namespace(MetaClient meta) {
 
   public List<FileLocation> locate(String path) throws IOException {
     StatReply file = statFile(path);
-    Map<Integer, List<WorkerInfo>> holders = new HashMap<>();
-    for (GroupLocation location : file.getLocationsList()) {
-      holders.put(location.getGroup(), location.getHoldersList());
-    }
+    return locate(file.getEntry().getData(), holdersByGroup(file.getLocationsList()));
+  }
+
+  public static List<FileLocation> locate(FileData data, Map<Integer, List<WorkerInfo>> holders) {
     List<FileLocation> locations = new ArrayList<>();
     long offset = 0;
-    for (Extent extent : file.getEntry().getData().getExtentsList()) {
+    for (Extent extent : data.getExtentsList()) {
       List<WorkerInfo> replicas = holders.getOrDefault(Frames.group(extent.getBlock()), List.of());
       locations.add(new FileLocation(offset, extent.getLength(), replicas));
       offset += extent.getLength();
     }
     return locations;
+  }
+
+  public static Map<Integer, List<WorkerInfo>> holdersByGroup(List<GroupLocation> locations) {
+    Map<Integer, List<WorkerInfo>> holders = new HashMap<>();
+    for (GroupLocation location : locations) {
+      holders.put(location.getGroup(), location.getHoldersList());
+    }
+    return holders;
   }
 
   public @Nullable Entry find(String path) throws IOException {
@@ -98,9 +108,26 @@ public record Namespace(MetaClient meta) {
 
   /** Spares an upload whose commit would be refused. Only the commit decides. */
   public void checkFree(String path) throws IOException {
-    if (folderAt(path) != null) {
-      throw taken(path);
+    checkFree(path, Replaces.NO_FILE);
+  }
+
+  public void checkFree(String path, Replaces replaces) throws IOException {
+    Entry obstacle = obstacle(path, replaces);
+    if (obstacle != null) {
+      throw taken(obstacle.getPath());
     }
+  }
+
+  /** What a new file would be refused for: an entry at its path, or a file above it. */
+  public @Nullable Entry obstacle(String path, Replaces replaces) throws IOException {
+    Entry occupant = occupants(List.of(path)).get(0);
+    if (occupant == null || occupant.getFolder() || !occupant.getPath().equals(path)) {
+      return occupant;
+    }
+    boolean empty = occupant.getData().getSize() == 0;
+    return replaces == Replaces.ANY_FILE || (empty && replaces == Replaces.EMPTY_FILE)
+        ? null
+        : occupant;
   }
 
   /** Null if the path is free. Fails if a file is there, or where one of its parents would be. */

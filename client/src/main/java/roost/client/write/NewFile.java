@@ -3,10 +3,10 @@ package roost.client.write;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import roost.client.RoostOutputStream;
 import roost.client.cluster.Namespace;
+import roost.wire.proto.Replaces;
 
 /** A file that its close commits. It stays in memory while it is small, and then gets a lane. */
 public final class NewFile extends RoostOutputStream {
@@ -28,14 +28,16 @@ public final class NewFile extends RoostOutputStream {
   private final Namespace namespace;
   private final BlockWriter writer;
   private final String path;
+  private final Replaces replaces;
   private final ByteArrayOutputStream start = new ByteArrayOutputStream();
   private @Nullable Streaming streaming;
   private State state = State.OPEN;
 
-  public NewFile(Namespace namespace, BlockWriter writer, String path) {
+  public NewFile(Namespace namespace, BlockWriter writer, String path, Replaces replaces) {
     this.namespace = namespace;
     this.writer = writer;
     this.path = path;
+    this.replaces = replaces;
   }
 
   @Override
@@ -75,9 +77,11 @@ public final class NewFile extends RoostOutputStream {
     state = State.CLOSE_FAILED;
     try {
       if (streaming == null) {
-        writer.smallFiles.save(path, start.toByteArray());
+        writer.smallFiles.save(path, replaces, start.toByteArray());
       } else {
-        streaming.batch().save(streaming.lane(), path, UnaryOperator.identity());
+        streaming
+            .batch()
+            .save(streaming.lane(), path, file -> file.toBuilder().setReplaces(replaces).build());
       }
       state = State.ENDED;
     } finally {
@@ -100,7 +104,7 @@ public final class NewFile extends RoostOutputStream {
 
   private Lane lane() throws IOException {
     if (streaming == null) {
-      namespace.checkFree(path);
+      namespace.checkFree(path, replaces);
       Batch batch = writer.batch();
       streaming = new Streaming(batch, batch.lane(null));
       streaming.lane().write(ByteBuffer.wrap(start.toByteArray()));

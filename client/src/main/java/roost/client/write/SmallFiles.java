@@ -13,6 +13,7 @@ import roost.wire.RoostException;
 import roost.wire.Threads;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Replaces;
 
 /**
  * Lets small files that are closed at the same time share a sync and a commit. A close waits for
@@ -24,7 +25,8 @@ final class SmallFiles {
   private static final int MOST_FLIGHTS = 6;
   private static final int FILES_PER_FLIGHT = 128;
 
-  private record Closing(String path, ByteBuffer content, CompletableFuture<String> saved) {}
+  private record Closing(
+      String path, Replaces replaces, ByteBuffer content, CompletableFuture<String> saved) {}
 
   private final BlockWriter writer;
   private final HedgedWrite hedged = new HedgedWrite();
@@ -38,8 +40,8 @@ final class SmallFiles {
     this.writer = writer;
   }
 
-  void save(String path, byte[] content) throws IOException {
-    Closing file = new Closing(path, ByteBuffer.wrap(content), new CompletableFuture<>());
+  void save(String path, Replaces replaces, byte[] content) throws IOException {
+    Closing file = new Closing(path, replaces, ByteBuffer.wrap(content), new CompletableFuture<>());
     synchronized (this) {
       waiting.addLast(file);
       if (flights < MOST_FLIGHTS) {
@@ -84,7 +86,8 @@ final class SmallFiles {
     List<Draft> drafts = hedged.write(batch, files.stream().map(Closing::content).toList());
     List<NamedFile> synced = new ArrayList<>();
     for (int i = 0; i < files.size(); i++) {
-      synced.add(drafts.get(i).named(files.get(i).path()));
+      Closing file = files.get(i);
+      synced.add(drafts.get(i).named(file.path()).toBuilder().setReplaces(file.replaces()).build());
     }
     return synced;
   }
@@ -97,7 +100,8 @@ final class SmallFiles {
       boolean badName =
           e instanceof RoostException refusal
               && (refusal.code() == ErrorCode.ALREADY_EXISTS
-                  || refusal.code() == ErrorCode.INVALID);
+                  || refusal.code() == ErrorCode.INVALID
+                  || refusal.code() == ErrorCode.DENIED);
       if (badName && files.size() > 1) {
         commitApart(batch, files, synced);
       } else {

@@ -12,16 +12,20 @@ import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.TrashSearch;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.JobIndex;
+import roost.meta.stored.Link;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
 import roost.wire.JobInputs;
 import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.Move;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.Purge;
 import roost.wire.proto.Purged;
 import roost.wire.proto.Remove;
 import roost.wire.proto.RemovedPart;
+import roost.wire.proto.Replaces;
 import roost.wire.proto.Restore;
 
 /**
@@ -81,6 +85,38 @@ public final class Pins {
         names.purgeThroughHistory(path);
       } else {
         names.purge(path, readers(jobs, path, Long.MAX_VALUE));
+      }
+    }
+  }
+
+  /** Removes the files whose places these may take. Any other stays, and refuses its successor. */
+  public static void removeReplaced(
+      Transaction store, long index, Actor actor, List<NamedFile> files) throws RoostException {
+    boolean trashed = false;
+    for (NamedFile file : files) {
+      if (file.getReplaces() == Replaces.NO_FILE) {
+        continue;
+      }
+      if (actor.isTask()) {
+        throw new RoostException(ErrorCode.DENIED, "A task replaces no file. Nothing was changed");
+      }
+      FilePath path = FilePath.parseNew(file.getPath());
+      Link old = Tree.current(store).find(path);
+      if (old == null || !old.hasFile()) {
+        continue;
+      }
+      Pins pins = new Pins(store, index, actor);
+      if (old.getFile().getSize() == 0) {
+        pins.names.requireRemovable(path, path, false);
+        pins.names.purge(path, readers(pins.jobs, path, Long.MAX_VALUE));
+      } else if (file.getReplaces() == Replaces.ANY_FILE) {
+        // The trash knows a removal by the index of its log entry.
+        if (trashed) {
+          throw new RoostException(
+              ErrorCode.INVALID, "One command can move only one file to the trash");
+        }
+        pins.remove(Remove.newBuilder().setPath(file.getPath()).setToTrash(true).build());
+        trashed = true;
       }
     }
   }
