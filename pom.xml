@@ -27,6 +27,7 @@
     <module>cohort</module>
     <module>web</module>
     <module>s3</module>
+    <module>hadoop</module>
     <module>cli</module>
     <module>faults</module>
     <module>simulation</module>

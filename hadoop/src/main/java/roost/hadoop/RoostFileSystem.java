@@ -1,0 +1,340 @@
+package roost.hadoop;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.URI;
+import java.util.EnumSet;
+import java.util.Objects;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.ContentSummary;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.ParentNotDirectoryException;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathFilter;
+import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
+import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.security.AccessControlException;
+import org.apache.hadoop.util.Progressable;
+import org.apache.hadoop.util.functional.RemoteIterators;
+import org.jspecify.annotations.Nullable;
+import roost.client.RoostClient;
+import roost.client.RoostInputStream;
+import roost.client.cluster.Namespace;
+import roost.client.cluster.RoostPaths;
+import roost.wire.RoostException;
+import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Replaces;
+import roost.wire.proto.Totals;
+
+/** {@code roost://}, over the Java client. Thread-safe. */
+public final class RoostFileSystem extends FileSystem {
+  private static final String SCHEME = "roost";
+
+  private record Connection(URI uri, RoostClient client, Replaces overwrites) {}
+
+  private interface Call<T> {
+    T on(String path) throws IOException;
+  }
+
+  private volatile @Nullable Connection connection;
+  private volatile Path workingFolder = new Path("/");
+  private volatile boolean closed;
+
+  @Override
+  public void initialize(URI name, Configuration conf) throws IOException {
+    super.initialize(name, conf);
+    setConf(conf);
+    Settings settings = Settings.of(name, conf);
+    workingFolder = new Path(SCHEME, name.getAuthority(), "/");
+    connection = new Connection(workingFolder.toUri(), settings.connect(), settings.overwrites());
+  }
+
+  @Override
+  public String getScheme() {
+    return SCHEME;
+  }
+
+  @Override
+  public URI getUri() {
+    return connection().uri();
+  }
+
+  /** There are no delegation tokens, and a cluster's name is no host to look up. */
+  @Override
+  public @Nullable String getCanonicalServiceName() {
+    return null;
+  }
+
+  @Override
+  public FSDataInputStream open(Path file, int bufferSize) throws IOException {
+    return new FSDataInputStream(new SeekingStream(call(file, this::openFile), statistics));
+  }
+
+  private RoostInputStream openFile(String path) throws IOException {
+    try {
+      return client().open(path);
+    } catch (RoostException e) {
+      throw e.code() == ErrorCode.INVALID && isFolder(path)
+          ? new FileNotFoundException(e.getMessage())
+          : e;
+    }
+  }
+
+  @Override
+  public FSDataOutputStream create(
+      Path file,
+      FsPermission permission,
+      boolean overwrite,
+      int bufferSize,
+      short replication,
+      long blockSize,
+      @Nullable Progressable progress)
+      throws IOException {
+    Replaces replaces = overwrite ? connection().overwrites() : Replaces.NO_FILE;
+    return call(
+        file,
+        path -> {
+          requireRoom(path, replaces);
+          return new SavingStream(client().create(path, replaces), statistics);
+        });
+  }
+
+  /** Hadoop's callers expect a refusal at once. The close checks again, and decides. */
+  private void requireRoom(String path, Replaces replaces) throws IOException {
+    Entry obstacle = namespace().obstacle(path, replaces);
+    if (obstacle == null) {
+      return;
+    }
+    if (!obstacle.getPath().equals(path)) {
+      throw new ParentNotDirectoryException(obstacle.getPath() + " is a file, not a folder");
+    }
+    boolean settingHelps = replaces == Replaces.EMPTY_FILE && !obstacle.getFolder();
+    throw new FileAlreadyExistsException(
+        path
+            + " already exists. Remove it, or "
+            + (settingHelps
+                ? "set " + Settings.OVERWRITE + "=true to replace files that aren't empty."
+                : "choose another path."));
+  }
+
+  @Override
+  public FSDataOutputStream createNonRecursive(
+      Path file,
+      FsPermission permission,
+      EnumSet<CreateFlag> flags,
+      int bufferSize,
+      short replication,
+      long blockSize,
+      @Nullable Progressable progress)
+      throws IOException {
+    Path parent = makeQualified(file).getParent();
+    if (parent != null && !exists(parent)) {
+      throw new FileNotFoundException(parent + " does not exist");
+    }
+    return create(
+        file,
+        permission,
+        flags.contains(CreateFlag.OVERWRITE),
+        bufferSize,
+        replication,
+        blockSize,
+        progress);
+  }
+
+  @Override
+  public FSDataOutputStream append(Path file, int bufferSize, @Nullable Progressable progress) {
+    throw new UnsupportedOperationException(
+        "Cannot append to " + file + ": Roost's files are written once. Write a new file.");
+  }
+
+  /** Moves into the target if that is a folder. As on HDFS, most refusals return false. */
+  @Override
+  public boolean rename(Path source, Path target) throws IOException {
+    String to = pathOf(target);
+    return call(
+        source,
+        from ->
+            move(from, to)
+                || (isFolder(to)
+                    && !from.equals("/")
+                    && move(from, RoostPaths.child(to, makeQualified(source).getName()))));
+  }
+
+  private boolean move(String from, String to) throws IOException {
+    if (from.equals(to)) {
+      return client().exists(from);
+    }
+    if (to.startsWith(RoostPaths.child(from, ""))) {
+      return false;
+    }
+    try {
+      client().move(from, to);
+      return true;
+    } catch (RoostException e) {
+      if (e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.ALREADY_EXISTS) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private boolean isFolder(String path) throws IOException {
+    Entry entry = namespace().find(path);
+    return entry != null && entry.getFolder();
+  }
+
+  /** Moves it to Roost's trash. The root is never removed. */
+  @Override
+  public boolean delete(Path entry, boolean recursive) throws IOException {
+    if (!makeQualified(entry).isRoot()) {
+      return call(entry, path -> remove(path, recursive));
+    }
+    if (!recursive && listStatus(entry).length > 0) {
+      throw new PathIsNotEmptyDirectoryException(entry.toString());
+    }
+    return false;
+  }
+
+  private boolean remove(String path, boolean recursive) throws IOException {
+    try {
+      client().remove(path, recursive);
+      return true;
+    } catch (RoostException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public boolean mkdirs(Path folder, FsPermission permission) throws IOException {
+    return call(
+        folder,
+        path -> {
+          client().makeFolder(path);
+          return true;
+        });
+  }
+
+  @Override
+  public FileStatus getFileStatus(Path entry) throws IOException {
+    return call(entry, statuses()::of);
+  }
+
+  @Override
+  public FileStatus[] listStatus(Path folder) throws IOException {
+    return call(folder, statuses()::list).toArray(FileStatus[]::new);
+  }
+
+  @Override
+  protected RemoteIterator<LocatedFileStatus> listLocatedStatus(Path folder, PathFilter filter)
+      throws IOException {
+    return RemoteIterators.remoteIteratorFromIterator(
+        call(folder, statuses()::listLocated).stream()
+            .filter(status -> filter.accept(status.getPath()))
+            .iterator());
+  }
+
+  @Override
+  public BlockLocation @Nullable [] getFileBlockLocations(
+      @Nullable FileStatus file, long start, long length) throws IOException {
+    if (file == null || file.isDirectory() || start < 0 || length < 0) {
+      return super.getFileBlockLocations(file, start, length);
+    }
+    return call(file.getPath(), path -> statuses().locate(path, start, length));
+  }
+
+  @Override
+  public ContentSummary getContentSummary(Path top) throws IOException {
+    Entry entry = call(top, path -> namespace().stat(path).getEntry());
+    Totals totals = Namespace.totals(entry);
+    return new ContentSummary.Builder()
+        .length(totals.getBytes())
+        .fileCount(totals.getFiles())
+        .directoryCount(totals.getFolders() + (entry.getFolder() ? 1 : 0))
+        .spaceConsumed(Statuses.COPIES * totals.getBytes())
+        .build();
+  }
+
+  @Override
+  public long getDefaultBlockSize(Path file) {
+    return Statuses.BLOCK_BYTES;
+  }
+
+  @Override
+  public short getDefaultReplication(Path file) {
+    return Statuses.COPIES;
+  }
+
+  @Override
+  public Path getWorkingDirectory() {
+    return workingFolder;
+  }
+
+  @Override
+  public void setWorkingDirectory(Path folder) {
+    workingFolder = makeQualified(folder);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    try {
+      super.close();
+    } finally {
+      if (connection != null && !closed) {
+        closed = true;
+        connection().client().close();
+      }
+    }
+  }
+
+  /** Gives Roost's errors the types that Hadoop's callers catch. */
+  private <T> T call(Path path, Call<T> call) throws IOException {
+    try {
+      return call.on(pathOf(path));
+    } catch (RoostException e) {
+      IOException typed =
+          switch (e.code()) {
+            case NOT_FOUND -> new FileNotFoundException(e.getMessage());
+            case ALREADY_EXISTS -> new FileAlreadyExistsException(e.getMessage());
+            case DENIED -> new AccessControlException(e.getMessage());
+            default -> throw e;
+          };
+      typed.initCause(e);
+      throw typed;
+    }
+  }
+
+  private String pathOf(Path path) throws RoostException {
+    return RoostPaths.normalize("/" + makeQualified(path).toUri().getPath());
+  }
+
+  private Connection connection() {
+    return Objects.requireNonNull(connection, "The file system is not initialized");
+  }
+
+  private RoostClient client() throws IOException {
+    if (closed) {
+      throw new IOException("The file system " + getUri() + " is closed");
+    }
+    return connection().client();
+  }
+
+  private Namespace namespace() throws IOException {
+    return new Namespace(client().meta());
+  }
+
+  private Statuses statuses() throws IOException {
+    return new Statuses(getUri(), namespace());
+  }
+}

@@ -1,0 +1,100 @@
+package roost.hadoop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileUtil;
+
+/** One cluster of real processes for all the tests. It ends with their JVM. */
+final class Cluster {
+  static final List<String> MACHINES = List.of("m1", "m2", "m3");
+
+  private static final Path FOLDER = Path.of("target/cluster").toAbsolutePath();
+  private static final Path LOG = FOLDER.resolve("log");
+
+  static {
+    try {
+      start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Cluster() {}
+
+  /** An analyst's, with TLS although the cluster is on this machine. */
+  static Configuration conf() {
+    Configuration conf = new Configuration();
+    conf.set("fs.roost.conf", clientFile("analyst").toString());
+    conf.setBoolean("fs.roost.tls.always", true);
+    return conf;
+  }
+
+  static Path clientFile(String role) {
+    return FOLDER.resolve("keys/" + role + ".conf");
+  }
+
+  /** Whether this command of the analyst's succeeds. */
+  static boolean succeeds(String... words) throws IOException {
+    return roost(words).onExit().join().exitValue() == 0;
+  }
+
+  private static void start() throws IOException {
+    FileUtil.fullyDelete(FOLDER.toFile());
+    Files.createDirectories(FOLDER);
+    Runtime.getRuntime().addShutdownHook(new Thread(Cluster::stop));
+    String host = "127.%d.77.3:".formatted(ThreadLocalRandom.current().nextInt(1, 255));
+    List<String> metas = IntStream.rangeClosed(7001, 7005).mapToObj(port -> host + port).toList();
+    assertThat(succeeds("init", "keys", "--meta=" + String.join(",", metas)))
+        .as("see %s", LOG)
+        .isTrue();
+    String conf = "--conf=keys/node/node.conf";
+    List<Process> nodes = new ArrayList<>();
+    for (int i = 1; i <= metas.size(); i++) {
+      nodes.add(roost("meta", conf, "--name=meta" + i, "--dir=meta" + i));
+    }
+    for (String name : MACHINES) {
+      nodes.add(
+          roost(
+              "worker",
+              conf,
+              "--name=w" + name,
+              "--machine=" + name,
+              "--rack=r1",
+              "--slots=1",
+              "--dir=" + name,
+              "--address=" + host + (7100 + nodes.size())));
+    }
+    Files.writeString(FOLDER.resolve("ready"), "Saving this takes all three workers.");
+    Instant deadline = Instant.now().plusSeconds(300);
+    while (!succeeds("put", "ready", "/ready")) {
+      assertThat(nodes).as("see %s", LOG).allMatch(Process::isAlive);
+      assertThat(Instant.now()).as("see %s", LOG).isBefore(deadline);
+    }
+  }
+
+  private static Process roost(String... words) throws IOException {
+    List<String> line = new ArrayList<>(List.of(words));
+    line.add(0, Path.of("../bin/roost").toAbsolutePath().toString());
+    ProcessBuilder command = new ProcessBuilder(line).directory(FOLDER.toFile());
+    command.environment().put("ROOST_CONF", clientFile("analyst").toString());
+    return command
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.appendTo(LOG.toFile()))
+        .start();
+  }
+
+  private static void stop() {
+    ProcessHandle.current().descendants().toList().forEach(ProcessHandle::destroyForcibly);
+  }
+}

@@ -1,0 +1,255 @@
+package roost.hadoop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.security.AccessControlException;
+import org.apache.hadoop.tools.DistCp;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What docs/hadoop.md promises beyond Hadoop's contract. */
+class ConnectorTest {
+  private static final byte[] EMPTY = {};
+  private static final byte[] SMALL = bytes(1000);
+  private static final byte[] LARGE = bytes(20 << 20);
+
+  private final String folder = "/" + UUID.randomUUID();
+  private final Path file = path("file");
+  private final List<FileSystem> opened = new ArrayList<>();
+  private FileSystem fs;
+
+  @BeforeEach
+  void connect() throws IOException {
+    fs = with("fs.roost.overwrite", "false");
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    admin().delete(new Path(folder), true);
+    for (FileSystem each : opened) {
+      each.close();
+    }
+  }
+
+  @Test
+  void overwritingReplacesOnlyAnEmptyFile() throws IOException {
+    write(fs, file, EMPTY);
+    write(fs, file, EMPTY);
+    write(fs, file, LARGE);
+
+    assertThatThrownBy(() -> fs.create(file, true))
+        .isInstanceOf(FileAlreadyExistsException.class)
+        .hasMessageContaining("fs.roost.overwrite");
+    assertHolds(file, LARGE);
+    assertThat(Cluster.succeeds("restore", folder + "/file", "--to", folder + "/old")).isFalse();
+  }
+
+  @Test
+  void ofTwoWritersTheFirstToCloseWins() throws IOException {
+    write(fs, file, EMPTY);
+    FSDataOutputStream late = fs.create(file, true);
+    write(fs, file, SMALL);
+
+    assertThatThrownBy(late::close).hasMessageContaining("already exists");
+    assertHolds(file, SMALL);
+  }
+
+  @Test
+  void withTheSettingTheOldFileLastsUntilTheCloseAndGoesToTheTrash() throws IOException {
+    write(fs, file, SMALL);
+    try (FSDataOutputStream out = with("fs.roost.overwrite", "true").create(file, true)) {
+      out.write(LARGE);
+      assertHolds(file, SMALL);
+    }
+
+    assertHolds(file, LARGE);
+    assertThat(fs.getContentSummary(new Path(folder)).getLength()).isEqualTo(LARGE.length);
+    assertThat(Cluster.succeeds("restore", folder + "/file", "--to", folder + "/old")).isTrue();
+    assertHolds(path("old"), SMALL);
+  }
+
+  @Test
+  void amongManyReplacementsAtOnceOnlyThatOfSomebodyElsesFileFails() throws Exception {
+    FileSystem replacing = with("fs.roost.overwrite", "true");
+    byte[] newer = bytes(500);
+    int theirs = 30;
+    List<Callable<Path>> writes = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      Path path = path("f" + i);
+      write(i == theirs ? admin() : fs, path, SMALL);
+      writes.add(
+          () -> {
+            write(replacing, path, newer);
+            return path;
+          });
+    }
+    ExecutorService threads = Executors.newCachedThreadPool();
+    List<Future<Path>> outcomes = threads.invokeAll(writes);
+    threads.shutdown();
+
+    assertThatThrownBy(outcomes.remove(theirs)::get).hasMessageContaining("belongs to admin");
+    assertHolds(path("f" + theirs), SMALL);
+    for (Future<Path> outcome : outcomes) {
+      assertHolds(outcome.get(), newer);
+    }
+  }
+
+  @Test
+  void somebodyElsesFileStays() throws IOException {
+    write(admin(), file, EMPTY);
+
+    assertThatThrownBy(() -> write(fs, file, SMALL)).hasMessageContaining("belongs to admin");
+    assertThatThrownBy(() -> fs.delete(file, false)).isInstanceOf(AccessControlException.class);
+    assertThatThrownBy(() -> fs.rename(file, path("mine")))
+        .isInstanceOf(AccessControlException.class);
+    assertThat(fs.getFileStatus(file).getOwner()).isEqualTo("admin");
+  }
+
+  @Test
+  void locationsNameTheMachinesAndComeWithALongListing() throws IOException {
+    for (int i = 0; i < 40; i++) {
+      write(fs, path("f" + i), SMALL);
+    }
+
+    FileStatus[] listed = fs.listStatus(new Path(folder));
+    assertThat(listed).hasSize(40);
+    for (FileStatus status : listed) {
+      BlockLocation[] asked = fs.getFileBlockLocations(status, 1, Long.MAX_VALUE);
+      for (var blocks : List.of(asked, ((LocatedFileStatus) status).getBlockLocations())) {
+        assertThat(blocks).hasSize(1);
+        assertThat(blocks[0].getLength()).isEqualTo(SMALL.length);
+        assertThat(blocks[0].getHosts()).containsExactlyInAnyOrderElementsOf(Cluster.MACHINES);
+      }
+    }
+  }
+
+  @Test
+  void readsAreRightAfterJumpsInAndOutOfReadAhead() throws IOException {
+    write(fs, file, LARGE);
+    Random random = new Random(1);
+    try (FSDataInputStream in = fs.open(file)) {
+      for (int jump = 0; jump < 6; jump++) {
+        int at = random.nextInt(8 << 20);
+        in.seek(at);
+        for (int end = at + (jump % 2 == 0 ? 10 << 20 : 1); at < end; at += 100_000) {
+          assertThat(Arrays.mismatch(in.readNBytes(100_000), 0, 100_000, LARGE, at, at + 100_000))
+              .isEqualTo(-1);
+        }
+      }
+    }
+  }
+
+  @Test
+  void hsyncDoesNotPretendToSave() throws IOException {
+    try (FSDataOutputStream out = fs.create(file)) {
+      assertThatThrownBy(out::hsync).isInstanceOf(UnsupportedOperationException.class);
+    }
+  }
+
+  @Test
+  void oddNamesSurviveAListingAndARename() throws IOException {
+    String name = "chr1:2 %41?#é";
+    write(fs, path("a/" + name), SMALL);
+    fs.mkdirs(path("b"));
+
+    assertThat(fs.rename(fs.listStatus(path("a"))[0].getPath(), path("b"))).isTrue();
+    assertHolds(path("b/" + name), SMALL);
+  }
+
+  @Test
+  void badSettingsAreNamed() {
+    assertThatThrownBy(() -> FileSystem.get(URI.create("roost://cohorts/2027"), Cluster.conf()))
+        .hasMessageContaining("roost:///cohorts");
+    assertThatThrownBy(() -> with("fs.roost.conf", "/none.conf"))
+        .hasMessageContaining("/none.conf");
+    assertThatThrownBy(() -> with("fs.roost.overwrite", "yes"))
+        .hasMessageContaining("true or false");
+  }
+
+  @Test
+  void aWrongCredentialIsRefused(@TempDir File local) throws IOException {
+    File wrong = new File(local, "wrong.conf");
+    Files.writeString(
+        wrong.toPath(),
+        Files.readString(Cluster.clientFile("analyst")).replaceFirst("secret=.*", "$0f"));
+
+    assertThatThrownBy(() -> with("fs.roost.conf", wrong.getPath()).exists(file))
+        .isInstanceOf(AccessControlException.class);
+  }
+
+  @Test
+  void distCpCopiesBetweenNamedClusters(@TempDir File local) throws Exception {
+    write(fs, path("from/a/large"), LARGE);
+    write(fs, path("from/empty"), EMPTY);
+    Configuration conf = Cluster.conf();
+    conf.set("fs.roost.other.conf", Cluster.clientFile("admin").toString());
+    conf.set("hadoop.tmp.dir", local.getPath());
+    conf.set("mapreduce.jobtracker.staging.root.dir", local.getPath());
+    conf.setInt("mapreduce.client.completion.pollinterval", 100);
+    String[] line = {path("from").toString(), "roost://other" + folder + "/to"};
+
+    assertThat(new DistCp(conf, null).run(line)).isZero();
+
+    assertHolds(path("to/a/large"), LARGE);
+    assertThat(fs.getFileStatus(path("to/empty")).getOwner()).isEqualTo("admin");
+  }
+
+  private FileSystem admin() throws IOException {
+    return with("fs.roost.conf", Cluster.clientFile("admin").toString());
+  }
+
+  private FileSystem with(String key, String value) throws IOException {
+    Configuration conf = Cluster.conf();
+    conf.set(key, value);
+    FileSystem made = FileSystem.newInstance(URI.create("roost:///"), conf);
+    opened.add(made);
+    return made;
+  }
+
+  private Path path(String name) {
+    return new Path("roost://" + folder + "/" + name);
+  }
+
+  private void assertHolds(Path path, byte[] content) throws IOException {
+    try (FSDataInputStream in = fs.open(path)) {
+      assertThat(Arrays.mismatch(in.readAllBytes(), content)).as("first wrong byte").isEqualTo(-1);
+    }
+  }
+
+  private static void write(FileSystem as, Path path, byte[] content) throws IOException {
+    try (FSDataOutputStream out = as.create(path, true)) {
+      out.write(content);
+    }
+  }
+
+  private static byte[] bytes(int length) {
+    byte[] bytes = new byte[length];
+    new Random(length).nextBytes(bytes);
+    return bytes;
+  }
+}
