@@ -20,7 +20,7 @@ public final class ParquetCheck extends SparkListener {
   private final AtomicInteger killed = new AtomicInteger();
   private volatile List<String> victims = List.of();
 
-  public static void main(String[] nodes) throws TimeoutException {
+  public static void main(String[] nodes) throws Exception {
     ParquetCheck check = new ParquetCheck();
     try (SparkSession spark = check.spark) {
       spark.sparkContext().addSparkListener(check);

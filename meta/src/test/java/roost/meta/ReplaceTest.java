@@ -30,13 +30,21 @@ class ReplaceTest {
 
   ReplaceTest() throws IOException {
     log.countAll();
-    create("ann", file("/in/a", 1, NO_FILE), file("/in/b", 2, NO_FILE), NamedFile.newBuilder().setPath("/in/empty").build());
+    create(
+        "ann",
+        file("/in/a", 1, NO_FILE),
+        file("/in/b", 2, NO_FILE),
+        NamedFile.newBuilder().setPath("/in/empty").build());
     before = log.entries();
   }
 
   @Test
   void theOldFileGoesToTheTrashUnlessItIsEmpty() throws IOException {
-    create("ann", file("/in/a", 5, ANY_FILE), file("/in/empty", 6, EMPTY_FILE), file("/in/new", 7, ANY_FILE));
+    create(
+        "ann",
+        file("/in/a", 5, ANY_FILE),
+        file("/in/empty", 6, EMPTY_FILE),
+        file("/in/new", 7, ANY_FILE));
 
     assertThat(log.link("/in/a").getFile().getSize()).isEqualTo(5);
     assertThat(log.link("/in/empty").getFile().getSize()).isEqualTo(6);
@@ -53,7 +61,10 @@ class ReplaceTest {
     assertRefused(ALREADY_EXISTS, "is a file", () -> create("ann", file("/in/a/x", 5, ANY_FILE)));
     assertRefused(DENIED, "belongs to ann", () -> create("bob", file("/in/a", 5, ANY_FILE)));
     assertRefused(DENIED, "belongs to ann", () -> create("bob", file("/in/empty", 5, ANY_FILE)));
-    assertRefused(INVALID, "only one", () -> create("ann", file("/in/a", 5, ANY_FILE), file("/in/b", 5, ANY_FILE)));
+    assertRefused(
+        INVALID,
+        "only one",
+        () -> create("ann", file("/in/a", 5, ANY_FILE), file("/in/b", 5, ANY_FILE)));
 
     assertThat(log.entries()).isEqualTo(before);
     assertThat(log.trash("/")).isEmpty();
