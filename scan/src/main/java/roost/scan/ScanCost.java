@@ -26,6 +26,9 @@ final class ScanCost {
   /** Its files, and a first pass over its values. */
   private static final Amount START_NANOS_PER_PHENOTYPE = new Amount(100_000, 3_000_000);
 
+  /** A first pass over the covariates. */
+  private static final Amount START_NANOS = new Amount(0, 40_000_000);
+
   private ScanCost() {}
 
   static ReduceCost of(Table table, ScanOptions options) {
@@ -37,7 +40,8 @@ final class ScanCost {
       nanos += (linear ? NANOS_PER_LINEAR_ROW : NANOS_PER_CASE_CONTROL_ROW).at(samples);
     }
     return new ReduceCost(
-        Duration.ofNanos((long) (phenotypes * START_NANOS_PER_PHENOTYPE.at(samples))),
+        Duration.ofNanos(
+            (long) (START_NANOS.at(samples) + phenotypes * START_NANOS_PER_PHENOTYPE.at(samples))),
         nanos / BYTES_PER_VARIANT.at(samples),
         options.filesPerPart(phenotypes));
   }

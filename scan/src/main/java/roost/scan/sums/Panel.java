@@ -4,10 +4,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Phenotypes of one kind, side by side. One number describes a sample: its residual, which is 0
- * only if it lacks the phenotype. Its weight is then 0, and otherwise 1. A linear residual lies on
- * the {@link Grid}. For case/control it is y − μ, which gives y by its sign, and the sums serve
- * only to count.
+ * Linear phenotypes, side by side. One number describes a sample: its residual, which lies on the
+ * {@link Grid} and is 0 only if it lacks the phenotype.
  *
  * @param width 1, or what {@link #widthFor} gives
  * @param residuals slot after slot, as {@link #interleave} lays them out
