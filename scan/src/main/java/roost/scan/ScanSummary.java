@@ -143,6 +143,12 @@ final class ScanSummary {
         counted(count.counter(), "");
       }
     }
+    if (counter(VariantCount.DOUBTFUL_INDELS.counter())
+            + counter(VariantCount.OPPOSITE_INDELS.counter())
+        > 0) {
+      text.note(
+          "Warning: those indels lack some batches' samples. To join them, give PLINK the true REF alleles with --ref-allele, and write VCF or .pgen");
+    }
     List<String> covariates = table.covariates().names();
     text.note("Covariates: " + (covariates.isEmpty() ? "none" : String.join(", ", covariates)));
     table.notes().forEach(text::note);

@@ -103,6 +103,7 @@ class PlinkBatchesTest extends ScanFixture {
     batch("E F", "1 rs1 CA C . . PR");
     assertThat(variants()).isEqualTo("rs1 C CA 4 0.25; rs1 CA C 2 0.25");
     assertThat(counted("Indels with PR that have a row in each direction")).isEqualTo(1);
+    assertThat(run().summary()).contains("give PLINK the true REF");
   }
 
   @Test

@@ -206,6 +206,24 @@ class ReuseTest {
     assertThat(run(command, "1")).isEqualTo(new Answer("2\n4\n|", 0));
   }
 
+  @Test
+  void aBedIsDecodedAgainOnlyIfASideFileChanges() throws IOException {
+    byte[] bed = {0x6C, 0x1B, 1, 0b00_10_11_11};
+    cluster.ok("put", Files.write(scratch.resolve("a.bed"), bed), "/plink/in/a.bed");
+    put("1 old 0 5 C A\n", "/plink/in/a.bim");
+    put("A B C D ".replaceAll("(\\w) ", "0 $1 0 0 0 -9\n"), "/plink/in/a.fam");
+    put("IID PHENO1\nA 1.5\nB 2.5\nC 4\nD 3\n", "/plink/pheno.tsv");
+    String first = scan("--input=/plink/in --pheno=/plink/pheno.tsv").text();
+    assertThat(first).contains("5\told\tA\tC");
+
+    cluster.ok("mv", "/plink/in", "/plink/moved");
+    String moved = "--input=/plink/moved --pheno=/plink/pheno.tsv";
+    assertThat(reusedBy(moved, first)).isEqualTo(bed.length);
+    cluster.ok("rm", "/plink/moved/a.bim");
+    put("1 new 0 5 C A\n", "/plink/moved/a.bim");
+    assertThat(reusedBy(moved, first.replace("\told\t", "\tnew\t"))).isZero();
+  }
+
   private static String vcf(int position, String id, String firstCall) {
     return "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT A B C D\n1 %d %s A C . . . GT %s 0/0 ./1 1/1\n"
         .formatted(position, id, firstCall)
