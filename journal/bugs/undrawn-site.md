@@ -6,6 +6,6 @@
 
 **Cause.** A small site expects about four members in the first draw, so one in a hundred has none. Its uncalled samples were then never taken out, and the error figure, which comes from the members, saw nothing.
 
-**Fix.** A disease's rows start from the first draw that holds a fair share of the information in every level and direction. A row also checks each level's estimated weight against its exact count of calls.
+**Fix.** Each draw is held against the disease's exact information. It is used only if, in every level and direction, the members drawn by chance hold a quarter of what they stand for. Counting the sure members too was not enough: they can all be uncalled. A row also checks each level's estimated weight against its exact count of calls.
 
 **Test.** `TiersTest.allelesOfASiteWhoseControlsAreMostlyUncalled`.

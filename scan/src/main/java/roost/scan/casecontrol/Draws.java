@@ -1,6 +1,7 @@
 package roost.scan.casecontrol;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import roost.scan.stats.LogisticFit.Fitted;
 
 /**
@@ -17,6 +18,8 @@ record Draws(int[] ends, float[] members) {
   static final int SMALLEST = 256;
 
   private static final int LARGEST = 1 << 16;
+
+  private static final double FAIR_SHARE = 0.25;
 
   /** A larger draw than one sample in so many saves too little. */
   private static final int LEAST_SAVING = 4;
@@ -57,24 +60,36 @@ record Draws(int[] ends, float[] members) {
   }
 
   /**
-   * The first draw that rows may use. Error figures come from the members, so a group without any
-   * would go unnoticed.
+   * The draws that rows may use. Error figures come from the members that were drawn by chance, so
+   * in every direction those must hold a fair share of the information that they stand for.
    */
-  int firstSound(Samples samples, float[] odds, Overall overall) {
+  BitSet sound(Samples samples, float[] odds) {
+    Information all = new Information(samples);
+    double[] row = all.newRow();
+    for (int slot = 0; slot < samples.slots && ends.length > 0; slot++) {
+      samples.copyCovariates(slot, row);
+      all.addSample(row, samples.design.level(slot), Odds.weight(odds[slot]));
+    }
+    BitSet sound = new BitSet();
+    boolean[] wanted = new boolean[all.size];
     for (int draw = 0; draw < ends.length; draw++) {
-      Information drawn = new Information(samples);
-      double[] row = drawn.newRow();
+      Solver surplus = new Solver(samples);
+      surplus.matrix.add(-1, all);
+      for (int i = 0; i < all.size; i++) {
+        wanted[i] = all.diagonal(i) > 0;
+        surplus.matrix.addToDiagonal(i, SlotSums.ROUNDING / 10 * all.diagonal(i));
+      }
       for (int i = 0; i < ends[draw]; i++) {
         int slot = Float.floatToRawIntBits(members[2 * i]);
         samples.copyCovariates(slot, row);
-        double chance = Math.min(1, (SMALLEST << draw) * members[2 * i + 1]);
-        drawn.addSample(row, samples.design.level(slot), Odds.weight(odds[slot]) / chance);
+        double chance = (SMALLEST << draw) * members[2 * i + 1];
+        double weight = Odds.weight(odds[slot]) / (chance < 1 ? FAIR_SHARE * chance : 1);
+        surplus.matrix.addSample(row, samples.design.level(slot), weight);
       }
-      if (overall.isSeenBy(drawn)) {
-        return draw;
-      }
+      surplus.factor(wanted);
+      sound.set(draw, surplus.keepsAll(wanted, 0));
     }
-    return ends.length;
+    return sound;
   }
 
   private static float[] chances(int[] slots, float[] odds, double[] spreads) {

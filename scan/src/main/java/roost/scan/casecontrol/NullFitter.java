@@ -54,7 +54,7 @@ final class NullFitter {
         Trait.ofDisease(disease.index(), disease.name(), slots.length, disease.rank()),
         store(draft.odds(), draft.listSums().kept(), draws.members()),
         draws.ends(),
-        draws.firstSound(samples, draft.odds(), draft.overall()),
+        draws.sound(samples, draft.odds()),
         draft.overall(),
         draft.ranks(),
         new Redundancies(samples.slots),

@@ -1,6 +1,7 @@
 package roost.scan.casecontrol;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import roost.scan.stats.Trait;
 import roost.scan.text.DoubleStore.StoredFloats;
 
@@ -16,7 +17,7 @@ record NullModel(
     Trait trait,
     Stored stored,
     int[] drawEnds,
-    int firstDraw,
+    BitSet soundDraws,
     Overall overall,
     Ranks ranks,
     Redundancies redundancies,

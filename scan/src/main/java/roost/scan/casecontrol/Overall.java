@@ -8,8 +8,6 @@ import roost.scan.sums.Grid;
 
 /** A null model's sums over all of its samples. */
 final class Overall {
-  private static final double FAIR_SHARE = 0.3;
-
   /** The variance that the slopes give a far sample's log odds. */
   private static final double FAR_SPREAD = 0.5;
 
@@ -33,7 +31,6 @@ final class Overall {
 
   private final Samples samples;
   private final double[] levelWeights;
-  private int clear;
 
   Overall(Samples samples, float[] odds) {
     this.samples = samples;
@@ -73,7 +70,7 @@ final class Overall {
     solver.matrix.set(spread);
     removeRounding(spread, solver.matrix);
     solver.factor(wanted);
-    clear = solver.keptSlopes();
+    int clear = solver.keptSlopes();
     hasFarCertain = anyCertainIsFar(solver, listSums.odds());
 
     Arrays.fill(wanted, 0, spread.columns, false);
@@ -109,21 +106,6 @@ final class Overall {
       }
     }
     return Arrays.stream(spreads).anyMatch(own -> own > FAR_SPREAD);
-  }
-
-  /** Whether a draw's estimate of the information has a fair share of it, in every direction. */
-  boolean isSeenBy(Information drawn) {
-    Solver solver = new Solver(samples);
-    solver.matrix.set(drawn);
-    solver.matrix.add(-FAIR_SHARE * Arrays.stream(levelWeights).sum(), spread);
-    removeRounding(drawn, solver.matrix);
-    boolean[] wanted = new boolean[spread.size];
-    Arrays.fill(wanted, true);
-    solver.factor(wanted);
-    return solver.keptSlopes() >= clear
-        && IntStream.range(0, levelWeights.length)
-            .allMatch(
-                level -> drawn.diagonal(drawn.columns + level) >= FAIR_SHARE * levelWeights[level]);
   }
 
   /** Takes from a matrix the most that rounding can have added to some totals, in any direction. */

@@ -1,5 +1,6 @@
 package roost.scan.casecontrol;
 
+import java.util.BitSet;
 import java.util.function.ToDoubleFunction;
 import roost.scan.stats.Called;
 import roost.scan.stats.Reporting;
@@ -92,8 +93,9 @@ final class QuickTest {
   }
 
   private boolean climb(Row row, ToDoubleFunction<Row> attempt) {
-    int size = firstSize(row);
-    while (size < row.model().drawEnds().length && isWorthDrawing(row, size)) {
+    BitSet sound = row.model().soundDraws();
+    int size = sound.nextSetBit(firstSize(row));
+    while (size >= 0 && isWorthDrawing(row, size)) {
       draw.take(row, size);
       double excess = called.set(row, draw) ? attempt.applyAsDouble(row) : FAILED;
       if (excess <= 1) {
@@ -102,7 +104,7 @@ final class QuickTest {
       // Figures fall about as the size to the power of 2/3.
       int doublings =
           excess > 1 ? Math.min(4, Math.getExponent(2.5 * excess * Math.sqrt(excess))) : 2;
-      size = Math.max(size + 1, Math.min(size + doublings, row.model().drawEnds().length - 1));
+      size = sound.nextSetBit(Math.max(size + 1, Math.min(size + doublings, sound.length() - 1)));
     }
     tier = Tier.EVERYONE;
     return samples.raw.withRoom(draw.bytesOfEveryone(), progress, () -> tryEveryone(row, attempt))
@@ -113,7 +115,7 @@ final class QuickTest {
     double share = (double) sums.count / row.model().trait().usable();
     double needed = MEMBERS_PER_COLUMN / Math.min(1, 3 * share);
     double likely = LIKELY_MEMBERS * (1 - share) / Math.min(sums.cases, sums.count - sums.cases);
-    int size = row.model().firstDraw();
+    int size = 0;
     while (Draws.SMALLEST << size
         < Math.min(samples.slots, Math.max(needed, likely) * reached.length)) {
       size++;
