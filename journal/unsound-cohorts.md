@@ -42,3 +42,6 @@ Putting the ID in the key at POS 0 would need no memory, but rows would then be 
 
 A batch on another build with no `##contig` lengths, if it shares almost no positions; a batch on the other strand without `PR`; and files of single persons if a tenth of their calls are `0/0`.
 All three show in the summary, as variants absent from a batch or as disagreements on REF.
+
+Widening alone still let a sparse array on the other strand pass. So a region now needs evidence for the strand, and not merely none against it, wherever it joins an A/T or C/G SNP.
+That can refuse a sound cohort whose batches share no other SNP in 30 kb. Keeping a whole scan's counts with the kept output would end that.

@@ -96,6 +96,9 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     if (!regions.contain(key)) {
       return;
     }
+    if (!regions.areEverywhere()) {
+      locus.demandStrandEvidence(conflicts.strands(), alleles -> shown(key, alleles));
+    }
     for (Map.Entry<Alleles, List<Listing>> variant : join(key).entrySet()) {
       test(key, variant.getKey(), variant.getValue());
     }

@@ -160,6 +160,23 @@ class PlinkBatchesTest extends ScanFixture {
   }
 
   @Test
+  void aRegionWithoutEvidenceJoinsNoSnpThatHidesItsStrand() {
+    flags += " --region 1:3-3";
+    batch("A B", "3 . A T . . .", "900000 . A G . . .");
+    batch("C D", "3 . T A . . PR", "900000 . T C . . PR");
+    assertFails("strand", "wider --region", "1:3 ", "/in/C.vcf");
+  }
+
+  @Test
+  void oneNeighbourIsEvidenceAndALoneBatchNeedsNone() throws IOException {
+    flags += " --region 1:3-4";
+    batch("A B", "3 . A T . . .", "9 . A G . . .");
+    batch("C D", "3 . T A . . PR", "9 . G A . . PR");
+    batch("E F", "4 . C G . . PR");
+    assertThat(variants()).isEqualTo(". A T 4 0.5; . C G 2 0.25");
+  }
+
+  @Test
   void strayComplementsOnlyKeepTheirRowsApart() throws IOException {
     batch("A B", 100, _ -> ". A G . . .");
     batch("C D", 100, position -> position <= 3 ? ". T C . . PR" : ". G A . . PR");

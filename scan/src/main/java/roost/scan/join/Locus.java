@@ -163,6 +163,13 @@ public final class Locus {
     }
   }
 
+  /** Call it before {@link #join}. */
+  public void demandStrandEvidence(Strands strands, Function<Alleles, String> shown) {
+    if (hasProvisional) {
+      strands.demandEvidence(variants, shown);
+    }
+  }
+
   /** The variants in output order, each with the records that count for it. Call it once. */
   public NavigableMap<Alleles, List<Listing>> join() {
     joined = Joining.Outcome.NONE;

@@ -23,7 +23,16 @@ public final class Strands {
   /** Batches share this many tallies by their hash, which bounds a reducer's note. */
   private static final int BATCH_SLOTS = 512;
 
-  private record Example(FileId file, String variant) {}
+  private record Example(FileId file, String variant) {
+    void write(ByteWriter out) {
+      out.putLong(file.block()).putLong(file.offset()).putSized(Bytes.of(variant));
+    }
+
+    static Example read(ByteReader in) {
+      return new Example(
+          new FileId(in.getLong(), in.getLong()), in.getSized(new Bytes()).toString());
+    }
+  }
 
   private static final class Tally {
     private long compared;
@@ -45,6 +54,9 @@ public final class Strands {
    */
   private final Map<Integer, Tally> tallies = new TreeMap<>();
 
+  /** By tally, the first joined SNP that is right only if the strands agree. */
+  private final Map<Integer, Example> needsEvidence = new TreeMap<>();
+
   /** Takes one position's records, before they are joined. */
   void compare(Map<Alleles, List<Listing>> variants, Function<Alleles, String> shown) {
     variants.forEach(
@@ -61,8 +73,7 @@ public final class Strands {
           boolean outvoted = byCertain ? !same.certain() : other.records() >= same.records();
           for (Listing record : records) {
             if (!record.isCertain()) {
-              Tally tally =
-                  tally(2 * Math.floorMod(record.batch(), BATCH_SLOTS) + (byCertain ? 1 : 0));
+              Tally tally = tally(tallyNumber(record, byCertain));
               tally.compared++;
               if (outvoted && !lists(record.batch(), snp.complement(), variants)) {
                 tally.complements++;
@@ -73,6 +84,24 @@ public final class Strands {
             }
           }
         });
+  }
+
+  /** Takes a position of a scan that reads too few others for silence to mean agreement. */
+  void demandEvidence(Map<Alleles, List<Listing>> variants, Function<Alleles, String> shown) {
+    for (Alleles snp : variants.keySet().stream().filter(Alleles::hidesStrand).toList()) {
+      Support same = support(snp, variants);
+      eitherWayRound(snp, variants)
+          .filter(record -> same.severalBatches() && !record.isCertain())
+          .forEach(
+              record ->
+                  needsEvidence.computeIfAbsent(
+                      tallyNumber(record, same.certain()),
+                      _ -> new Example(record.file(), shown.apply(snp))));
+    }
+  }
+
+  private static int tallyNumber(Listing record, boolean byCertain) {
+    return 2 * Math.floorMod(record.batch(), BATCH_SLOTS) + (byCertain ? 1 : 0);
   }
 
   private static Support support(Alleles snp, Map<Alleles, List<Listing>> variants) {
@@ -102,10 +131,11 @@ public final class Strands {
         (number, tally) -> {
           out.putVarint(number).putVarint(tally.compared).putVarint(tally.complements);
           if (tally.first != null) {
-            out.putLong(tally.first.file().block()).putLong(tally.first.file().offset());
-            out.putSized(Bytes.of(tally.first.variant()));
+            tally.first.write(out);
           }
         });
+    out.putVarint(needsEvidence.size());
+    needsEvidence.forEach((number, snp) -> snp.write(out.putVarint(number)));
   }
 
   public void addWritten(ByteReader in) {
@@ -115,11 +145,24 @@ public final class Strands {
       long complements = in.getVarint();
       tally.complements += complements;
       if (complements > 0) {
-        FileId file = new FileId(in.getLong(), in.getLong());
-        Example example = new Example(file, in.getSized(new Bytes()).toString());
+        Example example = Example.read(in);
         tally.first = tally.first == null ? example : tally.first;
       }
     }
+    for (int left = in.getCount(); left > 0; left--) {
+      needsEvidence.putIfAbsent(in.getCount(), Example.read(in));
+    }
+  }
+
+  /** Names a file and a SNP of each batch whose strand matters, and which no majority confirms. */
+  public void findUnconfirmed(BiConsumer<FileId, String> findings) {
+    needsEvidence.forEach(
+        (number, snp) -> {
+          Tally tally = tally(number);
+          if (tally.compared <= 2 * tally.complements) {
+            findings.accept(snp.file(), "Variant " + snp.variant());
+          }
+        });
   }
 
   /** Names a file of each batch that is on the other strand, with the evidence. */

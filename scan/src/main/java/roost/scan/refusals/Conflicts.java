@@ -65,10 +65,16 @@ public final class Conflicts {
     }
     FileFindings otherStrand = new FileFindings();
     strands.judge((file, evidence) -> otherStrand.add(Stream.of(file), () -> evidence));
+    FileFindings unconfirmed = new FileFindings();
+    strands.findUnconfirmed((file, snp) -> unconfirmed.add(Stream.of(file), () -> snp));
     if (!otherStrand.isEmpty()) {
       faults.add(
           "A batch with provisional REF alleles (PR) seems to be on the other strand, or on another genome build. Its A/T and C/G SNPs would be joined the wrong way round. Put it on the reference's forward strand, or use --exclude, then scan again."
               + otherStrand.lines(context));
+    } else if (!unconfirmed.isEmpty()) {
+      faults.add(
+          "A batch with provisional REF alleles (PR) shares an A/T or C/G SNP with another, and no SNP nearby shows that they are on the same strand. Scan a wider --region."
+              + unconfirmed.lines(context));
     }
     if (faults.length() > 0) {
       throw new BadInputException(faults.toString());

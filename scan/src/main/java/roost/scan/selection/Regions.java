@@ -49,11 +49,15 @@ public final class Regions {
         .copy();
   }
 
+  public boolean areEverywhere() {
+    return ascending.isEmpty();
+  }
+
   public boolean contain(Bytes key) {
     while (passed < ascending.size() && LocusKey.compare(key, ascending.get(passed).to()) >= 0) {
       passed++;
     }
-    return ascending.isEmpty()
+    return areEverywhere()
         || (passed < ascending.size() && LocusKey.compare(key, ascending.get(passed).from()) >= 0);
   }
 }

@@ -55,6 +55,11 @@ public record Alleles(String ref, String alt, long end, long inserted, String co
     return isSnp() && BASES.contains(ref) && BASES.contains(alt) && !complement(ref).equals(alt);
   }
 
+  /** Whether this is A/T or C/G, which the other strand only turns round. */
+  public boolean hidesStrand() {
+    return isSnp() && BASES.contains(ref) && complement(ref).equals(alt);
+  }
+
   /** For a SNP that {@link #showsStrand}. */
   public Alleles complement() {
     return new Alleles(complement(ref), complement(alt), end, inserted, content);
