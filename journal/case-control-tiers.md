@@ -68,7 +68,7 @@ Gather instructions for the carriers' covariates, and huge pages, gained nothing
 
 ## What the figures missed
 
-Each of these passed its figures and was wrong. Random designs found the first five, at about one row in 20,000 together, and an independent model tester the rest.
+Each of these passed its figures and was wrong. Random designs found the first five, at about one row in 20,000 together, and an independent model tester the next four.
 
 | Fault | Remedy |
 |---|---|
@@ -79,6 +79,24 @@ Each of these passed its figures and was wrong. Random designs found the first f
 | Carriers without information, beside a perfect fit of everyone else | Such rows are fitted too |
 | [A site had no member in the draw](bugs/undrawn-site.md) | Draws that miss a direction are not used |
 | The draw had none of the unlisted carriers, and the unseen term lacked their effect | It has that, and the draw must show about their share of V |
+| A group's heavy samples were sure to be drawn, and uncalled, and nobody stood for its light ones | Only members drawn by chance count in that check |
+| An outlier in a group without cases hid the group's carriers from Firth's figure | Such a disease's tails take the full fits |
+| Near separation, Firth's quick fit stopped on a ridge: 3 rows in 300,000 of later random designs | Those rows take the full fits |
+
+**My wrong guess** was that five standard errors and five unseen terms would cover what a draw misses. Both come from the members, so they say nothing where there are none. Each draw is therefore held against sums that are known exactly.
+
+## Whole scans
+
+`genomes` with `--phenome`: 100 diseases, 6,695 variants, three workers on 8 cores, under a load of 100 to 170. This predates the checks of draws, whose cost doesn't show in the kernel: 43 to 48 µs.
+Core-seconds of all processes in a later night, in alternating runs. The first row is the fixed cost, and includes reading the pieces.
+
+| | Core-seconds | µs a row beyond the first |
+|---|---|---|
+| A `--min-mac` that leaves no row | 74, 75, 65 | |
+| All 669,500 rows | 112, 110, 113 | 57, 52, 72: **the aim of 50 is missed** |
+| `--min-mac 20`, 115,291 rows | 88, 91, 94 | 121, 139, 252, against 150 |
+
+All 633,640 tested rows needed only a draw. In one process with a heap of 2 GB, 800 null models took 151 ms of CPU each, before the checks of draws added a pass.
 
 ## Left
 

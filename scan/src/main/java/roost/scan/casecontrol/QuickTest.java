@@ -82,7 +82,10 @@ final class QuickTest {
       result.setLog10P(log10P);
       if (Reporting.needsEffect(log10P, maxLog10P)) {
         nudge();
-        if (row.model().overall().hasFarCertain || !climb(row, this::tryEffect)) {
+        double nullWeight = fit.weight;
+        if (row.model().overall().hasFarCertain
+            || !climb(row, this::tryEffect)
+            || mayBeFlat(nullWeight)) {
           return false;
         }
         result.setEffect(reached[samples.slopes], 1 / Math.sqrt(estimate.variance), score);
@@ -241,6 +244,13 @@ final class QuickTest {
     Saddlepoint.Tails tails = new QuickTails(sums, draw, estimate).of(score);
     log10P = tails.log10P();
     return tails.error() / (0.15 + 0.03 * Math.abs(log10P)) / P_SHARE;
+  }
+
+  /**
+   * Near separation, or with tiny dosages, Firth's likelihood has ridges that a quick fit stops on.
+   */
+  private boolean mayBeFlat(double nullWeight) {
+    return estimate.variance < (fit.weight < 0.75 * nullWeight ? 10 : 0.01);
   }
 
   /** A level of two samples has a symmetry that would hold Firth's fit at a saddle. */

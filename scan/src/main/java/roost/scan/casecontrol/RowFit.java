@@ -45,6 +45,9 @@ final class RowFit {
   Tangent tangent = new Tangent(0, 1);
   boolean penalised;
 
+  /** Σw, as of the last {@link #isCovered}. */
+  double weight;
+
   private final int genotype;
   private final RowSums sums;
   private final RowDraw draw;
@@ -174,17 +177,17 @@ final class RowFit {
   private double meanShift() {
     Information present = sums.present;
     double shift = 0;
-    double weight = 0;
+    double total = 0;
     for (int i = genotype + 1; i < step.length; i++) {
       if (called.free[i]) {
-        weight += present.diagonal(i);
+        total += present.diagonal(i);
         shift += present.diagonal(i) * coefficients[i];
         for (int j = 0; j <= genotype; j++) {
           shift += present.values[i * present.stride + j] * coefficients[j];
         }
       }
     }
-    return shift / weight;
+    return shift / total;
   }
 
   private void setGradient() {
@@ -219,7 +222,7 @@ final class RowFit {
    * model, in which samples that the row lacks may have hidden the outliers that now matter.
    */
   boolean isCovered(Row row) {
-    double weight = 0;
+    weight = 0;
     for (int i = genotype + 1; i < step.length; i++) {
       weight += called.free[i] ? coverage.matrix.diagonal(i) : 0;
     }

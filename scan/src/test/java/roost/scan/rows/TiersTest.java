@@ -65,14 +65,18 @@ class TiersTest {
     }
   }
 
-  /** In turn: a hidden outlier, a wild start, a revived outlier, a flat peak and a perfect fit. */
+  /**
+   * In turn: a hidden outlier, a wild start, a revived outlier, a flat peak, a perfect fit and a
+   * ridge.
+   */
   @ParameterizedTest
   @CsvSource({
     "1149, 20000, 49",
     "1288, 20000, 26",
     "21592, 8000, 90",
     "21070, 8000, 36",
-    "21361, 8000, 35"
+    "21361, 8000, 35",
+    "40382, 8000, 0"
   })
   void rowsThatAnErrorFigureOnceMissed(long seed, int samples, int variant) throws IOException {
     Cohort cohort = new RandomDesign(seed, samples, variant + 1).cohort;
