@@ -49,7 +49,18 @@ Hadoop 3.5.0's contract tests: 193 pass, and 5 are skipped (3 need bulk deletes 
 `fs.roost.overwrite=true`; without it, 4 fail that overwrite a file with bytes. With its cluster, the module builds and tests in 45 s on 8 busy cores.
 
 `hadoop/spark/check` has five hosts, so chance alone would put 60% of tasks beside their data. With Spark 4.1.2 on Java 21, 300 of 300 were, and no task
-failed when a worker and the leader were killed during an append.
+failed when a worker and the leader were killed during an append. With Spark 3.5.10 on Java 17 it was 298 of 300, and none failed.
+
+**Large Parquet is still slower than on HDFS.** Spark 4.1.2 wrote and read 384 MB with six threads, on three nodes of each system, over loopback without
+TLS. The systems took turns, after one round of warming up. The machine was overloaded, so trust only the ratios, and those roughly. HDFS does not sync.
+
+| | Roost, s | HDFS, s | Ratio of the sums |
+|---|---|---|---|
+| Read, a page at a time | 1.09, 0.93, 0.94 | 0.63, 0.53, 0.41 | 1.9 |
+| **Read, in sweeps where one call asks for 2 MiB or more** | 1.24, 0.77, 0.63 | 0.74, 0.61, 0.45 | 1.5 |
+| Write, in those six rounds | 2.76, 2.69, 2.61, 3.15, 2.41, 1.84 | 2.84, 2.44, 1.82, 2.75, 1.63, 1.72 | 1.2 |
+
+The rest of the gap has not been profiled, and many small files have not been timed.
 
 Two wrong guesses, both now in the manual:
 

@@ -23,6 +23,9 @@ public final class RoostInputStream extends InputStream {
 
   private static final long SMALL_FILE_BYTES = 256 << 10;
 
+  /** From this length on, a read at a position asks for several pages at once. */
+  private static final long LONG_READ_BYTES = 2 << 20;
+
   private record Stretch(RangeScan scan, FileReader reader, long end) {}
 
   private final FileData data;
@@ -63,7 +66,13 @@ public final class RoostInputStream extends InputStream {
    */
   public int read(long at, byte[] into, int offset, int length) throws IOException {
     checkOpen();
-    return anywhere.read(at, into, offset, length);
+    long end = Math.min(size(), at + length);
+    if (at < 0 || at >= size() || end - at < LONG_READ_BYTES) {
+      return anywhere.read(at, into, offset, length);
+    }
+    try (RangeScan scan = scope.scan(List.of(new FileRange(data, at, end)))) {
+      return scan.reader(0).read(at, into, offset, length);
+    }
   }
 
   @Override

@@ -165,6 +165,17 @@ class ConnectorTest {
   }
 
   @Test
+  void aLongReadAtAPositionIsRightAndStopsAtTheEnd() throws IOException {
+    write(fs, file, LARGE);
+    byte[] read = new byte[LARGE.length];
+    int rest = LARGE.length - 777;
+    try (FSDataInputStream in = fs.open(file)) {
+      assertThat(in.read(777, read, 0, read.length)).isEqualTo(rest);
+    }
+    assertThat(Arrays.mismatch(read, 0, rest, LARGE, 777, LARGE.length)).isEqualTo(-1);
+  }
+
+  @Test
   void hsyncDoesNotPretendToSave() throws IOException {
     try (FSDataOutputStream out = fs.create(file)) {
       assertThatThrownBy(out::hsync).isInstanceOf(UnsupportedOperationException.class);
