@@ -92,14 +92,15 @@ class TiersTest {
     assertThat(check.tiers.get(Tier.DRAWN)).isGreaterThanOrEqualTo(VARIANTS / 2);
   }
 
-  /** Some of so many sites have no member in the smallest draw. */
+  /** With this seed, one of the 88 sites has no member in the first draw that is large enough. */
   @Test
   void allelesOfASiteWhoseControlsAreMostlyUncalled() throws IOException {
-    Cohort cohort = new Cohort(9000, SEED);
-    double[] site = cohort.category("SITE", i -> i % 2 == 0 ? 0 : 1 + Math.floorDiv(i, 2) % 90);
+    Cohort cohort = new Cohort(SAMPLES, 12);
+    double[] site =
+        cohort.category("SITE", _ -> Math.floor(Math.pow(cohort.random.nextDouble(0.106, 1), -2)));
     double[] y = cohort.phenotype("CASE", _ -> cohort.isCase(-0.8));
-    cohort.batches(9000);
-    for (int home : IntStream.rangeClosed(1, 90).toArray()) {
+    cohort.batches(SAMPLES);
+    for (int home : IntStream.rangeClosed(5, 34).toArray()) {
       cohort.variant(
           i -> site[i] == home ? cohort.sometimesMissing(0.8 * (1 - y[i]), cohort.call(0.2)) : 0);
     }
