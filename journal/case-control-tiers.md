@@ -98,6 +98,13 @@ Core-seconds of all processes in a later night, in alternating runs. The first r
 
 All 633,640 tested rows needed only a draw. In one process with a heap of 2 GB, 800 null models took 151 ms of CPU each, before the checks of draws added a pass.
 
+| Harder designs, the kernel alone, 16 diseases, one run each | µs a row |
+|---|---|
+| One sex coded as controls; an outlier of 1,000; absent batches; skewed covariates | 48; 66; 76; 90 |
+| 1 case in 500; a clinic; 22 levels | 97; 116; 133 |
+| Dense dosages of 100 copies or more | 790 |
+| Up to 70% of cases uncalled, one disease | 1,230 |
+
 ## Left
 
 - With 400 levels that cut across batches, half of the rows look at everyone, and the mean is 0.1 s. Listing the carriers' whole levels should mend that.
