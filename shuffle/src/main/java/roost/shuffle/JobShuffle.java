@@ -197,6 +197,10 @@ public final class JobShuffle implements AutoCloseable {
     return uplink.takeReceived();
   }
 
+  boolean hasKeyRanges() {
+    return setup.getJob().getSpec().getKeyRangesCount() > 0;
+  }
+
   @Nullable JobLog log() {
     Parts known = parts;
     return known == null ? null : known.source.log();

@@ -1,5 +1,6 @@
 package roost.shuffle;
 
+import roost.wire.proto.WantedOutput;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -187,12 +188,23 @@ public final class Shuffle implements Closeable {
   }
 
   private void answerPull(Pull pull, Exchange home) throws IOException {
-    if (pull.getAdopting()) {
-      pull.getWantedList().forEach(wanted -> services.kept().adopted(Set.of(wanted.getOutput())));
-    }
     home.timeout(HOME_TIMEOUT);
     JobShuffle job = jobs.get(pull.getJob());
+    if (pull.getAdopting()) {
+      // A job over a few keys would read far more for the check than for its answer.
+      prepareToAdopt(pull, job == null || !job.hasKeyRanges());
+    }
     new PullAnswer(services.outputs(), pull, job == null ? null : job.log(), home, uplink).send();
+  }
+
+  private void prepareToAdopt(Pull pull, boolean verify) throws RoostException {
+    for (WantedOutput wanted : pull.getWantedList()) {
+      services.kept().adopted(Set.of(wanted.getOutput()));
+      Output output = services.outputs().get(wanted.getOutput());
+      if (verify && output != null) {
+        output.verifyFor(pull.getJob());
+      }
+    }
   }
 
   private LiveOutputs liveOutputs(AskOutputs request) {

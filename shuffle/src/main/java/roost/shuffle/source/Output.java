@@ -132,7 +132,7 @@ public final class Output {
    * Drops it if its first segments are damaged. A map then decodes those cells at once, where it
    * would otherwise run twice.
    */
-  void verifyFor(long job) throws RoostException {
+  public void verifyFor(long job) throws RoostException {
     long bytes = 0;
     for (Segment segment : segments()) {
       bytes += segment.bytes();

@@ -77,9 +77,6 @@ public final class PullAnswer {
     List<JobLog.Entry> entries = new ArrayList<>();
     for (WantedOutput wanted : pull.getWantedList()) {
       Output output = outputs.get(wanted.getOutput());
-      if (output != null && pull.getAdopting()) {
-        output.verifyFor(pull.getJob());
-      }
       if (output == null || output.end() == null || !canGive(output)) {
         lack(wanted.getOutput());
         continue;
