@@ -1,6 +1,5 @@
 package roost.shuffle;
 
-import roost.wire.proto.WantedOutput;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -38,6 +37,7 @@ import roost.wire.proto.Pull;
 import roost.wire.proto.PutMapOutput;
 import roost.wire.proto.ReadNotes;
 import roost.wire.proto.ReadPartition;
+import roost.wire.proto.WantedOutput;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Exchange;
