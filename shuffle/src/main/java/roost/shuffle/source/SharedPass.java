@@ -12,8 +12,8 @@ import roost.wire.proto.Traffic;
 
 /**
  * Takes a crowd of one job's late homes through the log together. It holds one whole segment in
- * memory, and moves on when all but a few of them have had it. So the log is read once and in
- * order, however many they are. Thread-safe.
+ * memory, and moves on when they have had it. So the log is read once and in order, however many
+ * they are. Thread-safe.
  *
  * <p>A home waits only for homes that are behind it, and never inside a pull, where it would hold a
  * lane. Whoever misses a segment reads its own slices from the disk.
@@ -21,7 +21,7 @@ import roost.wire.proto.Traffic;
 final class SharedPass implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedPass.class);
 
-  /** Fewer homes than this neither start a pass nor hold one back. */
+  /** Fewer homes than this neither start a pass nor turn one back. */
   static final int CROWD = 5;
 
   /**
@@ -73,7 +73,7 @@ final class SharedPass implements AutoCloseable {
     if (!covers(segment)) {
       return segment.onDisk(Traffic.FOREGROUND);
     }
-    if (homes.lacking(0, segment.firstSerial() - 1) >= CROWD) {
+    if (isTooEarlyFor(segment)) {
       return null;
     }
     unload();
@@ -85,6 +85,16 @@ final class SharedPass implements AutoCloseable {
     loadsByFile.merge(segment.file.id(), 1, Integer::sum);
     PlatformThreads.start(() -> load(segment));
     return null;
+  }
+
+  /** A crowd is behind it, or a home that has kept up with the pass so far. */
+  private boolean isTooEarlyFor(Segment segment) {
+    int behind = homesBefore(segment);
+    return behind >= CROWD || (current != null && behind > homesBefore(current));
+  }
+
+  private int homesBefore(Segment segment) {
+    return homes.lacking(0, segment.firstSerial() - 1);
   }
 
   private void load(Segment segment) {
