@@ -57,9 +57,23 @@ Lost attempts now leave records in shared segments. In a kept shuffle the next s
 
 Local processes on eight cores of a machine with a load of 30 to 180, so trust the counts and not the times. Every answer was checked.
 
-SEEKS
+The busiest disk's seeks, with the same data on each worker and 1 MiB of shuffle memory. Each figure is one run, of `bench/run late-homes` or of the script that it was made from.
+The versions did not alternate. In most runs with a pause the scheduler also gave up a worker or two, so those include a refill.
 
-**The sort,** 150 MB on six workers with 8 MiB of shuffle memory and uplinks of 3 MiB/s, both versions side by side: 43.5, 41.3 and 44.0 s for the release, and SORT s.
+| Workers | 12 | 24 | 48 |
+|---|---|---|---|
+| A clean night: the release | 166, 169 | 180 | 198 |
+| With segments | 165, 181, 163 | 169, 205, 178, 176 | |
+| Three homes in four pause: the release | 981, 647 | 923 | 700 |
+| Segments, each shared once at most | 247 | 509 | |
+| Shared up to three times, and smaller pages | 582 | 311, 379 | |
+| **And the pass waits for its last four homes** | 413 | 305 | |
+| A night with nothing new: the release | 381 | | |
+| With segments | 291 | 174 | |
+
+So a pause costs 2.5 times a clean night's seeks on 12 workers, and 1.7 on 24, where the aim was 2. Runs differ by more than the last two steps gained.
+
+**The sort,** 150 MB on six workers with 8 MiB of shuffle memory and uplinks of 3 MiB/s, both versions side by side: 43.5, 41.3 and 44.0 s for the release, and 43.3, 43.8 and 47.8 s with segments.
 
 **A home's plan,** alone, for a refill from 2,000 sources of 48,000 maps. One run each.
 
