@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Script.Run;
+import roost.testing.KnownBug;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.JobRecord;
@@ -185,6 +186,24 @@ class KeptShuffleTest {
     assertThat(script.setupOf("a1").getHomesList())
         .extracting(home -> home.getWorker().getName() + home.getPartitionsList())
         .containsExactly("a2[1]", "b2[3]");
+  }
+
+  @Test
+  @KnownBug("a job with key ranges leaves a few new files' other records only at their sources")
+  void aFollowUpThatMapsNewFilesGivesAllTheirRecordsAHome() {
+    KeptLayout layout = layout(1, "b", "d", "f");
+    source("a1", layout, GIB / 6 * 5);
+    IntStream.range(0, 4).forEach(i -> holding(WORKERS.get(i), layout).putOutputsByPartition(i, 9));
+    job = script.submit(kept(4).addAllKeyRanges(keys("c", "d")));
+    WORKERS.forEach(this::answer);
+    finishSample();
+
+    assertThat(log().getKept()).isEqualTo(layout);
+    finishMaps();
+
+    assertThat(script.setupOf("a1").getHomesList())
+        .flatExtracting(PartitionHome::getPartitionsList)
+        .contains(0, 1, 2, 3);
   }
 
   @Test

@@ -21,9 +21,11 @@ import roost.shuffle.files.Disks;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.Origin;
 import roost.shuffle.records.Slice;
+import roost.testing.KnownBug;
 import roost.throttle.Throttle;
 import roost.wire.proto.BatchIndex;
 import roost.wire.proto.OutputEnd;
+import roost.wire.proto.SavedLot;
 
 /** A home's lots on one disk, in 1 MiB of memory. */
 class LotTest {
@@ -88,6 +90,19 @@ class LotTest {
         .map(run -> Files.exists(run.file().path()))
         .containsExactly(true, false, true);
     assertThat(lot.snapshot(all, 0)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("a purge deletes the old files before the state names the new ones")
+  void aRestartBetweenAPurgeAndTheNextSaveKeepsTheLot() throws IOException {
+    arrive(10);
+    arrive(10);
+    SavedLot saved = lot.save();
+
+    Compaction.purge(lot, lot.receipts(), Map.of(1L, ByteString.EMPTY));
+    disks.settle();
+
+    assertThat(Lot.load(saved, lot.folder, memory)).isPresent();
   }
 
   @Test
