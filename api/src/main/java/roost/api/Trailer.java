@@ -8,7 +8,7 @@ import java.util.List;
 @FunctionalInterface
 public interface Trailer {
   /**
-   * Called only if two or more of the part's pieces have opened {@link TaskContext#output()}.
+   * Called only if two or more of the part's pieces wrote bytes to {@link TaskContext#output()}.
    *
    * @param pieces what each of those wrote there, in order
    * @param out takes the bytes that follow the last piece. Roost closes it.

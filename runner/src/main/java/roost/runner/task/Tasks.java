@@ -15,6 +15,7 @@ import roost.api.Split;
 import roost.api.Trailer;
 import roost.runner.attempt.Attempt;
 import roost.wire.proto.Launch;
+import roost.wire.proto.NamedFile;
 
 /** Runs an attempt by its phase. */
 public final class Tasks {
@@ -69,10 +70,13 @@ public final class Tasks {
   /** Writes only the trailer. The log joins the files, when it records this task's result. */
   private static void join(Attempt attempt, @Nullable Trailer trailer) throws IOException {
     Launch launch = attempt.launch();
-    if (trailer != null && launch.getPiecesCount() > 1) {
+    // A part's first piece has a file even if it wrote nothing, so that the part exists.
+    List<NamedFile> written =
+        launch.getPiecesList().stream().filter(piece -> piece.getData().getSize() > 0).toList();
+    if (trailer != null && written.size() > 1) {
       List<Split> pieces =
-          IntStream.range(0, launch.getPiecesCount())
-              .mapToObj(i -> attempt.open(launch.getPieces(i), i, launch.getLocationsList()))
+          IntStream.range(0, written.size())
+              .mapToObj(i -> attempt.open(written.get(i), i, launch.getLocationsList()))
               .toList();
       trailer.append(
           attempt.context(), pieces, attempt.outputFiles().open(pieces.getFirst().path()));

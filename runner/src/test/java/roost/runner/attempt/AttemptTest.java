@@ -24,6 +24,8 @@ import roost.api.Codec;
 import roost.api.Job;
 import roost.api.Pipeline;
 import roost.api.TaskContext;
+import roost.api.Trailer;
+import roost.runner.task.Tasks;
 import roost.wire.RoostException;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
@@ -319,6 +321,23 @@ class AttemptTest {
               assertThat(attempt.progress().takeIfAdvanced()).isNotNull();
             });
     assertThat(attempt.progress().takeIfAdvanced()).isNull();
+  }
+
+  @Test
+  void aPartThatOnlyOnePieceWroteToGetsNoTrailer() {
+    Launch.Builder launch = Launch.newBuilder();
+    launch.getAttemptBuilder().setPhase(Phase.JOIN);
+    for (long size : List.of(0L, 18L)) {
+      launch.addPiecesBuilder().setPath("part-00000").getDataBuilder().setSize(size);
+    }
+    Trailer counting = (context, _, _) -> context.count("trailers", 1);
+
+    AttemptEnded ended =
+        new Attempt(new Machine(null, null, "", null), job, launch.build())
+            .run((attempt, pipeline) -> Tasks.run(attempt, pipeline.trailer(counting)));
+
+    assertThat(ended.hasResult()).as("It ends without opening a file: %s", ended).isTrue();
+    assertThat(ended.getResult().getCountersList()).isEmpty();
   }
 
   @Test
