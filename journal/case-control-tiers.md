@@ -85,6 +85,22 @@ Each of these passed its figures and was wrong. Random designs found the first f
 
 **My wrong guess** was that five standard errors and five unseen terms would cover what a draw misses. Both come from the members, so they say nothing where there are none. Each draw is therefore held against sums that are known exactly.
 
+Three of these have a test in `TiersTest` that fails without its fix: the unlisted carriers on X, the group whose heavy samples are uncalled, and the outlier in a group without cases.
+
+## Where the tests' oracle is wrong
+
+In random designs 20913 and 21135, with `samples` at 8,000, `LogisticOracle` and the scan differ on Z in most rows. The scan is right.
+Newton's method with 60 digits, written apart from both, agrees with the scan within 0.002 in all eight rows that it fitted. Two of them:
+
+| Design, variant | Z with 60 digits | The scan's | The oracle's | Log likelihood with 60 digits | The oracle's |
+|---|---|---|---|---|---|
+| 20913, 22 | −10.16049 | −10.1605 | −13.57 | −398.2 | −712.4 |
+| 21135, 3 | −5.42556 | −5.42555 | −8.31 | −230.1 | −740.5 |
+
+Both designs have covariates with far outliers. The oracle's steps leave one control at log odds of 70 or 95, where it has no weight. The oracle then drops a column as redundant and stops short of the peak.
+Halving the steps that lower the likelihood changed nothing, so the oracle still has this fault: if it disputes a row, compare likelihoods first.
+`RandomDesignsTest.farOutliersOfAStrongCovariate` holds the scan to these two values.
+
 ## Whole scans
 
 `genomes` with `--phenome`: 100 diseases, 6,695 variants, three workers on 8 cores, under a load of 100 to 170. This predates the checks of draws, whose cost doesn't show in the kernel: 43 to 48 µs.

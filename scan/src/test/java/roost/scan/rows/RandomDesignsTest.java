@@ -1,6 +1,7 @@
 package roost.scan.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import roost.api.BadInputException;
 
@@ -50,6 +52,15 @@ class RandomDesignsTest {
   void strongEffectsInASmallStudy() throws IOException {
     assertRowsMatch(603_181, 400);
     assertRowsMatch(604_329, 400);
+  }
+
+  /** Each Z is from Newton's method with 60 digits. The oracle stops short of these fits. */
+  @ParameterizedTest
+  @CsvSource({"20913, 22, -10.160489", "21135, 3, -5.425555"})
+  void farOutliersOfAStrongCovariate(long seed, int variant, double z) throws IOException {
+    Cohort cohort = new RandomDesign(seed, 8000, variant + 1).cohort;
+    assertThat(new Reduction(cohort, folder).run().rows("CASE").getLast().statistic())
+        .isCloseTo(z, withinPercentage(1));
   }
 
   private void assertRowsMatch(long seed, int samples) throws IOException {

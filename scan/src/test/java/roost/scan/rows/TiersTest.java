@@ -107,6 +107,40 @@ class TiersTest {
     check(cohort, folder);
   }
 
+  /** With this seed, a draw that lists only the men can have none of the women who are carriers. */
+  @Test
+  void aStrongEffectOnXWithTooManyCarriersToList() throws IOException {
+    Cohort cohort = new Cohort(100_000, 1);
+    double[] male = cohort.covariate("SEX", _ -> cohort.random.nextInt(2));
+    double[] y = cohort.phenotype("CASE", _ -> cohort.isCase(-1.4));
+    double[] frequency = cohort.draw(i -> 0.0085 * (1 + 3 * y[i]));
+    IntToDoubleFunction haploid = i -> cohort.random.nextDouble() < frequency[i] ? 2 : 0;
+    checkVariants(
+        cohort, 2, i -> male[i] == 1 ? haploid.applyAsDouble(i) : cohort.call(frequency[i]));
+  }
+
+  /** With this seed, the first draw does not stand for the cluster, whose weights are tiny. */
+  @Test
+  void allelesOfAMostlyUncalledClusterNearSeparation() throws IOException {
+    Cohort cohort = new Cohort(12_000, 6);
+    double[] cluster = cohort.draw(_ -> cohort.random.nextInt(100) == 0 ? 1 : 0);
+    cohort.covariate("PC", i -> cluster[i] + 0.01 * cohort.random.nextGaussian());
+    double[] lab = cohort.covariate("LAB", _ -> cohort.random.nextGaussian());
+    cohort.phenotype("CASE", i -> cohort.isCase(9 * lab[i] + 1.5 * cluster[i] - 26));
+    checkVariants(
+        cohort, 12, i -> cohort.sometimesMissing(0.7 * cluster[i], cohort.call(0.3 * cluster[i])));
+  }
+
+  /** The outlier has nearly all of the site's weight, until Firth's fit flattens its slope. */
+  @Test
+  void carriersBesideAnOutlierAtASiteWithoutCases() throws IOException {
+    Cohort cohort = new Cohort(6000, 12);
+    double[] site = cohort.category("SITE", i -> i % 5);
+    double[] lab = cohort.covariate("LAB", i -> i == 0 ? 100 : cohort.random.nextGaussian());
+    double[] y = cohort.phenotype("CASE", i -> site[i] == 0 ? 0 : cohort.isCase(0.15 * lab[i] - 3));
+    checkVariants(cohort, 6, i -> cohort.call(site[i] == 0 || y[i] == 1 ? 0.008 : 0.0001));
+  }
+
   @Test
   void everyTierKeepsTheOffsets() throws IOException {
     Cohort cohort = cohort(Hardship.NONE);
@@ -127,6 +161,15 @@ class TiersTest {
         .isEmpty();
     assertThat(new TierCheck(diseases, covariates, outcomes, _ -> 0, reduction.calls()).differing)
         .hasSizeGreaterThan(VARIANTS / 2);
+  }
+
+  private void checkVariants(Cohort cohort, int count, IntToDoubleFunction copies)
+      throws IOException {
+    cohort.batches(cohort.samples);
+    for (int variant = 0; variant < count; variant++) {
+      cohort.variant(copies);
+    }
+    assertThat(check(cohort, folder).tiers).isNotEmpty();
   }
 
   /** Every other variant is absent from half of the batches. */
