@@ -40,13 +40,13 @@ def write_calls(prefix: Path, shape: str, ids: list[str], variants: int) -> None
 
 
 def plink2(prefix: Path, table: Path, phenotypes: list[str], covariates: list[str], threads: int) -> None:
-    run("plink2", "--pfile", prefix, "--pheno", table, "--pheno-name", *phenotypes, "--1", "--covar", table, "--covar-name", *covariates,
+    run("plink2", "--pfile", prefix, "--pheno", table, "--pheno-name", *phenotypes, "--covar", table, "--covar-name", *covariates,
         "--covar-variance-standardize", "--glm", "omit-ref", "hide-covar", "--threads", threads, "--memory", 8000, "--out", prefix)
 
 
 def regenie(prefix: Path, table: Path, phenotypes: list[str], covariates: list[str], threads: int) -> None:
     """Its second step, with approximate Firth, and without its usual floor of five copies."""
-    model = ["--bt", "--firth", "--approx"] if phenotypes[0].startswith("CASE") else ["--qt"]
+    model = ["--bt", "--cc12", "--firth", "--approx"] if phenotypes[0].startswith("CASE") else ["--qt"]
     run("regenie", "--step", 2, "--pgen", prefix, "--phenoFile", table, "--phenoColList", ",".join(phenotypes), "--covarFile", table,
         "--covarColList", ",".join(covariates), *model, "--minMAC", 0.5, "--ignore-pred", "--bsize", 400, "--threads", threads, "--out", prefix)
 
