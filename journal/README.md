@@ -80,3 +80,20 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [When the summary calls a phenotype skewed](skewed-phenotypes.md)
 - [Checking a streamed command's pipelines](stream-stages.md)
 - [Refusing cohorts whose files don't fit together](unsound-cohorts.md)
+- [Case/control rows in tiers](case-control-tiers.md)
+- [A plan for a catalogue of kept output](catalogue-plan.md)
+- [The cost of exactness](cost-of-exactness.md)
+- [The Hadoop connector](hadoop-connector.md)
+- [Ploidy in the pieces](haploid-calls.md)
+- [Kept output across an upgrade](kept-across-upgrades.md)
+- [Key ranges](key-ranges.md)
+- [The metadata leader at 2,000 workers](leader-at-2000-workers.md)
+- [Linear rows, and what surrounds the kernel](linear-rows.md)
+- [Reading BCF, BGEN, `.bed` and `.pgen`](other-formats.md)
+- [Results as Parquet](parquet.md)
+- [Reduces in pieces](pieces.md)
+- [The keys of a block's ranges](range-keys.md)
+- [Repair without room for a whole group](repair-without-room.md)
+- [Logs in segments, and one pass for late homes](segments.md)
+- [Small closes](small-closes.md)
+- [Versions that work side by side](versions-side-by-side.md)

@@ -115,7 +115,7 @@ My wrong guess was the cost of an instruction. I counted on four a cycle, and ev
 | Skipping that triangle for case/control, by a bound | Its trace is a strict bound, but by arithmetic leaves 0.016 on Z for a rare `genomes` variant, where the other shortcuts leave room for 0.006 |
 
 ## Whole scans
-[The performance page](../docs/performance.md#many-phenotypes) has the final table. These are from its sittings, against the same commit with the kernel's changes taken back.
+[Another entry](cost-of-exactness.md#many-phenotypes-before-the-full-fits) has the final table. These are from its sittings, against the same commit with the kernel's changes taken back.
 They count all of the runners' CPU in a later night: also the table, the study and the compiler.
 
 | Core-seconds; seconds | Before | After |

@@ -88,3 +88,5 @@ That still grows with the maps. A manifest for each source can end it only once 
 
 - At first a segment could be shared only once, and all pages had 64 KiB. On 24 workers the busiest disk then made 509 seeks and moved 34 MB. I took the cause to be new homes that came after the pass. With up to three loads, and smaller pages in small segments, it made 311 and moved 14 MB. The two changes were measured only together, in one run each.
 - Before it was merged, `BatchMemory` could choose a batch for a spill while a save was writing it. The second write found no content and marked the batch empty, so a refill lacked records. A new test of merged segments failed once in 32 runs, and this cause was found by reading. `BatchMemoryTest` now shows it every time.
+
+With 48 workers and the final rule for the pass, the busiest disk made 289 seeks with the pause and 201 without, in one run.

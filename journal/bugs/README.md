@@ -58,6 +58,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A joiner that lost power held up its sources' other repairs for five minutes](lost-joiner-keeps-permits.md)
 - [A kept job's notices ended the workers, again after each restart](notices-kill-workers.md)
 - [A large commit made the leader step down](large-commit-deposes-leader.md)
+- [A late worker with slow disks passed for drained](slow-disks-pass-for-drained.md)
 - [A later scan chose another cohort's shuffle, or failed for the space that it held](wrong-shuffle.md)
 - [A leader that could send only heartbeats stayed in office](leader-loses-large-packets.md)
 - [A leader that received no large packets stayed in office](leader-receives-no-large-packets.md)
@@ -104,6 +105,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A second column of ids was fitted as a covariate](second-id-column.md)
 - [A shipped program lost to the worker's](stream-shadowed-program.md)
 - [A shuffle still piled on a worker that came late](shuffle-piled-on-late-worker.md)
+- [A site without a member in the draw gave a wrong Z](undrawn-site.md)
 - [A slow recovery exited 5, and took effect all the same](slow-recovery-exits-5.md)
 - [A slow start passed for lost changes, and purged bytes stayed](slow-start-holds-deletion.md)
 - [A sound zstd file with a long window was called damaged](zstd-window-called-damage.md)

@@ -15,6 +15,6 @@
 **Test.** `LostChangesTest.theLossOfOnlyTheLastCommitShowsThoughAllWorkersDiedAtOnce`, `IdMemoryTest.aWitnessHasTheIndexOnDiskWhenItAnswers`.
 
 **Cost.** Each commit and submission waits for one more call and one small synced file, on the fastest of three workers. Commits that wait together share the write.
-In [three runs each](../../docs/performance.md#the-cost-of-exactness), the median close of 4 KiB from 64 threads of one client took 20 to 26 ms at `8181c8de`, and 14 to 15 at `939f4c9`. From 64 clients it took 53 to 63 ms, against 35 to 38.
+In [three runs each](../cost-of-exactness.md), the median close of 4 KiB from 64 threads of one client took 20 to 26 ms at `8181c8de`, and 14 to 15 at `939f4c9`. From 64 clients it took 53 to 63 ms, against 35 to 38.
 Other fixes lie between those commits, and the witness was not timed alone. Before it, in another sitting, `fb39d20` closed as many files as `939f4c9` from one client (3,482 to 3,777 a second, against 3,563 to 3,756),
 and already a fifth fewer from 64 (1,212 to 1,234, against 1,511 to 1,695).
