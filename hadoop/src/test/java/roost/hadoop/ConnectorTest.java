@@ -40,7 +40,6 @@ class ConnectorTest {
 
   private final String folder = "/" + UUID.randomUUID();
   private final Path file = path("file");
-  private final List<FileSystem> opened = new ArrayList<>();
   private FileSystem fs;
 
   @BeforeEach
@@ -51,9 +50,8 @@ class ConnectorTest {
   @AfterEach
   void close() throws IOException {
     admin().delete(new Path(folder), true);
-    for (FileSystem each : opened) {
-      each.close();
-    }
+    // One that stayed in Hadoop's cache would give later tests its settings.
+    FileSystem.closeAll();
   }
 
   @Test
@@ -237,9 +235,7 @@ class ConnectorTest {
   private FileSystem with(String key, String value) throws IOException {
     Configuration conf = Cluster.conf();
     conf.set(key, value);
-    FileSystem made = FileSystem.newInstance(URI.create("roost:///"), conf);
-    opened.add(made);
-    return made;
+    return FileSystem.newInstance(URI.create("roost:///"), conf);
   }
 
   private Path path(String name) {
