@@ -52,6 +52,8 @@ final class NullFitter {
     return new NullModel(
         disease,
         Trait.ofDisease(disease.index(), disease.name(), slots.length, disease.rank()),
+        disease.rank() == 1
+            && Arrays.stream(slots).allMatch(slot -> disease.offsets().applyAsDouble(slot) == 0),
         store(draft.odds(), draft.listSums().kept(), draws.members()),
         draws.ends(),
         draws.sound(samples, draft.odds()),

@@ -8,6 +8,7 @@ import roost.scan.text.DoubleStore.StoredFloats;
 /**
  * One disease's fit on all of its samples, from which its rows start.
  *
+ * @param hasOneChance whether neither covariates nor offsets tell its samples apart
  * @param witnesses some samples whose outcome is certain, if they keep a covariate from being
  *     redundant
  */
@@ -15,6 +16,7 @@ import roost.scan.text.DoubleStore.StoredFloats;
 record NullModel(
     Disease disease,
     Trait trait,
+    boolean hasOneChance,
     Stored stored,
     int[] drawEnds,
     BitSet soundDraws,

@@ -7,6 +7,7 @@ import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Tier;
 import roost.scan.stats.Saddlepoint;
+import roost.scan.sums.CarrierLister;
 
 /**
  * Tests a row on ever larger draws, and at last on everyone, until its error figures fit the
@@ -46,6 +47,7 @@ final class QuickTest {
   private final CalledColumns called;
   private final RowFit fit;
   private final Estimate estimate;
+  private final CarrierLister lister = new CarrierLister();
 
   /** Where the last try's fit ended, if it did. */
   private final double[] reached;
@@ -171,6 +173,11 @@ final class QuickTest {
         score = fit.score;
         variance = estimate.variance;
         double excess = excessOfScore(estimate.scoreError, estimate.varianceError);
+        if (row.model().hasOneChance()) {
+          Trend exact = Trend.of(sums, lister.of(row.genotype().calls.carriers()), row.lane());
+          score = exact.score();
+          variance = exact.variance();
+        }
         double lasting =
             excessOfScore(
                 estimate.scoreError - estimate.unfinishedScore,

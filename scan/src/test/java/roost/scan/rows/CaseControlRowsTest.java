@@ -1,6 +1,7 @@
 package roost.scan.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.apache.commons.math3.distribution.BinomialDistribution;
+import org.apache.commons.math3.stat.correlation.PearsonsCorrelation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +86,29 @@ class CaseControlRowsTest {
     cohort.batches(samples / 3, samples);
     variants(120, missing, dosages, _ -> true);
     assertRowsMatch();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0.05, false", "0.05, true"})
+  void withoutCovariatesZIsTheTrendTestsToItsLastDigits(double missing, boolean dosages)
+      throws IOException {
+    people(3000);
+    cohort.covariates.clear();
+    disease(_ -> -0.5);
+    cohort.batches(1000, 3000);
+    variants(40, missing, dosages, _ -> true);
+    variants(20, missing, dosages, i -> i >= 1000);
+    List<Row> rows = new Reduction(cohort, folder).run().rows("Y");
+    assertThat(rows)
+        .filteredOn(row -> row.note().equals("."))
+        .hasSizeGreaterThan(45)
+        .allSatisfy(
+            row -> {
+              Regression data = new Regression(cohort, "Y", cohort.variants.get(row.variant()));
+              double z =
+                  new PearsonsCorrelation().correlation(data.g, data.y) * Math.sqrt(data.y.length);
+              assertThat(row.statistic()).isCloseTo(z, within(1e-5 * Math.abs(z) + 1e-9));
+            });
   }
 
   @Test
