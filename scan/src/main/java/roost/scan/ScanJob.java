@@ -33,25 +33,30 @@ public final class ScanJob implements Job {
   @Override
   public Pipeline<Split, Bytes, Bytes> define(List<String> args) {
     ScanOptions options = ScanOptions.fromArgs(args);
-    GenotypeFiles files = new GenotypeFiles(options.excluded());
     Pipeline<Split, Bytes, Bytes> scan =
-        Pipeline.<Split, Bytes, Bytes>map(
-                files,
-                Codec.BYTES,
-                Codec.BYTES,
-                context -> new ScanMapper(context, files, options.decoding()))
-            .check(context -> check(context, options))
-            .readReferencesOnce()
-            .partition(new Partitioner.ByRange<>())
-            .keep(KEPT_VERSION + " " + String.join(" ", options.decoding().toArgs()))
-            .gather(context -> new ScanGatherer(context, options.decoding()))
-            .reduce(context -> new ScanReducer(context, options))
-            .only(new Regions(options.regions()).keysToRead())
+        kept(options)
+            .reduce(context -> ScanReducer.testing(context, options))
             .inPieces(context -> ScanCost.of(options.readTable(context), options))
             .finish((context, results) -> ScanSummary.write(context, options, results));
     return options.format() == Format.PARQUET
         ? scan.suffix(ResultFile.SUFFIX).trailer((_, pieces, out) -> joinParquet(pieces, out))
         : scan;
+  }
+
+  /** All that comes before the reducer. Every job that starts so shares one kept shuffle. */
+  static Pipeline<Split, Bytes, Bytes> kept(ScanOptions options) {
+    GenotypeFiles files = new GenotypeFiles(options.excluded());
+    return Pipeline.<Split, Bytes, Bytes>map(
+            files,
+            Codec.BYTES,
+            Codec.BYTES,
+            context -> new ScanMapper(context, files, options.decoding()))
+        .check(context -> check(context, options))
+        .readReferencesOnce()
+        .partition(new Partitioner.ByRange<>())
+        .keep(KEPT_VERSION + " " + String.join(" ", options.decoding().toArgs()))
+        .gather(context -> new ScanGatherer(context, options.decoding()))
+        .only(new Regions(options.regions()).keysToRead());
   }
 
   private static void check(TaskContext context, ScanOptions options) throws IOException {

@@ -22,6 +22,7 @@ import roost.scan.refusals.Conflicts;
 import roost.scan.rows.Budget;
 import roost.scan.rows.RowWriter;
 import roost.scan.rows.Study;
+import roost.scan.rows.VariantSink;
 import roost.scan.selection.ListedVariants;
 import roost.scan.selection.Regions;
 import roost.scan.shuffle.Alleles;
@@ -32,7 +33,7 @@ import roost.scan.text.Counts;
 import roost.scan.text.Names;
 import roost.scan.vcf.Variant;
 
-/** Joins each position's records into variants, checks them, and has their rows written. */
+/** Joins each position's records into variants, checks them, and hands them on. */
 final class ScanReducer implements Reducer<Bytes, Bytes> {
   /** The file in which each list or class was last seen, and in which variant that was. */
   private static final class Seen {
@@ -51,32 +52,48 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
   private final Regions regions;
   private final @Nullable ListedVariants extracted;
   private final Locus locus;
-  private final RowWriter rows;
+  private final VariantSink rows;
   private final Seen listsSeen;
   private final Seen classesSeen;
   private final Conflicts conflicts = new Conflicts();
   private final Counts<VariantCount> counts = new Counts<>(VariantCount.class);
   private final ByteWriter site = new ByteWriter();
 
-  ScanReducer(TaskContext context, ScanOptions options) throws IOException {
+  /**
+   * @param classes of the samples that may not have a variant in two files
+   */
+  ScanReducer(
+      TaskContext context,
+      ScanOptions options,
+      MatchedTable matched,
+      SampleClasses classes,
+      VariantSink rows)
+      throws IOException {
     this.context = context;
-    MatchedTable matched = MatchedTable.of(context, options);
+    this.classes = classes;
+    this.rows = rows;
     table = matched.table();
-    SampleLists lists = matched.lists();
-    classes =
-        context.shared(SampleClasses.class, () -> new SampleClasses(lists.rows(), usableRows()));
-    Study study =
-        context.shared(
-            Study.class, () -> Study.build(table, lists.rows(), Budget.of(context), context));
     regions = new Regions(options.regions());
     extracted = options.readListedVariants(context);
-    locus = new Locus(lists);
-    rows = new RowWriter(study, options.filters(), options.format(), context);
-    listsSeen = new Seen(lists.rows().size());
+    locus = new Locus(matched.lists());
+    listsSeen = new Seen(matched.lists().rows().size());
     classesSeen = new Seen(classes.count());
   }
 
-  private BitSet usableRows() {
+  /** One that tests each variant, and writes its rows. */
+  static ScanReducer testing(TaskContext context, ScanOptions options) throws IOException {
+    MatchedTable matched = MatchedTable.of(context, options);
+    Table table = matched.table();
+    List<int[]> lists = matched.lists().rows();
+    SampleClasses classes =
+        context.shared(SampleClasses.class, () -> new SampleClasses(lists, usableRows(table)));
+    Study study =
+        context.shared(Study.class, () -> Study.build(table, lists, Budget.of(context), context));
+    RowWriter rows = new RowWriter(study, options.filters(), options.format(), context);
+    return new ScanReducer(context, options, matched, classes, rows);
+  }
+
+  static BitSet usableRows(Table table) {
     BitSet usable = new BitSet();
     table.phenotypes().forEach(phenotype -> usable.or(phenotype.usable()));
     return usable;
@@ -233,7 +250,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     }
     ByteWriter note = new ByteWriter();
     conflicts.write(note);
-    rows.finish().write(note);
+    rows.finish(note);
     context.note(note.view().copy());
   }
 }

@@ -8,47 +8,9 @@ import roost.scan.ScanOptions;
 import roost.scan.output.Format;
 import roost.scan.rows.RowFilters;
 import roost.scan.table.TableOptions;
-import roost.scan.vcf.DecodeOptions;
-import roost.scan.vcf.DecodeOptions.HalfCall;
 
-/** The options of {@code roost scan} that choose files, calls and rows. */
+/** The options of {@code roost scan} that choose rows. */
 final class ScanChoices {
-  @Option(
-      names = "--exclude",
-      paramLabel = "GLOB",
-      description =
-          "Leave out the files whose path below --input matches. * matches / too. Repeatable.")
-  List<String> excluded = new ArrayList<>();
-
-  @Option(
-      names = "--dosage",
-      paramLabel = "DS",
-      description = "Use DS, else HDS, else GP, in place of GT where there is one.")
-  @Nullable String dosage;
-
-  @Option(
-      names = "--half-call",
-      paramLabel = "MODE",
-      description = "Read ./1 as missing (the default), as haploid, or with the dot as reference.")
-  String halfCall = "missing";
-
-  @Option(
-      names = "--pass-only",
-      description = "Leave out records that fail FILTER, and calls that fail FT.")
-  boolean passOnly;
-
-  @Option(
-      names = "--min-dp",
-      paramLabel = "N",
-      description = "Take calls with a lower DP as missing.")
-  int minDepth;
-
-  @Option(
-      names = "--min-gq",
-      paramLabel = "N",
-      description = "Take calls with a lower GQ as missing.")
-  int minQuality;
-
   @Option(
       names = "--region",
       hideParamSyntax = true,
@@ -89,15 +51,12 @@ final class ScanChoices {
       description = "tsv (the default), or parquet: one table for all phenotypes.")
   String format = "tsv";
 
-  ScanOptions with(TableOptions table, boolean plotted) {
-    if (dosage != null && !dosage.equals("DS")) {
-      throw new IllegalArgumentException("--dosage takes only DS, not " + dosage);
-    }
+  ScanOptions with(TableOptions table, CallChoices calls, boolean plotted) {
     return new ScanOptions(
         table,
-        new DecodeOptions(dosage != null, passOnly, minDepth, minQuality, HalfCall.named(halfCall)),
+        calls.decoding(),
         new RowFilters(minMac, minMaf, maxMissing, maxP, plotted),
-        excluded,
+        calls.excluded,
         regions,
         extract,
         Format.named(format));

@@ -35,7 +35,7 @@ class ScanDrawingTest {
             SampleChoice.ALL,
             false,
             null);
-    ScanOptions options = new ScanChoices().with(tables, true);
+    ScanOptions options = new ScanChoices().with(tables, new CallChoices(), true);
     try (RpcServer leader = new RpcServer("127.0.0.1:0", "secret")) {
       leader.handle(
           MetaMethods.LIST,

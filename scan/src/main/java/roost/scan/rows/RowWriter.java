@@ -17,6 +17,7 @@ import roost.scan.stats.Trait;
 import roost.scan.sums.Calls;
 import roost.scan.table.TableOptions;
 import roost.scan.text.ByteReader;
+import roost.scan.text.ByteWriter;
 import roost.scan.text.RowText;
 import roost.scan.text.Site;
 
@@ -24,7 +25,7 @@ import roost.scan.text.Site;
  * Turns one reducer's variants into its part of each phenotype's table. It gathers a block of
  * variants, and tests that against one panel of phenotypes after another.
  */
-public final class RowWriter {
+public final class RowWriter implements VariantSink {
   /** Has a folder of points for each phenotype, if {@link RowFilters#writesPoints}. */
   public static final String POINTS_FOLDER = "_summary.points";
 
@@ -89,9 +90,7 @@ public final class RowWriter {
     context.progress();
   }
 
-  /**
-   * Says on which {@link roost.scan.text.Contigs contig} the next variant lies, before its pieces.
-   */
+  @Override
   public void goTo(int contig) throws IOException {
     if (study.lineOf(contig) != line) {
       testBlock();
@@ -100,24 +99,12 @@ public final class RowWriter {
     }
   }
 
-  /**
-   * Reads one piece of the next variant. Its pieces may come in any order, and no usable sample may
-   * be in two of them. Their bytes must stay until the variant ends.
-   *
-   * @param list its file's samples, as a place in the study's lists
-   * @param flipped whether its REF is the variant's ALT
-   */
+  @Override
   public void add(int list, ByteReader piece, boolean flipped) {
     pieces.add(list, piece, flipped);
   }
 
-  /**
-   * Ends the variant of the pieces so far.
-   *
-   * @param site the cells from CHROM to A1
-   * @param end where a symbolic allele ends
-   * @param halved whether g counts half, as on Y and MT
-   */
+  @Override
   public void endVariant(Bytes site, long end, boolean halved) throws IOException {
     Calls built = pieces.endVariant();
     if (built == null) {
@@ -128,7 +115,7 @@ public final class RowWriter {
     hold(new Variant(site(site, end), halved, false, built, calls.takeHaploids(built)));
   }
 
-  /** Adds a variant that a file repeats, and so has no pieces. */
+  @Override
   public void repeatedVariant(Bytes site, long end) throws IOException {
     hold(new Variant(site(site, end), false, true, calls.build(false), null));
   }
@@ -178,11 +165,11 @@ public final class RowWriter {
     }
   }
 
-  /** Writes the last rows. */
-  public RowTally finish() throws IOException {
+  @Override
+  public void finish(ByteWriter note) throws IOException {
     testBlock();
     parts.forEach(part -> tally.count(part.trait().index(), RowTally.Count.MIN_MAC, tooRare));
     output.finish();
-    return tally;
+    tally.write(note);
   }
 }

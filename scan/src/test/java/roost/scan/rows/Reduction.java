@@ -96,7 +96,7 @@ final class Reduction {
         writer.endVariant(Bytes.of("1\t" + i + "\t.\tA\tC\tC"), NO_END, halved);
       }
       ByteWriter note = new ByteWriter();
-      writer.finish().write(note);
+      writer.finish(note);
       tally.add(new ByteReader().open(note.view()));
     }
     return this;

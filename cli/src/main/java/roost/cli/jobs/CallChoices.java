@@ -1,0 +1,55 @@
+package roost.cli.jobs;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import roost.scan.vcf.DecodeOptions;
+import roost.scan.vcf.DecodeOptions.HalfCall;
+
+/** The options that choose genotype files, and say how to read their calls. */
+final class CallChoices {
+  @Option(
+      names = "--exclude",
+      paramLabel = "GLOB",
+      description =
+          "Leave out the files whose path below --input matches. * matches / too. Repeatable.")
+  List<String> excluded = new ArrayList<>();
+
+  @Option(
+      names = "--dosage",
+      paramLabel = "DS",
+      description = "Use DS, else HDS, else GP, in place of GT where there is one.")
+  @Nullable String dosage;
+
+  @Option(
+      names = "--half-call",
+      paramLabel = "MODE",
+      description = "Read ./1 as missing (the default), as haploid, or with the dot as reference.")
+  String halfCall = "missing";
+
+  @Option(
+      names = "--pass-only",
+      description = "Leave out records that fail FILTER, and calls that fail FT.")
+  boolean passOnly;
+
+  @Option(
+      names = "--min-dp",
+      paramLabel = "N",
+      description = "Take calls with a lower DP as missing.")
+  int minDepth;
+
+  @Option(
+      names = "--min-gq",
+      paramLabel = "N",
+      description = "Take calls with a lower GQ as missing.")
+  int minQuality;
+
+  DecodeOptions decoding() {
+    if (dosage != null && !dosage.equals("DS")) {
+      throw new IllegalArgumentException("--dosage takes only DS, not " + dosage);
+    }
+    return new DecodeOptions(
+        dosage != null, passOnly, minDepth, minQuality, HalfCall.named(halfCall));
+  }
+}

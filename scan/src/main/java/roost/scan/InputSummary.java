@@ -1,0 +1,124 @@
+package roost.scan;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import roost.api.Finisher;
+import roost.api.TaskContext;
+import roost.scan.join.VariantCount;
+import roost.scan.refusals.Conflicts;
+import roost.scan.refusals.VariantSitesOnly;
+import roost.scan.selection.ListedVariants;
+import roost.scan.table.SampleChoice;
+import roost.scan.table.Table;
+import roost.scan.text.ByteReader;
+import roost.scan.vcf.DecodeOptions;
+import roost.scan.vcf.ReadCount;
+
+/** Refuses input that the reducers found wrong, and says what was read and dropped. */
+final class InputSummary {
+  private final ScanOptions options;
+  private final Table table;
+  private final SampleLists lists;
+  private final Map<String, Long> counters;
+  private final @Nullable ListedVariants extracted;
+  private final List<ByteReader> notes = new ArrayList<>();
+
+  /** Takes the results of a stage of {@link ScanReducer}s. */
+  InputSummary(
+      TaskContext context, ScanOptions options, MatchedTable matched, Finisher.Results results)
+      throws IOException {
+    this.options = options;
+    table = matched.table();
+    lists = matched.lists();
+    extracted = options.readListedVariants(context);
+    counters = new TreeMap<>(results.counters());
+    Conflicts conflicts = new Conflicts();
+    for (byte[] note : results.notes()) {
+      notes.add(new ByteReader().open(note, 0));
+      conflicts.addWritten(notes.getLast());
+    }
+    conflicts.refuseAny(context);
+    VariantSitesOnly.refuse(this::counter);
+  }
+
+  /** What each reducer's {@link roost.scan.rows.VariantSink} added to its note. */
+  List<ByteReader> notes() {
+    return notes;
+  }
+
+  void describe(SummaryText text) {
+    counted(text, TaskContext.FILES_READ, "");
+    counted(text, TaskContext.FILES_SKIPPED, "");
+    counters.forEach(
+        (name, count) -> {
+          if (name.startsWith(ScanMapper.SKIPPED)) {
+            text.line("  " + name.substring(ScanMapper.SKIPPED.length()), count);
+          }
+        });
+    for (ReadCount count : ReadCount.values()) {
+      remarkOn(count, options.decoding())
+          .ifPresent(remark -> counted(text, count.counter(), remark));
+    }
+    table.counts().forEach(text::count);
+    int inBoth = lists.inBoth().cardinality();
+    text.count("Samples in both the VCFs and the table", inBoth);
+    text.count("Samples in the VCFs only, left out", lists.strangers());
+    text.count("Samples in the table only, left out", table.rows() - inBoth);
+    if (!options.table().samples().equals(SampleChoice.ALL)) {
+      text.count(
+          "Samples left out by --keep or --remove", inBoth - lists.genotyped().cardinality());
+    }
+    if (extracted != null) {
+      text.count("Names listed for --extract", extracted.names());
+    }
+    for (VariantCount count : VariantCount.values()) {
+      if (count != VariantCount.NOT_EXTRACTED || extracted != null) {
+        counted(text, count.counter(), "");
+      }
+    }
+    if (counter(VariantCount.DOUBTFUL_INDELS.counter())
+            + counter(VariantCount.OPPOSITE_INDELS.counter())
+        > 0) {
+      text.note(
+          "Warning: those indels lack some batches' samples. To join them, give PLINK the true REF alleles with --ref-allele, and write VCF or .pgen");
+    }
+    List<String> covariates = table.covariates().names();
+    text.note("Covariates: " + (covariates.isEmpty() ? "none" : String.join(", ", covariates)));
+    table.notes().forEach(text::note);
+  }
+
+  /** What follows a count's name in its line. It has no line if its option is off. */
+  private static Optional<String> remarkOn(ReadCount count, DecodeOptions options) {
+    Optional<String> plain = Optional.of("");
+    return switch (count) {
+      case PROVISIONAL_RECORDS, REFERENCE_CALLS, CARRIER_CALLS, MISSING_CALLS -> Optional.empty();
+      case RECORDS -> Optional.of(" read");
+      case FAILED_RECORDS, FAILED_CALLS -> plain.filter(_ -> options.passOnly());
+      case SHALLOW_CALLS -> plain.filter(_ -> options.minDepth() > 0);
+      case UNSURE_CALLS -> plain.filter(_ -> options.minQuality() > 0);
+      case CALLS_WITHOUT_DOSAGE -> plain.filter(_ -> options.useDosages());
+      case RECORDS_WITHOUT_CALLS, POLYPLOID_CALLS, CALLS_OF_NO_ALT ->
+          Optional.of(", taken as missing");
+      case HALF_CALLS ->
+          Optional.of(
+              switch (options.halfCall()) {
+                case MISSING -> ", taken as missing";
+                case HAPLOID -> ", taken as haploid";
+                case REFERENCE -> ", with the dot taken as REF";
+              });
+    };
+  }
+
+  private void counted(SummaryText text, String name, String remark) {
+    text.counted(name, remark, counter(name));
+  }
+
+  long counter(String name) {
+    return counters.getOrDefault(name, 0L);
+  }
+}
