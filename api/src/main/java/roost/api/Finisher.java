@@ -13,13 +13,26 @@ public interface Finisher {
 
   /** What the job's tasks left. */
   interface Results {
-    /** Totals that count each task once. */
+    /** Totals that count each task once, those of earlier stages too. */
     Map<String, Long> counters();
 
     /** Each reducer's {@link TaskContext#note}, in order; each map's in a map-only job. */
     List<byte[]> notes();
 
-    /** Adds a file to the job's output. */
+    /**
+     * Adds a file to the job's output. In a {@link StagedJob stage} before the last, it becomes a
+     * {@link TaskContext#reference reference} of the later stages instead.
+     */
     OutputStream create(String name) throws IOException;
+
+    /**
+     * Sets the next stage's numbers of tasks. 0 leaves a number as it would have been.
+     *
+     * @param maps there are fewer if the input can't be cut so often
+     * @param reduces for the last stage, the user's {@code --reduces} goes before this
+     */
+    default void sizeNextStage(int maps, int reduces) {
+      throw new UnsupportedOperationException("No stage follows this one");
+    }
   }
 }

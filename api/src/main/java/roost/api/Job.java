@@ -15,4 +15,17 @@ public interface Job {
    * @throws IllegalArgumentException if the arguments are wrong
    */
   Pipeline<?, ?, ?> define(List<String> args);
+
+  /** All the job's pipelines, of which {@link #define} gives the first. See {@link StagedJob}. */
+  default List<Stage> stages(List<String> args) {
+    return List.of(new Stage("", define(args)));
+  }
+
+  /**
+   * Jobs from one jar that name the same class here, and the same {@link Pipeline#keep version},
+   * share what is kept. Their formats, mappers and codecs must then be the same.
+   */
+  default Class<? extends Job> keptAs() {
+    return getClass();
+  }
 }

@@ -29,10 +29,12 @@ import roost.api.Emitter;
 import roost.api.FileId;
 import roost.api.Finisher;
 import roost.api.Gatherer;
+import roost.api.Job;
 import roost.api.Mapper;
 import roost.api.Pipeline;
 import roost.api.Reducer;
 import roost.api.Split;
+import roost.api.Stage;
 import roost.api.TaskContext;
 
 /**
@@ -62,8 +64,14 @@ final class MemoryJob implements Finisher.Results {
   private final SortedMap<String, ByteArrayOutputStream> output = new TreeMap<>();
   private String summary = "";
 
-  private MemoryJob(ScanOptions options, Path table, Path scratch) {
-    this.pipeline = new ScanJob().define(options.toArgs());
+  /** What earlier stages' finishers created. */
+  private final Map<String, Path> handedOn = new HashMap<>();
+
+  private Plan nextPlan = Plan.SIMPLE;
+
+  @SuppressWarnings("unchecked")
+  private MemoryJob(Pipeline<?, ?, ?> first, Path table, Path scratch) {
+    this.pipeline = (Pipeline<Split, Bytes, Bytes>) first;
     this.table = table;
     this.scratch = scratch;
   }
@@ -71,14 +79,28 @@ final class MemoryJob implements Finisher.Results {
   /** A second table is looked for beside the first. */
   static MemoryJob run(ScanOptions options, Path table, SortedMap<String, byte[]> files, Plan plan)
       throws IOException {
+    return run(new ScanJob(), options.toArgs(), table, files, plan);
+  }
+
+  /** Runs all the stages of a job whose first one maps as the scan does. */
+  static MemoryJob run(
+      Job code, List<String> args, Path table, SortedMap<String, byte[]> files, Plan plan)
+      throws IOException {
     Path scratch = Files.createTempDirectory("scan");
     try {
-      MemoryJob job = new MemoryJob(options, table, scratch);
-      requireNonNull(job.pipeline.check()).check(job.new Context(0, 1));
+      List<Stage> stages = code.stages(args);
+      MemoryJob job = new MemoryJob(stages.getFirst().pipeline(), table, scratch);
+      job.check(job.pipeline);
       job.map(files, plan);
       job.gather();
       job.reduce(plan.reduces());
-      job.summary = requireNonNull(job.pipeline.finisher()).finish(job.new Context(0, 1), job);
+      for (int i = 1; i < stages.size(); i++) {
+        Stage stage = stages.get(i);
+        job.nextPlan =
+            new Plan(plan.splitBytes(), plan.maps(), stage.reduces().orElse(plan.reduces()));
+        job.runLater(stage.pipeline(), job.handOn(stages.get(i - 1).pipeline()));
+      }
+      job.finish(stages.getLast().pipeline());
       return job;
     } finally {
       try (var left = Files.walk(scratch)) {
@@ -87,6 +109,57 @@ final class MemoryJob implements Finisher.Results {
         }
       }
     }
+  }
+
+  private void check(Pipeline<?, ?, ?> stage) throws IOException {
+    if (stage.check() != null) {
+      stage.check().check(new Context(0, 1));
+    }
+  }
+
+  private void finish(Pipeline<?, ?, ?> stage) throws IOException {
+    if (stage.finisher() != null) {
+      summary += stage.finisher().finish(new Context(0, 1), this);
+    }
+  }
+
+  /** Finishes a stage that is not the last, and returns what its tasks wrote. */
+  private List<MemorySplit> handOn(Pipeline<?, ?, ?> stage) throws IOException {
+    List<MemorySplit> written = new ArrayList<>();
+    output.forEach(
+        (name, bytes) ->
+            written.add(
+                new MemorySplit(
+                    "/" + name,
+                    written.size(),
+                    ByteBuffer.wrap(bytes.toByteArray()),
+                    0,
+                    bytes.size())));
+    output.clear();
+    finish(stage);
+    for (Map.Entry<String, ByteArrayOutputStream> file : output.entrySet()) {
+      handedOn.put(
+          file.getKey(),
+          Files.write(scratch.resolve(file.getKey()), file.getValue().toByteArray()));
+    }
+    List.of(output, shared, inputs).forEach(Map::clear);
+    notes.clear();
+    written.forEach(file -> inputs.put(new FileId(file.fileIndex(), 0), file));
+    return written;
+  }
+
+  private void runLater(Pipeline<?, ?, ?> stage, List<MemorySplit> files) throws IOException {
+    check(stage);
+    new MemoryStage<>(stage, Context::new).run(files, nextPlan.maps(), nextPlan.reduces());
+  }
+
+  @Override
+  public void sizeNextStage(int maps, int reduces) {
+    nextPlan =
+        new Plan(
+            nextPlan.splitBytes(),
+            maps == 0 ? nextPlan.maps() : maps,
+            reduces == 0 ? nextPlan.reduces() : reduces);
   }
 
   /** The parts of one folder ("" or "NAME/"), joined in name order. */
@@ -144,7 +217,7 @@ final class MemoryJob implements Finisher.Results {
     }
   }
 
-  private static <T> List<T> share(List<T> all, int task, int tasks) {
+  static <T> List<T> share(List<T> all, int task, int tasks) {
     return all.subList(all.size() * task / tasks, all.size() * (task + 1) / tasks);
   }
 
@@ -189,7 +262,7 @@ final class MemoryJob implements Finisher.Results {
   }
 
   /** A copy in the middle of an array, as the engine hands them out. */
-  private static Bytes offCentre(Bytes bytes) {
+  static Bytes offCentre(Bytes bytes) {
     byte[] array = new byte[bytes.length() + 6];
     System.arraycopy(bytes.array(), bytes.offset(), array, 3, bytes.length());
     return new Bytes().set(array, 3, bytes.length());
@@ -294,7 +367,8 @@ final class MemoryJob implements Finisher.Results {
 
     @Override
     public Path reference(String name) {
-      return name.equals("pheno.tsv") ? table : table.resolveSibling(name);
+      return handedOn.getOrDefault(
+          name, name.equals("pheno.tsv") ? table : table.resolveSibling(name));
     }
 
     @Override

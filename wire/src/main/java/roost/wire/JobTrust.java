@@ -1,19 +1,24 @@
 package roost.wire;
 
-import java.util.Set;
+import java.util.Map;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 
 /** Which jobs may share a runner or kept output. An analyst's code shares only with her own. */
 public final class JobTrust {
-  /** These run no code of their submitter's, whatever their arguments. */
-  private static final Set<String> ROOSTS_OWN =
-      Set.of("roost.scan.ScanJob", "roost.runner.imports.ImportJob");
+  private static final String SCAN = "roost.scan.ScanJob";
+  private static final String IMPORT = "roost.runner.imports.ImportJob";
+
+  /**
+   * These run no code of their submitter's, whatever their arguments. Each has the job whose kept
+   * output it shares, as in {@code roost.api.Job#keptAs}.
+   */
+  private static final Map<String, String> ROOSTS_OWN = Map.of(SCAN, SCAN, IMPORT, IMPORT);
 
   private JobTrust() {}
 
   public static boolean runsOnlyRoostsCode(JobRecord job) {
-    return job.getSpec().getJar().isEmpty() && ROOSTS_OWN.contains(job.getSpec().getJobClass());
+    return job.getSpec().getJar().isEmpty() && ROOSTS_OWN.containsKey(job.getSpec().getJobClass());
   }
 
   /**
@@ -24,7 +29,9 @@ public final class JobTrust {
     JobSpec spec = job.getSpec();
     return String.join(
         " ",
-        runsOnlyRoostsCode(job) ? "class=" + spec.getJobClass() : "owner=" + job.getOwner(),
+        runsOnlyRoostsCode(job)
+            ? "class=" + ROOSTS_OWN.get(spec.getJobClass())
+            : "owner=" + job.getOwner(),
         "splits=" + spec.getSplittable(),
         "gathers=" + spec.getHasGatherer(),
         spec.getKeptForm());

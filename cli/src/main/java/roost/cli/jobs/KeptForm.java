@@ -11,7 +11,7 @@ final class KeptForm {
   /** Empty for other pipelines. A job's loader is named for its jar's content. */
   static String of(Job job, Pipeline<?, ?, ?> pipeline) {
     String version = pipeline.keptVersion();
-    Class<?> type = job.getClass();
+    Class<?> type = job.keptAs();
     return version == null
         ? ""
         : String.join(" ", Build.id(), type.getClassLoader().getName(), type.getName(), version);
