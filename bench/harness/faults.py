@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from harness.cluster import Cluster
 
-AT_THE_START, AT_THE_LAST_MAPS = 0, 0.9
+AT_THE_START, AT_THE_LAST_MAPS, LATE_IN_THE_REDUCES = 0, 0.9, 1.8
 SLOW_SHARE = 0.2
 
 
@@ -13,8 +13,8 @@ SLOW_SHARE = 0.2
 class Fault:
     strike: Callable[[Cluster], None]
     """Every machine calls it."""
-    maps_done: float
-    """The share of the job's maps that are done by then."""
+    progress: float
+    """How far the job is by then: 0 to 1 through its maps, and 1 to 2 through its reduces."""
 
 
 def one_dies(cluster: Cluster) -> None:

@@ -32,8 +32,7 @@ def follow(cluster: Cluster, command: list[object], fault: Fault | None) -> Resu
         ended = pool.submit(lambda: (job.wait(), time.monotonic())[1])
         running: Result = {}
         while fault or not ended.done():
-            maps_done = running.get("maps_done", 0) / max(1, running.get("maps", 1))
-            if fault and (ended.done() or maps_done >= fault.maps_done):
+            if fault and (ended.done() or progress(running) >= fault.progress):
                 cluster.team.announce()
                 fault.strike(cluster)
                 result["fault_at"], fault = round(time.monotonic() - start, 1), None
@@ -54,6 +53,12 @@ def follow(cluster: Cluster, command: list[object], fault: Fault | None) -> Resu
     # At most about 40 points are kept.
     result["progress"] = result["progress"][::1 + len(result["progress"]) // 40]
     return result
+
+
+def progress(job: Result) -> float:
+    if job.get("reduce_share"):
+        return 1 + job["reduce_share"]
+    return job.get("maps_done", 0) / max(1, job.get("maps", 1))
 
 
 def running_job(cluster: Cluster) -> Result:

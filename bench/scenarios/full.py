@@ -12,11 +12,11 @@ from pathlib import Path
 from harness.bystander import Bystander
 from harness.cluster import Cluster, Result
 from harness.control import ControlWatch, memory_bytes
-from harness.faults import AT_THE_LAST_MAPS, AT_THE_START, Fault, leader_dies, two_die
+from harness.faults import AT_THE_LAST_MAPS, AT_THE_START, LATE_IN_THE_REDUCES, Fault, leader_dies, two_die
 from harness.jobs import disk_seconds, time_job
 from harness.machines import Machines
 from harness.shell import run
-from scenarios import nights
+from scenarios import mixed, nights
 from scenarios.cohort import Cohort
 from scenarios.overhead import ONE_FILE, REFERENCE_DISK_SECONDS, read_everywhere
 
@@ -24,7 +24,7 @@ IMPORT_SOURCE = Path("/dev/shm/roost-bench-import")
 IMPORT_FILES_PER_MACHINE, IMPORT_MEAN_BYTES, IMPORT_SIGMA, IMPORT_FILES_COMPARED = 150, 2_000_000, 1.0, 3
 CROWD_FILES_PER_MACHINE, CROWD_BYTES_PER_MACHINE = 15_000, 100_000_000
 SLOWEST_CALL_SECONDS = 10
-STEPS = "load", "nights", "reference", "import", "deaths", "leader", "crowd"
+STEPS = "load", "nights", "again", "mixed", "reference", "import", "deaths", "decode", "late-death", "leader", "crowd"
 
 
 def full(cluster: Cluster) -> Iterator[Result]:
@@ -64,6 +64,15 @@ class Sitting:
         if "nights" in options.steps:
             yield lambda: self.night("first night")
             yield lambda: cohort.advance() | self.night("later night")
+        if "again" in options.steps:
+            yield lambda: self.night("later night, nothing new")
+        if "mixed" in options.steps:
+            night = mixed.MixedNight(cohort)
+            yield lambda: night.check(night.scan(None, *self.large_job_flags))
+            yield lambda: night.follow_ups(mixed.IN_A_ROW, at_once=1)
+            yield lambda: night.follow_ups(mixed.AT_ONCE, at_once=mixed.AT_ONCE)
+            yield night.follow_ups_beside_a_night
+            yield lambda: night.check(night.scan(Fault(one_in_another_rack_dies, LATE_IN_THE_REDUCES), *self.large_job_flags))
         if "reference" in options.steps:
             yield lambda: self.reference(1000)
             yield lambda: self.reference(int(REFERENCE_DISK_SECONDS * options.disk_mib_s * 2**20 / options.workers_per_machine))
@@ -73,7 +82,10 @@ class Sitting:
             shutil.rmtree(IMPORT_SOURCE)
         if "deaths" in options.steps:
             yield lambda: self.night("later night, two deaths at the start", Fault(two_die, AT_THE_START))
-            yield lambda: self.night("first night, a further death at the end", Fault(one_in_another_rack_dies, AT_THE_LAST_MAPS), "--no-reuse")
+        if "decode" in options.steps:
+            yield lambda: self.night("first night, again", None, "--no-reuse")
+        if "late-death" in options.steps:
+            yield lambda: self.night("first night, a death at the end", Fault(one_in_a_further_rack_dies, AT_THE_LAST_MAPS), "--no-reuse")
         if "leader" in options.steps:
             yield lambda: self.night("later night, the leader dies", Fault(leader_dies, AT_THE_LAST_MAPS))
         if "crowd" in options.steps:
@@ -150,6 +162,10 @@ class Sitting:
 def one_in_another_rack_dies(cluster: Cluster) -> None:
     """No group spans three racks, so none is lost even if the first two deaths are not yet repaired."""
     cluster.silence([cluster.machines // 2])
+
+
+def one_in_a_further_rack_dies(cluster: Cluster) -> None:
+    cluster.silence([cluster.machines // 4])
 
 
 def make_import_source(cluster: Machines) -> dict[str, int]:
