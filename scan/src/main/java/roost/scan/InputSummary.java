@@ -77,7 +77,7 @@ final class InputSummary {
       text.count("Names listed for --extract", extracted.names());
     }
     for (VariantCount count : VariantCount.values()) {
-      if (count != VariantCount.NOT_EXTRACTED || extracted != null) {
+      if (isAskedFor(count)) {
         counted(text, count.counter(), "");
       }
     }
@@ -90,6 +90,15 @@ final class InputSummary {
     List<String> covariates = table.covariates().names();
     text.note("Covariates: " + (covariates.isEmpty() ? "none" : String.join(", ", covariates)));
     table.notes().forEach(text::note);
+  }
+
+  private boolean isAskedFor(VariantCount count) {
+    return switch (count) {
+      case NOT_EXTRACTED -> extracted != null;
+      case LOW_INFO -> options.filters().quality().minInfo() > 0;
+      case NOT_HARDY_WEINBERG -> options.filters().quality().hwe() > 0;
+      default -> true;
+    };
   }
 
   /** What follows a count's name in its line. It has no line if its option is off. */

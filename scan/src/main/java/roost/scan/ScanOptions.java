@@ -3,11 +3,11 @@ package roost.scan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
+import roost.scan.genes.GeneOptions;
 import roost.scan.output.Format;
 import roost.scan.rows.Budget;
 import roost.scan.rows.RowFilters;
@@ -16,6 +16,7 @@ import roost.scan.selection.Regions;
 import roost.scan.table.Table;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableRoom;
+import roost.scan.text.ArgLists;
 import roost.scan.vcf.DecodeOptions;
 
 /**
@@ -24,6 +25,8 @@ import roost.scan.vcf.DecodeOptions;
  * @param excluded globs for the files to leave out
  * @param regions each as CONTIG or CONTIG:FROM-TO; none means everywhere
  * @param extract the path of a list of the only variants to test
+ * @param condition the names of the variants whose genotypes are covariates
+ * @param genes if given, sets of variants are tested, and not single ones
  */
 public record ScanOptions(
     TableOptions table,
@@ -32,7 +35,9 @@ public record ScanOptions(
     List<String> excluded,
     List<String> regions,
     @Nullable String extract,
-    Format format) {
+    Format format,
+    List<String> condition,
+    @Nullable GeneOptions genes) {
   private static final String MARK = "scan";
 
   /** Beyond this share of a task's memory, the table's values lie in a mapped file. */
@@ -40,11 +45,44 @@ public record ScanOptions(
 
   public ScanOptions {
     var _ = new Regions(regions); // Refuses a bad one before the job is submitted.
+    refuseIf(
+        filters.quality().minInfo() > 0 && !decoding.useDosages(),
+        "--min-info judges dosages, so give --dosage DS too.");
+    refuseIf(
+        genes != null && (filters.minMac() > 0 || filters.minMaf() > 0 || filters.maxMissing() < 1),
+        "Gene tests choose variants by --masks and --aaf-bins, so leave out --min-mac, --min-maf and --max-missing.");
+    refuseIf(
+        genes != null && format != Format.TSV,
+        "Gene tests are written only as text, so leave out --format.");
+  }
+
+  /** For single variants, with no condition. */
+  public ScanOptions(
+      TableOptions table,
+      DecodeOptions decoding,
+      RowFilters filters,
+      List<String> excluded,
+      List<String> regions,
+      @Nullable String extract,
+      Format format) {
+    this(table, decoding, filters, excluded, regions, extract, format, List.of(), null);
+  }
+
+  private static void refuseIf(boolean wrong, String message) {
+    if (wrong) {
+      throw new IllegalArgumentException(message);
+    }
   }
 
   /** The stored files that the job needs on each machine. */
   public List<String> references() {
-    return Stream.concat(table.paths().stream(), Stream.ofNullable(extract)).distinct().toList();
+    return Stream.of(
+            table.paths(),
+            Stream.ofNullable(extract).toList(),
+            genes == null ? List.<String>of() : genes.paths())
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   /** Null without --extract. */
@@ -72,56 +110,39 @@ public record ScanOptions(
         });
   }
 
-  /** The arguments for {@link ScanJob}: lists, each after its length. */
+  /** The arguments for {@link ScanJob}. */
   public List<String> toArgs() {
-    List<String> limits =
-        Stream.<Object>of(
-                filters.minMac(),
-                filters.minMaf(),
-                filters.maxMissing(),
-                filters.maxP(),
-                filters.plotted())
-            .map(String::valueOf)
-            .toList();
-    List<String> args = new ArrayList<>(List.of(MARK));
-    for (List<String> list :
-        List.of(
-            table.toArgs(),
-            decoding.toArgs(),
-            limits,
-            excluded,
-            regions,
-            Stream.ofNullable(extract).toList(),
-            List.of(format.name()))) {
-      args.add(Integer.toString(list.size()));
-      args.addAll(list);
-    }
-    return args;
+    return Stream.concat(
+            Stream.of(MARK),
+            ArgLists.join(
+                List.of(
+                    table.toArgs(),
+                    decoding.toArgs(),
+                    filters.toArgs(),
+                    excluded,
+                    regions,
+                    Stream.ofNullable(extract).toList(),
+                    List.of(format.name()),
+                    condition,
+                    genes == null ? List.of() : genes.toArgs()))
+                .stream())
+        .toList();
   }
 
   static ScanOptions fromArgs(List<String> args) {
-    Iterator<String> rest = args.iterator();
-    if (!rest.hasNext() || !rest.next().equals(MARK)) {
+    if (args.isEmpty() || !args.getFirst().equals(MARK)) {
       throw new IllegalArgumentException("Start a scan with roost scan.");
     }
-    TableOptions table = TableOptions.fromArgs(nextList(rest));
-    DecodeOptions decoding = DecodeOptions.fromArgs(nextList(rest));
-    List<String> choices = nextList(rest);
-    double[] limits = choices.stream().limit(4).mapToDouble(Double::parseDouble).toArray();
-    RowFilters filters =
-        new RowFilters(
-            limits[0], limits[1], limits[2], limits[3], Boolean.parseBoolean(choices.getLast()));
+    ArgLists lists = new ArgLists(args.subList(1, args.size()));
     return new ScanOptions(
-        table,
-        decoding,
-        filters,
-        nextList(rest),
-        nextList(rest),
-        nextList(rest).stream().findAny().orElse(null),
-        Format.named(nextList(rest).getFirst()));
-  }
-
-  private static List<String> nextList(Iterator<String> rest) {
-    return Stream.generate(rest::next).limit(Integer.parseInt(rest.next())).toList();
+        TableOptions.fromArgs(lists.next()),
+        DecodeOptions.fromArgs(lists.next()),
+        RowFilters.fromArgs(lists.next()),
+        lists.next(),
+        lists.next(),
+        lists.nextOrNull(),
+        Format.named(lists.next().getFirst()),
+        lists.next(),
+        GeneOptions.fromArgs(lists.next()));
   }
 }

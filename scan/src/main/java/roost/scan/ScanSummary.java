@@ -68,6 +68,14 @@ final class ScanSummary {
           "No variant is in --region %s. Check the contig's name and the positions."
               .formatted(String.join(" or ", options.regions())));
     }
+    long unsound =
+        input.counter(VariantCount.LOW_INFO.counter())
+            + input.counter(VariantCount.NOT_HARDY_WEINBERG.counter());
+    if (unsound > 0 && unsound == input.counter(VariantCount.VARIANTS.counter())) {
+      throw new BadInputException(
+          "--hwe and --min-info leave none of the %d variants. Give lower values."
+              .formatted(unsound));
+    }
     List<String> reasons = new ArrayList<>();
     for (int phenotype = 0; phenotype < table.phenotypes().size(); phenotype++) {
       whyUntested(phenotype).ifPresent(reasons::add);
@@ -121,6 +129,13 @@ final class ScanSummary {
       text.count("Samples left out for a missing prediction", complete - used);
     }
     tally.counts(index).forEach(text::count);
+    tally
+        .inflation(index)
+        .ifPresent(
+            inflation -> {
+              text.thousandths("Inflation", inflation.lambda());
+              inflation.warning(phenotype.predictions() != null).ifPresent(text::note);
+            });
   }
 
   private int genotypedAmong(BitSet rows) {

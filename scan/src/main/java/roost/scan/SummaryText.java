@@ -1,5 +1,7 @@
 package roost.scan;
 
+import java.math.BigDecimal;
+import java.util.Locale;
 import roost.api.TaskContext;
 
 /**
@@ -55,8 +57,18 @@ final class SummaryText {
     }
   }
 
+  /** Shows a ratio, whose counter is in thousandths. */
+  void thousandths(String label, double ratio) {
+    long rounded = Math.round(1000 * ratio);
+    report(prefix + label.toLowerCase(Locale.ROOT) + " in thousandths", rounded);
+    line(indent + label, BigDecimal.valueOf(rounded, 3).toPlainString());
+  }
+
   void line(String label, long count) {
-    String number = Long.toString(count);
+    line(label, Long.toString(count));
+  }
+
+  private void line(String label, String number) {
     text.append(label).repeat(' ', Math.max(1, LINE_WIDTH - label.length() - number.length()));
     text.append(number).append('\n');
   }

@@ -13,9 +13,11 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.math3.special.Erf;
+import roost.scan.genes.GeneOptions;
 import roost.scan.output.Format;
 import roost.scan.rows.CaseControlJudge;
 import roost.scan.rows.CaseControlJudge.Effect;
+import roost.scan.rows.QualityFilters;
 import roost.scan.rows.RowFilters;
 import roost.scan.table.MissingCodes;
 import roost.scan.table.PredictionList;
@@ -70,11 +72,21 @@ final class Scans {
             number(words, "--min-maf", 0),
             number(words, "--max-missing", 1),
             number(words, "--max-p", 1),
-            false),
+            false,
+            new QualityFilters(number(words, "--hwe", 0), number(words, "--min-info", 0))),
         values(words, "--exclude"),
         values(words, "--region"),
         words.contains("--extract") ? "/" + values(words, "--extract").getFirst() : null,
-        Format.TSV);
+        Format.TSV,
+        names(words, "--condition"),
+        words.contains("--sets")
+            ? new GeneOptions(
+                path(words, "--sets"),
+                "/anno.txt",
+                "/masks.txt",
+                names(words, "--aaf-bins").stream().map(Double::valueOf).toList(),
+                words.contains("sum"))
+            : null);
   }
 
   private static List<String> values(List<String> words, String flag) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import roost.scan.ScanOptions;
 import roost.scan.output.Format;
+import roost.scan.rows.QualityFilters;
 import roost.scan.rows.RowFilters;
 import roost.scan.table.TableOptions;
 
@@ -42,6 +43,18 @@ final class ScanChoices {
       description = "No row where a larger share of the usable samples has no call.")
   double maxMissing = RowFilters.NONE.maxMissing();
 
+  @Option(
+      names = "--hwe",
+      paramLabel = "P",
+      description = "No row where the exact Hardy-Weinberg test is below this P.")
+  double hwe = QualityFilters.NONE.hwe();
+
+  @Option(
+      names = "--min-info",
+      paramLabel = "F",
+      description = "No row where the dosages' variance is under this share of 2p(1-p).")
+  double minInfo = QualityFilters.NONE.minInfo();
+
   @Option(names = "--max-p", paramLabel = "P", description = "Write only rows at or below this P.")
   double maxP = RowFilters.NONE.maxP();
 
@@ -55,7 +68,7 @@ final class ScanChoices {
     return new ScanOptions(
         table,
         calls.decoding(),
-        new RowFilters(minMac, minMaf, maxMissing, maxP, plotted),
+        new RowFilters(minMac, minMaf, maxMissing, maxP, plotted, new QualityFilters(hwe, minInfo)),
         calls.excluded,
         regions,
         extract,

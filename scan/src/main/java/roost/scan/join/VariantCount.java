@@ -4,6 +4,8 @@ package roost.scan.join;
 public enum VariantCount {
   VARIANTS("variants"),
   NOT_EXTRACTED("variants left out by --extract"),
+  LOW_INFO("variants left out by --min-info"),
+  NOT_HARDY_WEINBERG("variants left out by --hwe"),
   ABSENT_FROM_A_BATCH("variants absent from some batch"),
   REPEATED("variants repeated within a file"),
   TURNED_ROUND("records with PR that were turned round"),

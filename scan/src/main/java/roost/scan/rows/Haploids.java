@@ -45,6 +45,14 @@ final class Haploids {
     }
   }
 
+  boolean has(int slot) {
+    return (slots[slot >>> 6] >>> slot & 1) != 0;
+  }
+
+  int count() {
+    return countAmong(slots);
+  }
+
   int countAmong(long[] usable) {
     int count = 0;
     for (int word = 0; word < slots.length; word++) {

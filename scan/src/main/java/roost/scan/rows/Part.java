@@ -82,6 +82,9 @@ final class Part {
     if (redundant) {
       count(Count.REDUNDANT_COVARIATES);
     }
+    if (tested && Inflation.isCommon(alleles)) {
+      tally.countCommon(trait.index(), result.statistic());
+    }
     if (tested && !trait.linear()) {
       count(
           switch (result.tier()) {

@@ -13,7 +13,7 @@ import roost.scan.text.ByteWriter;
 /** What became of each phenotype's rows. Each reducer makes one, and the finisher adds them. */
 public final class RowTally {
   /** What is counted beside the outcomes of the tests. */
-  enum Count {
+  public enum Count {
     CALLS,
     WRITTEN,
     REDUNDANT_COVARIATES,
@@ -27,7 +27,7 @@ public final class RowTally {
   }
 
   private static final int OUTCOMES = Outcome.values().length;
-  private static final int EACH = OUTCOMES + Count.values().length;
+  private static final int EACH = OUTCOMES + Count.values().length + Inflation.BINS;
 
   private static final List<Outcome> NA =
       Arrays.stream(Outcome.values()).filter(outcome -> outcome != Outcome.TESTED).toList();
@@ -48,12 +48,23 @@ public final class RowTally {
     return phenotype * EACH + OUTCOMES + count.ordinal();
   }
 
-  void count(int phenotype, Outcome outcome) {
+  public void count(int phenotype, Outcome outcome) {
     counts[at(phenotype, outcome)]++;
   }
 
-  void count(int phenotype, Count count, long amount) {
+  public void count(int phenotype, Count count, long amount) {
     counts[at(phenotype, count)] += amount;
+  }
+
+  /** Takes T or Z. */
+  void countCommon(int phenotype, double statistic) {
+    counts[(phenotype + 1) * EACH - Inflation.BINS + Inflation.binOf(statistic)]++;
+  }
+
+  /** Empty if too few common variants were tested. */
+  public Optional<Inflation> inflation(int phenotype) {
+    int end = (phenotype + 1) * EACH;
+    return Inflation.of(Arrays.copyOfRange(counts, end - Inflation.BINS, end));
   }
 
   public void write(ByteWriter out) {

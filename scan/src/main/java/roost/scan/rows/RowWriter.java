@@ -48,6 +48,7 @@ public final class RowWriter implements VariantSink {
   private final CallsBuilder calls;
   private final HeldPieces pieces;
   private final RowFilters filters;
+  private final QualityCheck quality;
   private final List<Variant> block = new ArrayList<>();
   private final long maxBlockBytes;
   private int line;
@@ -69,17 +70,19 @@ public final class RowWriter implements VariantSink {
     calls = new CallsBuilder(study.lists());
     pieces = new HeldPieces(study.lists(), calls);
     this.filters = filters;
+    quality = new QualityCheck(filters.quality(), study.lists(), context);
     maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
     RowText text = new RowText();
     for (Trait trait : traits) {
-      OutputStream points = filters.writesPoints() ? context.output(pointsFolder(trait)) : null;
+      OutputStream points =
+          filters.writesPoints() ? context.output(pointsFolder(trait.name())) : null;
       parts.add(new Part(trait, filters, tally, text, output, points));
     }
   }
 
   /** A phenotype that is scanned alone may have any name. */
-  private static String pointsFolder(Trait trait) {
-    String name = trait.name().replace('/', '_');
+  public static String pointsFolder(String phenotype) {
+    String name = phenotype.replace('/', '_');
     return POINTS_FOLDER + "/" + (TableOptions.isFolderName(name) ? name : "phenotype");
   }
 
@@ -112,7 +115,20 @@ public final class RowWriter implements VariantSink {
       return;
     }
 
-    hold(new Variant(site(site, end), halved, false, built, calls.takeHaploids(built)));
+    Haploids haploids = calls.takeHaploids(built);
+    QualityCheck.Verdict verdict = quality.judge(built, haploids, halved, filters.minMac());
+    if (verdict == QualityCheck.Verdict.SOUND) {
+      hold(new Variant(site(site, end), halved, false, built, haploids));
+      return;
+    }
+    tooRare += verdict == QualityCheck.Verdict.TOO_RARE ? 1 : 0;
+    blockBytes += built.bytes(); // Its room comes back only with the block's.
+    if (block.isEmpty()) {
+      calls.release();
+      blockBytes = 0;
+    } else if (blockBytes >= maxBlockBytes) {
+      testBlock();
+    }
   }
 
   @Override

@@ -18,7 +18,7 @@ import roost.scan.table.Table;
  * Numbers the table's rows that are genotyped and have every covariate: by their level, and then as
  * the sample lists have them. No phenotype, and no order of files, plays a part.
  */
-final class Slots {
+public final class Slots {
   /** With fewer levels, indicators cost less than an intercept for each. */
   private static final int LEAST_ABSORBED_LEVELS = 5;
 
@@ -28,7 +28,7 @@ final class Slots {
   private final char[] levels;
   private final SampleLists lists;
 
-  Slots(Table table, List<int[]> sampleLists) {
+  public Slots(Table table, List<int[]> sampleLists) {
     covariates = table.covariates();
     chosen = new BitSet(table.rows());
     int[] met = rowsAsMet(sampleLists);
@@ -84,11 +84,11 @@ final class Slots {
   }
 
   /** The table's row for each slot. */
-  int[] rows() {
+  public int[] rows() {
     return rows;
   }
 
-  SampleLists lists() {
+  public SampleLists lists() {
     return lists;
   }
 
@@ -105,6 +105,10 @@ final class Slots {
 
   private int[] rowsOf(int[] slots) {
     return Arrays.stream(slots).map(slot -> rows[slot]).toArray();
+  }
+
+  public RawCovariates covariates(Budget budget, Runnable progress) {
+    return new RawCovariates(design(progress), lists, columns(), budget.design(), budget.ranks());
   }
 
   /** The columns, made orthogonal over all slots. */

@@ -60,8 +60,8 @@ public final class Study {
     this.table = table;
     this.budget = budget;
     lists = slots.lists();
-    design = slots.design(context::progress);
-    covariates = new RawCovariates(design, lists, slots.columns(), budget.design(), budget.ranks());
+    covariates = slots.covariates(budget, context::progress);
+    design = covariates.design();
     rowOfSlot = slots.rows();
     BitSet slotted = new BitSet();
     Arrays.stream(rowOfSlot).forEach(slotted::set);

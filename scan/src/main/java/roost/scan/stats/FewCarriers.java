@@ -1,5 +1,6 @@
 package roost.scan.stats;
 
+import java.util.Arrays;
 import java.util.OptionalDouble;
 
 /** The exact P of a variant with so few carriers that their outcomes can be enumerated. */
@@ -10,9 +11,10 @@ public final class FewCarriers {
   private static final double TIE = 1e-5;
 
   /** Of each number of copies among the carriers who are cases. */
-  private final double[] chances = new double[2 * MOST + 1];
+  private double[] chances = new double[2 * MOST + 1];
 
   private int count;
+  private int most;
   private int observed;
   private double score;
 
@@ -39,7 +41,11 @@ public final class FewCarriers {
     }
     observed += isCase ? step : 0;
     score += step * (isCase ? 1 : -odds) / (1 + odds);
-    for (int sum = 2 * count; sum >= 0; sum--) {
+    most += step;
+    if (most >= chances.length) {
+      chances = Arrays.copyOf(chances, 2 * most); // A sum over a gene may pass two copies.
+    }
+    for (int sum = most; sum >= 0; sum--) {
       chances[sum] = (chances[sum] + (sum < step ? 0 : chances[sum - step] * odds)) / (1 + odds);
     }
     return true;
@@ -53,7 +59,7 @@ public final class FewCarriers {
   /** The chance that it is as far from 0 or further, were it larger by a shift. */
   public double log10P(double shift) {
     double p = 0;
-    for (int sum = 0; sum <= 2 * count; sum++) {
+    for (int sum = 0; sum <= most; sum++) {
       if (Math.abs(sum - observed + score + shift) >= Math.abs(score + shift) - TIE) {
         p += chances[sum];
       }

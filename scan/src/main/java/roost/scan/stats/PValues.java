@@ -7,8 +7,8 @@ import org.apache.commons.numbers.gamma.Erfcx;
  * slower than all the rest of a row, and uses {@link Math}, whose last bit depends on the
  * processor.
  */
-final class PValues {
-  static final double LN_10 = StrictMath.log(10);
+public final class PValues {
+  public static final double LN_10 = StrictMath.log(10);
 
   /** From here on Hill's series is right to ten digits, while t² is under a tenth of it. */
   private static final int MANY_DEGREES = 200;
@@ -21,12 +21,12 @@ final class PValues {
   }
 
   /** Two-sided. */
-  static double log10Normal(double z) {
+  public static double log10Normal(double z) {
     return (StrictMath.log(Erfcx.value(Math.abs(z) / Math.sqrt(2))) - z * z / 2) / LN_10;
   }
 
   /** The z whose two tails have this P, which is below 1. Newton's steps near it from above. */
-  static double normalDeviate(double log10P) {
+  public static double normalDeviate(double log10P) {
     double z = Math.sqrt(-2 * LN_10 * log10P);
     for (double step = z; step > 1e-7 * z; z -= step) {
       double scaled = Erfcx.value(z / Math.sqrt(2));
@@ -37,7 +37,7 @@ final class PValues {
   }
 
   /** Two-sided. */
-  static double log10StudentT(double t, int degreesOfFreedom) {
+  public static double log10StudentT(double t, int degreesOfFreedom) {
     double ratio = t * t / degreesOfFreedom;
     if (degreesOfFreedom >= MANY_DEGREES && ratio < 0.1) {
       return log10Normal(normalDeviate(ratio, degreesOfFreedom));

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,23 @@ public final class Covariates {
                     .formatted(column.name(), MAX_COLUMNS));
       }
     }
+  }
+
+  private Covariates(Covariates table, Map<String, double[]> more, ValueStore store) {
+    rows = table.rows;
+    table.named.forEach(this::add);
+    complete.or(table.complete);
+    more.forEach(
+        (name, all) -> {
+          Values values = Values.of(store, all);
+          complete.and(values.present());
+          add(new Covariate(name, List.of(), values, terms.size()));
+        });
+  }
+
+  /** These, and then some columns of numbers, by their names. */
+  Covariates plus(Map<String, double[]> more, ValueStore store) {
+    return more.isEmpty() ? this : new Covariates(this, more, store);
   }
 
   private void add(Covariate covariate) {

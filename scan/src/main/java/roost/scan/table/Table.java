@@ -200,7 +200,8 @@ public final class Table {
     }
   }
 
-  private Table(Table whole, BitSet tested, ValueStore store) throws BadInputException {
+  private Table(Table whole, BitSet tested, Map<String, double[]> more, ValueStore store)
+      throws BadInputException {
     chosen = whole.chosen;
     options = whole.options;
     room = whole.room;
@@ -208,13 +209,13 @@ public final class Table {
     ids = whole.ids;
     doubts = whole.doubts;
     headers.addAll(whole.headers);
-    covariates = whole.covariates;
+    covariates = whole.covariates.plus(more, store);
     skipped.putAll(whole.skipped);
     counts.putAll(whole.counts);
     notes.addAll(whole.notes);
     addPhenotypes(
         whole.phenotypes.parallelStream()
-            .map(each -> retry(each, tested))
+            .map(each -> retry(each, tested, !more.isEmpty()))
             .map(each -> narrow(each, tested, store)));
     if (options.rankNormal()) {
       notes.add("Linear phenotypes were replaced by the normal quantiles of their ranks");
@@ -230,15 +231,21 @@ public final class Table {
     return new Testable(options.rankNormal() ? adjusted.rankNormalAmong(tested, store) : adjusted);
   }
 
-  private Outcome retry(Phenotype phenotype, BitSet genotyped) {
+  private Outcome retry(Phenotype phenotype, BitSet genotyped, boolean moreCovariates) {
     Column column = phenotype.column();
     if (options.allPhenotypes() && doubts.repeatsIds(column, genotyped, row -> row)) {
       return new Untestable(
           column.name(), "In the rows that have genotypes, it only repeats the ids.");
     }
-    return phenotype.isRecodedAmong(genotyped::get)
-        ? tryPhenotype(column, genotyped::get)
-        : new Testable(phenotype);
+    boolean recoded = phenotype.isRecodedAmong(genotyped::get);
+    if (!recoded && !moreCovariates) {
+      return new Testable(phenotype);
+    }
+    Outcome anew = tryPhenotype(column, row -> !recoded || genotyped.get(row));
+    Predictions predictions = phenotype.predictions();
+    return predictions != null && anew instanceof Testable(Phenotype found)
+        ? new Testable(found.with(predictions))
+        : anew;
   }
 
   /**
@@ -248,6 +255,12 @@ public final class Table {
    * @param scratchFolder takes the values that don't fit in their room
    */
   public Table among(BitSet genotyped, Path scratchFolder) throws IOException {
+    return among(genotyped, Map.of(), scratchFolder);
+  }
+
+  /** The same with more covariates, each by its name and with a value or NaN for every row. */
+  public Table among(BitSet genotyped, Map<String, double[]> more, Path scratchFolder)
+      throws IOException {
     doubts.settle(genotyped);
     BitSet tested = (BitSet) genotyped.clone();
     tested.and(chosen);
@@ -257,7 +270,7 @@ public final class Table {
               .formatted(genotyped.cardinality()));
     }
     try (ValueStore store = new ValueStore(scratchFolder, heapLeft)) {
-      return new Table(this, tested, store);
+      return new Table(this, tested, more, store);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

@@ -1,0 +1,116 @@
+package roost.scan.rows;
+
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import roost.api.TaskContext;
+import roost.scan.sums.Calls;
+import roost.scan.sums.CarrierLister;
+import roost.scan.sums.Listed;
+import roost.scan.sums.SampleLists;
+import roost.scan.text.ByteReader;
+
+/** Joins a variant's pieces into whole calls of ALT. Not thread-safe. */
+public final class WholeCalls {
+  static final int NO_CALL = -1;
+
+  /** A dosage that is further from a whole call has none. */
+  private static final int NEAR = UNITS_PER_COPY / 10;
+
+  /**
+   * One variant. Slots are in order.
+   *
+   * @param lists the sample lists that have it
+   * @param missing their slots that have no call
+   * @param copies of each carrier, 1 or 2. A haploid one has 2
+   * @param alleles the copies of ALT, in which a haploid call counts once
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Joined(BitSet lists, int[] missing, int[] carriers, byte[] copies, int alleles) {}
+
+  private final SampleLists lists;
+  private final CallsBuilder builder;
+  private final QualityCheck quality;
+  private final CarrierLister lister = new CarrierLister();
+
+  public WholeCalls(SampleLists lists, QualityFilters filters, TaskContext context) {
+    this.lists = lists;
+    builder = new CallsBuilder(lists);
+    quality = new QualityCheck(filters, lists, context);
+  }
+
+  static int copiesOf(int units) {
+    int copies = (units + UNITS_PER_COPY / 2) / UNITS_PER_COPY;
+    return Math.abs(units - copies * UNITS_PER_COPY) <= NEAR ? copies : NO_CALL;
+  }
+
+  /** As {@link VariantSink#add}. */
+  public void add(int list, ByteReader piece, boolean flipped) {
+    builder.add(list, piece, flipped);
+  }
+
+  /** Returns the variant of the pieces so far, or null if a filter leaves it out. */
+  public @Nullable Joined endVariant(boolean halved) {
+    Calls calls = builder.build(false);
+    Haploids haploids = builder.takeHaploids(calls);
+    boolean sound = quality.judge(calls, haploids, halved, 0) == QualityCheck.Verdict.SOUND;
+    Joined joined = sound ? whole(calls, haploids, halved) : null;
+    builder.release();
+    return joined;
+  }
+
+  private Joined whole(Calls calls, @Nullable Haploids haploids, boolean halved) {
+    Listed alt = ofAlt(calls);
+    int[] carriers = new int[alt.size()];
+    byte[] copies = new byte[alt.size()];
+    IntStream.Builder vague = IntStream.builder();
+    int count = 0;
+    int alleles = 0;
+    for (int i = alt.from(); i < alt.to(); i++) {
+      int slot = alt.slots()[i];
+      int own = copiesOf(alt.units()[i]);
+      if (own == NO_CALL) {
+        vague.add(slot);
+      } else if (own > 0) {
+        carriers[count] = slot;
+        copies[count++] = (byte) own;
+        alleles += halved || (haploids != null && haploids.has(slot)) ? 1 : own;
+      }
+    }
+    return new Joined(
+        calls.lists(),
+        merged(calls.missing().toArray(), vague.build().toArray()),
+        Arrays.copyOf(carriers, count),
+        Arrays.copyOf(copies, count),
+        alleles);
+  }
+
+  private static int[] merged(int[] first, int[] second) {
+    return second.length == 0
+        ? first
+        : IntStream.concat(Arrays.stream(first), Arrays.stream(second))
+            .sorted()
+            .distinct()
+            .toArray();
+  }
+
+  private Listed ofAlt(Calls calls) {
+    Listed counted = lister.of(calls.carriers());
+    if (!calls.countsRef()) {
+      return counted;
+    }
+    int[] slots = calls.calledSlots(lists).stream().toArray();
+    char[] units = new char[slots.length];
+    for (int i = 0, next = counted.from(); i < slots.length; i++) {
+      while (next < counted.to() && counted.slots()[next] < slots[i]) {
+        next++;
+      }
+      boolean hasRef = next < counted.to() && counted.slots()[next] == slots[i];
+      units[i] = (char) (2 * UNITS_PER_COPY - (hasRef ? counted.units()[next] : 0));
+    }
+    return new Listed(slots, units, 0, slots.length);
+  }
+}

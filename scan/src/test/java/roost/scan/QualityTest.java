@@ -1,0 +1,99 @@
+package roost.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import roost.scan.stats.HardyWeinberg;
+
+/** --hwe, --min-info, and the summary's inflation. */
+class QualityTest extends ScanFixture {
+  @Test
+  void hardyWeinbergIsTheExactTest() {
+    // Of six samples with six copies, 0, 2, 4 and 6 are heterozygous in 5, 90, 120 and 16 of 231.
+    assertThat(HardyWeinberg.p(3, 0, 3)).isCloseTo(5 / 231.0, within(1e-12));
+    assertThat(HardyWeinberg.p(0, 6, 0)).isCloseTo(21 / 231.0, within(1e-12));
+    assertThat(HardyWeinberg.p(1, 4, 1)).isEqualTo(1);
+    assertThat(HardyWeinberg.p(0, 0, 0)).isEqualTo(1);
+    assertThat(HardyWeinberg.p(125_000, 250_000, 125_000)).isCloseTo(1, within(0.01));
+    assertThat(HardyWeinberg.p(250_000, 0, 250_000)).isZero();
+  }
+
+  @Test
+  void hweJudgesOnlyDiploidCalls() throws IOException {
+    records(
+        record(1, "GT 0/0 0/0 0/0 1/1 1/1 1/1"),
+        record(2, "GT 0/1 0/1 0/1 0/1 0/1 0/1"),
+        record(3, "GT 0/1 0/1 0/0 1/1 0/1 0/1"),
+        "X 4 . A C . . . GT 0 0 0 1 1 1/1",
+        "MT 5 . A C . . . GT 0/0 0/0 0/0 1/1 1/1 1/1");
+    flags += " --hwe 0.05";
+    assertThat(firstColumns(2)).containsExactly("1 2", "1 3", "X 4", "MT 5");
+    assertThat(counted("Variants left out by --hwe")).isEqualTo(1);
+  }
+
+  @Test
+  void aVariantThatIsAlsoTooRareIsCountedAsThatInEveryPiece() throws IOException {
+    records(
+        IntStream.range(1, 60)
+            .mapToObj(
+                i ->
+                    record(
+                        i,
+                        i % 2 == 0 ? "GT 1/1 0/0 0/0 0/0 0/0 0/0" : "GT 0/1 0/1 0/0 1/1 0/1 0/0"))
+            .toArray(String[]::new));
+    flags += " --hwe 0.2 --min-mac 3";
+    assertThat(counted("Variants left out by --hwe")).isZero();
+    assertThat(counted("Rows left out by --min-mac")).isEqualTo(29);
+  }
+
+  @Test
+  void minInfoLeavesOutVagueDosages() throws IOException {
+    records(record(1, "DS 0.9 1 1.1 1 0.8 1.2"), record(2, "DS 0 1 2 1 0.1 1.9"));
+    flags += " --min-info 0.3";
+    assertThatThrownBy(this::run).hasMessageContaining("give --dosage DS");
+    flags += " --dosage DS";
+    assertThat(firstColumns(2)).containsExactly("1 2");
+    assertThat(counted("Variants left out by --min-info")).isEqualTo(1);
+    records(record(1, "DS 0.9 1 1.1 1 0.8 1.2"));
+    assertFails("leave none of the 1 variants");
+  }
+
+  @Test
+  void theSummaryGivesTheMedianInflationAndWarnsOfAHighOne() throws IOException {
+    Random random = new Random(1);
+    // Twins have one genotype and one phenotype, which doubles every chi-squared.
+    for (int alike = 1; alike <= 2; alike++) {
+      int size = alike;
+      double[] y = random.doubles(120).toArray();
+      table = "IID Y\n" + each(i -> "S%d %s".formatted(i, y[i / size]), "\n") + "\n";
+      String[] records = new String[800];
+      for (int at = 0; at < records.length; at++) {
+        int[] g = random.ints(120, 0, 2).toArray();
+        records[at] = record(at + 1, "GT " + each(i -> "0/" + g[i / size], " "));
+      }
+      file("a.vcf", vcf(each(i -> "S" + i, " "), records));
+      MemoryJob job = run(new MemoryJob.Plan(1 << 14, 2, 3));
+      double[] squares =
+          Scans.rows(job.table("")).stream()
+              .mapToDouble(row -> Math.pow(Scans.number(row, Scans.STATISTIC), 2))
+              .sorted()
+              .toArray();
+      double lambda = squares[squares.length / 2] / 0.4549;
+      assertThat(job.counters().get("Y: inflation in thousandths") / 1000.0)
+          .isCloseTo(lambda, within(0.05 * lambda));
+      assertThat(job.summary().contains("are inflated by")).isEqualTo(alike == 2);
+      assertThat(job.summary()).isEqualTo(run(MemoryJob.Plan.SIMPLE).summary());
+    }
+  }
+
+  private static String each(IntFunction<String> cell, String between) {
+    return IntStream.range(0, 120).mapToObj(cell).collect(Collectors.joining(between));
+  }
+}
