@@ -16,6 +16,7 @@ import roost.cli.files.FsckCommand;
 import roost.cli.files.GetCommand;
 import roost.cli.files.LocateCommand;
 import roost.cli.files.LsCommand;
+import roost.cli.files.Md5sumCommand;
 import roost.cli.files.MvCommand;
 import roost.cli.files.PutCommand;
 import roost.cli.files.RestoreCommand;
@@ -61,6 +62,7 @@ final class Subcommands {
           "export",
           "s3",
           "ls",
+          "md5sum",
           "du",
           "df",
           "rm",
@@ -111,6 +113,7 @@ final class Subcommands {
       case "s3" -> S3Command.class;
       case "ls" -> LsCommand.class;
       case "rm" -> RmCommand.class;
+      case "md5sum" -> Md5sumCommand.class;
       case "du" -> DuCommand.class;
       case "df" -> DfCommand.class;
       case "trash" -> TrashCommand.class;

@@ -1,10 +1,12 @@
 package roost.client;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -20,10 +22,12 @@ import roost.client.tree.TreeGet;
 import roost.client.tree.TreeImport;
 import roost.client.tree.TreePut;
 import roost.client.write.BlockWriter;
+import roost.client.write.Description;
 import roost.client.write.NewFile;
 import roost.client.write.StreamUpload;
 import roost.folders.WorkerFolder;
 import roost.throttle.Throttle;
+import roost.wire.Checksums;
 import roost.wire.MetaClient;
 import roost.wire.RackBudget;
 import roost.wire.RoostException;
@@ -36,6 +40,7 @@ import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Health;
 import roost.wire.proto.Move;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.Replaces;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.Totals;
@@ -105,7 +110,7 @@ public final class RoostClient implements AutoCloseable {
     return open(file.getEntry().getData(), file.getLocationsList(), meter);
   }
 
-  private RoostInputStream open(FileData data, List<GroupLocation> locations, ReadMeter meter) {
+  RoostInputStream open(FileData data, List<GroupLocation> locations, ReadMeter meter) {
     return new RoostInputStream(data, new ReadScope(reader, locations, meter, data, false));
   }
 
@@ -128,7 +133,13 @@ public final class RoostClient implements AutoCloseable {
    * file goes to the {@link #trash}, unless it is empty, and the new one appears.
    */
   public RoostOutputStream create(String path, Replaces replaces) throws IOException {
-    return new NewFile(namespace, writer, RoostPaths.normalize(path), replaces);
+    NamedFile.Builder name = NamedFile.newBuilder().setPath(RoostPaths.normalize(path));
+    return create(name.setReplaces(replaces).build(), Description.md5());
+  }
+
+  /** The same, for callers that speak the protocol. The path must be normalized. */
+  public RoostOutputStream create(NamedFile name, Description description) {
+    return new NewFile(namespace, writer, name, description);
   }
 
   /** Saves a stream as a new file, or nothing if reading it fails. */
@@ -188,6 +199,20 @@ public final class RoostClient implements AutoCloseable {
 
   public FileStatus stat(String path) throws IOException {
     return status(namespace.stat(RoostPaths.normalize(path)).getEntry());
+  }
+
+  /**
+   * A file's MD5, in hex. If none is stored, this reads the file, and stores the result if the
+   * caller may change the file.
+   */
+  public String md5(String path) throws IOException {
+    StatReply file = namespace.statFile(RoostPaths.normalize(path));
+    ByteString md5 = Checksums.knownMd5(file.getEntry().getData());
+    if (md5.isEmpty()) {
+      md5 = LaterMd5.read(this, file.getEntry(), file.getLocationsList());
+      LaterMd5.store(this, file.getEntry(), md5);
+    }
+    return HexFormat.of().formatHex(md5.toByteArray());
   }
 
   public boolean exists(String path) throws IOException {
@@ -339,6 +364,7 @@ public final class RoostClient implements AutoCloseable {
         entry.getFolder(),
         entry.getData().getSize(),
         entry.getOwner(),
-        entry.getSavedMillis());
+        entry.getSavedMillis(),
+        FileChecksums.of(entry.getData()));
   }
 }

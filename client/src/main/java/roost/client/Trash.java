@@ -39,7 +39,9 @@ public final class Trash {
     do {
       RemovedPage page = meta.call(MetaMethods.REMOVED, request.build());
       for (Removed removed : page.getRemovedList()) {
-        visitor.visit(removed);
+        if (!removed.getUnlisted()) {
+          visitor.visit(removed);
+        }
       }
       request.setFromId(page.getNextId());
     } while (request.getFromId() != 0);

@@ -30,8 +30,10 @@ import roost.client.RoostInputStream;
 import roost.client.cluster.Namespace;
 import roost.client.cluster.RoostPaths;
 import roost.wire.RoostException;
+import roost.wire.proto.Command;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Remove;
 import roost.wire.proto.Replaces;
 import roost.wire.proto.Totals;
 
@@ -206,7 +208,10 @@ public final class RoostFileSystem extends FileSystem {
 
   private boolean remove(String path, boolean recursive) throws IOException {
     try {
-      client().remove(path, recursive);
+      // A committer removes its empty _temporary after every write.
+      Remove.Builder remove = Remove.newBuilder().setPath(path).setRecursive(recursive);
+      remove.setToTrash(true).setUnlistedIfNoFiles(true);
+      client().meta().mutate(Command.newBuilder().setRemove(remove));
       return true;
     } catch (RoostException e) {
       if (e.code() == ErrorCode.NOT_FOUND) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringTokenizer;
 import roost.wire.RoostException;
+import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NamedFile;
@@ -20,6 +21,8 @@ public final class EntryLimits {
 
   private static final int MOST_PURGED_PARTS = 1000;
 
+  private static final int MOST_DESCRIPTION_BYTES = 8 << 10;
+
   private record Name(int folder, String name) {}
 
   private EntryLimits() {}
@@ -32,9 +35,26 @@ public final class EntryLimits {
     for (TaskResult result : command.getRecordResults().getResultsList()) {
       checkNames("One task", List.of(), result.getFilesList());
     }
+    checkDescriptions(command);
     if (command.getPurge().getPartsCount() > MOST_PURGED_PARTS) {
       throw new RoostException(
           ErrorCode.INVALID, "One purge may name " + MOST_PURGED_PARTS + " removals at most");
+    }
+  }
+
+  private static void checkDescriptions(Command.Builder command) throws RoostException {
+    ChangeObject change = command.getChangeObject();
+    int largest =
+        change.getDescribe().getSerializedSize()
+            + change.getBeginUpload().getSerializedSize()
+            + change.getCompleteUpload().getFacts().getSerializedSize();
+    for (NamedFile file : command.getCreateFiles().getFilesList()) {
+      largest = Math.max(largest, file.getData().getFacts().getSerializedSize());
+    }
+    if (largest > MOST_DESCRIPTION_BYTES) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "A file's headers and metadata may have " + MOST_DESCRIPTION_BYTES + " bytes at most");
     }
   }
 

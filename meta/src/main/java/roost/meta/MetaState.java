@@ -1,6 +1,7 @@
 package roost.meta;
 
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.StateMachine;
@@ -24,6 +25,8 @@ import roost.meta.namespace.Reaper;
 import roost.meta.namespace.TrashClock;
 import roost.meta.namespace.TrashGiving;
 import roost.meta.namespace.Tree;
+import roost.meta.objects.ObjectChanges;
+import roost.meta.objects.Uploads;
 import roost.meta.stored.ClusterRecord;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
@@ -33,6 +36,7 @@ import roost.wire.proto.CreateFiles;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Horizon;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
 import roost.wire.proto.Upkeep;
 
@@ -186,6 +190,8 @@ public final class MetaState implements StateMachine {
           new Namespace(store, index, Tree.ROOT, actor)
               .chown(FilePath.parse(command.getChown().getPath()), command.getChown().getOwner());
       case MOVE -> new Pins(store, index, actor).move(command.getMove());
+      case CHANGE_OBJECT ->
+          new ObjectChanges(store, index, actor, blocks).apply(command.getChangeObject(), reply);
       case OPEN_BLOCK -> reply.setOpenedBlock(Openings.apply(command, topology, groups));
       case REGISTER_WORKER ->
           reply.setRegistration(
@@ -251,9 +257,10 @@ public final class MetaState implements StateMachine {
       throw new RoostException(
           ErrorCode.DENIED, "A task saves files only for a running job. Nothing was changed");
     }
-    Pins.removeReplaced(store, index, sender, request.getFilesList());
-    new Namespace(store, index, Tree.ROOT, actor)
-        .create(request.getFoldersList(), request.getFilesList());
+    List<NamedFile> whole =
+        new Uploads(store, index, sender, blocks).takeParts(request.getFilesList());
+    Pins.removeReplaced(store, index, sender, whole);
+    new Namespace(store, index, Tree.ROOT, actor).create(request.getFoldersList(), whole);
     blocks.commit(request.getFilesList());
   }
 

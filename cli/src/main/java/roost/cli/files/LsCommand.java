@@ -33,7 +33,7 @@ public final class LsCommand implements Callable<Integer> {
 
   @Option(
       names = "--json",
-      description = "One object a line: path, type, size; with -l owner, time.")
+      description = "One object a line: path, type, size; with -l owner, time, crc32c, md5.")
   boolean json;
 
   @Parameters(index = "0", paramLabel = "PATH", description = "A folder or a file.")
@@ -64,6 +64,8 @@ public final class LsCommand implements Callable<Integer> {
     if (detailed) {
       json.name("owner").value(entry.owner().isEmpty() ? null : entry.owner());
       json.name("time").value(Times.of(entry.savedMillis()));
+      json.name("crc32c").value(entry.checksums().crc32c());
+      json.name("md5").value(entry.checksums().md5());
     }
     json.endObject();
   }

@@ -70,7 +70,7 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
     List<String> folders = new ArrayList<>();
     List<LocalFile> copied = new ArrayList<>();
     List<Draft> drafts = new ArrayList<>();
-    try (Lane lane = batch.lane(heads.get(run.worker()))) {
+    try (Lane lane = batch.lane(heads.get(run.worker())).withMd5()) {
       for (LocalFile file : run.files()) {
         if (file.folder()) {
           folders.add(file.target());

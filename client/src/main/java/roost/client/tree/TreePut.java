@@ -142,7 +142,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       throws IOException {
     namespace.checkFree(path);
     try (Batch batch = writer.batch();
-        Lane lane = batch.lane(null)) {
+        Lane lane = batch.lane(null).withMd5()) {
       Loader.copy(source, lane, Long.MAX_VALUE, progress);
       if (file != null) {
         Loader.checkUnchanged(file);

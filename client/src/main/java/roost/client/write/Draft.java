@@ -1,7 +1,9 @@
 package roost.client.write;
 
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import roost.wire.Checksums;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
@@ -17,6 +19,11 @@ public final class Draft {
   private long offset;
   private long length;
 
+  /** Of all the file's bytes, synced or not. */
+  void setChecksums(int crc32c, ByteString md5) {
+    data.setCrc32C(crc32c).setMd5(md5);
+  }
+
   /** Adds a frame that the receipt covers. */
   void append(WriteReceipt receipt, long frameOffset, long frameLength) {
     append(receipt.getBlock(), frameOffset, frameLength);
@@ -28,6 +35,7 @@ public final class Draft {
     piece.getExtentsList().forEach(this::append);
     piece.getReceiptsList().forEach(this::keep);
     strays.addAll(piece.getStraysList());
+    data.setCrc32C(Checksums.join(data.getCrc32C(), piece.getCrc32C(), piece.getSize()));
   }
 
   void add(StrayCopy stray) {

@@ -1,11 +1,15 @@
 package roost.client.write;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import roost.wire.Checksums;
 import roost.wire.proto.StrayCopy;
 import roost.wire.proto.WorkerInfo;
 
@@ -16,6 +20,8 @@ import roost.wire.proto.WorkerInfo;
  */
 public final class Lane implements WritableByteChannel {
   private final Window window;
+  private final CRC32C crc = new CRC32C();
+  private @Nullable MessageDigest md5;
   private Draft file = new Draft();
   private @Nullable FramePage page;
   private @Nullable ByteBuffer frame;
@@ -29,6 +35,12 @@ public final class Lane implements WritableByteChannel {
   public static void startTogether(List<Lane> lanes) throws IOException {
     List<Window> others = lanes.stream().skip(1).map(lane -> lane.window).toList();
     lanes.get(0).window.shareGroupWith(others);
+  }
+
+  /** For a new lane that will write whole files, and so can give each its MD5. */
+  public Lane withMd5() {
+    md5 = Checksums.md5();
+    return this;
   }
 
   /**
@@ -69,6 +81,9 @@ public final class Lane implements WritableByteChannel {
   public Draft endFile() {
     endFrame();
     Draft ended = file;
+    ended.setChecksums(
+        (int) crc.getValue(), md5 == null ? ByteString.EMPTY : ByteString.copyFrom(md5.digest()));
+    crc.reset();
     file = new Draft();
     return ended;
   }
@@ -98,6 +113,10 @@ public final class Lane implements WritableByteChannel {
 
   private void endFrame() {
     if (page != null && frame != null && frame.position() > 0) {
+      crc.update(frame.slice(0, frame.position()));
+      if (md5 != null) {
+        md5.update(frame.slice(0, frame.position()));
+      }
       page.closeFrame(file, frame.position());
     }
     frame = null;

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import roost.client.RoostOutputStream;
 import roost.client.cluster.Namespace;
-import roost.wire.proto.Replaces;
+import roost.wire.proto.NamedFile;
 
 /** A file that its close commits. It stays in memory while it is small, and then gets a lane. */
 public final class NewFile extends RoostOutputStream {
@@ -28,16 +28,18 @@ public final class NewFile extends RoostOutputStream {
   private final Namespace namespace;
   private final BlockWriter writer;
   private final String path;
-  private final Replaces replaces;
+  private final NamedFile name;
+  private final Description description;
   private final ByteArrayOutputStream start = new ByteArrayOutputStream();
   private @Nullable Streaming streaming;
   private State state = State.OPEN;
 
-  public NewFile(Namespace namespace, BlockWriter writer, String path, Replaces replaces) {
+  public NewFile(Namespace namespace, BlockWriter writer, NamedFile name, Description description) {
     this.namespace = namespace;
     this.writer = writer;
-    this.path = path;
-    this.replaces = replaces;
+    this.path = name.getPath();
+    this.name = name;
+    this.description = description;
   }
 
   @Override
@@ -47,6 +49,7 @@ public final class NewFile extends RoostOutputStream {
     }
     // Stays so if anything is thrown.
     state = State.FAILED;
+    description.update(bytes, offset, length);
     if (streaming == null && length <= SmallFiles.LARGEST_BYTES - start.size()) {
       start.write(bytes, offset, length);
     } else {
@@ -76,12 +79,13 @@ public final class NewFile extends RoostOutputStream {
     // Stays so if anything is thrown.
     state = State.CLOSE_FAILED;
     try {
+      NamedFile described = name.toBuilder().setData(description.finish()).build();
       if (streaming == null) {
-        writer.smallFiles.save(path, replaces, start.toByteArray());
+        writer.smallFiles.save(described, start.toByteArray());
       } else {
         streaming
             .batch()
-            .save(streaming.lane(), path, file -> file.toBuilder().setReplaces(replaces).build());
+            .save(streaming.lane(), path, file -> file.toBuilder().mergeFrom(described).build());
       }
       state = State.ENDED;
     } finally {
@@ -104,7 +108,9 @@ public final class NewFile extends RoostOutputStream {
 
   private Lane lane() throws IOException {
     if (streaming == null) {
-      namespace.checkFree(path, replaces);
+      if (!name.hasPart()) {
+        namespace.checkFree(path, name.getReplaces());
+      }
       Batch batch = writer.batch();
       streaming = new Streaming(batch, batch.lane(null));
       streaming.lane().write(ByteBuffer.wrap(start.toByteArray()));

@@ -13,7 +13,6 @@ import roost.wire.RoostException;
 import roost.wire.Threads;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NamedFile;
-import roost.wire.proto.Replaces;
 
 /**
  * Lets small files that are closed at the same time share a sync and a commit. A close waits for
@@ -25,8 +24,11 @@ final class SmallFiles {
   private static final int MOST_FLIGHTS = 6;
   private static final int FILES_PER_FLIGHT = 128;
 
-  private record Closing(
-      String path, Replaces replaces, ByteBuffer content, CompletableFuture<String> saved) {}
+  private record Closing(NamedFile described, ByteBuffer content, CompletableFuture<String> saved) {
+    String path() {
+      return described.getPath();
+    }
+  }
 
   private final BlockWriter writer;
   private final HedgedWrite hedged = new HedgedWrite();
@@ -40,8 +42,8 @@ final class SmallFiles {
     this.writer = writer;
   }
 
-  void save(String path, Replaces replaces, byte[] content) throws IOException {
-    Closing file = new Closing(path, replaces, ByteBuffer.wrap(content), new CompletableFuture<>());
+  void save(NamedFile described, byte[] content) throws IOException {
+    Closing file = new Closing(described, ByteBuffer.wrap(content), new CompletableFuture<>());
     synchronized (this) {
       waiting.addLast(file);
       if (flights < MOST_FLIGHTS) {
@@ -55,11 +57,12 @@ final class SmallFiles {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new RoostException(
-          ErrorCode.OUTCOME_UNKNOWN, "Interrupted while closing " + path + ", which may be saved");
+          ErrorCode.OUTCOME_UNKNOWN,
+          "Interrupted while closing " + file.path() + ", which may be saved");
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RoostException failure
           ? new RoostException(failure.code(), failure.failure().getMessage(), failure)
-          : new IOException("Cannot save " + path + ": " + e.getCause(), e.getCause());
+          : new IOException("Cannot save " + file.path() + ": " + e.getCause(), e.getCause());
     }
   }
 
@@ -87,7 +90,7 @@ final class SmallFiles {
     List<NamedFile> synced = new ArrayList<>();
     for (int i = 0; i < files.size(); i++) {
       Closing file = files.get(i);
-      synced.add(drafts.get(i).named(file.path()).toBuilder().setReplaces(file.replaces()).build());
+      synced.add(drafts.get(i).named(file.path()).toBuilder().mergeFrom(file.described()).build());
     }
     return synced;
   }
@@ -100,6 +103,7 @@ final class SmallFiles {
       boolean badName =
           e instanceof RoostException refusal
               && (refusal.code() == ErrorCode.ALREADY_EXISTS
+                  || refusal.code() == ErrorCode.NOT_FOUND
                   || refusal.code() == ErrorCode.INVALID
                   || refusal.code() == ErrorCode.DENIED);
       if (badName && files.size() > 1) {

@@ -7,6 +7,7 @@ import roost.consensus.Transaction;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
 import roost.meta.tables.Values;
+import roost.wire.Checksums;
 import roost.wire.Layout;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -121,10 +122,7 @@ final class Pieces {
   }
 
   private static void append(NamedFile file, FileData.Builder to) {
-    FileData data = file.getData();
-    to.setSize(to.getSize() + data.getSize())
-        .addAllExtents(data.getExtentsList())
-        .addAllStrays(data.getStraysList());
+    Checksums.append(file.getData(), to);
   }
 
   private List<NamedFile> filesOf(int task) throws RoostException {

@@ -78,7 +78,7 @@ public final class Pins {
     FilePath path = actor.parse(request.getPath());
     if (request.getToTrash()) {
       names.requireRemovable(path, path, request.getRecursive());
-      trash.add(path);
+      trash.add(path, request.getUnlistedIfNoFiles());
     } else {
       names.requirePurgeable(path, path, request.getRecursive());
       if (actor.format() == 1) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.meta.stored.Departure;
@@ -19,6 +20,7 @@ import roost.meta.tables.Table;
 import roost.wire.RoostException;
 import roost.wire.access.Credential;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FolderKind;
 import roost.wire.proto.NamedFile;
 
 /**
@@ -62,12 +64,30 @@ public final class Namespace {
   /** Makes missing parents, and accepts folders that exist. Paths start at this one's root. */
   public void create(List<String> folders, List<NamedFile> files) throws RoostException {
     for (String folder : folders) {
-      makeFolder(parseNew(folder));
+      makeFolder(parseNew(folder), FolderKind.PLAIN);
     }
     for (NamedFile file : files) {
-      link(parseNew(file.getPath()), actor.newLink().setFile(file.getData()));
+      FolderKind parents = file.getImpliesFolders() ? FolderKind.IMPLIED : FolderKind.PLAIN;
+      link(parseNew(file.getPath()), actor.newLink().setFile(file.getData()), parents);
     }
     totals.save();
+  }
+
+  /** Makes a folder that S3 clients see as an object. A PLAIN one that exists stays as it is. */
+  public void markFolder(FilePath path) throws RoostException {
+    makeFolder(path, FolderKind.IMPLIED);
+    Place place = find(path);
+    if (place.link.getKind() == FolderKind.IMPLIED) {
+      store.put(
+          place.key(), place.link.toBuilder().setKind(FolderKind.MARKED).build().toByteArray());
+    }
+  }
+
+  /** Changes what is stored with an entry, but not its target's bytes, its owner or its age. */
+  public void amend(FilePath path, UnaryOperator<Link.Builder> change) throws RoostException {
+    requireOwn(path, "change " + path);
+    Place place = find(path);
+    store.put(place.key(), change.apply(place.link.toBuilder()).build().toByteArray());
   }
 
   /** Fails with ALREADY_EXISTS unless an entry could be made at this path. Changes nothing. */
@@ -239,7 +259,7 @@ public final class Namespace {
   }
 
   void put(FilePath path, Link.Builder link) throws RoostException {
-    link(path, link);
+    link(path, link, FolderKind.PLAIN);
     if (link.hasFolder() && link.getRemoval().hasFolder()) {
       totals.noteRemoval(link.getFolder(), index);
     }
@@ -297,7 +317,7 @@ public final class Namespace {
     }
   }
 
-  private long makeFolder(FilePath path) throws RoostException {
+  private long makeFolder(FilePath path, FolderKind kind) throws RoostException {
     totals.saveIfMuch();
     if (knownFolders.size() > MOST_KNOWN_FOLDERS) {
       knownFolders.clear();
@@ -308,7 +328,7 @@ public final class Namespace {
       folder =
           knownFolders.computeIfAbsent(
               new Name(parent.getFolder(), path.names().get(depth)),
-              next -> descendOrMake(parent, next.name));
+              next -> descendOrMake(parent, next.name, kind));
       if (folder.hasFile()) {
         throw fileInTheWay(path.prefix(depth + 1));
       }
@@ -316,18 +336,20 @@ public final class Namespace {
     return folder.getFolder();
   }
 
-  private Link descendOrMake(Link parent, String name) {
+  private Link descendOrMake(Link parent, String name, FolderKind kind) {
     Link link = descend(parent, name);
     return link != null
         ? link
-        : add(key(parent.getFolder(), name), actor.newLink().setFolder(newHiddenFolder()));
+        : add(
+            key(parent.getFolder(), name),
+            actor.newLink().setFolder(newHiddenFolder()).setKind(kind));
   }
 
-  private void link(FilePath path, Link.Builder target) throws RoostException {
+  private void link(FilePath path, Link.Builder target, FolderKind parents) throws RoostException {
     if (path.isRoot()) {
       throw exists(path);
     }
-    byte[] key = key(makeFolder(path.parent()), path.name());
+    byte[] key = key(makeFolder(path.parent(), parents), path.name());
     if (store.get(key) != null) {
       throw exists(path);
     }

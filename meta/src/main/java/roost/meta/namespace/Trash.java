@@ -50,11 +50,12 @@ public final class Trash {
     return new FilePath(place);
   }
 
-  public void add(FilePath path) throws RoostException {
+  public void add(FilePath path, boolean unlistedIfNoFiles) throws RoostException {
     Removal.Builder removal =
         Removal.newBuilder()
             .setPath(path.toString())
             .setBy(actor.owner())
+            .setUnlistedIfNoFiles(unlistedIfNoFiles)
             .setMillis(actor.millis());
     if (!actor.legacy()) {
       removal

@@ -84,6 +84,10 @@ public final class TrashListing {
                   .setRemovedBy(removal.getBy())
                   .setFolder(link.hasFolder());
           FolderTotals.of(view, link).ifPresent(removed::setTotals);
+          removed.setUnlisted(
+              removal.getUnlistedIfNoFiles()
+                  && removed.hasTotals()
+                  && removed.getTotals().getFiles() == 0);
           bytes += removed.build().getSerializedSize();
         }
       }

@@ -127,8 +127,17 @@ public final class Tree {
   }
 
   boolean isEmpty(long folder) {
+    return countUpTo(1, folder) == 0;
+  }
+
+  /** The number of a folder's own entries, or {@code most} if it has more. */
+  public int countUpTo(int most, long folder) {
     try (Children children = children(folder, FIRST_NAME)) {
-      return children.next() == null;
+      int count = 0;
+      while (count < most && children.next() != null) {
+        count++;
+      }
+      return count;
     }
   }
 

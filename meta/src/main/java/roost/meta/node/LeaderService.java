@@ -122,7 +122,11 @@ final class LeaderService {
       complete.getRelocateBuilder().setBlockHorizon(floor.getLeast().getBlock());
     }
     Reply reply = inTurn(current, complete.setFloor(floor), bulkOf(command));
-    if ((command.hasCreateFiles() || command.hasSubmitJob()) && !reply.hasFailure()) {
+    boolean saves =
+        command.hasCreateFiles()
+            || command.hasSubmitJob()
+            || command.getChangeObject().hasCompleteUpload();
+    if (saves && !reply.hasFailure()) {
       current.awaitWitness();
     }
     return reply;

@@ -163,6 +163,7 @@ final class ReadService {
         Entry.newBuilder()
             .setPath(path)
             .setFolder(link.hasFolder())
+            .setKind(link.getKind())
             .setOwner(link.getOwner())
             .setSavedMillis(link.getSavedMillis());
     if (link.hasFile()) {

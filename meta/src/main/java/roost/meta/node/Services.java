@@ -35,6 +35,7 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
     new LeaderService(leadership, proposer, state, config.deleteDelay()).serveOn(server);
     new StatusService(leadership, log, state).serveOn(server);
     new ReadService(log, leadership::withHints).serveOn(server);
+    new UploadService(log).serveOn(server);
     new StandingService(log, config.security()).serveOn(server);
     new UpgradeService(leadership, proposer, config.addressesByName(), rpc).serveOn(server);
     scheduler =

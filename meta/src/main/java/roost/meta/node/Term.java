@@ -339,6 +339,7 @@ final class Term implements AutoCloseable {
   }
 
   private boolean collectTrash() throws RoostException, InterruptedException {
+    UploadService.abortAbandoned(proposer);
     OptionalLong held = stuckJobBytes.getAndSet(OptionalLong.empty());
     Shortage shortage =
         call(

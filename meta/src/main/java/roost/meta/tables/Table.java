@@ -31,6 +31,10 @@ public enum Table {
   TRASH_CLOCK('Y'),
   /** There while the space of purged removals is awaited. */
   TRASH_GIVING('y'),
+  /** Upload id to OpenUpload. */
+  UPLOADS('u'),
+  /** Upload id and a part's number, to Link. */
+  PARTS('p'),
   /** Name to WorkerRecord. */
   WORKERS('W'),
   /** Group id to GroupRecord. */

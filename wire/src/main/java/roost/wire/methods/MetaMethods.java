@@ -16,6 +16,8 @@ import roost.wire.proto.Manifest;
 import roost.wire.proto.ManifestRequest;
 import roost.wire.proto.Objections;
 import roost.wire.proto.Occupants;
+import roost.wire.proto.PartList;
+import roost.wire.proto.PartsRequest;
 import roost.wire.proto.Paths;
 import roost.wire.proto.PeersRequest;
 import roost.wire.proto.RemovedPage;
@@ -25,6 +27,8 @@ import roost.wire.proto.RoomReply;
 import roost.wire.proto.RoomRequest;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
+import roost.wire.proto.UploadPage;
+import roost.wire.proto.UploadsRequest;
 import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerNames;
 import roost.wire.rpc.Method;
@@ -89,6 +93,12 @@ public final class MetaMethods {
   /** Leader only. The reply has only the reading that dates a command. */
   public static final Method<Empty, Reply> LOG_CLOCK =
       new Method<>(33, Role.TASK, Empty::parser, Reply::parser);
+
+  public static final Method<UploadsRequest, UploadPage> UPLOADS =
+      new Method<>(157, Role.ANALYST, UploadsRequest::parser, UploadPage::parser);
+
+  public static final Method<PartsRequest, PartList> PARTS =
+      new Method<>(158, Role.ANALYST, PartsRequest::parser, PartList::parser);
 
   private MetaMethods() {}
 }

@@ -1,0 +1,55 @@
+package roost.cli.files;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import roost.cli.Connection;
+import roost.client.FileStatus;
+import roost.client.Listing;
+import roost.client.RoostClient;
+import roost.client.cluster.RoostPaths;
+
+/** {@code roost md5sum}. */
+@Command(
+    name = "md5sum",
+    description = {
+      "Print the MD5 of a file, or of each file below a folder, for `md5sum -c` to check a copy.",
+      "A file without a stored MD5, such as a job's output, is read the first time."
+    },
+    footer = {"%nExample:", "  roost md5sum /results | (cd /mnt/offsite/results && md5sum -c)"})
+public final class Md5sumCommand implements Callable<Integer> {
+  @Mixin Connection connection = new Connection();
+
+  @Parameters(index = "0", paramLabel = "PATH", description = "A folder or a file.")
+  String path = "";
+
+  @Override
+  public Integer call() throws IOException {
+    String top = RoostPaths.normalize(path);
+    try (RoostClient client = connection.open();
+        Listing listing = client.list(top, true)) {
+      return Stdout.lines(
+          out -> {
+            for (FileStatus file = listing.next(); file != null; file = listing.next()) {
+              if (!file.folder()) {
+                String md5 = file.checksums().md5();
+                String from = file.path().equals(top) ? RoostPaths.parent(top) : top;
+                out.text(
+                    line(
+                        md5 == null ? client.md5(file.path()) : md5,
+                        RoostPaths.below(from, file.path())));
+                out.endLine();
+              }
+            }
+          });
+    }
+  }
+
+  /** With md5sum's own escapes, which a backslash at the start announces. */
+  private static String line(String md5, String name) {
+    String escaped = name.replace("\\", "\\\\").replace("\n", "\\n").replace("\r", "\\r");
+    return (escaped.equals(name) ? "" : "\\") + md5 + "  " + escaped;
+  }
+}

@@ -1,0 +1,109 @@
+package roost.meta.objects;
+
+import roost.consensus.Transaction;
+import roost.meta.blocks.Blocks;
+import roost.meta.jobs.Pins;
+import roost.meta.namespace.Actor;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Namespace;
+import roost.meta.namespace.Tree;
+import roost.meta.stored.Link;
+import roost.wire.RoostException;
+import roost.wire.proto.ChangeObject;
+import roost.wire.proto.Describe;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
+import roost.wire.proto.FolderKind;
+import roost.wire.proto.Remove;
+import roost.wire.proto.Reply;
+
+/** Applies a {@link ChangeObject}. After a refusal, the caller rolls the transaction back. */
+public final class ObjectChanges {
+  private final Transaction store;
+  private final long index;
+  private final Actor actor;
+  private final Namespace names;
+  private final Uploads uploads;
+
+  public ObjectChanges(Transaction store, long index, Actor actor, Blocks blocks) {
+    this.store = store;
+    this.index = index;
+    this.actor = actor;
+    names = new Namespace(store, index, Tree.ROOT, actor);
+    uploads = new Uploads(store, index, actor, blocks);
+  }
+
+  public void apply(ChangeObject change, Reply.Builder reply) throws RoostException {
+    FilePath path = FilePath.parseNew(change.getPath());
+    switch (change.getKindCase()) {
+      case MARK_FOLDER -> names.markFolder(path);
+      case UNMARK_FOLDER -> unmark(path);
+      case DELETE_FILE -> {
+        if (!names.get(path).hasFile()) {
+          throw new RoostException(ErrorCode.NOT_FOUND, path + " is not a file");
+        }
+        removeWithImpliedFolders(path);
+      }
+      case DESCRIBE -> describe(path, change.getDescribe());
+      case BEGIN_UPLOAD -> reply.setUpload(uploads.begin(path, change.getBeginUpload()));
+      case COMPLETE_UPLOAD -> uploads.complete(path, change.getCompleteUpload());
+      case ABORT_UPLOAD -> uploads.abort(path, change.getAbortUpload());
+      case KIND_NOT_SET -> throw new RoostException(ErrorCode.INVALID, "The change has no kind");
+    }
+  }
+
+  private void unmark(FilePath path) throws RoostException {
+    Link link = names.get(path);
+    if (!link.hasFolder()) {
+      throw new RoostException(ErrorCode.NOT_FOUND, path + " is not a folder");
+    }
+    if (Tree.current(store).countUpTo(1, link.getFolder()) == 0) {
+      removeWithImpliedFolders(path);
+    } else if (link.getKind() == FolderKind.MARKED) {
+      names.amend(path, folder -> folder.setKind(FolderKind.IMPLIED));
+    }
+  }
+
+  /** The folders go to the trash too, since a purge finds earlier removals through them. */
+  private void removeWithImpliedFolders(FilePath path) throws RoostException {
+    names.requireRemovable(path, path, false);
+    FilePath top = path;
+    while (goesWithItsLastEntry(top.parent())) {
+      top = top.parent();
+    }
+    Remove.Builder remove = Remove.newBuilder().setPath(top.toString()).setRecursive(true);
+    new Pins(store, index, actor)
+        .remove(remove.setToTrash(true).setUnlistedIfNoFiles(true).build());
+  }
+
+  private boolean goesWithItsLastEntry(FilePath folder) throws RoostException {
+    Link link = names.get(folder);
+    if (link.getKind() != FolderKind.IMPLIED
+        || Tree.current(store).countUpTo(2, link.getFolder()) > 1) {
+      return false;
+    }
+    try {
+      names.requireRemovable(folder, folder, true);
+      return true;
+    } catch (RoostException othersFolder) {
+      return false;
+    }
+  }
+
+  private void describe(FilePath path, Describe change) throws RoostException {
+    Link link = names.get(path);
+    Extent first =
+        link.getFile().getExtentsList().stream().findFirst().orElse(Extent.getDefaultInstance());
+    if (!link.hasFile() || !first.equals(change.getFirst())) {
+      throw new RoostException(ErrorCode.NOT_FOUND, path + " is another file now");
+    }
+    FileData.Builder data = link.getFile().toBuilder();
+    if (change.hasFacts()) {
+      data.setFacts(change.getFacts());
+    } else {
+      data.setLaterMd5(change.getLaterMd5());
+    }
+    names.amend(path, file -> file.setFile(data));
+  }
+}
