@@ -32,17 +32,20 @@ public final class ScanChecker {
   private final Night night;
   private final int refits;
   private final double maxP;
+  private final double minMac;
 
   /**
    * Reads the cohort's recipe.
    *
    * @param refits for each phenotype: a quarter are its best hits, and the others are drawn
    * @param maxP the scan's {@code --max-p}, or infinity
+   * @param minMac its {@code --min-mac}, or 0
    */
-  public ScanChecker(Path cohort, int refits, double maxP) throws IOException {
+  public ScanChecker(Path cohort, int refits, double maxP, double minMac) throws IOException {
     this.cohort = cohort;
     this.refits = refits;
     this.maxP = maxP;
+    this.minMac = minMac;
     recipe = Recipe.load(cohort);
     genome = recipe.genome();
     night = recipe.batches();
@@ -99,8 +102,11 @@ public final class ScanChecker {
             .flatMap(
                 variant -> {
                   Called called = Called.of(design, phenotype, genome.calls(variant, night));
-                  Reference fit = caseControl ? CaseControlFit.of(called) : LinearFit.of(called);
                   Row row = rows.get(variant);
+                  if (called.minorCopies() < minMac) {
+                    return Stream.ofNullable(row).map(rare -> "Wrong row, below --min-mac: " + rare);
+                  }
+                  Reference fit = caseControl ? CaseControlFit.of(called) : LinearFit.of(called);
                   return row == null
                       ? absence(variant, fit).stream()
                       : counts(row, called)
@@ -120,7 +126,7 @@ public final class ScanChecker {
     if (lines.isEmpty() || !lines.getFirst().startsWith(header(caseControl))) {
       throw new IOException("The parts in " + folder + " don't start with this scan's header");
     }
-    if (Double.isInfinite(maxP) && lines.size() - 1 != recipe.variants()) {
+    if (Double.isInfinite(maxP) && minMac == 0 && lines.size() - 1 != recipe.variants()) {
       throw new IOException(
           "The scan has " + (lines.size() - 1) + " rows, not " + recipe.variants());
     }
@@ -160,6 +166,11 @@ public final class ScanChecker {
         .limit(refits / 4)
         .forEach(hit -> chosen.add(hit.variant()));
     SplittableRandom random = new SplittableRandom(recipe.seed() + name.hashCode());
+    // Most variants may be too rare to have a row, so some are drawn among the rows.
+    List<Integer> written = List.copyOf(rows.keySet());
+    while (minMac > 0 && chosen.size() < Math.min(written.size(), refits * 3 / 4)) {
+      chosen.add(written.get(random.nextInt(written.size())));
+    }
     while (chosen.size() < refits) {
       chosen.add(random.nextInt(recipe.variants()));
     }
@@ -169,6 +180,9 @@ public final class ScanChecker {
   private record Hit(int variant, double log10P) {}
 
   private Optional<String> absence(int variant, Reference fit) {
+    if (Double.isInfinite(maxP)) {
+      return Optional.of("No row for " + genome.site(variant).id());
+    }
     return fit.greatestLog10P() <= Math.log10(maxP)
         ? Optional.of("No row for " + genome.site(variant).id() + ", whose P is below " + maxP)
         : Optional.empty();

@@ -50,6 +50,25 @@ class ScanCheckerTest {
   }
 
   @Test
+  void withMinMacWantsExactlyTheRowsThatReachIt() throws IOException {
+    List<String> all = rightTable();
+    Recipe recipe = Recipe.load(dir);
+    Table table = Table.read(dir, recipe, Traits.ONE.names());
+    List<String> common = new ArrayList<>(List.of(all.getFirst()));
+    for (int variant = 0; variant < recipe.variants(); variant++) {
+      byte[] calls = recipe.genome().calls(variant, recipe.batches());
+      if (Called.of(table.design(), table.phenotypes()[0], calls).minorCopies() >= 20) {
+        common.add(all.get(variant + 1));
+      }
+    }
+
+    assertThat(check(common, EVERY_ROW, 20)).isEqualTo(common.size() - 1);
+    assertThatThrownBy(() -> check(all, EVERY_ROW, 20)).hasMessageContaining("below --min-mac");
+    common.remove(1);
+    assertThatThrownBy(() -> check(common, EVERY_ROW, 20)).hasMessageContaining("No row for");
+  }
+
+  @Test
   void withoutCovariatesTheCaseControlFitHasClosedForms() {
     // Of 8 carriers 3 are cases, and of 992 others 17.
     CaseControlFit fit = twoByTwo(3, 5, 17, 975);
@@ -147,8 +166,12 @@ class ScanCheckerTest {
   }
 
   private long check(List<String> table, double maxP) throws IOException {
+    return check(table, maxP, 0);
+  }
+
+  private long check(List<String> table, double maxP, double minMac) throws IOException {
     Path result = Files.createDirectories(dir.resolve("result"));
     Files.write(result.resolve("part-00000"), table);
-    return new ScanChecker(dir, Integer.MAX_VALUE, maxP).check(result, List.of()).rows();
+    return new ScanChecker(dir, Integer.MAX_VALUE, maxP, minMac).check(result, List.of()).rows();
   }
 }
