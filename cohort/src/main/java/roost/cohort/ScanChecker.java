@@ -104,7 +104,8 @@ public final class ScanChecker {
                   Called called = Called.of(design, phenotype, genome.calls(variant, night));
                   Row row = rows.get(variant);
                   if (called.minorCopies() < minMac) {
-                    return Stream.ofNullable(row).map(rare -> "Wrong row, below --min-mac: " + rare);
+                    return Stream.ofNullable(row)
+                        .map(rare -> "Wrong row, below --min-mac: " + rare);
                   }
                   Reference fit = caseControl ? CaseControlFit.of(called) : LinearFit.of(called);
                   return row == null

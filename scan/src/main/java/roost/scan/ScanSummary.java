@@ -19,6 +19,9 @@ import roost.scan.vcf.ReadCount;
 
 /** Ends a scan: refuses one that is wrong or tested nothing, and says what was used and dropped. */
 final class ScanSummary {
+  /** What takes a pass over a phenotype's values, among the genotyped samples. */
+  private record Spread(Optional<String> skew, int present, int cases) {}
+
   private final ScanOptions options;
   private final Table table;
   private final SampleLists lists;
@@ -43,8 +46,10 @@ final class ScanSummary {
     ScanSummary summary = new ScanSummary(context, options, results);
     summary.checkSomethingWasTested();
     summary.input.describe(summary.text);
-    for (int phenotype = 0; phenotype < summary.table.phenotypes().size(); phenotype++) {
-      summary.describe(phenotype);
+    List<Spread> spreads =
+        summary.table.phenotypes().parallelStream().map(summary::spread).toList();
+    for (int phenotype = 0; phenotype < spreads.size(); phenotype++) {
+      summary.describe(phenotype, spreads.get(phenotype));
     }
     try (OutputStream out = results.create(SummaryFile.NAME)) {
       Bytes.of(summary.text.whole()).writeTo(out);
@@ -92,7 +97,7 @@ final class ScanSummary {
 
   private Optional<String> whyUntested(int index) {
     Phenotype phenotype = table.phenotypes().get(index);
-    if (tally.calls(index) > 0 || input.counter(VariantCount.REPEATED.counter()) > 0) {
+    if (tally.hasCall(index) || input.counter(VariantCount.REPEATED.counter()) > 0) {
       return tally
           .whyAllNa(index)
           .map(why -> "Every row of %s is NA: %s".formatted(phenotype.name(), why));
@@ -106,20 +111,27 @@ final class ScanSummary {
                 options.table().path()));
   }
 
-  private void describe(int index) {
+  private Spread spread(Phenotype phenotype) {
+    BitSet cases = phenotype.cases();
+    cases.and(phenotype.usable());
+    return new Spread(
+        phenotype.skewAmong(lists.genotyped()),
+        genotypedAmong(phenotype.present()),
+        genotypedAmong(cases));
+  }
+
+  private void describe(int index, Spread spread) {
     Phenotype phenotype = table.phenotypes().get(index);
     boolean linear = phenotype.kind() == Phenotype.Kind.LINEAR;
     text.startPhenotype(phenotype.name(), linear ? SummaryFile.LINEAR : SummaryFile.CASE_CONTROL);
     phenotype.notes().forEach(text::note);
-    phenotype.skewAmong(lists.genotyped()).ifPresent(text::note);
+    spread.skew().ifPresent(text::note);
     whyUntested(index).ifPresent(why -> text.note("Not tested. " + why));
     int used = genotypedAmong(phenotype.usable());
-    int present = genotypedAmong(phenotype.present());
+    int present = spread.present();
     text.count("Samples used", used);
     if (!linear) {
-      BitSet cases = (BitSet) phenotype.usable().clone();
-      cases.and(phenotype.cases());
-      text.count("Cases", genotypedAmong(cases));
+      text.count("Cases", spread.cases());
     }
     text.count(
         "Samples left out for a missing phenotype", lists.genotyped().cardinality() - present);

@@ -43,7 +43,10 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--max-p", paramLabel = "P", description = "The scan's --max-p, if it had one.")
   double maxP = Double.POSITIVE_INFINITY;
 
-  @Option(names = "--min-mac", paramLabel = "N", description = "The scan's --min-mac, if it had one.")
+  @Option(
+      names = "--min-mac",
+      paramLabel = "N",
+      description = "The scan's --min-mac, if it had one.")
   double minMac;
 
   @Override
@@ -51,7 +54,8 @@ public final class VerifyCommand implements Callable<Integer> {
     if (rows < 1) {
       throw new IllegalArgumentException("--rows must be 1 or more");
     }
-    ScanChecker.Checked checked = new ScanChecker(cohort, rows, maxP, minMac).check(result, phenotypes);
+    ScanChecker.Checked checked =
+        new ScanChecker(cohort, rows, maxP, minMac).check(result, phenotypes);
     if (rows == Integer.MAX_VALUE) {
       System.out.printf("All %,d rows are right.%n", checked.rows());
     } else {

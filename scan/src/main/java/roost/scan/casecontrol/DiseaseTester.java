@@ -66,11 +66,16 @@ public final class DiseaseTester {
   }
 
   public void test(List<Calls> block, Rows rows) throws IOException {
+    test(block, 0, models.size(), rows);
+  }
+
+  /** Tests only the diseases in this range of {@link Diseases#traits}. */
+  public void test(List<Calls> block, int from, int to, Rows rows) throws IOException {
     List<Genotype> variants = block.stream().map(Genotype::new).toList();
     ListRoutes routes = new ListRoutes(samples, block);
-    for (int first = 0; first < models.size(); first += width) {
+    for (int first = from; first < to; first += width) {
       List<Lane> panel = new ArrayList<>();
-      for (int i = 0; i < Math.min(width, models.size() - first); i++) {
+      for (int i = 0; i < Math.min(width, to - first); i++) {
         panel.add(new Lane(samples, models.get(first + i), buffers.subList(3 * i, 3 * i + 3)));
       }
       testPanel(variants, routes, panel, rows);

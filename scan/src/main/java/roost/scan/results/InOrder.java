@@ -46,8 +46,13 @@ public final class InOrder<T> {
   }
 
   private void takeNext() throws IOException {
+    taker.take(resultOf(running.removeFirst()));
+  }
+
+  /** Waits for some work, and fails as it did. */
+  public static <R> R resultOf(Future<R> work) throws IOException {
     try {
-      taker.take(running.removeFirst().get());
+      return work.get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
@@ -55,6 +60,7 @@ public final class InOrder<T> {
       switch (e.getCause()) {
         case IOException cause -> throw cause;
         case RuntimeException cause -> throw cause;
+        case Error cause -> throw cause;
         case null, default -> throw new IllegalStateException(e);
       }
     }

@@ -20,7 +20,6 @@ import roost.scan.text.DoubleStore;
 /** Tests blocks of variants against a study's panels. Not thread-safe. */
 final class BlockTester {
   private final Study study;
-  private final List<TraitGroup> groups;
   private final Design design;
   private final BlockSums sums;
   private final LinearTest linear;
@@ -33,10 +32,9 @@ final class BlockTester {
   private final Runnable progress;
 
   /** Takes what to call while it works, since a block may write no row for hours. */
-  BlockTester(Study study, List<TraitGroup> groups, Runnable progress) {
+  BlockTester(Study study, Runnable progress) {
     this.progress = progress;
     this.study = study;
-    this.groups = groups;
     design = study.design();
     Layout layout = design.layout();
     linear = new LinearTest(study.covariates(), progress);
@@ -48,10 +46,7 @@ final class BlockTester {
   }
 
   /** Hands each row to its phenotype's part. */
-  void test(List<Variant> block, List<Part> parts) throws IOException {
-    if (groups.isEmpty()) {
-      return;
-    }
+  void test(List<Variant> block, List<TraitGroup> groups, List<Part> parts) throws IOException {
     sums.take(Block.of(block.stream().map(Variant::calls).toList()));
     for (TraitGroup group : groups) {
       Panel panel = group.panel(buffer);
@@ -60,6 +55,7 @@ final class BlockTester {
         test(block, group, panel, lane, parts.get(group.traits().get(lane).index()));
       }
     }
+    sums.take(Block.of(List.of())); // This tester may outlive the block's reducer.
   }
 
   private void test(List<Variant> block, TraitGroup group, Panel panel, int lane, Part part)

@@ -14,6 +14,11 @@ public record Budget(long task, long machine) {
     return new Budget(context.memory(), Runtime.getRuntime().maxMemory());
   }
 
+  /** The tasks that a machine runs at once. */
+  int slots() {
+    return Math.clamp(machine / task, 1, Integer.MAX_VALUE);
+  }
+
   /** For the study's covariates, and as much again for the copies that fits make of them. */
   long design() {
     return machine / 6;
@@ -39,6 +44,11 @@ public record Budget(long task, long machine) {
   /** For their sums against one panel. */
   long sums() {
     return task / 16;
+  }
+
+  /** For those sums, and the rows that wait for the block's end. */
+  long sumsAndRows() {
+    return task / 8;
   }
 
   /** For the ranks of the covariates among sets of samples. */

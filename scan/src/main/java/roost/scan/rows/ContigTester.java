@@ -1,23 +1,28 @@
 package roost.scan.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.scan.casecontrol.DiseaseTester;
 import roost.scan.casecontrol.Diseases;
 import roost.scan.sums.BlockSums;
+import roost.scan.sums.Calls;
 
 /** Tests blocks of variants against one set of models, of both kinds. Not thread-safe. */
 final class ContigTester {
   private final Study study;
   private final Models models;
+  private final RowFilters filters;
   private final BlockTester linear;
   private final @Nullable DiseaseTester diseases;
 
   ContigTester(Study study, Models models, RowFilters filters, Runnable progress) {
     this.study = study;
     this.models = models;
-    linear = new BlockTester(study, models.groups(), progress);
+    this.filters = filters;
+    linear = new BlockTester(study, progress);
     Diseases fitted = models.diseases();
     diseases =
         fitted == null
@@ -35,12 +40,18 @@ final class ContigTester {
     return widest + (diseases == null ? 0 : diseases.bytesPerVariant());
   }
 
+  boolean isFor(Models models, RowFilters filters) {
+    return this.models.equals(models) && this.filters.equals(filters);
+  }
+
   /** Hands each row to its phenotype's part. */
-  void test(List<Variant> block, List<Part> parts) throws IOException {
-    linear.test(block, parts);
-    if (diseases != null) {
-      diseases.test(
-          block.stream().map(Variant::calls).toList(), new DiseaseRows(study, block, parts));
+  void test(List<Variant> block, Share share, List<Part> parts) throws IOException {
+    if (share.linear()) {
+      linear.test(block, models.groups().subList(share.from(), share.to()), parts);
+    } else {
+      List<Calls> calls = block.stream().map(Variant::calls).toList();
+      requireNonNull(diseases)
+          .test(calls, share.from(), share.to(), new DiseaseRows(study, block, parts));
     }
   }
 }

@@ -4,7 +4,9 @@ import roost.api.BadInputException;
 import roost.scan.sums.BlockSums;
 import roost.scan.sums.Layout;
 import roost.scan.table.Covariates;
+import roost.scan.table.Phenotype.Kind;
 import roost.scan.table.Table;
+import roost.scan.table.TableRoom;
 
 /** What a study's covariates need of the heap, and the refusal of those that might not fit. */
 public final class Limits {
@@ -34,6 +36,24 @@ public final class Limits {
                   budget.machine() >> 20,
                   budget.task() >> 20));
     }
+    if (modelBytes(table, layout, budget) < 0 && floatBytes(table, layout) > 0) {
+      throw new BadInputException(
+          "%d phenotypes with %d covariate columns for %d samples don't fit in the %d MiB of a worker's tasks. Split them over several scans, use fewer covariates, or give the workers more --memory."
+              .formatted(table.phenotypes().size(), layout.slopes(), rows, budget.machine() >> 20));
+    }
+  }
+
+  /** What the phenotypes' share of the heap leaves for their models, beyond which they spill. */
+  static long modelBytes(Table table, Layout layout, Budget budget) {
+    long rowSets = table.phenotypes().size() * TableRoom.bytesPerPhenotype(table.rows());
+    return budget.phenotypes() - rowSets - floatBytes(table, layout);
+  }
+
+  /** Diseases have the covariates as floats too, and once more while they are fitted. */
+  private static long floatBytes(Table table, Layout layout) {
+    return table.phenotypes().stream().anyMatch(each -> each.kind() == Kind.CASE_CONTROL)
+        ? 2L * Float.BYTES * table.covariates().complete().cardinality() * layout.slopes()
+        : 0;
   }
 
   static long designBytes(Layout layout, int slots) {

@@ -145,6 +145,10 @@ final class Models {
     return groups;
   }
 
+  List<Share> shares() {
+    return Share.of(groups.size(), (int) indexesOf(Phenotype.Kind.CASE_CONTROL).count());
+  }
+
   /** Null if all phenotypes are linear. */
   @Nullable Diseases diseases() {
     return diseases;

@@ -12,7 +12,10 @@ import roost.scan.text.Row;
 import roost.scan.text.RowText;
 import roost.scan.text.Tested;
 
-/** One reducer's part of one phenotype's table: it chooses the rows, and counts them all. */
+/**
+ * One reducer's part of one phenotype's table: it chooses the rows, and counts them all. A
+ * reducer's parts may be on different threads, so they take turns at what they share.
+ */
 final class Part {
   private final Trait trait;
   private final RowFilters filters;
@@ -50,7 +53,9 @@ final class Part {
 
   /** Whether a variant is to be tested. Call it once for each. */
   boolean admits(Alleles alleles) {
-    tally.count(trait.index(), Count.CALLS, alleles.samples());
+    if (alleles.samples() > 0) {
+      tally.noteCall(trait.index());
+    }
     Count filter = filter(alleles);
     if (filter != null) {
       count(filter);
@@ -96,14 +101,18 @@ final class Part {
     String note = redundant ? "REDUNDANT_COVARIATE" : tested ? "." : outcome.name();
     Row row = row(variant, alleles, tested, result, note);
     if (tested && points != null) {
-      text.point(row).writeTo(points);
+      synchronized (out) {
+        text.point(row).writeTo(points);
+      }
     }
     if (filters.maxP() < 1 && !(tested && result.log10P() <= maxLog10P)) {
       count(Count.MAX_P);
       return;
     }
     count(Count.WRITTEN);
-    out.add(trait.index(), row);
+    synchronized (out) {
+      out.add(trait.index(), row);
+    }
   }
 
   /** The result is for the counted allele. */

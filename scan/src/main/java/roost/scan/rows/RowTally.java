@@ -1,11 +1,13 @@
 package roost.scan.rows;
 
+import com.github.luben.zstd.Zstd;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import roost.api.Bytes;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
@@ -14,6 +16,7 @@ import roost.scan.text.ByteWriter;
 public final class RowTally {
   /** What is counted beside the outcomes of the tests. */
   public enum Count {
+    /** Only whether it is 0 matters. */
     CALLS,
     WRITTEN,
     REDUNDANT_COVARIATES,
@@ -67,22 +70,38 @@ public final class RowTally {
     return Inflation.of(Arrays.copyOfRange(counts, end - Inflation.BINS, end));
   }
 
+
+  void noteCall(int phenotype) {
+    counts[at(phenotype, Count.CALLS)] = 1;
+  }
+
+  /** Whether any of the phenotype's usable samples has a call at any variant. */
+  public boolean hasCall(int phenotype) {
+    return counts[at(phenotype, Count.CALLS)] > 0;
+  }
+
+  /**
+   * A night may log 100,000 of these. Most kinds of count are alike for most phenotypes, so they
+   * are put side by side and compressed.
+   */
   public void write(ByteWriter out) {
-    for (long count : counts) {
-      out.putVarint(count);
+    ByteWriter plain = new ByteWriter();
+    for (int kind = 0; kind < EACH; kind++) {
+      for (int at = kind; at < counts.length; at += EACH) {
+        plain.putVarint(counts[at]);
+      }
     }
+    out.putSized(Bytes.of(Zstd.compress(plain.view().copy())));
   }
 
   /** Adds what another one wrote. */
   public void add(ByteReader in) {
-    for (int i = 0; i < counts.length; i++) {
-      counts[i] += in.getVarint();
+    ByteReader plain = new ByteReader().open(Zstd.decompress(in.getSized(new Bytes()).copy()), 0);
+    for (int kind = 0; kind < EACH; kind++) {
+      for (int at = kind; at < counts.length; at += EACH) {
+        counts[at] += plain.getVarint();
+      }
     }
-  }
-
-  /** The calls of the phenotype's usable samples, at all variants. */
-  public long calls(int phenotype) {
-    return counts[at(phenotype, Count.CALLS)];
   }
 
   /** For the summary, by label. After the first two, counts of 0 are left out. */

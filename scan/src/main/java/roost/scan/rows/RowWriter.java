@@ -7,8 +7,11 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.TaskContext;
@@ -23,7 +26,7 @@ import roost.scan.text.Site;
 
 /**
  * Turns one reducer's variants into its part of each phenotype's table. It gathers a block of
- * variants, and tests that against one panel of phenotypes after another.
+ * variants, and has the machine's {@link Cores} test that against all phenotypes.
  */
 public final class RowWriter implements VariantSink {
   /** Has a folder of points for each phenotype, if {@link RowFilters#writesPoints}. */
@@ -36,9 +39,9 @@ public final class RowWriter implements VariantSink {
 
   /**
    * A phenotype without any call is an error, so --min-mac skips no variant until each has had one.
-   * A first block of so many mostly shows that.
+   * So many variants mostly show that, and are looked at before their block is tested.
    */
-  private static final int FIRST_BLOCK = 16;
+  private static final int FIRST_VARIANTS = 16;
 
   private final TaskContext context;
   private final Study study;
@@ -51,8 +54,9 @@ public final class RowWriter implements VariantSink {
   private final QualityCheck quality;
   private final List<Variant> block = new ArrayList<>();
   private final long maxBlockBytes;
+  private final long turn;
   private int line;
-  private @Nullable ContigTester tester;
+  private @Nullable Models models;
   private int maxBlockVariants;
   private long blockBytes;
   private long tested;
@@ -72,6 +76,7 @@ public final class RowWriter implements VariantSink {
     this.filters = filters;
     quality = new QualityCheck(filters.quality(), study.lists(), context);
     maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
+    turn = study.cores().newTurn();
     RowText text = new RowText();
     for (Trait trait : traits) {
       OutputStream points =
@@ -98,7 +103,7 @@ public final class RowWriter implements VariantSink {
     if (study.lineOf(contig) != line) {
       testBlock();
       line = study.lineOf(contig);
-      tester = null;
+      models = null;
     }
   }
 
@@ -141,25 +146,50 @@ public final class RowWriter implements VariantSink {
         Bytes.of(cells.copy()), end == NO_END ? OptionalLong.empty() : OptionalLong.of(end));
   }
 
-  private ContigTester tester() throws IOException {
-    if (tester == null) {
-      tester =
-          new ContigTester(study, study.models(line, context), filters, () -> progress(context));
+  private Models models() throws IOException {
+    if (models == null) {
+      models = study.models(line, context);
+      long sums = new ContigTester(study, models, filters, () -> {}).bytesPerVariant();
+      Budget budget = study.budget();
+      long fitting =
+          Math.min(budget.sums() / sums, budget.sumsAndRows() / (sums + output.bytesPerVariant()));
+      maxBlockVariants = Math.clamp(fitting, 1, MAX_BLOCK_VARIANTS);
     }
-    return tester;
+    return models;
   }
 
   private void hold(Variant variant) throws IOException {
-    if (block.isEmpty()) {
-      long bytes = Math.max(tester().bytesPerVariant(), output.bytesPerVariant());
-      maxBlockVariants = Math.clamp(study.budget().sums() / bytes, 1, MAX_BLOCK_VARIANTS);
+    var _ = models();
+    if (filters.minMac() > 0 && tested + block.size() < FIRST_VARIANTS) {
+      noteCalls(variant);
     }
     block.add(variant);
     blockBytes += variant.bytes();
-    if (blockBytes >= maxBlockBytes
-        || block.size() == maxBlockVariants
-        || (filters.minMac() > 0 && tested == 0 && block.size() == FIRST_BLOCK)) {
+    if (blockBytes >= maxBlockBytes || block.size() == maxBlockVariants) {
       testBlock();
+    }
+  }
+
+  private void noteCalls(Variant variant) {
+    int[] uncalled = uncalled().toArray();
+    if (uncalled.length > 0) {
+      BitSet called = study.rowsOf(variant.calls().calledSlots(study.lists()));
+      Arrays.stream(uncalled)
+          .filter(index -> study.table().phenotypes().get(index).usable().intersects(called))
+          .forEach(tally::noteCall);
+    }
+    demandCopiesOnceAllAreCalled();
+  }
+
+  private IntStream uncalled() {
+    return study.traits().stream()
+        .filter(trait -> trait.usable() > 0 && !tally.hasCall(trait.index()))
+        .mapToInt(Trait::index);
+  }
+
+  private void demandCopiesOnceAllAreCalled() {
+    if (uncalled().findAny().isEmpty()) {
+      pieces.demand(filters.minMac());
     }
   }
 
@@ -167,18 +197,19 @@ public final class RowWriter implements VariantSink {
     if (block.isEmpty()) {
       return;
     }
-    tester().test(block, parts);
+    Core.Task task = new Core.Task(models(), filters, block, parts, () -> progress(context));
+    List<Cores.Work<Core>> shares =
+        task.models().shares().stream()
+            .<Cores.Work<Core>>map(share -> core -> core.test(task, share))
+            .toList();
+    study.cores().run(turn, shares, task.progress());
     output.endBlock(block.stream().map(Variant::site).toList());
     tested += block.size();
     context.status("Tested " + tested + " variants");
     block.clear();
     calls.release();
     blockBytes = 0;
-    if (parts.stream()
-        .map(Part::trait)
-        .allMatch(trait -> trait.usable() == 0 || tally.calls(trait.index()) > 0)) {
-      pieces.demand(filters.minMac());
-    }
+    demandCopiesOnceAllAreCalled();
   }
 
   @Override

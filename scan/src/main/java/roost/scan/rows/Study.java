@@ -22,7 +22,6 @@ import roost.scan.sums.SampleLists;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Predictions;
 import roost.scan.table.Table;
-import roost.scan.table.TableRoom;
 
 /** The genotyped samples' covariates and null models, which a machine's reducers share. */
 public final class Study {
@@ -43,6 +42,7 @@ public final class Study {
   /** With --loco. Those that no reducer uses give way when the heap is short. */
   private final Map<Integer, SoftReference<Models>> byLine = new ConcurrentHashMap<>();
 
+  private final Cores<Core> cores;
   private final ReentrantLock fitting = new ReentrantLock();
   private @Nullable Samples diseaseSamples;
 
@@ -67,8 +67,9 @@ public final class Study {
     Arrays.stream(rowOfSlot).forEach(slotted::set);
     traits =
         IntStream.range(0, table.phenotypes().size()).mapToObj(i -> trait(i, slotted)).toList();
-    long bytesEach = TableRoom.bytesPerPhenotype(table.rows()) + lists.slots() / Byte.SIZE;
-    modelBytes = budget.phenotypes() - traits.size() * bytesEach;
+    long slotSets = (long) traits.size() * lists.slots() / Byte.SIZE;
+    modelBytes = Limits.modelBytes(table, design.layout(), budget) - slotSets;
+    cores = new Cores<>(budget.slots(), () -> new Core(this));
     boolean predicted = table.phenotypes().getFirst().predictions() != null;
     everywhere = predicted ? null : new Models(this, 0, modelBytes, context);
   }
@@ -108,7 +109,7 @@ public final class Study {
       Models models = known(line);
       if (models == null) {
         // Each of the machine's reducers may be on another contig.
-        long share = modelBytes / Math.max(1, budget.machine() / budget.task());
+        long share = modelBytes / budget.slots();
         models = new Models(this, line, share, context);
         byLine.put(line, new SoftReference<>(models));
       }
@@ -159,6 +160,16 @@ public final class Study {
       diseaseSamples = new Samples(covariates, slot -> table.shownId(rowOfSlot[slot]));
     }
     return diseaseSamples;
+  }
+
+  BitSet rowsOf(BitSet slots) {
+    BitSet rows = new BitSet(table.rows());
+    slots.stream().forEach(slot -> rows.set(rowOfSlot[slot]));
+    return rows;
+  }
+
+  Cores<Core> cores() {
+    return cores;
   }
 
   Table table() {

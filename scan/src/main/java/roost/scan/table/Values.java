@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A column of doubles, NaN for missing, which is filled, finished and then read. Thousands may be
@@ -32,6 +33,9 @@ final class Values {
 
   private double[] lastRun = new double[RUN_ROWS];
   private int size;
+
+  /** The counts of its runs, as unsigned bytes, while all of those are of bytes. */
+  private @Nullable BitSet byteValues = new BitSet();
 
   Values(ValueStore store) {
     this.store = store;
@@ -153,7 +157,9 @@ final class Values {
   }
 
   /** The first distinct values of some rows, without NaN. */
-  NavigableSet<Double> firstDistinct(int most, IntPredicate rows) {
+  NavigableSet<Double> firstDistinct(int wanted, IntPredicate rows) {
+    // A disease has two values, and would otherwise be read to its end in search of a third.
+    int most = byteValues == null ? wanted : Math.min(wanted, byteValues.cardinality());
     double[] distinct = new double[most];
     int count = 0;
     RunReader reader = new RunReader();
@@ -219,10 +225,23 @@ final class Values {
         }
       }
     }
+    noteByteValues(bytes, width);
     try {
       return (store.add(bytes) << FIELD_BITS | width) << FIELD_BITS | scale;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void noteByteValues(ByteBuffer run, int width) {
+    if (width > 1) {
+      byteValues = null;
+    }
+    for (int i = 0; byteValues != null && i < RUN_ROWS; i++) {
+      byte units = run.get(i);
+      if (!byteValues.get(units & 0xFF) && units != Byte.MIN_VALUE) {
+        byteValues.set(units & 0xFF);
+      }
     }
   }
 

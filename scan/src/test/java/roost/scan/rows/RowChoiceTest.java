@@ -2,6 +2,7 @@ package roost.scan.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -173,10 +174,14 @@ class RowChoiceTest {
     Thread task = Thread.currentThread();
     reduction.progress = task::interrupt;
     try {
-      assertThatThrownBy(reduction::run).hasCauseInstanceOf(InterruptedIOException.class);
+      assertThat(rootOf(catchThrowable(reduction::run))).isInstanceOf(InterruptedIOException.class);
     } finally {
       Thread.interrupted();
     }
+  }
+
+  private static Throwable rootOf(Throwable thrown) {
+    return thrown.getCause() == null ? thrown : rootOf(thrown.getCause());
   }
 
   @Test
@@ -190,7 +195,7 @@ class RowChoiceTest {
     assertThat(reduction.run().text(RowWriter.POINTS_FOLDER + "/phenotype")).startsWith("1\t0\t");
   }
 
-  /** Reducers with few variants decode them all, and so are the oracle. */
+  /** A reducer decodes its first variant, so those with one each are the oracle. */
   @Test
   void variantsThatMinMacSkipsUnreadAreCountedAlike() throws IOException {
     cohort = new Cohort(900, 1);
@@ -203,13 +208,18 @@ class RowChoiceTest {
       cohort.variant(
           _ -> cohort.sometimesMissing(missing, cohort.call(frequency) > 0 ? copies : 0));
     }
+    AtomicInteger skippingSteps = new AtomicInteger();
+    AtomicInteger decodingSteps = new AtomicInteger();
     Reduction skipping = new Reduction(cohort, folder);
     skipping.filters = new RowFilters(6, 0, 0.3, 1, false);
     Reduction decoding = new Reduction(cohort, folder);
     decoding.filters = skipping.filters;
-    decoding.reducers = 30;
+    decoding.reducers = 300;
+    skipping.progress = skippingSteps::incrementAndGet;
+    decoding.progress = decodingSteps::incrementAndGet;
     assertThat(skipping.run().text("Y")).isEqualTo(decoding.run().text("Y"));
     assertThat(skipping.counts("Y")).isEqualTo(decoding.counts("Y"));
-    assertThat(skipping.tally().calls(0)).isLessThan(decoding.tally().calls(0));
+    assertThat(decodingSteps.get()).isGreaterThan(300);
+    assertThat(skippingSteps.get()).isLessThan(290);
   }
 }

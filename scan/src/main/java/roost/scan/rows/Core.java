@@ -1,0 +1,35 @@
+package roost.scan.rows;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one core's tester, with its buffers, from one reducer to the next. Not thread-safe. */
+final class Core {
+  /** A reducer's block, and where its rows go. */
+  record Task(
+      Models models,
+      RowFilters filters,
+      List<Variant> block,
+      List<Part> parts,
+      Runnable progress) {}
+
+  private final Study study;
+  private @Nullable ContigTester kept;
+  private Runnable progress = () -> {};
+
+  Core(Study study) {
+    this.study = study;
+  }
+
+  void test(Task task, Share share) throws IOException {
+    ContigTester tester =
+        kept != null && kept.isFor(task.models(), task.filters())
+            ? kept
+            : new ContigTester(study, task.models(), task.filters(), () -> progress.run());
+    kept = null; // One that is stopped halfway may hold anything.
+    progress = task.progress();
+    tester.test(task.block(), share, task.parts());
+    kept = tester;
+  }
+}

@@ -1,0 +1,99 @@
+package roost.scan.rows;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import roost.scan.results.InOrder;
+
+/**
+ * Lends a machine's cores to its reducers, the oldest first. So long pieces end one after another,
+ * not all together, and a death loses about one piece's work. See journal/phenome-night.md.
+ *
+ * @param <T> what a core keeps from one use to the next
+ */
+final class Cores<T> {
+  private static final long PROGRESS_MILLIS = 1000;
+
+  /** Work for one core. */
+  @FunctionalInterface
+  interface Work<T> {
+    void run(T core) throws IOException;
+  }
+
+  private final Deque<T> free = new ArrayDeque<>();
+  private final NavigableSet<Long> waiting = new TreeSet<>();
+  private long turns;
+
+  Cores(int count, Supplier<T> newCore) {
+    Stream.generate(newCore).limit(count).forEach(free::add);
+  }
+
+  /** A place after all that were given before, for one thread to use. */
+  synchronized long newTurn() {
+    return turns++;
+  }
+
+  /**
+   * Does all of the work side by side. Also if it fails, none is still running when it returns.
+   *
+   * @param progress is called while it waits for cores
+   */
+  void run(long turn, List<Work<T>> all, Runnable progress) throws IOException {
+    try (ExecutorService threads =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
+      try {
+        List<Future<?>> started = new ArrayList<>();
+        for (Work<T> work : all) {
+          T core = take(turn, progress);
+          started.add(threads.submit(() -> use(core, work)));
+        }
+        for (Future<?> each : started) {
+          InOrder.resultOf(each);
+        }
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private synchronized T take(long turn, Runnable progress) throws InterruptedIOException {
+    waiting.add(turn);
+    try {
+      while (free.isEmpty() || waiting.first() != turn) {
+        wait(PROGRESS_MILLIS);
+        progress.run();
+      }
+      return free.pop();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("The task has been stopped");
+    } finally {
+      waiting.remove(turn);
+      notifyAll();
+    }
+  }
+
+  private boolean use(T core, Work<T> work) throws IOException {
+    try {
+      work.run(core);
+      return true;
+    } finally {
+      giveBack(core);
+    }
+  }
+
+  private synchronized void giveBack(T core) {
+    free.push(core);
+    notifyAll();
+  }
+}
