@@ -13,7 +13,7 @@ public interface Finisher {
 
   /** What the job's tasks left. */
   interface Results {
-    /** Totals that count each task once, those of earlier stages too. */
+    /** JobTotals that count each task once, those of earlier stages too. */
     Map<String, Long> counters();
 
     /** Each reducer's {@link TaskContext#note}, in order; each map's in a map-only job. */
@@ -28,7 +28,7 @@ public interface Finisher {
     /**
      * Sets the next stage's numbers of tasks. 0 leaves a number as it would have been.
      *
-     * @param maps there are fewer if the input can't be cut so often
+     * @param maps as in {@link Stage#maps(int)}
      * @param reduces for the last stage, the user's {@code --reduces} goes before this
      */
     default void sizeNextStage(int maps, int reduces) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param reduceCost see {@link #inPieces}
  * @param keyRanges see {@link #only}
  * @param referencesReadOnce see {@link #readReferencesOnce}
+ * @param emptyParts see {@link #withoutEmptyParts}
  */
 public record Pipeline<R, K, V>(
     InputFormat<R> input,
@@ -33,7 +34,8 @@ public record Pipeline<R, K, V>(
     @Nullable Trailer trailer,
     String suffix,
     List<KeyRange<K>> keyRanges,
-    boolean referencesReadOnce) {
+    boolean referencesReadOnce,
+    boolean emptyParts) {
 
   /** A map-only pipeline. */
   public static <R, K, V> Pipeline<R, K, V> map(
@@ -54,7 +56,8 @@ public record Pipeline<R, K, V>(
         null,
         "",
         List.of(),
-        false);
+        false,
+        true);
   }
 
   public Pipeline<R, K, V> combine(PerTask<Combiner<K, V>> combiner) {
@@ -148,6 +151,13 @@ public record Pipeline<R, K, V>(
     return with(steps -> steps.referencesReadOnce = true);
   }
 
+  /**
+   * A task that writes nothing then leaves no part. Not for a pipeline {@link #inPieces in pieces}.
+   */
+  public Pipeline<R, K, V> withoutEmptyParts() {
+    return with(steps -> steps.emptyParts = false);
+  }
+
   private Pipeline<R, K, V> with(Consumer<Steps<K, V>> change) {
     Steps<K, V> steps = new Steps<>(this);
     change.accept(steps);
@@ -167,7 +177,8 @@ public record Pipeline<R, K, V>(
         steps.trailer,
         steps.suffix,
         steps.keyRanges,
-        steps.referencesReadOnce);
+        steps.referencesReadOnce,
+        steps.emptyParts);
   }
 
   /** A pipeline's optional steps, while one of them is changed. */
@@ -184,6 +195,7 @@ public record Pipeline<R, K, V>(
     String suffix;
     List<KeyRange<K>> keyRanges;
     boolean referencesReadOnce;
+    boolean emptyParts;
 
     Steps(Pipeline<?, K, V> from) {
       combiner = from.combiner;
@@ -198,6 +210,7 @@ public record Pipeline<R, K, V>(
       suffix = from.suffix;
       keyRanges = from.keyRanges;
       referencesReadOnce = from.referencesReadOnce;
+      emptyParts = from.emptyParts;
     }
   }
 }

@@ -1,19 +1,54 @@
 package roost.api;
 
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
- * One pipeline of a {@link StagedJob}.
+ * One pipeline of a {@link StagedJob}. Roost chooses the numbers of tasks that are not given.
  *
  * @param name for people, in the job's status
- * @param reduces the number of parts, unless Roost is to choose it from the size of the input
+ * @param input if empty, the first stage reads the job's input, and any other the temporary files
  */
-public record Stage(String name, Pipeline<?, ?, ?> pipeline, OptionalInt reduces) {
+public record Stage(
+    String name,
+    Pipeline<?, ?, ?> pipeline,
+    Optional<Input> input,
+    OptionalInt maps,
+    OptionalInt reduces) {
+
+  /** What a stage's maps read. */
+  public enum Input {
+    /** The job's input, as it was at submission. Only such a stage may keep its shuffle. */
+    JOB,
+    /** What the tasks of the stage before wrote. */
+    TEMPORARY,
+    /** Nothing. Each map goes by its number, and works in {@link Mapper#finish}. */
+    NOTHING
+  }
+
   public Stage(String name, Pipeline<?, ?, ?> pipeline) {
-    this(name, pipeline, OptionalInt.empty());
+    this(name, pipeline, Optional.empty(), OptionalInt.empty(), OptionalInt.empty());
   }
 
   public Stage(String name, Pipeline<?, ?, ?> pipeline, int reduces) {
-    this(name, pipeline, OptionalInt.of(reduces));
+    this(name, pipeline, Optional.empty(), OptionalInt.empty(), OptionalInt.of(reduces));
+  }
+
+  public Stage reading(Input input) {
+    return new Stage(name, pipeline, Optional.of(input), maps, reduces);
+  }
+
+  /** Exact for a stage that reads nothing, and otherwise a target. */
+  public Stage maps(int maps) {
+    return new Stage(name, pipeline, input, OptionalInt.of(maps), reduces);
+  }
+
+  public Stage reduces(int reduces) {
+    return new Stage(name, pipeline, input, maps, OptionalInt.of(reduces));
+  }
+
+  /** What it reads as the stage of this number, from 0. */
+  public Input inputAt(int number) {
+    return input.orElse(number == 0 ? Input.JOB : Input.TEMPORARY);
   }
 }

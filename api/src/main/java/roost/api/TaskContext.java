@@ -59,6 +59,21 @@ public interface TaskContext {
   }
 
   /**
+   * A file that the tasks of the {@link StagedJob stage} before wrote, such as {@code part-00003}.
+   */
+  default Split temporaryFile(String path) throws IOException {
+    throw new UnsupportedOperationException("This context has no temporary files");
+  }
+
+  /**
+   * A file at or below a path that was pinned with the job, as it was at submission. Unlike a
+   * reference it is not copied, so it suits large files of which a task reads a little.
+   */
+  default Split pinnedFile(String path) throws IOException {
+    throw new UnsupportedOperationException("This context has no pinned files");
+  }
+
+  /**
    * In a mapper, the file that is being read. In a {@link Pipeline#keep kept} pipeline's reducer,
    * the file that gave the latest value.
    */
@@ -75,6 +90,11 @@ public interface TaskContext {
 
   /** This task's {@code part-*} file in a folder below the job's output. */
   OutputStream output(String folder) throws IOException;
+
+  /** Adds a file to the output, wherever {@link #output()} may. No other task may use its path. */
+  default OutputStream create(String path) throws IOException {
+    throw new UnsupportedOperationException("This context makes no files by name");
+  }
 
   /** An empty local folder, which is removed when the attempt ends. */
   Path workFolder() throws IOException;

@@ -48,7 +48,7 @@ public final class WordCount implements Job {
     };
   }
 
-  private static long sum(Iterable<Long> counts) {
+  static long sum(Iterable<Long> counts) {
     long sum = 0;
     for (long count : counts) {
       sum += count;

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.Jobs;
 import roost.meta.tables.Table;
+import roost.wire.Runs;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.Command;
@@ -39,6 +40,7 @@ import roost.wire.proto.Phase;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.RedoOpenWork;
 import roost.wire.proto.SetBoundaries;
+import roost.wire.proto.StageInput;
 import roost.wire.proto.TaskRange;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.Upkeep;
@@ -390,6 +392,73 @@ class JobsTest {
 
     assertThat(log.liveBytes()).isZero();
     assertThat(log.rows(Table.RESULTS)).isZero();
+  }
+
+  @Test
+  void eachStageReadsTheLastOnesFilesAndOnlyTheLastIsCommitted() throws IOException {
+    long job = inSecondOfThreeStages();
+    long second = Runs.id(job, 1);
+
+    JobRecord run = records.runs().getFirst();
+    assertThat(run.getId()).isEqualTo(second);
+    assertThat(run.getSpec().getMaps()).isEqualTo(7);
+    assertThat(run.getStagedList()).extracting(NamedFile::getPath).containsExactly("index");
+    assertThat(records.temporaryFile(second, "/part-0").getData().getSize()).isEqualTo(100);
+    assertRefused(NOT_FOUND, "index", () -> records.temporaryFile(second, "/index"));
+    assertRefused(FENCED, "not running", () -> record(job, result(REDUCE, 0, 1, "late")));
+    assertThat(succeed(job, 1, 1).getStage()).as("an end that is sent again").isEqualTo(1);
+
+    record(second, result(REDUCE, 0, 1, "part-0"), result(FINISH, 0, 0, "index"));
+    succeed(second, 7, 1);
+    log.reap(100);
+    assertThat(log.liveBytes()).isEqualTo(2 * 108);
+    assertThat(log.paths()).isEmpty();
+
+    record(Runs.id(job, 2), result(REDUCE, 0, 1, "last"));
+    JobRecord ended = succeed(Runs.id(job, 2), 1, 1);
+    log.reap(100);
+    assertThat(ended.getId()).isEqualTo(job);
+    assertThat(ended.getReport().getEndedStagesCount()).isEqualTo(2);
+    assertThat(log.paths()).containsExactly("/o/", "/o/out/", "/o/out/last");
+    assertThat(log.liveBytes()).isEqualTo(108);
+    assertThat(log.rows(Table.RESULTS)).isZero();
+  }
+
+  @Test
+  void aCancelledJobFreesWhatAllItsStagesWrote() throws IOException {
+    long job = inSecondOfThreeStages();
+    record(Runs.id(job, 1), result(REDUCE, 0, 1, "part-0"));
+
+    log.cancel(job);
+    log.reap(100);
+
+    assertThat(log.liveBytes()).isZero();
+    assertThat(log.rows(Table.RESULTS)).isZero();
+  }
+
+  @Test
+  void afterLostChangesAJobBeginsWithItsFirstStageAgain() throws IOException {
+    long job = inSecondOfThreeStages();
+    record(Runs.id(job, 1), result(REDUCE, 0, 1, "part-0"));
+
+    log.run(Command.newBuilder().setRedoOpenWork(RedoOpenWork.getDefaultInstance()));
+
+    assertThat(log.rows(Table.RESULTS)).isZero();
+    assertThat(records.runs()).singleElement().returns(job, JobRecord::getId);
+    log.reap(100);
+    assertThat(log.liveBytes()).isZero();
+  }
+
+  private long inSecondOfThreeStages() throws IOException {
+    JobSpec.Builder later = JobSpec.newBuilder().setReads(StageInput.TEMPORARY_FILES);
+    long job =
+        log.submit(spec().addStages(JobSpec.getDefaultInstance()).addStages(later).addStages(later))
+            .getId();
+    TaskResult.Builder finisher = result(FINISH, 0, 0, "index").toBuilder();
+    finisher.getNextStageBuilder().setMaps(7);
+    record(job, result(REDUCE, 0, 1, "part-0"), finisher.build());
+    assertThat(succeed(job, 1, 1).getState()).isEqualTo(JobState.RUNNING);
+    return job;
   }
 
   private TaskResult piece(int task, long digest, String... files) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -51,7 +52,10 @@ final class MemoryJob implements Finisher.Results {
 
   private static final long TASK_MEMORY = 256 << 20;
 
-  private final Pipeline<Split, Bytes, Bytes> pipeline;
+  /** The latest stage that read the job's input. */
+  @SuppressWarnings("NullAway.Init")
+  private Pipeline<Split, Bytes, Bytes> pipeline;
+
   private final Path table;
   private final Path scratch;
   private final Map<FileId, Split> inputs = new HashMap<>();
@@ -67,11 +71,10 @@ final class MemoryJob implements Finisher.Results {
   /** What earlier stages' finishers created. */
   private final Map<String, Path> handedOn = new HashMap<>();
 
+  private List<MemorySplit> temporary = List.of();
   private Plan nextPlan = Plan.SIMPLE;
 
-  @SuppressWarnings("unchecked")
-  private MemoryJob(Pipeline<?, ?, ?> first, Path table, Path scratch) {
-    this.pipeline = (Pipeline<Split, Bytes, Bytes>) first;
+  private MemoryJob(Path table, Path scratch) {
     this.table = table;
     this.scratch = scratch;
   }
@@ -82,23 +85,25 @@ final class MemoryJob implements Finisher.Results {
     return run(new ScanJob(), options.toArgs(), table, files, plan);
   }
 
-  /** Runs all the stages of a job whose first one maps as the scan does. */
+  /** Runs all the stages of a job. Those that read its input must map as the scan does. */
   static MemoryJob run(
       Job code, List<String> args, Path table, SortedMap<String, byte[]> files, Plan plan)
       throws IOException {
     Path scratch = Files.createTempDirectory("scan");
     try {
       List<Stage> stages = code.stages(args);
-      MemoryJob job = new MemoryJob(stages.getFirst().pipeline(), table, scratch);
-      job.check(job.pipeline);
-      job.map(files, plan);
-      job.gather();
-      job.reduce(plan.reduces());
-      for (int i = 1; i < stages.size(); i++) {
+      MemoryJob job = new MemoryJob(table, scratch);
+      for (int i = 0; i < stages.size(); i++) {
         Stage stage = stages.get(i);
         job.nextPlan =
-            new Plan(plan.splitBytes(), plan.maps(), stage.reduces().orElse(plan.reduces()));
-        job.runLater(stage.pipeline(), job.handOn(stages.get(i - 1).pipeline()));
+            new Plan(
+                plan.splitBytes(),
+                stage.maps().orElse(plan.maps()),
+                stage.reduces().orElse(plan.reduces()));
+        if (i > 0) {
+          job.handOn(stages.get(i - 1).pipeline());
+        }
+        job.runStage(stage.pipeline(), stage.inputAt(i), files);
       }
       job.finish(stages.getLast().pipeline());
       return job;
@@ -123,8 +128,8 @@ final class MemoryJob implements Finisher.Results {
     }
   }
 
-  /** Finishes a stage that is not the last, and returns what its tasks wrote. */
-  private List<MemorySplit> handOn(Pipeline<?, ?, ?> stage) throws IOException {
+  /** Finishes a stage that is not the last. */
+  private void handOn(Pipeline<?, ?, ?> stage) throws IOException {
     List<MemorySplit> written = new ArrayList<>();
     output.forEach(
         (name, bytes) ->
@@ -142,15 +147,29 @@ final class MemoryJob implements Finisher.Results {
           file.getKey(),
           Files.write(scratch.resolve(file.getKey()), file.getValue().toByteArray()));
     }
-    List.of(output, shared, inputs).forEach(Map::clear);
+    List.of(output, shared, inputs, shuffled, notices).forEach(Map::clear);
     notes.clear();
-    written.forEach(file -> inputs.put(new FileId(file.fileIndex(), 0), file));
-    return written;
+    gathered.reset();
+    temporary = written;
   }
 
-  private void runLater(Pipeline<?, ?, ?> stage, List<MemorySplit> files) throws IOException {
+  @SuppressWarnings("unchecked")
+  private void runStage(Pipeline<?, ?, ?> stage, Stage.Input input, SortedMap<String, byte[]> files)
+      throws IOException {
     check(stage);
-    new MemoryStage<>(stage, Context::new).run(files, nextPlan.maps(), nextPlan.reduces());
+    if (input == Stage.Input.JOB) {
+      pipeline = (Pipeline<Split, Bytes, Bytes>) stage;
+      map(files, nextPlan);
+      gather();
+      reduce(nextPlan.reduces());
+    } else {
+      temporary.forEach(file -> inputs.put(new FileId(file.fileIndex(), 0), file));
+      new MemoryStage<>(stage, Context::new)
+          .run(
+              input == Stage.Input.NOTHING ? List.of() : temporary,
+              nextPlan.maps(),
+              nextPlan.reduces());
+    }
   }
 
   @Override
@@ -395,6 +414,25 @@ final class MemoryJob implements Finisher.Results {
     }
 
     @Override
+    public Split temporaryFile(String path) throws IOException {
+      return temporary.stream()
+          .filter(file -> file.path().equals("/" + path))
+          .findAny()
+          .orElseThrow(() -> new FileNotFoundException(path));
+    }
+
+    /** Any local file will do. */
+    @Override
+    public Split pinnedFile(String path) throws IOException {
+      return MemorySplit.whole(path, Files.readAllBytes(Path.of(path)));
+    }
+
+    @Override
+    public OutputStream create(String path) {
+      return MemoryJob.this.create(path);
+    }
+
+    @Override
     public long label() {
       return label;
     }
@@ -411,12 +449,12 @@ final class MemoryJob implements Finisher.Results {
 
     @Override
     public OutputStream output() {
-      return create("part-%05d".formatted(task));
+      return MemoryJob.this.create("part-%05d".formatted(task));
     }
 
     @Override
     public OutputStream output(String folder) {
-      return create("%s/part-%05d".formatted(folder, task));
+      return MemoryJob.this.create("%s/part-%05d".formatted(folder, task));
     }
 
     @Override

@@ -24,7 +24,9 @@ public interface JobLedger {
   /** Read linearizably. Fails with NOT_FOUND for an unknown id. */
   JobRecord job(long id) throws IOException;
 
-  /** With their progress, oldest first, read linearizably. */
+  /**
+   * As their {@link roost.wire.Runs runs}, with their progress, oldest first, read linearizably.
+   */
   List<JobRecord> runningJobs() throws IOException;
 
   /**
@@ -44,6 +46,9 @@ public interface JobLedger {
 
   /** The file that had this path when a running job was submitted. Else fails with NOT_FOUND. */
   NamedFile pinnedFile(long job, String path) throws IOException;
+
+  /** A file that the stage before this run wrote. Else fails with NOT_FOUND. */
+  NamedFile temporaryFile(long run, String path) throws IOException;
 
   /** A group's holders now. Does no I/O. */
   GroupLocation locate(int group);

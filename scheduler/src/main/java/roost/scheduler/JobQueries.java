@@ -3,6 +3,7 @@ package roost.scheduler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.Excerpts;
 import roost.scheduler.plan.Plan;
 import roost.wire.Frames;
+import roost.wire.JobTotals;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FindInputFile;
 import roost.wire.proto.FoundInputFile;
@@ -66,7 +69,7 @@ final class JobQueries {
 
   JobList list(CoreLoop loop) throws IOException {
     List<JobRecord> jobs = new ArrayList<>();
-    ledger.listJobs(0, job -> jobs.add(figuresOf(job)));
+    ledger.listJobs(0, job -> jobs.add(withEarlierStages(figuresOf(job), job)));
     JobList.Builder list = JobList.newBuilder();
     for (JobRecord job : jobs) {
       list.addJobs(figuresOf(withReport(job, loop)));
@@ -74,12 +77,25 @@ final class JobQueries {
     return list.build();
   }
 
+  /** A running job's report is yet to be added up. */
+  private static JobRecord withEarlierStages(JobRecord listed, JobRecord whole) {
+    return whole.getState() == JobState.RUNNING && whole.hasEarlierStages()
+        ? listed.toBuilder()
+            .setEarlierStages(whole.getEarlierStages().toBuilder().clearLogs())
+            .build()
+        : listed;
+  }
+
   /** Leaves out all that a job's author can make long. */
   private static JobRecord figuresOf(JobRecord job) {
     JobRecord.Builder figures = listed(job).toBuilder();
     JobSpec spec = job.getSpec();
     figures.setSpec(
-        JobSpec.newBuilder().setName(head(spec.getName())).setOutput(head(spec.getOutput())));
+        JobSpec.newBuilder()
+            .setName(head(spec.getName()))
+            .setOutput(head(spec.getOutput()))
+            .addAllStages(
+                Collections.nCopies(spec.getStagesCount(), JobSpec.getDefaultInstance())));
     figures
         .getReportBuilder()
         .clearCounters()
@@ -97,7 +113,13 @@ final class JobQueries {
   }
 
   private static JobRecord listed(JobRecord job) {
-    JobRecord.Builder listed = job.toBuilder().clearBoundaries().clearStaged().clearProgress();
+    JobRecord.Builder listed =
+        job.toBuilder()
+            .clearBoundaries()
+            .clearStaged()
+            .clearProgress()
+            .clearHandedOn()
+            .clearEarlierStages();
     listed.getSpecBuilder().clearArgs();
     listed.getReportBuilder().clearLogs();
     return listed.build();
@@ -108,7 +130,9 @@ final class JobQueries {
     AtomicLong read = new AtomicLong();
     ledger.listJobs(
         request.getAfterJob(),
-        job -> jobs.add(listed(job)) && read.addAndGet(job.getSerializedSize()) < PAGE_BYTES);
+        job ->
+            jobs.add(withEarlierStages(listed(job), job))
+                && read.addAndGet(job.getSerializedSize()) < PAGE_BYTES);
     JobList.Builder page = JobList.newBuilder();
     long bytes = 0;
     for (int i = 0; i < jobs.size() && bytes < PAGE_BYTES; i++) {
@@ -120,11 +144,14 @@ final class JobQueries {
   }
 
   FoundInputFile findInputFile(FindInputFile request, CoreLoop loop) throws IOException {
+    if (request.getTemporary()) {
+      return located(ledger.temporaryFile(request.getJob(), request.getPath())).build();
+    }
     if (!request.getPath().isEmpty()) {
       return located(ledger.pinnedFile(request.getJob(), request.getPath())).build();
     }
     Plan plan = loop.plans.of(request.getJob());
-    if (plan == null && ledger.job(request.getJob()).getState() == JobState.RUNNING) {
+    if (plan == null && ledger.job(Runs.jobOf(request.getJob())).getState() == JobState.RUNNING) {
       // The caller tries again, as it did during the failover.
       throw new RoostException(ErrorCode.NOT_LEADER, "A new scheduler is still planning the job");
     }
@@ -162,9 +189,19 @@ final class JobQueries {
     if (job.getState() != JobState.RUNNING) {
       return job;
     }
-    JobReport report = await(loop.report(job.getId()), REPORT_PATIENCE.toMillis());
-    // With no report, it may have ended since it was read.
-    return report == null ? ledger.job(job.getId()) : job.toBuilder().setReport(report).build();
+    JobReport report = await(loop.report(Runs.currentId(job)), REPORT_PATIENCE.toMillis());
+    if (report != null) {
+      return withTotals(job, report);
+    }
+    // It may have ended since it was read, or have gone on to its next stage.
+    JobRecord latest = ledger.job(job.getId());
+    return latest.getState() == JobState.RUNNING && latest.getStage() > 0
+        ? withTotals(latest, JobReport.getDefaultInstance())
+        : latest;
+  }
+
+  private static JobRecord withTotals(JobRecord job, JobReport stage) {
+    return job.toBuilder().setReport(JobTotals.overStages(job, stage)).clearEarlierStages().build();
   }
 
   private static <T> @Nullable T await(CompletableFuture<@Nullable T> future, long millis) {

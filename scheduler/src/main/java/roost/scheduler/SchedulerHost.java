@@ -9,6 +9,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Planner;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Attach;
 import roost.wire.proto.JobRecord;
@@ -89,14 +90,14 @@ public final class SchedulerHost implements AutoCloseable {
     queries.releaseWaiters();
   }
 
-  /** A job's submission or end is applied and visible. Does not block. */
+  /** A job's submission, next stage or end is applied and visible. Does not block. */
   public void jobChanged(JobRecord job) {
     if (job.getState() != JobState.RUNNING) {
       queries.ended(job);
     }
     Term current = term;
     if (current != null) {
-      current.loop().jobChanged(job);
+      Runs.changedBy(job).forEach(current.loop()::jobChanged);
     }
   }
 

@@ -288,6 +288,11 @@ class SchedulerHostTest {
     }
 
     @Override
+    public NamedFile temporaryFile(long run, String path) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public List<JobRecord> runningJobs() {
       return jobs.values().stream().filter(job -> job.getState() == JobState.RUNNING).toList();
     }

@@ -55,14 +55,8 @@ class PiecesTest {
         () -> figure(id, "pieces") > 20 && figure(id, "pieces_done") == figure(id, "pieces") - 1);
     Matcher waiting = Pattern.compile("on (\\w+): at the gate").matcher("");
     TestCluster.await(() -> waiting.reset(cluster.ok("job", "status", id).out()).find());
-    String leader =
-        cluster.nodes().stream()
-            .filter(node -> node.has("leader") && node.get("leader").getAsBoolean())
-            .map(node -> node.get("name").getAsString())
-            .findAny()
-            .orElseThrow();
 
-    TestCluster.kill(cluster.processes(List.of(waiting.group(1), leader)));
+    TestCluster.kill(cluster.processes(List.of(waiting.group(1), cluster.leader())));
     cluster.ok("put", scratch.resolve("in"), "/gate");
 
     JsonObject report = cluster.ok("job", "wait", id, "--json").json();

@@ -97,6 +97,15 @@ public final class TestCluster implements AutoCloseable {
         .toList();
   }
 
+  /** The name of the metadata node that leads. */
+  public String leader() {
+    return nodes().stream()
+        .filter(node -> node.has("leader") && node.get("leader").getAsBoolean())
+        .map(node -> node.get("name").getAsString())
+        .findAny()
+        .orElseThrow();
+  }
+
   /** Runs a command that must succeed. */
   public Outcome ok(Object... args) {
     Outcome outcome = roost(args);

@@ -6,6 +6,7 @@
  * @typedef {object} Attempt
  * @property {Phase} phase
  * @property {number} task
+ * @property {number} stage
  * @property {string} worker
  * @property {number} start milliseconds since the job's submission
  * @property {number} end
@@ -46,6 +47,7 @@ export class Attempts {
       attempts.push({
         phase: start.phase,
         task: start.task,
+        stage: start.stage,
         worker: start.worker,
         start: Number(start.millis),
         end: Math.max(Number(start.millis), until),

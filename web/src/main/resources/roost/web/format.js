@@ -34,6 +34,7 @@ const dateAndTime = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", ti
 /** @param {string} millis */
 export const moment = (millis) => dateAndTime.format(Number(millis));
 
-/** @param {{phase: import("./types.js").Phase, task: number}} attempt */
-export const taskName = ({ phase, task }) =>
-  phase === "FINISH" ? "finisher" : phase === "GATHER" ? "gatherer" : `${phase.toLowerCase()} ${task}`;
+/** @param {{phase: import("./types.js").Phase, task: number, stage: number}} attempt */
+export const taskName = ({ phase, task, stage }) =>
+  (phase === "FINISH" ? "finisher" : phase === "GATHER" ? "gatherer" : `${phase.toLowerCase()} ${task}`) +
+  (stage ? ` of stage ${stage + 1}` : "");

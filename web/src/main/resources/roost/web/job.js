@@ -34,6 +34,7 @@ export async function jobView(id) {
       {},
       report.error !== "" && section("Why it failed", h("pre", { class: "bad" }, report.error)),
       lines("Why it waits", report.waiting),
+      spec.stages.length > 0 && section("Stages", stagesTable(job, report)),
     ),
     section("Timeline", timelineOf(job)),
     h(
@@ -83,6 +84,20 @@ function tiles(job, report) {
   );
 }
 
+/** @param {Job} job @param {Report} report */
+function stagesTable(job, report) {
+  const begun = [...report.endedStages, { ...report, endMillis: elapsed(job) }];
+  const rows = job.spec.stages.map((stage, i) => {
+    const title = [`${i + 1} `, name(stage.name)];
+    if (i > job.stage) return [title, badge(["not begun", "quiet"]), "", "", "", ""];
+    const { maps, reduces, writtenBytes, endMillis } = begun[i];
+    const time = duration(Math.max(0, Number(endMillis) - Number(begun[i - 1]?.endMillis ?? 0)));
+    const state = STATES[i < job.stage ? "SUCCEEDED" : job.state];
+    return [title, badge(state), time, count(maps), count(reduces), bytes(writtenBytes)];
+  });
+  return table(["Stage", "State", "#Time", "#Maps", "#Reduces", "#Wrote"], rows);
+}
+
 /** @param {string} title @param {string[]} texts */
 const lines = (title, texts) =>
   texts.length > 0 &&
@@ -93,10 +108,12 @@ const lines = (title, texts) =>
 
 /** @param {AttemptLog} log */
 function logOf({ attempt, worker, error, text }) {
+  // As in roost.wire.Runs.
+  const task = taskName({ ...attempt, stage: Number(BigInt(attempt.job) >> 56n) });
   return h(
     "details",
     { id: `log-${attempt.epoch}-${attempt.number}` },
-    h("summary", {}, `${taskName(attempt)} on `, name(worker), " ", error !== "" && badge(["failed", "bad"])),
+    h("summary", {}, `${task} on `, name(worker), " ", error !== "" && badge(["failed", "bad"])),
     error !== "" && h("pre", { class: "bad" }, error),
     text !== "" && h("pre", {}, text),
   );

@@ -77,6 +77,7 @@ function jobRow(job) {
     [
       bar(maps * shareDone(job, "Maps") + reduces * shareDone(job, "Reduces"), maps + reduces, "Tasks done"),
       `${count(mapsDone + reducesDone)}/${count(maps + reduces)}`,
+      job.spec.stages.length > 0 && `, stage ${job.stage + 1} of ${job.spec.stages.length}`,
     ],
     total > 0 && percent(local, total),
     name(reason.length > MOST_REASON_CHARS ? `${reason.slice(0, MOST_REASON_CHARS)}…` : reason),

@@ -43,7 +43,7 @@ export type GroupLocation = { group: number; holders: WorkerInfo[]; incomplete: 
 type Entry = { path: string; folder: boolean; data?: FileData };
 
 export type AttemptLog = {
-  attempt: { phase: Phase; task: number; epoch: Int64; number: number };
+  attempt: { job: Int64; phase: Phase; task: number; epoch: Int64; number: number };
   worker: string;
   error: string;
   text: string;
@@ -74,6 +74,8 @@ export type Report = {
   waiting: string[];
   statuses: string[];
   logs: AttemptLog[];
+  writtenBytes: Int64;
+  endedStages: { maps: number; reduces: number; writtenBytes: Int64; endMillis: Int64 }[];
 };
 
 export type Job = {
@@ -84,7 +86,9 @@ export type Job = {
     moreInputs: string[];
     output: string;
     command: string;
+    stages: { name: string }[];
   };
+  stage: number;
   state: "RUNNING" | "SUCCEEDED" | "FAILED" | "CANCELLED";
   owner: string;
   submittedMillis: Int64;
@@ -96,6 +100,7 @@ export type Mark = {
   kind: "STARTED" | "SUCCEEDED" | "FAILED" | "STOPPED" | "LOST";
   phase: Phase;
   task: number;
+  stage: number;
   epoch: number;
   number: number;
   scheduler: number;

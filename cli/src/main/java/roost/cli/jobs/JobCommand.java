@@ -85,9 +85,10 @@ public final class JobCommand {
   void logs(@Mixin Connection connection, @Parameters(paramLabel = "ID", description = ID) long id)
       throws IOException {
     try (RoostClient client = connection.open()) {
-      for (AttemptLog log : new JobClient(client).status(id).getReport().getLogsList()) {
+      JobRecord job = new JobClient(client).status(id);
+      for (AttemptLog log : job.getReport().getLogsList()) {
         String failure = log.getError().isEmpty() ? "" : " failed: " + log.getError();
-        String heading = "== " + JobText.attempt(log.getAttempt()) + " on " + log.getWorker();
+        String heading = "== " + JobText.attempt(job, log.getAttempt()) + " on " + log.getWorker();
         System.out.println(Terminal.printable(heading + failure + "\n" + log.getText()).strip());
       }
     }

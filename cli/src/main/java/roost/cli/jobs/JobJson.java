@@ -27,6 +27,8 @@ final class JobJson {
     json.addProperty("output", job.getSpec().getOutput());
     json.addProperty("seconds", JobText.seconds(job));
     json.addProperty("plan_seconds", report.getPlanSeconds());
+    json.addProperty("stage", job.getStage() + 1);
+    json.addProperty("stages", Math.max(1, job.getSpec().getStagesCount()));
     json.addProperty("maps", report.getMaps());
     json.addProperty("reduces", report.getReduces());
     json.addProperty("maps_done", report.getMapsDone());

@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import roost.api.Job;
-import roost.api.Partitioner;
-import roost.api.Pipeline;
+import roost.api.Stage;
 import roost.cli.Connection;
 import roost.client.RoostClient;
 import roost.wire.proto.JobSpec;
@@ -56,7 +55,15 @@ public final class JobOptions {
 
   @Mixin Submission submission = new Submission();
 
+  private final List<String> pinned = new ArrayList<>();
   private int filesPerReduce;
+
+  /**
+   * Lets tasks open this file, or any in this tree, as a {@link roost.api.TaskContext#pinnedFile}.
+   */
+  public void pin(String path) {
+    pinned.add(path);
+  }
 
   /** How many files each of the job's reduces writes, so that it doesn't get too many. */
   public void setFilesPerReduce(int filesPerReduce) {
@@ -87,14 +94,14 @@ public final class JobOptions {
       List<Path> attachments,
       @Nullable Path jar)
       throws IOException {
-    Pipeline<?, ?, ?> pipeline = job.define(args);
+    List<Stage> stages = job.stages(args);
     JobSpec.Builder spec =
-        shape(pipeline)
-            .setKeptForm(KeptForm.of(job, pipeline))
+        options()
             .setName(name)
             .setJobClass(job.getClass().getName())
             .addAllArgs(args)
             .addAllReferences(references);
+    Shapes.addTo(spec, job, stages);
     List<Path> files = new ArrayList<>(attachments);
     if (jar != null) {
       spec.setJar(String.valueOf(jar.getFileName()));
@@ -105,12 +112,9 @@ public final class JobOptions {
     }
   }
 
-  private JobSpec.Builder shape(Pipeline<?, ?, ?> pipeline) {
+  private JobSpec.Builder options() {
     if (inputs.contains("")) {
       throw new IllegalArgumentException("--input is empty. Name a file or a folder.");
-    }
-    if (inputs.isEmpty() && maps == null) {
-      throw new IllegalArgumentException("Give --input, or --maps for a job that reads nothing");
     }
     if (output.isEmpty()) {
       throw new IllegalArgumentException("--output is empty. Name the folder to make.");
@@ -119,12 +123,7 @@ public final class JobOptions {
         JobSpec.newBuilder()
             .setOutput(output)
             .setNoReuse(noReuse)
-            .setSplittable(pipeline.input().splittable())
-            .setRangePartitioned(pipeline.partitioner() instanceof Partitioner.ByRange)
-            .setHasFinisher(pipeline.finisher() != null)
-            .setHasGatherer(pipeline.gatherer() != null)
-            .setInPieces(pipeline.reduceCost() != null)
-            .addAllKeyRanges(RangeEdges.of(pipeline))
+            .addAllPinned(pinned)
             .setFilesPerReduce(filesPerReduce)
             .setTaskTimeoutSeconds(atLeast(0, taskTimeoutSeconds, "--task-timeout"));
     if (!inputs.isEmpty()) {
@@ -133,15 +132,9 @@ public final class JobOptions {
     if (maps != null) {
       spec.setMaps(atLeast(1, maps, "--maps"));
     }
-    if (pipeline.reducer() == null) {
-      if (reduces != null && reduces != 0) {
-        throw new IllegalArgumentException("This job has no reducer, so --reduces must be 0");
-      }
-      spec.setReduces(0);
-    } else if (reduces != null) {
+    if (reduces != null) {
       spec.setReduces(atLeast(0, reduces, "--reduces"));
     }
-    PipelineRules.requireSound(pipeline, !spec.hasReduces() || spec.getReduces() > 0);
     return spec;
   }
 

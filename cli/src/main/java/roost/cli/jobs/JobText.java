@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import roost.wire.Runs;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Counter;
 import roost.wire.proto.JobRecord;
@@ -11,6 +12,7 @@ import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.Locality;
+import roost.wire.proto.StageReport;
 
 /** A job's state in words. */
 final class JobText {
@@ -30,7 +32,7 @@ final class JobText {
   static String progress(JobRecord job) {
     JobReport report = job.getReport();
     String waiting = report.getWaitingCount() == 0 ? "" : "; " + report.getWaiting(0);
-    return "Job " + job.getId() + ": " + tasks(report) + outlook(job) + waiting;
+    return "Job " + job.getId() + ": " + stage(job) + tasks(report) + outlook(job) + waiting;
   }
 
   static String describe(JobRecord job) {
@@ -46,9 +48,11 @@ final class JobText {
             + " after "
             + tenths(seconds(job))
             + " s: "
+            + stage(job)
             + tasks(report)
             + outlook(job)
             + ".");
+    lines.addAll(endedStages(job));
     Locality input = report.getUsage().getInput();
     double total = (double) input.getLocal() + input.getRack() + input.getRemote();
     if (total > 0) {
@@ -79,6 +83,40 @@ final class JobText {
       }
     }
     return String.join("\n", lines);
+  }
+
+  private static String stage(JobRecord job) {
+    int stages = job.getSpec().getStagesCount();
+    return stages == 0
+        ? ""
+        : "stage " + (job.getStage() + 1) + " of " + stages + named(job, job.getStage()) + ", ";
+  }
+
+  private static String named(JobRecord job, int stage) {
+    String name = job.getSpec().getStages(stage).getName();
+    return name.isEmpty() ? "" : " (" + name + ")";
+  }
+
+  private static List<String> endedStages(JobRecord job) {
+    List<String> lines = new ArrayList<>();
+    long start = 0;
+    for (StageReport stage : job.getReport().getEndedStagesList()) {
+      lines.add(
+          "Stage "
+              + (lines.size() + 1)
+              + named(job, lines.size())
+              + " took "
+              + tenths((stage.getEndMillis() - start) / 1000.0)
+              + " s: "
+              + stage.getMaps()
+              + " maps, "
+              + stage.getReduces()
+              + " reduces, "
+              + tenths(stage.getWrittenBytes() / 1e6)
+              + " MB of temporary files.");
+      start = stage.getEndMillis();
+    }
+    return lines;
   }
 
   /** Who asked for what. */
@@ -114,8 +152,12 @@ final class JobText {
     return seconds < 6000 ? Math.round(seconds / 60) + " min" : tenths(seconds / 3600) + " h";
   }
 
-  static String attempt(AttemptId id) {
-    return id.getPhase().name().toLowerCase(Locale.ROOT) + " " + id.getTask();
+  static String attempt(JobRecord job, AttemptId id) {
+    int stage = Runs.stageOf(id.getJob()) + 1;
+    return (job.getSpec().getStagesCount() == 0 ? "" : "stage " + stage + ", ")
+        + id.getPhase().name().toLowerCase(Locale.ROOT)
+        + " "
+        + id.getTask();
   }
 
   private static String tasks(JobReport report) {

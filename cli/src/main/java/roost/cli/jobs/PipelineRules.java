@@ -27,6 +27,10 @@ final class PipelineRules {
       require(pipeline.keyRanges().isEmpty(), "reduces only some keys", "keep()");
     }
     require(
+        pipeline.emptyParts() || pipeline.reduceCost() == null,
+        "is reduced in pieces",
+        "to do without withoutEmptyParts()");
+    require(
         pipeline.trailer() == null || pipeline.reduceCost() != null, "has a trailer", "inPieces()");
   }
 

@@ -56,8 +56,15 @@ public final class RunCommand implements Callable<Integer> {
       description = "A local file of which each machine gets a copy.")
   List<Path> files = new ArrayList<>();
 
+  @Option(
+      names = "--pin",
+      paramLabel = "PATH",
+      description = "A file or tree in Roost that tasks may read as it is now. It is not copied.")
+  List<String> pinned = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
+    pinned.forEach(options::pin);
     List<String> given = command.commandLine().getParseResult().expandedArgs();
     int dashes = given.indexOf("--");
     List<String> args = dashes < 0 ? List.of() : given.subList(dashes + 1, given.size());

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FileScan;
@@ -24,6 +25,7 @@ import roost.meta.tables.Values;
 import roost.scheduler.plan.FileSink;
 import roost.wire.JobInputs;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobProgress;
 import roost.wire.proto.JobRecord;
@@ -31,6 +33,7 @@ import roost.wire.proto.NamedFile;
 import roost.wire.proto.NotePage;
 import roost.wire.proto.NotesRequest;
 import roost.wire.proto.RemovedPart;
+import roost.wire.proto.StageInput;
 import roost.wire.proto.TaskResult;
 
 /** Reads jobs from one view of the store. */
@@ -66,6 +69,11 @@ public final class JobRecords {
       jobs.add(progress.hasReport() ? record.toBuilder().setProgress(progress).build() : record);
     }
     return jobs;
+  }
+
+  /** The {@link Runs runs} of those. */
+  public List<JobRecord> runs() throws RoostException {
+    return running().stream().map(Runs::current).toList();
   }
 
   /**
@@ -135,15 +143,48 @@ public final class JobRecords {
   public void walkInput(JobRecord job, Executor readers, WalkMemory memory, FileSink files)
       throws IOException {
     requireRunning(job.getId());
+    if (job.getSpec().getReads() == StageInput.TEMPORARY_FILES) {
+      temporary(job.getId())
+          .walk(
+              FilePath.parse("/"),
+              true,
+              (path, link) -> {
+                if (link.hasFile()) {
+                  files.accept(
+                      NamedFile.newBuilder().setPath(path).setData(link.getFile()).build());
+                }
+              });
+      return;
+    }
     for (String input : JobInputs.of(job.getSpec())) {
-      FileScan.run(Tree.pinned(view, job.getId()), FilePath.parse(input), readers, memory, files);
+      FileScan.run(pinned(job.getId()), FilePath.parse(input), readers, memory, files);
     }
   }
 
   /** The file that had this path when a running job was submitted. */
   public NamedFile pinnedFile(long job, String path) throws RoostException {
-    requireRunning(job);
-    Link link = Tree.pinned(view, job).get(FilePath.parse(path));
+    return file(pinned(job), path);
+  }
+
+  /** A file that the stage before this run wrote. */
+  public NamedFile temporaryFile(long run, String path) throws RoostException {
+    return file(temporary(run), path);
+  }
+
+  private Tree pinned(long run) throws RoostException {
+    return Tree.pinned(view, requireRunning(run).getId());
+  }
+
+  private Tree temporary(long run) throws RoostException {
+    RunningJob job = requireRunning(run);
+    if (job.getStage() == 0) {
+      throw new RoostException(ErrorCode.NOT_FOUND, "A job's first stage has no temporary files");
+    }
+    return Tree.current(view, job.getTemporaryFolder());
+  }
+
+  private static NamedFile file(Tree tree, String path) throws RoostException {
+    Link link = tree.get(FilePath.parse(path));
     if (!link.hasFile()) {
       throw new RoostException(ErrorCode.NOT_FOUND, path + " is a folder, not a file");
     }
@@ -180,11 +221,25 @@ public final class JobRecords {
         .orElse(null);
   }
 
-  public RunningJob requireRunning(long id) throws RoostException {
-    RunningJob job = findRunning(id);
-    if (job == null) {
-      throw new RoostException(ErrorCode.FENCED, "Job " + id + " is not running");
+  /** Fails unless the job is in the stage that this run names. */
+  public RunningJob requireRunning(long run) throws RoostException {
+    RunningJob job = findRunning(Runs.jobOf(run));
+    if (job == null || runOf(job) != run) {
+      throw new RoostException(ErrorCode.FENCED, "Job " + Runs.name(run) + " is not running");
     }
     return job;
+  }
+
+  static long runOf(RunningJob job) {
+    return Runs.id(job.getId(), job.getStage());
+  }
+
+  /** Stores it in place of the running job with its id. */
+  static void replace(Transaction store, RunningJob job) {
+    JobIndex.Builder jobs = new JobRecords(store).index().toBuilder();
+    jobs.getRunningBuilderList().stream()
+        .filter(each -> each.getId() == job.getId())
+        .forEach(each -> each.clear().mergeFrom(job));
+    store.put(Table.JOB_INDEX.key(), jobs.build().toByteArray());
   }
 }

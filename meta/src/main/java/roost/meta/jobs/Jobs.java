@@ -19,12 +19,15 @@ import roost.meta.stored.Link;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
 import roost.wire.JobInputs;
+import roost.wire.JobTotals;
 import roost.wire.Layout;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobProgress;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
@@ -51,6 +54,7 @@ public final class Jobs {
   private final Actor actor;
   private final Namespace names;
   private final JobRecords records;
+  private final Stages stages;
 
   public Jobs(Transaction store, long currentEpoch, long index, Blocks blocks, Actor actor) {
     this.store = store;
@@ -60,6 +64,7 @@ public final class Jobs {
     this.actor = actor;
     this.names = new Namespace(store, index, Tree.ROOT, actor);
     this.records = new JobRecords(store);
+    this.stages = new Stages(store, names, blocks);
   }
 
   public JobRecord submit(SubmitJob request, long timeMillis) throws RoostException {
@@ -70,7 +75,11 @@ public final class Jobs {
           ErrorCode.UNAVAILABLE,
           MOST_RUNNING + " jobs are running, which is the limit. Submit this one when one ends");
     }
+    Stages.requireSound(spec);
     requireInputs(spec);
+    for (String pinned : spec.getPinnedList()) {
+      names.get(actor.parse(pinned));
+    }
     List<NamedFile> staged = stage(request);
     if (!spec.getOutput().isEmpty()) {
       names.requireFree(FilePath.parseNew(spec.getOutput()));
@@ -93,7 +102,10 @@ public final class Jobs {
                     .setOwner(actor.owner())
                     .setRecordBytes(recordBytes)
                     .setFolder(names.newHiddenFolder())
-                    .setPins(!spec.getInput().isEmpty() || spec.getReferencesCount() > 0)
+                    .setPins(
+                        !spec.getInput().isEmpty()
+                            || spec.getReferencesCount() > 0
+                            || spec.getPinnedCount() > 0)
                     .addAllPaths(actor.format() == 1 ? List.of() : Pins.pathsOf(spec))));
     return save(job);
   }
@@ -172,10 +184,15 @@ public final class Jobs {
 
   public JobRecord setBoundaries(SetBoundaries request) throws RoostException {
     requireEpoch(request.getEpoch());
-    JobRecord job = records.get(request.getJob());
-    return !Layout.mayLog(job, request.getBoundaries()) || job.getState() != JobState.RUNNING
-        ? job
-        : save(job.toBuilder().setBoundaries(request.getBoundaries()));
+    JobRecord job = records.get(Runs.jobOf(request.getJob()));
+    if (Runs.currentId(job) != request.getJob()) {
+      records.requireRunning(request.getJob());
+    }
+    return Runs.current(
+        !Layout.mayLog(Runs.current(job), request.getBoundaries())
+                || job.getState() != JobState.RUNNING
+            ? job
+            : save(job.toBuilder().setBoundaries(request.getBoundaries())));
   }
 
   public void recordResults(RecordResults request, long timeMillis) throws RoostException {
@@ -189,12 +206,13 @@ public final class Jobs {
   }
 
   private void recordProgress(RecordResults request, long timeMillis) throws RoostException {
-    JobRecord job = records.get(request.getJob());
+    JobRecord job = records.get(Runs.jobOf(request.getJob()));
     JobProgress progress = request.getProgress();
-    if (job.getState() == JobState.RUNNING) {
+    boolean current = Runs.currentId(job) == request.getJob();
+    if (current && job.getState() == JobState.RUNNING) {
       store.put(Table.PROGRESS.key(job.getId()), progress.toByteArray());
-    } else if (job.getState() == JobState.CANCELLED && progress.getLast()) {
-      save(job.toBuilder().setReport(progress.getReport()));
+    } else if (current && job.getState() == JobState.CANCELLED && progress.getLast()) {
+      save(job.toBuilder().setReport(JobTotals.overStages(job, progress.getReport())));
     }
     if (job.getState() == JobState.RUNNING || records.latestEnded().contains(job.getId())) {
       Timelines.append(store, job, index, request, timeMillis);
@@ -207,9 +225,10 @@ public final class Jobs {
       case CANCELLED -> {}
       case RUNNING, UNRECOGNIZED -> throw invalid("A job cannot end as " + request.getState());
     }
-    JobRecord job = records.get(request.getJob());
+    JobRecord job = records.get(Runs.jobOf(request.getJob()));
     RunningJob running = records.findRunning(job.getId());
-    if (running == null) {
+    boolean cancels = request.getState() == JobState.CANCELLED;
+    if (running == null || (!cancels && Runs.currentId(job) != request.getJob())) {
       return job;
     }
     if (!actor.mayChangeWhatIsOwnedBy(job.getOwner())) {
@@ -218,21 +237,31 @@ public final class Jobs {
           "Cannot cancel job %d: it belongs to %s, and you are %s. Ask the owner or an admin"
               .formatted(job.getId(), job.getOwner(), actor.owner()));
     }
+    Results results = new Results(store, index, running, blocks, actor);
+    boolean succeeds = request.getState() == JobState.SUCCEEDED;
+    if (succeeds) {
+      results.requireWhole(Runs.current(job).getSpec(), request.getReport());
+    }
+    results.freeGathered();
+    if (succeeds && !Runs.isInLastStage(job)) {
+      return save(
+          stages.advance(job, running, request.getReport(), results.takeFinisher(), timeMillis));
+    }
+    JobReport report =
+        request.hasReport() ? request.getReport() : records.progress(job.getId()).getReport();
     JobRecord.Builder ended =
         job.toBuilder()
             .setState(request.getState())
-            .setReport(
-                request.hasReport()
-                    ? request.getReport()
-                    : records.progress(job.getId()).getReport())
+            // A user sends the job's report, and the scheduler its stage's.
+            .setReport(cancels && request.hasReport() ? report : JobTotals.overStages(job, report))
             .setEndedMillis(Math.max(timeMillis, job.getSubmittedMillis()))
             .clearBoundaries()
-            .clearStaged();
-    Results results = new Results(store, index, running, blocks, actor);
-    if (request.getState() == JobState.SUCCEEDED) {
-      results.requireWhole(job.getSpec(), request.getReport());
+            .clearStaged()
+            .clearHandedOn();
+    if (!cancels) {
+      ended.clearEarlierStages();
     }
-    results.freeGathered();
+    stages.release(job, running);
     boolean wanted = !job.getSpec().getOutput().isEmpty();
     if (wanted && ended.getState() == JobState.SUCCEEDED) {
       publish(running, ended);
@@ -250,7 +279,15 @@ public final class Jobs {
   /** The scheduler must then start again, and runs those tasks anew. */
   public void withdrawAllResults() throws RoostException {
     for (RunningJob job : records.index().getRunningList()) {
-      new Results(store, index, job, blocks, actor).withdrawAll();
+      Results results = new Results(store, index, job, blocks, actor);
+      if (job.getStage() == 0) {
+        results.withdrawAll();
+      } else {
+        results.freeGathered();
+        save(stages.restart(records.get(job.getId()), job));
+        // No earlier stage's row may be left for its second run to find, or swept from under it.
+        Results.sweep(store, Integer.MAX_VALUE, Long.MAX_VALUE);
+      }
     }
   }
 
@@ -286,7 +323,7 @@ public final class Jobs {
       next.clearEnded().addAllEnded(jobs.getEndedList().subList(1, KEPT_ENDED));
     }
     save(next.addEnded(running.getId()));
-    Results.LEFTOVERS.add(store, Leftovers.newBuilder().setJob(running.getId()).build());
+    Results.LEFTOVERS.add(store, Leftovers.newBuilder().setJob(JobRecords.runOf(running)).build());
   }
 
   private void requireEpoch(long epoch) throws RoostException {

@@ -59,6 +59,9 @@ public final class Pins {
     for (String reference : spec.getReferencesList()) {
       paths.add(withSlash(FilePath.parse(reference)));
     }
+    for (String pinned : spec.getPinnedList()) {
+      paths.add(withSlash(FilePath.parse(pinned)));
+    }
     return String.join("", paths).length() > MOST_CHARS_FOR_A_JOB ? List.of() : paths;
   }
 

@@ -16,7 +16,6 @@ import roost.meta.blocks.Blocks;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
-import roost.meta.stored.JobIndex;
 import roost.meta.stored.Leftovers;
 import roost.meta.stored.ResultDigest;
 import roost.meta.stored.RunningJob;
@@ -24,6 +23,7 @@ import roost.meta.tables.Fifo;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
@@ -70,7 +70,7 @@ final class Results {
   Results(Transaction store, long index, RunningJob job, Blocks blocks, Actor actor) {
     this.blocks = blocks;
     this.store = store;
-    this.job = job.getId();
+    this.job = JobRecords.runOf(job);
     this.index = index;
     this.actor = actor.as(job.getOwner());
     this.output = new Namespace(store, index, job.getFolder(), this.actor);
@@ -174,6 +174,15 @@ final class Results {
     withdraw(GATHERER);
   }
 
+  /** Takes the finisher's files out of the folder. The caller must keep or free their bytes. */
+  TaskResult takeFinisher() throws RoostException {
+    TaskResult result = Values.orEmpty(store, key(FINISHER), TaskResult.parser());
+    for (NamedFile file : result.getFilesList()) {
+      output.takeAndPrune(FilePath.parseRelative(file.getPath()));
+    }
+    return result;
+  }
+
   /** Deletes up to {@code budget} results of ended jobs, and about {@code bytes} at most. */
   static void sweep(Transaction store, int budget, long bytes) {
     Leftovers leftovers = LEFTOVERS.first(store);
@@ -210,11 +219,9 @@ final class Results {
     }
     withdraw(GATHERER);
     tasks.forEach(task -> store.delete(key(task)));
-    JobIndex jobs = new JobRecords(store).index();
     RunningJob before = new JobRecords(store).requireRunning(job);
     RunningJob after = before.toBuilder().setFolder(output.newHiddenFolder()).build();
-    int at = jobs.getRunningList().indexOf(before);
-    store.put(Table.JOB_INDEX.key(), jobs.toBuilder().setRunning(at, after).build().toByteArray());
+    JobRecords.replace(store, after);
     output.discard(before.getFolder());
     output = new Namespace(store, index, after.getFolder(), actor);
   }
@@ -264,6 +271,7 @@ final class Results {
   }
 
   private RoostException notWhole(String reason) {
-    return new RoostException(ErrorCode.INVALID, "Job " + job + " cannot succeed: " + reason);
+    return new RoostException(
+        ErrorCode.INVALID, "Job " + Runs.name(job) + " cannot succeed: " + reason);
   }
 }

@@ -5,6 +5,7 @@ import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
+import roost.wire.Runs;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Mark;
 import roost.wire.proto.RecordResults;
@@ -38,7 +39,11 @@ public final class Timelines {
     Timeline.Builder part = Timeline.newBuilder();
     for (Mark mark : entry.getMarksList()) {
       long millis = Math.max(0, age + mark.getMillis());
-      part.addMarks(mark.toBuilder().setMillis(millis).setScheduler((int) entry.getEpoch()));
+      part.addMarks(
+          mark.toBuilder()
+              .setMillis(millis)
+              .setScheduler((int) entry.getEpoch())
+              .setStage(Runs.stageOf(entry.getJob())));
     }
     if (part.getMarksCount() > 0) {
       store.put(Table.TIMELINES.key(job.getId(), suffix(index)), part.build().toByteArray());

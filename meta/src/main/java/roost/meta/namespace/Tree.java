@@ -42,7 +42,7 @@ public final class Tree {
     return current(view, ROOT);
   }
 
-  static Tree current(View view, long root) {
+  public static Tree current(View view, long root) {
     return new Tree(view, root, NOW, false);
   }
 

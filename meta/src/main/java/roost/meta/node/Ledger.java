@@ -44,7 +44,7 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc
   @Override
   public List<JobRecord> runningJobs() throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLatest()) {
-      return new JobRecords(snapshot).running();
+      return new JobRecords(snapshot).runs();
     }
   }
 
@@ -82,6 +82,13 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc
   public NamedFile pinnedFile(long job, String path) throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLatest()) {
       return new JobRecords(snapshot).pinnedFile(job, path);
+    }
+  }
+
+  @Override
+  public NamedFile temporaryFile(long run, String path) throws IOException {
+    try (View.Snapshot snapshot = proposer.log().readLatest()) {
+      return new JobRecords(snapshot).temporaryFile(run, path);
     }
   }
 

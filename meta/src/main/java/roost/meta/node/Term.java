@@ -32,6 +32,7 @@ import roost.meta.namespace.WalkMemory;
 import roost.meta.repair.RoomNeeds;
 import roost.scheduler.core.Room;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Command;
 import roost.wire.proto.EndJob;
@@ -182,7 +183,7 @@ final class Term implements AutoCloseable {
 
   private boolean succeedsUnwitnessed(EndJob end) {
     return end.getState() == JobState.SUCCEEDED
-        && ids.isInherited(end.getJob())
+        && ids.isInherited(Runs.jobOf(end.getJob()))
         && !(ids.hasWitness() && call(Controller::isReadyToPlace));
   }
 

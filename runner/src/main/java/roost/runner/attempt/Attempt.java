@@ -66,6 +66,7 @@ public final class Attempt {
   private List<InputSelection.Skipped> skipped = List.of();
   private String place = "";
   private @Nullable Error fatalError;
+  private boolean emptyParts;
   private @Nullable Thread thread;
   private volatile boolean killed;
 
@@ -144,7 +145,8 @@ public final class Attempt {
     splits = selection.accepted();
     skipped = selection.skipped();
     context = new AttemptContext(this, selection.paths());
-    if (launch.getSplitsCount() > 0) {
+    emptyParts = pipeline.emptyParts();
+    if (launch.getSplitsCount() > 0 && !context.readsTemporaryFiles()) {
       context.count(TaskContext.FILES_READ, selection.filesRead());
       context.count(TaskContext.FILES_SKIPPED, skipped.size());
     }
@@ -152,7 +154,7 @@ public final class Attempt {
 
   private TaskResult finish() throws IOException {
     faults.check();
-    if (context.writesParts() && context.startsPart() && outputFiles.isEmpty()) {
+    if (emptyParts && context.writesParts() && context.startsPart() && outputFiles.isEmpty()) {
       context.output();
     }
     result.addAllFiles(outputFiles.finish());

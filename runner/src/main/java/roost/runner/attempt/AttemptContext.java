@@ -31,6 +31,7 @@ import roost.wire.proto.Launch;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerJob;
+import roost.wire.proto.StageInput;
 
 /** The side of an attempt that a job's code sees. */
 final class AttemptContext implements TaskContext {
@@ -43,7 +44,7 @@ final class AttemptContext implements TaskContext {
   final Counters counters = new Counters();
   final ReadMeter openedBytes = new ReadMeter();
   final AtomicLong opens = new AtomicLong();
-  final InputFiles inputFiles = new InputFiles(this::find);
+  final InputFiles inputFiles = new InputFiles(this::findInput);
   volatile ByteString note = ByteString.EMPTY;
   volatile ObjLongConsumer<String> countWatcher = (_, _) -> {};
   volatile boolean referencesWithheld;
@@ -163,6 +164,40 @@ final class AttemptContext implements TaskContext {
         .map(found -> whole(found, file.fileSize() > MANY_MAPS_BYTES));
   }
 
+  boolean readsTemporaryFiles() {
+    return setup.getJob().getSpec().getReads() == StageInput.TEMPORARY_FILES;
+  }
+
+  @Override
+  public Split temporaryFile(String path) throws IOException {
+    return byPath(FindInputFile.newBuilder().setTemporary(true).setPath("/" + path));
+  }
+
+  @Override
+  public Split pinnedFile(String path) throws IOException {
+    List<String> pinned = setup.getJob().getSpec().getPinnedList();
+    if (pinned.stream()
+        .noneMatch(top -> (path + "/").startsWith(top.replaceAll("/*$", "") + "/"))) {
+      throw new IllegalArgumentException(
+          "%s is not among the job's pinned paths, %s. Pass it with --pin."
+              .formatted(path, pinned));
+    }
+    return byPath(FindInputFile.newBuilder().setPath(path));
+  }
+
+  /** Maps tend to read a share each, and reducers all the same, so those use the rack's cache. */
+  private Split byPath(FindInputFile.Builder request) throws IOException {
+    if (referencesWithheld) {
+      throw new IllegalStateException(
+          "The work of a kept pipeline's mapper and gatherer must depend on the input files alone");
+    }
+    return whole(find(request), phase == Phase.REDUCE);
+  }
+
+  private FoundInputFile findInput(FindInputFile.Builder request) throws IOException {
+    return find(request.setTemporary(readsTemporaryFiles() && !request.getPath().isEmpty()));
+  }
+
   private FoundInputFile find(FindInputFile.Builder request) throws IOException {
     opens.incrementAndGet();
     attempt.progress().advance();
@@ -273,12 +308,21 @@ final class AttemptContext implements TaskContext {
     return partName;
   }
 
+  @Override
+  public OutputStream create(String path) throws IOException {
+    return files().create(path);
+  }
+
   private OutputStream part(String path) throws IOException {
+    return files().open(path);
+  }
+
+  private OutputFiles files() {
     if (!writesParts()) {
       throw new IllegalStateException(
           "Only reducers, and the mappers of a map-only job, have a part of the output");
     }
-    return attempt.outputFiles().open(path);
+    return attempt.outputFiles();
   }
 
   @Override

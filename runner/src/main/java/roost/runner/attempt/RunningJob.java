@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.Job;
 import roost.api.Pipeline;
+import roost.api.Stage;
 import roost.api.TaskContext;
 import roost.wire.Layout;
+import roost.wire.Runs;
 import roost.wire.proto.RunnerJob;
 
 /** What one job's attempts share within a runner. Thread-safe. */
@@ -55,7 +57,8 @@ public final class RunningJob {
             () -> {
               Job job = faults.call(() -> loader.load(setup));
               List<String> args = List.copyOf(setup.getJob().getSpec().getArgsList());
-              return new Definition(job.define(args), job.getClass().getClassLoader());
+              Stage stage = job.stages(args).get(Runs.stageOf(setup.getJob().getId()));
+              return new Definition(stage.pipeline(), job.getClass().getClassLoader());
             });
     Thread.currentThread().setContextClassLoader(definition.classLoader());
     return definition.pipeline();

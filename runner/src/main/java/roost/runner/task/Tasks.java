@@ -14,6 +14,7 @@ import roost.api.ReduceCost;
 import roost.api.Split;
 import roost.api.Trailer;
 import roost.runner.attempt.Attempt;
+import roost.wire.JobTotals;
 import roost.wire.proto.Launch;
 import roost.wire.proto.NamedFile;
 
@@ -89,7 +90,10 @@ public final class Tasks {
           @Override
           public Map<String, Long> counters() {
             Map<String, Long> totals = new TreeMap<>();
-            attempt.launch().getCountersList().forEach(c -> totals.put(c.getName(), c.getValue()));
+            JobTotals.sum(
+                    attempt.job().setup().getJob().getEarlierStages().getCountersList(),
+                    attempt.launch().getCountersList())
+                .forEach(c -> totals.put(c.getName(), c.getValue()));
             return totals;
           }
 
@@ -101,6 +105,15 @@ public final class Tasks {
           @Override
           public OutputStream create(String name) throws IOException {
             return attempt.outputFiles().create(name);
+          }
+
+          @Override
+          public void sizeNextStage(int maps, int reduces) {
+            if (maps < 0 || reduces < 0) {
+              throw new IllegalArgumentException(
+                  "A stage can't have %d maps and %d reduces".formatted(maps, reduces));
+            }
+            attempt.result().getNextStageBuilder().setMaps(maps).setReduces(reduces);
           }
         };
     String summary = finisher.finish(attempt.context(), results);

@@ -70,7 +70,6 @@ public final class RowTally {
     return Inflation.of(Arrays.copyOfRange(counts, end - Inflation.BINS, end));
   }
 
-
   void noteCall(int phenotype) {
     counts[at(phenotype, Count.CALLS)] = 1;
   }

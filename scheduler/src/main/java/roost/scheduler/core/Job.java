@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.PlannedTask;
 import roost.scheduler.plan.Planner;
+import roost.wire.Runs;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.Counter;
 import roost.wire.proto.ErrorCode;
@@ -82,7 +83,9 @@ final class Job {
     parts = new Parts(tasks, crew, this.record);
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record, plan);
     ranges = new Ranges(plan, record.getSpec(), tasks, shuffle.kept);
-    space = new Space(context, roster, crew, tasks, shuffle);
+    space =
+        new Space(
+            context, roster, crew, tasks, shuffle, record.getEarlierStages().getWrittenBytes());
     recorder = new Recorder(context, id, tasks, parts);
   }
 
@@ -164,6 +167,7 @@ final class Job {
             .setMapsDone(partsDone() ? tasks.maps.tasks.size() : tasks.maps.done())
             .setMapShare(partsDone() ? 1 : tasks.maps.shareDone())
             .setReduceShare(tasks.reduces.shareDone())
+            .setWrittenBytes(space.outputBytes())
             .setAttemptsRunning(tasks.attemptsRunning())
             .addAllCounters(counters());
     if (tasks.finisher.complete()) {
@@ -218,8 +222,8 @@ final class Job {
   void start() {
     started = true;
     context.note(
-        "Job %d starts, with %d of %d maps done"
-            .formatted(id, tasks.maps.done(), tasks.maps.tasks.size()));
+        "Job %s starts, with %d of %d maps done"
+            .formatted(Runs.name(id), tasks.maps.done(), tasks.maps.tasks.size()));
     shuffle.start();
   }
 
@@ -270,8 +274,8 @@ final class Job {
     List<Worker> cutOff = crew.excludeCutOff();
     if (!cutOff.isEmpty()) {
       context.note(
-          "Job %d goes on without workers that are cut off from others or from a disk: %s"
-              .formatted(id, cutOff.stream().map(Worker::name).toList()));
+          "Job %s goes on without workers that are cut off from others or from a disk: %s"
+              .formatted(Runs.name(id), cutOff.stream().map(Worker::name).toList()));
       doWithout(cutOff);
     }
     tasks.stages.forEach(Stage::endBackOffs);

@@ -79,6 +79,9 @@ final class Space {
   private final Map<Task, Refusals> refusals = new HashMap<>();
   private final long began;
 
+  /** What the stage before wrote. */
+  private final long temporaryBytes;
+
   /** The most that was measured while the job ran. */
   private Room mostRoom = Room.unknown(Room.Trash.NOTHING);
 
@@ -92,7 +95,14 @@ final class Space {
   private long sparedUntil;
   private String complaint = "";
 
-  Space(Context context, Roster roster, Crew crew, TaskTable tasks, ShuffleTracker shuffle) {
+  Space(
+      Context context,
+      Roster roster,
+      Crew crew,
+      TaskTable tasks,
+      ShuffleTracker shuffle,
+      long temporaryBytes) {
+    this.temporaryBytes = temporaryBytes;
     this.context = context;
     this.roster = roster;
     this.tasks = tasks;
@@ -317,13 +327,15 @@ final class Space {
     sparedUntil = context.now() + SPARED_NANOS;
   }
 
+  long outputBytes() {
+    return tasks.parts().tasks.stream()
+        .flatMap(task -> Stream.ofNullable(task.result))
+        .mapToLong(TaskResult::getFileBytes)
+        .sum();
+  }
+
   /** About what the job takes of the disks, with what its failed attempts left there. */
   long heldBytes() {
-    long output =
-        tasks.parts().tasks.stream()
-            .flatMap(task -> Stream.ofNullable(task.result))
-            .mapToLong(TaskResult::getFileBytes)
-            .sum();
     long abandoned =
         failedBytes.entrySet().stream()
             .flatMap(
@@ -334,7 +346,7 @@ final class Space {
             .mapToLong(Long::longValue)
             .sum();
     long atFullHomes = fullHomes.values().stream().mapToLong(Full::heldBytes).sum();
-    return COPIES_OF_OUTPUT * (output + abandoned)
+    return COPIES_OF_OUTPUT * (temporaryBytes + outputBytes() + abandoned)
         + Math.max(atFullHomes, COPIES_OF_SHUFFLE * shuffleBytes);
   }
 }

@@ -8,14 +8,13 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongBinaryOperator;
+import roost.wire.JobTotals;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.AttemptLog;
 import roost.wire.proto.Handover;
 import roost.wire.proto.JobProgress;
 import roost.wire.proto.JobReport;
-import roost.wire.proto.Locality;
 import roost.wire.proto.Phase;
 import roost.wire.proto.Usage;
 
@@ -63,7 +62,7 @@ final class Tally {
   }
 
   void add(Usage more) {
-    usage = combine(usage, more, Long::sum);
+    usage = JobTotals.combine(usage, more, Long::sum);
   }
 
   /** Counts a map that ended under an earlier scheduler, unless its totals include the map. */
@@ -108,7 +107,7 @@ final class Tally {
   /** Every figure only grows, so the largest is the latest. */
   void inherit(Handover handover) {
     handedOver |= handover.hasUsage();
-    usage = combine(usage, handover.getUsage(), Math::max);
+    usage = JobTotals.combine(usage, handover.getUsage(), Math::max);
     mapsRerun = Math.max(mapsRerun, handover.getMapsRerun());
     attemptsFailed = Math.max(attemptsFailed, handover.getAttemptsFailed());
   }
@@ -129,22 +128,5 @@ final class Tally {
         .setAttemptsFailed(attemptsFailed)
         .setUsage(usage)
         .addAllLogs(logs);
-  }
-
-  private static Usage combine(Usage a, Usage b, LongBinaryOperator with) {
-    return Usage.newBuilder()
-        .setInput(
-            Locality.newBuilder()
-                .setLocal(with.applyAsLong(a.getInput().getLocal(), b.getInput().getLocal()))
-                .setRack(with.applyAsLong(a.getInput().getRack(), b.getInput().getRack()))
-                .setRemote(with.applyAsLong(a.getInput().getRemote(), b.getInput().getRemote())))
-        .setCrossRackReference(
-            with.applyAsLong(a.getCrossRackReference(), b.getCrossRackReference()))
-        .setCrossRackShuffle(with.applyAsLong(a.getCrossRackShuffle(), b.getCrossRackShuffle()))
-        .setCrossRackOutput(with.applyAsLong(a.getCrossRackOutput(), b.getCrossRackOutput()))
-        .setMetadataCalls(with.applyAsLong(a.getMetadataCalls(), b.getMetadataCalls()))
-        .setReusedInput(with.applyAsLong(a.getReusedInput(), b.getReusedInput()))
-        .setShuffleBytes(with.applyAsLong(a.getShuffleBytes(), b.getShuffleBytes()))
-        .build();
   }
 }

@@ -17,6 +17,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileStart;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
+import roost.wire.proto.StageInput;
 
 /**
  * Makes a job's plan: a pure function of its input, the groups of the input's blocks and its spec.
@@ -73,6 +74,9 @@ public final class Planner {
       return new Plan(maps, ReduceShape.withoutInput(reduces), sample, 1, List.of(), tasks);
     }
     try (Spool pieces = new Spool(scratch, 0)) {
+      if (spec.getReads() == StageInput.TEMPORARY_FILES) {
+        return TemporaryPlanner.plan(job, input, tasks);
+      }
       Buckets buckets = new Buckets(spec.getSplittable(), pieces, memoryBytes);
       input.walk(buckets);
       return cut(job, buckets, tasks);
@@ -122,7 +126,7 @@ public final class Planner {
             .gather(Gatherers.mapConcurrent(CUTTING_THREADS, cutBucket))
             .toList();
     List<PlannedTask> maps = cuts.stream().flatMap(cut -> cut.maps.stream()).toList();
-    checkRange("maps", maps.size(), 0, MOST_MAPS);
+    checkMaps(maps.size());
     spool.flush();
     Sample sample =
         sampler == null ? Sample.NONE : Sample.of(job, cuts.stream().map(Cut::sample).toList());
@@ -136,7 +140,7 @@ public final class Planner {
         spool);
   }
 
-  private static int defaultMaps(int groups, long cost) {
+  static int defaultMaps(int groups, long cost) {
     int wanted = Math.clamp((long) MAPS_PER_GROUP * groups, FEWEST_MAPS, MOST_MAPS);
     return Math.clamp(cost / SMALLEST_MAP, 1, wanted);
   }
@@ -159,6 +163,10 @@ public final class Planner {
       longestFirst.add(bucket);
     }
     return counts;
+  }
+
+  static void checkMaps(int count) throws RoostException {
+    checkRange("maps", count, 0, MOST_MAPS);
   }
 
   private static void checkRange(String what, int count, int fewest, int most)

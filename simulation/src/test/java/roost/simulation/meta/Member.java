@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import roost.scheduler.core.Event;
 import roost.simulation.world.Node;
+import roost.wire.Runs;
 import roost.wire.proto.JobRecord;
 
 /** A metadata node. Its state is brought up to date only while it leads. */
@@ -20,7 +21,9 @@ final class Member {
 
   private void jobChanged(JobRecord job) {
     if (leader != null) {
-      leader.scheduler.post(new Event.JobChanged(job));
+      for (JobRecord run : Runs.changedBy(job)) {
+        leader.scheduler.post(new Event.JobChanged(run));
+      }
     }
   }
 

@@ -46,7 +46,7 @@ final class SchedulerShell {
     parts = leader.service.parts;
     core = new SchedulerCore(leader.term, 1, leader.nanoTime(), leader::locate);
     try {
-      records().running().forEach(job -> post(new Event.JobChanged(job)));
+      records().runs().forEach(job -> post(new Event.JobChanged(job)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,0 +1,65 @@
+package roost.cli.jobs;
+
+import java.util.List;
+import roost.api.Job;
+import roost.api.Partitioner;
+import roost.api.Pipeline;
+import roost.api.Stage;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.StageInput;
+
+/** Tells the scheduler what it must know of a job's pipelines, whose code it never loads. */
+final class Shapes {
+  private Shapes() {}
+
+  /** Completes a spec that has the user's options. */
+  static void addTo(JobSpec.Builder spec, Job job, List<Stage> stages) {
+    if (stages.isEmpty()) {
+      throw new IllegalArgumentException("This job has no stages");
+    }
+    if (stages.getLast().pipeline().reducer() == null && spec.getReduces() != 0) {
+      throw new IllegalArgumentException("This job has no reducer, so --reduces must be 0");
+    }
+    boolean mapOnly = spec.hasReduces() && spec.getReduces() == 0;
+    for (int i = 0; i < stages.size(); i++) {
+      spec.addStages(shape(job, stages.get(i), i, mapOnly && i == stages.size() - 1));
+    }
+    if (spec.getInput().isEmpty()
+        && !spec.hasMaps()
+        && spec.getStagesList().stream()
+            .anyMatch(stage -> stage.getReads() == StageInput.JOB_INPUT && !stage.hasMaps())) {
+      throw new IllegalArgumentException("Give --input, or --maps for a job that reads nothing");
+    }
+    if (stages.size() == 1 && spec.getStages(0).getReads() == StageInput.JOB_INPUT) {
+      JobSpec options = spec.build();
+      spec.clear().mergeFrom(options.getStages(0)).mergeFrom(options).clearStages();
+    }
+  }
+
+  private static JobSpec.Builder shape(Job job, Stage stage, int number, boolean mapOnly) {
+    Pipeline<?, ?, ?> pipeline = stage.pipeline();
+    JobSpec.Builder shape =
+        JobSpec.newBuilder()
+            .setName(stage.name())
+            .setReads(
+                switch (stage.inputAt(number)) {
+                  case JOB -> StageInput.JOB_INPUT;
+                  case TEMPORARY -> StageInput.TEMPORARY_FILES;
+                  case NOTHING -> StageInput.NO_INPUT;
+                })
+            .setKeptForm(KeptForm.of(job, pipeline))
+            .setSplittable(pipeline.input().splittable())
+            .setRangePartitioned(pipeline.partitioner() instanceof Partitioner.ByRange)
+            .setHasFinisher(pipeline.finisher() != null)
+            .setHasGatherer(pipeline.gatherer() != null)
+            .setInPieces(pipeline.reduceCost() != null)
+            .addAllKeyRanges(RangeEdges.of(pipeline));
+    stage.maps().ifPresent(shape::setMaps);
+    stage.reduces().ifPresent(shape::setReduces);
+    if (pipeline.reducer() == null || mapOnly) {
+      shape.setReduces(0);
+    }
+    PipelineRules.requireSound(pipeline, !shape.hasReduces() || shape.getReduces() > 0);
+    return shape;
+  }
+}

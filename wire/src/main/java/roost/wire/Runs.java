@@ -1,0 +1,127 @@
+package roost.wire;
+
+import java.util.List;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
+import roost.wire.proto.StageInput;
+import roost.wire.proto.TaskCounts;
+
+/**
+ * Shows each stage of a job to the scheduler, the workers and the runners as an ordinary job, its
+ * <i>run</i>. A run's id is the job's with the stage's number in the top byte, so a job of one
+ * stage is its own run. See journal/stages.md.
+ */
+public final class Runs {
+  public static final int MOST_STAGES = 100;
+
+  private static final int STAGE_SHIFT = 56;
+
+  private Runs() {}
+
+  public static long id(long job, int stage) {
+    return job | (long) stage << STAGE_SHIFT;
+  }
+
+  /** The id that users know, which is also the log index that pins the job's input. */
+  public static long jobOf(long run) {
+    return run & (1L << STAGE_SHIFT) - 1;
+  }
+
+  /** From 0. */
+  public static int stageOf(long run) {
+    return (int) (run >>> STAGE_SHIFT);
+  }
+
+  /** For messages, after the word "job". */
+  public static String name(long run) {
+    return stageOf(run) == 0 ? "" + run : jobOf(run) + " (stage " + (stageOf(run) + 1) + ")";
+  }
+
+  public static long currentId(JobRecord job) {
+    return id(job.getId(), job.getStage());
+  }
+
+  public static boolean isInLastStage(JobRecord job) {
+    return job.getStage() + 1 >= job.getSpec().getStagesCount();
+  }
+
+  /** The run of the stage that a job is in. */
+  public static JobRecord current(JobRecord job) {
+    if (job.getSpec().getStagesCount() == 0) {
+      return job;
+    }
+    JobReport earlier = job.getEarlierStages();
+    return job.toBuilder()
+        .setId(currentId(job))
+        .setSpec(currentSpec(job))
+        .addAllStaged(job.getHandedOnList())
+        .clearHandedOn()
+        .setEarlierStages(
+            JobReport.newBuilder()
+                .addAllCounters(earlier.getCountersList())
+                .setWrittenBytes(earlier.getWrittenBytes()))
+        .build();
+  }
+
+  /**
+   * What a change to a job means for its runs: the one before has ended, and then its own state.
+   */
+  public static List<JobRecord> changedBy(JobRecord job) {
+    if (job.getStage() == 0) {
+      return List.of(current(job));
+    }
+    JobRecord.Builder before = JobRecord.newBuilder().setId(id(job.getId(), job.getStage() - 1));
+    return List.of(before.setState(JobState.SUCCEEDED).build(), current(job));
+  }
+
+  /** The user's numbers of tasks go before the last finisher's, and those before the stage's. */
+  private static JobSpec currentSpec(JobRecord job) {
+    JobSpec whole = job.getSpec();
+    JobSpec shape = whole.getStages(job.getStage());
+    JobSpec.Builder spec = whole.toBuilder().clearStages().clearMaps().clearReduces();
+    copyShape(shape, spec);
+    TaskCounts sized = job.getStageTasks();
+    if (sized.getMaps() > 0) {
+      spec.setMaps(sized.getMaps());
+    }
+    boolean mapOnly = spec.hasReduces() && spec.getReduces() == 0;
+    if (sized.getReduces() > 0 && !mapOnly) {
+      spec.setReduces(sized.getReduces());
+    }
+    boolean takesMaps =
+        shape.getReads() == StageInput.JOB_INPUT || (job.getStage() == 0 && !shape.hasMaps());
+    if (whole.hasMaps() && takesMaps) {
+      spec.setMaps(whole.getMaps());
+    }
+    if (!isInLastStage(job)) {
+      spec.clearFilesPerReduce();
+    } else if (whole.hasReduces()) {
+      spec.setReduces(whole.getReduces());
+    }
+    if (shape.getReads() != StageInput.JOB_INPUT) {
+      spec.setInput(shape.getReads() == StageInput.TEMPORARY_FILES ? "/" : "").clearMoreInputs();
+    }
+    return spec.build();
+  }
+
+  /** Field by field, so that a stage can't bring paths or code that nobody has checked. */
+  private static void copyShape(JobSpec from, JobSpec.Builder to) {
+    to.setReads(from.getReads())
+        .setSplittable(from.getSplittable())
+        .setRangePartitioned(from.getRangePartitioned())
+        .setHasFinisher(from.getHasFinisher())
+        .setHasGatherer(from.getHasGatherer())
+        .setKeptForm(from.getKeptForm())
+        .setInPieces(from.getInPieces())
+        .clearKeyRanges()
+        .addAllKeyRanges(from.getKeyRangesList());
+    if (from.hasMaps()) {
+      to.setMaps(from.getMaps());
+    }
+    if (from.hasReduces()) {
+      to.setReduces(from.getReduces());
+    }
+  }
+}
