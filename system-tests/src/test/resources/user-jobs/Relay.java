@@ -27,7 +27,7 @@ public final class Relay implements StagedJob {
   @Override
   public List<Stage> stages(List<String> args) {
     return List.of(
-        new Stage("deal", deal(args), 6),
+        new Stage("deal", deal(args), 6).lasting(),
         new Stage("sort", sort(args)),
         new Stage("measure", measure()).reading(Stage.Input.NOTHING),
         new Stage("again", again()).reading(Stage.Input.JOB).reduces(2),
@@ -129,7 +129,9 @@ public final class Relay implements StagedJob {
                 Files.readString(context.reference("label"))
                     + ", read "
                     + results.counters().get("lines")
-                    + read(context.pinnedFile("/pinned/note")));
+                    + read(context.pinnedFile("/pinned/note"))
+                    + " such as "
+                    + read(context.temporaryFile("part-00005")).substring(0, 4));
   }
 
   private static void pass(String stage, TaskContext context, List<String> args)

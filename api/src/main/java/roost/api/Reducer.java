@@ -8,6 +8,11 @@ public interface Reducer<K, V> {
   /** The values are streamed: they can be walked once, and need not fit in memory. */
   void reduce(K key, Iterable<V> values) throws IOException;
 
+  /** Asked once, at the start. If false, the task reads no key, and only {@link #finish}es. */
+  default boolean needsInput() {
+    return true;
+  }
+
   /** Called after the task's last key, also if there was none. */
   default void finish() throws IOException {}
 }

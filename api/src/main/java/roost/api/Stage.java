@@ -8,13 +8,15 @@ import java.util.OptionalInt;
  *
  * @param name for people, in the job's status
  * @param input if empty, the first stage reads the job's input, and any other the temporary files
+ * @param filesLast see {@link #lasting}
  */
 public record Stage(
     String name,
     Pipeline<?, ?, ?> pipeline,
     Optional<Input> input,
     OptionalInt maps,
-    OptionalInt reduces) {
+    OptionalInt reduces,
+    boolean filesLast) {
 
   /** What a stage's maps read. */
   public enum Input {
@@ -27,24 +29,29 @@ public record Stage(
   }
 
   public Stage(String name, Pipeline<?, ?, ?> pipeline) {
-    this(name, pipeline, Optional.empty(), OptionalInt.empty(), OptionalInt.empty());
+    this(name, pipeline, Optional.empty(), OptionalInt.empty(), OptionalInt.empty(), false);
   }
 
   public Stage(String name, Pipeline<?, ?, ?> pipeline, int reduces) {
-    this(name, pipeline, Optional.empty(), OptionalInt.empty(), OptionalInt.of(reduces));
+    this(name, pipeline, Optional.empty(), OptionalInt.empty(), OptionalInt.of(reduces), false);
   }
 
   public Stage reading(Input input) {
-    return new Stage(name, pipeline, Optional.of(input), maps, reduces);
+    return new Stage(name, pipeline, Optional.of(input), maps, reduces, filesLast);
   }
 
   /** Exact for a stage that reads nothing, and otherwise a target. */
   public Stage maps(int maps) {
-    return new Stage(name, pipeline, input, OptionalInt.of(maps), reduces);
+    return new Stage(name, pipeline, input, OptionalInt.of(maps), reduces, filesLast);
   }
 
   public Stage reduces(int reduces) {
-    return new Stage(name, pipeline, input, maps, OptionalInt.of(reduces));
+    return new Stage(name, pipeline, input, maps, OptionalInt.of(reduces), filesLast);
+  }
+
+  /** Keeps its temporary files until the job ends, so that any later stage can open them. */
+  public Stage lasting() {
+    return new Stage(name, pipeline, input, maps, reduces, true);
   }
 
   /** What it reads as the stage of this number, from 0. */

@@ -59,7 +59,8 @@ public interface TaskContext {
   }
 
   /**
-   * A file that the tasks of the {@link StagedJob stage} before wrote, such as {@code part-00003}.
+   * A file such as {@code part-00003} that the tasks of the {@link StagedJob stage} before wrote,
+   * or else those of the latest {@link Stage#lasting lasting} stage that has it.
    */
   default Split temporaryFile(String path) throws IOException {
     throw new UnsupportedOperationException("This context has no temporary files");

@@ -396,7 +396,7 @@ class JobsTest {
 
   @Test
   void eachStageReadsTheLastOnesFilesAndOnlyTheLastIsCommitted() throws IOException {
-    long job = inSecondOfThreeStages();
+    long job = inSecondOfThreeStages(JobSpec.newBuilder());
     long second = Runs.id(job, 1);
 
     JobRecord run = records.runs().getFirst();
@@ -425,9 +425,14 @@ class JobsTest {
   }
 
   @Test
-  void aCancelledJobFreesWhatAllItsStagesWrote() throws IOException {
-    long job = inSecondOfThreeStages();
-    record(Runs.id(job, 1), result(REDUCE, 0, 1, "part-0"));
+  void aLastingStagesFilesStayUntilACancellationFreesAll() throws IOException {
+    long job = inSecondOfThreeStages(JobSpec.newBuilder().setFilesLast(true));
+    record(Runs.id(job, 1), result(REDUCE, 0, 1, "other"));
+    succeed(Runs.id(job, 1), 7, 1);
+    record(Runs.id(job, 2), result(REDUCE, 0, 1, "last"));
+    log.reap(100);
+    assertThat(log.liveBytes()).isEqualTo(4 * 108);
+    assertThat(records.temporaryFile(Runs.id(job, 2), "/part-0").getPath()).isEqualTo("/part-0");
 
     log.cancel(job);
     log.reap(100);
@@ -438,7 +443,7 @@ class JobsTest {
 
   @Test
   void afterLostChangesAJobBeginsWithItsFirstStageAgain() throws IOException {
-    long job = inSecondOfThreeStages();
+    long job = inSecondOfThreeStages(JobSpec.newBuilder());
     record(Runs.id(job, 1), result(REDUCE, 0, 1, "part-0"));
 
     log.run(Command.newBuilder().setRedoOpenWork(RedoOpenWork.getDefaultInstance()));
@@ -449,11 +454,9 @@ class JobsTest {
     assertThat(log.liveBytes()).isZero();
   }
 
-  private long inSecondOfThreeStages() throws IOException {
+  private long inSecondOfThreeStages(JobSpec.Builder first) throws IOException {
     JobSpec.Builder later = JobSpec.newBuilder().setReads(StageInput.TEMPORARY_FILES);
-    long job =
-        log.submit(spec().addStages(JobSpec.getDefaultInstance()).addStages(later).addStages(later))
-            .getId();
+    long job = log.submit(spec().addStages(first).addStages(later).addStages(later)).getId();
     TaskResult.Builder finisher = result(FINISH, 0, 0, "index").toBuilder();
     finisher.getNextStageBuilder().setMaps(7);
     record(job, result(REDUCE, 0, 1, "part-0"), finisher.build());

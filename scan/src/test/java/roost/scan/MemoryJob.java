@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.Emitter;
@@ -72,6 +73,7 @@ final class MemoryJob implements Finisher.Results {
   private final Map<String, Path> handedOn = new HashMap<>();
 
   private List<MemorySplit> temporary = List.of();
+  private final List<MemorySplit> lasting = new ArrayList<>();
   private Plan nextPlan = Plan.SIMPLE;
 
   private MemoryJob(Path table, Path scratch) {
@@ -101,7 +103,7 @@ final class MemoryJob implements Finisher.Results {
                 stage.maps().orElse(plan.maps()),
                 stage.reduces().orElse(plan.reduces()));
         if (i > 0) {
-          job.handOn(stages.get(i - 1).pipeline());
+          job.handOn(stages.get(i - 1));
         }
         job.runStage(stage.pipeline(), stage.inputAt(i), files);
       }
@@ -129,7 +131,7 @@ final class MemoryJob implements Finisher.Results {
   }
 
   /** Finishes a stage that is not the last. */
-  private void handOn(Pipeline<?, ?, ?> stage) throws IOException {
+  private void handOn(Stage stage) throws IOException {
     List<MemorySplit> written = new ArrayList<>();
     output.forEach(
         (name, bytes) ->
@@ -141,7 +143,7 @@ final class MemoryJob implements Finisher.Results {
                     0,
                     bytes.size())));
     output.clear();
-    finish(stage);
+    finish(stage.pipeline());
     for (Map.Entry<String, ByteArrayOutputStream> file : output.entrySet()) {
       handedOn.put(
           file.getKey(),
@@ -151,6 +153,9 @@ final class MemoryJob implements Finisher.Results {
     notes.clear();
     gathered.reset();
     temporary = written;
+    if (stage.filesLast()) {
+      lasting.addAll(0, written);
+    }
   }
 
   @SuppressWarnings("unchecked")
@@ -261,7 +266,8 @@ final class MemoryJob implements Finisher.Results {
     for (int task = 0; task < reduces; task++) {
       Context context = new Context(task, reduces);
       Reducer<Bytes, Bytes> reducer = requireNonNull(pipeline.reducer()).create(context);
-      for (Map.Entry<byte[], List<Value>> group : share(groups, task, reduces)) {
+      for (Map.Entry<byte[], List<Value>> group :
+          share(reducer.needsInput() ? groups : groups.subList(0, 0), task, reduces)) {
         group.getValue().sort(Comparator.comparing(Value::file));
         reducer.reduce(
             offCentre(Bytes.of(group.getKey())),
@@ -415,9 +421,9 @@ final class MemoryJob implements Finisher.Results {
 
     @Override
     public Split temporaryFile(String path) throws IOException {
-      return temporary.stream()
+      return Stream.concat(temporary.stream(), lasting.stream())
           .filter(file -> file.path().equals("/" + path))
-          .findAny()
+          .findFirst()
           .orElseThrow(() -> new FileNotFoundException(path));
     }
 

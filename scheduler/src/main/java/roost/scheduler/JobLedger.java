@@ -47,7 +47,7 @@ public interface JobLedger {
   /** The file that had this path when a running job was submitted. Else fails with NOT_FOUND. */
   NamedFile pinnedFile(long job, String path) throws IOException;
 
-  /** A file that the stage before this run wrote. Else fails with NOT_FOUND. */
+  /** A file that a stage before this run wrote. Else fails with NOT_FOUND. */
   NamedFile temporaryFile(long run, String path) throws IOException;
 
   /** A group's holders now. Does no I/O. */

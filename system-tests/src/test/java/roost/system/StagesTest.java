@@ -44,7 +44,7 @@ class StagesTest {
   @Test
   void itOutlivesAWorkerAndTheLeaderWithTheBytesOfACleanRun() throws Exception {
     Outcome clean = run("/clean", "none", "/gate", "--json");
-    String summary = "dealt\ndealt 200000 and sorted, read 400000 lines";
+    String summary = "dealt\ndealt 200000 and sorted, read 400000 lines such as line";
     assertThat(clean.err()).contains(summary, "Stage 2 (sort) took", "stage 5 of 5 (copy)");
     assertThat(clean.json().getAsJsonObject("counters").get("files read").getAsInt()).isEqualTo(2);
     assertThat(cluster.ok("cat", "/clean").out().lines()).hasSize(8);
@@ -54,8 +54,8 @@ class StagesTest {
     cluster.ok("put", Files.writeString(scratch.resolve("other"), "other"), "/pinned/note");
     TestCluster.kill(cluster.processes(List.of(workerAtGate(id, "deal"))));
     cluster.ok("put", note, "/gate-deal");
-    workerAtGate(id, "sort");
     cluster.startNodes();
+    workerAtGate(id, "sort");
     assertThat(cluster.ok("job", "status", id).out()).contains("stage 2 of 5 (sort)");
     assertThat(cluster.ok("job", "list").out().lines().filter(row -> row.contains("/troubled")))
         .singleElement()

@@ -1,11 +1,13 @@
 package roost.wire;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.StageInput;
+import roost.wire.proto.StageReport;
 import roost.wire.proto.TaskCounts;
 
 /**
@@ -47,7 +49,10 @@ public final class Runs {
     return job.getStage() + 1 >= job.getSpec().getStagesCount();
   }
 
-  /** The run of the stage that a job is in. */
+  /**
+   * The run of the stage that a job is in. Of earlier stages it has only the counters, and the
+   * bytes that they still hold.
+   */
   public static JobRecord current(JobRecord job) {
     if (job.getSpec().getStagesCount() == 0) {
       return job;
@@ -61,7 +66,7 @@ public final class Runs {
         .setEarlierStages(
             JobReport.newBuilder()
                 .addAllCounters(earlier.getCountersList())
-                .setWrittenBytes(earlier.getWrittenBytes()))
+                .setWrittenBytes(temporaryBytes(job)))
         .build();
   }
 
@@ -74,6 +79,14 @@ public final class Runs {
     }
     JobRecord.Builder before = JobRecord.newBuilder().setId(id(job.getId(), job.getStage() - 1));
     return List.of(before.setState(JobState.SUCCEEDED).build(), current(job));
+  }
+
+  private static long temporaryBytes(JobRecord job) {
+    List<StageReport> ended = job.getEarlierStages().getEndedStagesList();
+    return IntStream.range(0, ended.size())
+        .filter(stage -> stage == ended.size() - 1 || job.getSpec().getStages(stage).getFilesLast())
+        .mapToLong(stage -> ended.get(stage).getWrittenBytes())
+        .sum();
   }
 
   /** The user's numbers of tasks go before the last finisher's, and those before the stage's. */

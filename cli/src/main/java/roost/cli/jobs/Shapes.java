@@ -47,6 +47,7 @@ final class Shapes {
                   case TEMPORARY -> StageInput.TEMPORARY_FILES;
                   case NOTHING -> StageInput.NO_INPUT;
                 })
+            .setFilesLast(stage.filesLast())
             .setKeptForm(KeptForm.of(job, pipeline))
             .setSplittable(pipeline.input().splittable())
             .setRangePartitioned(pipeline.partitioner() instanceof Partitioner.ByRange)

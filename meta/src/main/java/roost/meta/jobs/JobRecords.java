@@ -145,6 +145,7 @@ public final class JobRecords {
     requireRunning(job.getId());
     if (job.getSpec().getReads() == StageInput.TEMPORARY_FILES) {
       temporary(job.getId())
+          .getLast()
           .walk(
               FilePath.parse("/"),
               true,
@@ -166,21 +167,30 @@ public final class JobRecords {
     return file(pinned(job), path);
   }
 
-  /** A file that the stage before this run wrote. */
+  /** A file that a stage before this run wrote, the latest one's if several have the path. */
   public NamedFile temporaryFile(long run, String path) throws RoostException {
-    return file(temporary(run), path);
+    List<Tree> trees = temporary(run);
+    FilePath parsed = FilePath.parse(path);
+    return file(
+        trees.reversed().stream()
+            .filter(tree -> tree.find(parsed) != null)
+            .findFirst()
+            .orElse(trees.getLast()),
+        path);
   }
 
   private Tree pinned(long run) throws RoostException {
     return Tree.pinned(view, requireRunning(run).getId());
   }
 
-  private Tree temporary(long run) throws RoostException {
+  private List<Tree> temporary(long run) throws RoostException {
     RunningJob job = requireRunning(run);
     if (job.getStage() == 0) {
       throw new RoostException(ErrorCode.NOT_FOUND, "A job's first stage has no temporary files");
     }
-    return Tree.current(view, job.getTemporaryFolder());
+    return job.getTemporaryFoldersList().stream()
+        .map(folder -> Tree.current(view, folder))
+        .toList();
   }
 
   private static NamedFile file(Tree tree, String path) throws RoostException {

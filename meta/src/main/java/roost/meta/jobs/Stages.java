@@ -1,5 +1,6 @@
 package roost.meta.jobs;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,8 @@ import roost.wire.proto.TaskResult;
 /**
  * Moves a job from one stage to the next, in one log entry.
  *
- * <p>A job owns two hidden folders at most: the one that its stage writes, and the <i>temporary</i>
- * one that the stage before wrote. Neither ever has a name, so neither can reach the trash.
+ * <p>Besides the hidden folder that its stage writes, a job owns the <i>temporary</i> ones that
+ * earlier stages wrote. They never have a name, so they can't reach the trash.
  */
 record Stages(Transaction store, Namespace names, Blocks blocks) {
   /** They are part of the record that every worker holds. */
@@ -55,8 +56,12 @@ record Stages(Transaction store, Namespace names, Blocks blocks) {
       JobRecord job, RunningJob running, JobReport report, TaskResult finisher, long timeMillis)
       throws RoostException {
     List<NamedFile> handedOn = handOn(job, finisher.getFilesList());
-    discardTemporary(running);
-    enter(running, job.getStage() + 1, running.getFolder());
+    List<Long> temporary = new ArrayList<>(running.getTemporaryFoldersList());
+    if (job.getStage() > 0 && !job.getSpec().getStages(job.getStage() - 1).getFilesLast()) {
+      names.discard(temporary.removeLast());
+    }
+    temporary.add(running.getFolder());
+    enter(running, job.getStage() + 1, temporary);
     long age = Math.max(0, timeMillis - job.getSubmittedMillis());
     return job.toBuilder()
         .setStage(job.getStage() + 1)
@@ -71,7 +76,7 @@ record Stages(Transaction store, Namespace names, Blocks blocks) {
   JobRecord.Builder restart(JobRecord job, RunningJob running) {
     release(job, running);
     names.discard(running.getFolder());
-    enter(running, 0, 0);
+    enter(running, 0, List.of());
     return job.toBuilder()
         .clearStage()
         .clearStageTasks()
@@ -82,22 +87,17 @@ record Stages(Transaction store, Namespace names, Blocks blocks) {
 
   /** Purges all that earlier stages left. */
   void release(JobRecord job, RunningJob running) {
-    discardTemporary(running);
+    running.getTemporaryFoldersList().forEach(names::discard);
     job.getHandedOnList().forEach(file -> blocks.free(file.getData()));
   }
 
-  private void discardTemporary(RunningJob running) {
-    if (running.getStage() > 0) {
-      names.discard(running.getTemporaryFolder());
-    }
-  }
-
-  private void enter(RunningJob running, int stage, long temporaryFolder) {
+  private void enter(RunningJob running, int stage, List<Long> temporaryFolders) {
     JobRecords.replace(
         store,
         running.toBuilder()
             .setStage(stage)
-            .setTemporaryFolder(temporaryFolder)
+            .clearTemporaryFolders()
+            .addAllTemporaryFolders(temporaryFolders)
             .setFolder(names.newHiddenFolder())
             .build());
     store.delete(Table.PROGRESS.key(running.getId()));

@@ -35,9 +35,10 @@ final class ReduceTask {
     if (!layout.isCut()) {
       throw new IllegalStateException("A reduce was launched before its part was known");
     }
-    List<Layout.Read> reads = layout.readsOf(attempt.id().getTask());
     Reducer<K, V> reducer =
         attempt.create(Objects.requireNonNull(pipeline.reducer(), "The job has no reducer"));
+    List<Layout.Read> reads =
+        reducer.needsInput() ? layout.readsOf(attempt.id().getTask()) : List.of();
     Function<Bytes, V> decode =
         value -> {
           attempt.progress().advance();

@@ -79,7 +79,7 @@ final class Space {
   private final Map<Task, Refusals> refusals = new HashMap<>();
   private final long began;
 
-  /** What the stage before wrote. */
+  /** What earlier stages still hold. */
   private final long temporaryBytes;
 
   /** The most that was measured while the job ran. */
