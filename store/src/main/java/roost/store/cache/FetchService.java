@@ -88,7 +88,7 @@ public final class FetchService {
       throws IOException, InterruptedException {
     try (ReadStream stream = reads.answer(request, exchange)) {
       // A holder's disk feeds its rack's cache anyway, and need not read a shared range twice.
-      boolean viaCache = request.getShared() && request.hasExtent();
+      boolean viaCache = request.getShared() && request.hasExtent() && !isOnlyReader(request);
       if (!viaCache && localWorker.holds(request.getLocation()) && sendsOwnCopy(stream)) {
         return;
       }
@@ -110,6 +110,11 @@ public final class FetchService {
         fetches.release();
       }
     }
+  }
+
+  /** A cache would then only write the holder's own bytes to its disk once more. */
+  private boolean isOnlyReader(ReadRequest request) throws InterruptedException {
+    return localWorker.holds(request.getLocation()) && routes.isAloneInRack();
   }
 
   private boolean sendsOwnCopy(ReadStream stream) throws IOException, InterruptedException {

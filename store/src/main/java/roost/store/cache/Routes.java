@@ -86,6 +86,10 @@ final class Routes {
             holder -> holder.getRack().equals(localWorker.self().getRack()) && isTrusted(holder));
   }
 
+  boolean isAloneInRack() throws InterruptedException {
+    return topology().workersIn(localWorker.self().getRack()) == 1;
+  }
+
   Stream<Source> caches(Chunk chunk, String rack) throws InterruptedException {
     return topology()
         .owners(chunk, rack)

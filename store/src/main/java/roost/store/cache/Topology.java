@@ -34,6 +34,10 @@ final class Topology {
         .sorted(Comparator.comparingLong(worker -> chunk.rank(worker.getName())));
   }
 
+  int workersIn(String rack) {
+    return workersByRack.getOrDefault(rack, List.of()).size();
+  }
+
   /** The racks that lie between this one and a copy, nearest first. None if it has a copy. */
   List<String> ancestors(Chunk chunk, String rack, GroupLocation location) {
     List<String> roots =
