@@ -3,14 +3,9 @@ package roost.cli.files;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -18,7 +13,7 @@ import roost.cli.Connection;
 import roost.cli.files.Stdout.Body;
 import roost.client.RoostClient;
 import roost.client.RoostInputStream;
-import roost.client.cluster.Pause;
+import roost.scan.results.InOrder;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
@@ -45,15 +40,12 @@ public final class CatCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ExecutorService openers = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     try (RoostClient client = connection.open()) {
-      return Stdout.bytes(out -> new Joiner(client, openers).writePaths(paths, out));
-    } finally {
-      openers.shutdownNow();
+      return Stdout.bytes(out -> new Joiner(client).writePaths(paths, out));
     }
   }
 
-  private record Joiner(RoostClient client, ExecutorService openers) {
+  private record Joiner(RoostClient client) {
     private interface Opening<T> {
       Body<WritableByteChannel> open(T file) throws IOException;
     }
@@ -64,16 +56,12 @@ public final class CatCommand implements Callable<Integer> {
 
     private <T> void write(List<T> files, Opening<T> opening, WritableByteChannel out)
         throws IOException {
-      Deque<Future<Body<WritableByteChannel>>> ahead = new ArrayDeque<>();
+      InOrder<Body<WritableByteChannel>> ahead =
+          new InOrder<>(FILES_AT_ONCE, body -> body.writeTo(out));
       for (T file : files) {
-        ahead.addLast(openers.submit(() -> opening.open(file)));
-        if (ahead.size() == FILES_AT_ONCE) {
-          Pause.until(ahead.removeFirst()).writeTo(out);
-        }
+        ahead.add(() -> opening.open(file));
       }
-      for (Future<Body<WritableByteChannel>> file : ahead) {
-        Pause.until(file).writeTo(out);
-      }
+      ahead.drain();
     }
 
     private Body<WritableByteChannel> open(String path) throws IOException {

@@ -79,7 +79,9 @@ public final class Rehearsal {
     roost(scan);
     List<String> results = new ArrayList<>(Jvm.command("results", List.of()));
     results.addAll(List.of(conf, "/parquet", "--region=1"));
-    new ProcessBuilder(results).inheritIO().start().onExit().join();
+    if (new ProcessBuilder(results).inheritIO().start().onExit().join().exitValue() != 0) {
+      throw new IOException("Failed: " + String.join(" ", results));
+    }
   }
 
   private static void roost(List<String> args) throws IOException {

@@ -58,6 +58,10 @@ public final class Footers {
     return Util.readFileMetaData(open(file, Integer.MAX_VALUE));
   }
 
+  static FileMetaData readWithoutGroups(StoredFile file) throws IOException {
+    return Util.readFileMetaData(open(file, Integer.MAX_VALUE), true);
+  }
+
   /** Only the first few row groups, since a large part's footer takes a tenth of a second. */
   static FileMetaData readStart(StoredFile file) throws IOException {
     FileMetaData start = new FileMetaData().setRow_groups(new ArrayList<>());

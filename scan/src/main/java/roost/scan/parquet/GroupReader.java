@@ -40,8 +40,9 @@ final class GroupReader {
 
     Cursor(Column column) {
       ColumnDescriptor descriptor = column.descriptor();
-      reader =
-          new ColumnReaderImpl(descriptor, pages.getPageReader(descriptor), NO_CONVERSION, null);
+      LaterPages later = new LaterPages(pages.getPageReader(descriptor), row);
+      at = later.firstRow();
+      reader = new ColumnReaderImpl(descriptor, later, NO_CONVERSION, null);
     }
 
     Cursor catchUp() {
@@ -61,6 +62,14 @@ final class GroupReader {
 
   GroupReader(PageReadStore pages) {
     this.pages = pages;
+  }
+
+  /** For a group of one contig. It decodes no other column. */
+  void skipTo(long position) {
+    Cursor positions = at(Column.POS);
+    while (row < pages.getRowCount() && positions.catchUp().reader.getLong() < position) {
+      row++;
+    }
   }
 
   /** Each row is valid until the next. */

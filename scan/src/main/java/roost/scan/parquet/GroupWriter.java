@@ -44,7 +44,8 @@ final class GroupWriter {
             .withValuesWriterFactory(new DefaultV1ValuesWriterFactory())
             .withStatisticsTruncateLength(256)
             .withSizeStatisticsEnabled(false);
-    EnumSet.range(Column.BETA, Column.A1_FREQ)
+    // These have too many values for a dictionary to pay.
+    EnumSet.range(Column.OBS_CT, Column.MAC)
         .forEach(column -> properties.withDictionaryEncoding(column.name(), false));
     return properties.build();
   }

@@ -1,5 +1,6 @@
 package roost.scan.parquet;
 
+import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -10,23 +11,20 @@ import org.apache.parquet.format.KeyValue;
 import roost.scan.text.StoredFile;
 import roost.scan.text.Tested;
 
-/** One part of a scan's output, as its footer describes it. */
+/** Reads what the footer says of one part of a scan's output. */
 public final class ResultFile {
   public static final String SUFFIX = ".parquet";
 
-  private final StoredFile file;
-  private final FileMetaData footer;
-  private final String phenotypes;
+  private ResultFile() {}
 
-  public ResultFile(StoredFile file) throws IOException {
-    this.file = file;
-    footer = Footers.read(file);
-    phenotypes =
-        Objects.<List<KeyValue>>requireNonNullElse(footer.key_value_metadata, List.of()).stream()
-            .filter(entry -> entry.key.equals(PhenotypeList.KEY))
-            .map(entry -> entry.value)
-            .findFirst()
-            .orElseThrow(() -> new IOException(file.path() + " is Parquet, but no scan wrote it"));
+  /** Loads the decompressor, which takes a new process a tenth of a second, beside other work. */
+  public static void prepareToRead() {
+    Thread.ofPlatform().daemon().start(() -> Zstd.decompress(Zstd.compress(new byte[1]), 1));
+  }
+
+  /** Only the first part lists them. Much quicker than {@link #groups}. */
+  public static List<Tested> phenotypes(StoredFile file) throws IOException {
+    return PhenotypeList.parse(phenotypesIn(Footers.readWithoutGroups(file), file));
   }
 
   public static boolean isParquet(StoredFile file) throws IOException {
@@ -39,12 +37,17 @@ public final class ResultFile {
     return start.row_groups.stream().findFirst().map(group -> new ResultGroup(file, start, group));
   }
 
-  /** Only the first part lists them. */
-  public List<Tested> phenotypes() {
-    return PhenotypeList.parse(phenotypes);
+  public static List<ResultGroup> groups(StoredFile file) throws IOException {
+    FileMetaData footer = Footers.read(file);
+    var _ = phenotypesIn(footer, file);
+    return footer.row_groups.stream().map(group -> new ResultGroup(file, footer, group)).toList();
   }
 
-  public List<ResultGroup> groups() {
-    return footer.row_groups.stream().map(group -> new ResultGroup(file, footer, group)).toList();
+  private static String phenotypesIn(FileMetaData footer, StoredFile file) throws IOException {
+    return Objects.<List<KeyValue>>requireNonNullElse(footer.key_value_metadata, List.of()).stream()
+        .filter(entry -> entry.key.equals(PhenotypeList.KEY))
+        .map(entry -> entry.value)
+        .findFirst()
+        .orElseThrow(() -> new IOException(file.path() + " is Parquet, but no scan wrote it"));
   }
 }

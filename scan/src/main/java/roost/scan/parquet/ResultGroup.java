@@ -90,7 +90,11 @@ public final class ResultGroup {
                 options,
                 content);
         PageReadStore pages = reader.readRowGroup(0)) {
-      new GroupReader(pages).read(phenotypes, span, leastScore, rows);
+      GroupReader decoder = new GroupReader(pages);
+      if (span.first().sharesContig(lowerBound()) && span.first().sharesContig(upperBound())) {
+        decoder.skipTo(span.first().position());
+      }
+      decoder.read(phenotypes, span, leastScore, rows);
     }
   }
 

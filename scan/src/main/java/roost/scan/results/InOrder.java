@@ -22,10 +22,16 @@ public final class InOrder<T> {
   }
 
   private final Deque<Future<T>> running = new ArrayDeque<>();
-  private final int atOnce = Math.min(16, Runtime.getRuntime().availableProcessors());
+  private final int atOnce;
   private final Taker<T> taker;
 
+  /** For work that keeps a core busy. */
   public InOrder(Taker<T> taker) {
+    this(Math.min(16, Runtime.getRuntime().availableProcessors()), taker);
+  }
+
+  public InOrder(int atOnce, Taker<T> taker) {
+    this.atOnce = atOnce;
     this.taker = taker;
   }
 

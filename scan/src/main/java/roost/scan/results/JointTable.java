@@ -9,9 +9,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Prints several phenotypes' rows as one table, with the phenotype in a first column. */
 public final class JointTable {
+  private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+
   private JointTable() {}
 
   public static void print(
@@ -27,10 +30,9 @@ public final class JointTable {
     String widest = Collections.max(headers, Comparator.comparingInt(JointTable::columns));
     boolean mixed = !headers.stream().allMatch(widest::equals);
     List<String> starts = phenotypes.stream().map(JointTable::firstCell).toList();
+    int most = columns(widest);
     List<String> ends =
-        headers.stream()
-            .map(header -> "\tNA".repeat(columns(widest) - columns(header)) + "\n")
-            .toList();
+        headers.stream().map(header -> "\tNA".repeat(most - columns(header)) + "\n").toList();
 
     String header = mixed ? widest.replaceFirst("\t[TZ]_STAT\t", "\tT_OR_Z_STAT\t") : widest;
     out.write(("PHENO\t" + header.substring(1) + "\n").getBytes(ISO_8859_1));
@@ -43,10 +45,11 @@ public final class JointTable {
 
   /** A quoted name may hold a tab or a line break. */
   private static String firstCell(String phenotype) {
-    return new String(phenotype.replaceAll("\\p{Cc}", " ").getBytes(UTF_8), ISO_8859_1) + "\t";
+    return new String(CONTROL.matcher(phenotype).replaceAll(" ").getBytes(UTF_8), ISO_8859_1)
+        + "\t";
   }
 
   private static int columns(String header) {
-    return header.split("\t", -1).length;
+    return header.length() - header.replace("\t", "").length() + 1;
   }
 }

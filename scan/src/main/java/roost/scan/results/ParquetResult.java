@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import roost.api.Bytes;
 import roost.scan.parquet.ResultFile;
 import roost.scan.parquet.ResultGroup;
@@ -28,7 +27,8 @@ public final class ParquetResult implements ScanResult {
   /** Takes the parts in order. */
   public ParquetResult(List<StoredFile> parts) throws IOException {
     this.parts = parts;
-    new ResultFile(parts.getFirst()).phenotypes().forEach(each -> tested.put(each.name(), each));
+    ResultFile.prepareToRead();
+    ResultFile.phenotypes(parts.getFirst()).forEach(each -> tested.put(each.name(), each));
     if (tested.isEmpty()) {
       throw new IOException("A scan's first part is missing before " + parts.getFirst().path());
     }
@@ -58,37 +58,11 @@ public final class ParquetResult implements ScanResult {
                 sink.accept(printed.phenotype(), printed.row());
               }
             });
+    GroupFinder groups = new GroupFinder(parts);
     for (Place.Span span : query.spans()) {
-      forGroupsOf(span, group -> decoding.add(() -> print(group, wanted, span, query)));
+      groups.forEachIn(span, group -> decoding.add(() -> print(group, wanted, span, query)));
     }
     decoding.drain();
-  }
-
-  private void forGroupsOf(Place.Span span, InOrder.Taker<ResultGroup> action) throws IOException {
-    long early =
-        Bisection.lastTooEarly(
-            parts.size(), 1, (from, to) -> startBefore(span.first(), (int) from, (int) to));
-    for (StoredFile part : parts.subList((int) Math.max(0, early), parts.size())) {
-      for (ResultGroup group : new ResultFile(part).groups()) {
-        if (span.last().isBefore(group.lowerBound())) {
-          return;
-        }
-        if (!group.upperBound().isBefore(span.first())) {
-          action.take(group);
-        }
-      }
-    }
-  }
-
-  /** Whether the first row group of these parts ends before a place. */
-  private boolean startBefore(Place place, int from, int to) throws IOException {
-    for (StoredFile part : parts.subList(from, to)) {
-      Optional<ResultGroup> first = ResultFile.firstGroup(part);
-      if (first.isPresent()) {
-        return first.get().upperBound().isBefore(place);
-      }
-    }
-    return false;
   }
 
   private static List<Printed> print(

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import roost.scan.results.InOrder;
@@ -23,6 +24,9 @@ import roost.scan.results.InOrder;
  */
 final class Cores<T> {
   private static final long PROGRESS_MILLIS = 1000;
+
+  /** bench/phenotypes knows by their name that a machine is ready. */
+  private static final ThreadFactory THREADS = Thread.ofPlatform().name("scan-core").factory();
 
   /** Work for one core. */
   @FunctionalInterface
@@ -49,8 +53,7 @@ final class Cores<T> {
    * @param progress is called while it waits for cores
    */
   void run(long turn, List<Work<T>> all, Runnable progress) throws IOException {
-    try (ExecutorService threads =
-        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
+    try (ExecutorService threads = Executors.newThreadPerTaskExecutor(THREADS)) {
       try {
         List<Future<?>> started = new ArrayList<>();
         for (Work<T> work : all) {

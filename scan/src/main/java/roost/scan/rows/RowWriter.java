@@ -197,6 +197,7 @@ public final class RowWriter implements VariantSink {
     if (block.isEmpty()) {
       return;
     }
+    context.status("Testing variants %d to %d".formatted(tested + 1, tested + block.size()));
     Core.Task task = new Core.Task(models(), filters, block, parts, () -> progress(context));
     List<Cores.Work<Core>> shares =
         task.models().shares().stream()
@@ -205,7 +206,6 @@ public final class RowWriter implements VariantSink {
     study.cores().run(turn, shares, task.progress());
     output.endBlock(block.stream().map(Variant::site).toList());
     tested += block.size();
-    context.status("Tested " + tested + " variants");
     block.clear();
     calls.release();
     blockBytes = 0;

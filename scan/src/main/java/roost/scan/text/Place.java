@@ -28,6 +28,10 @@ public record Place(int contig, String other, long position) implements Comparab
     return new Place(contig, contig == Contigs.OTHER ? new String(name, ISO_8859_1) : "", position);
   }
 
+  public boolean sharesContig(Place place) {
+    return contig == place.contig && other.equals(place.other);
+  }
+
   public boolean isBefore(Place other) {
     return compareTo(other) < 0;
   }

@@ -6,13 +6,16 @@ import roost.api.Bytes;
 public final class RowText {
   private static final Bytes NA = Bytes.of("NA");
 
+  private static final String LINEAR_HEADER =
+      "#CHROM\tPOS\tID\tREF\tALT\tA1\tOBS_CT\tBETA\tSE\tT_STAT\tP\tA1_FREQ\tMAC\tNOTE\tEND";
+  private static final String CASE_CONTROL_HEADER =
+      LINEAR_HEADER.replace("T_STAT", "Z_STAT") + "\tCASE_CT\tA1_CASE_CT";
+
   private final ByteWriter text = new ByteWriter();
 
   /** Without a newline. */
   public static String header(Tested phenotype) {
-    return "#CHROM\tPOS\tID\tREF\tALT\tA1\tOBS_CT\tBETA\tSE\t%s_STAT\tP\tA1_FREQ\tMAC\tNOTE\tEND%s"
-        .formatted(
-            phenotype.linear() ? "T" : "Z", phenotype.linear() ? "" : "\tCASE_CT\tA1_CASE_CT");
+    return phenotype.linear() ? LINEAR_HEADER : CASE_CONTROL_HEADER;
   }
 
   /** CHROM, POS and P. */

@@ -90,6 +90,17 @@ class FormatsTest {
   }
 
   @Test
+  void aRegionMayStartOnAnyPageOfItsGroup() throws IOException {
+    List<List<Row>> variants = variants(30_000).subList(0, 30_000);
+    ScanResult text = text(variants);
+    ScanResult parquet = parquet(variants, 1);
+    for (int first : List.of(1, 6666, 6667, 6668, 10_000, 16_667, 30_000)) {
+      Query query = new Query(RegionText.spans(List.of("2:%d-%d".formatted(first, first + 1))), 1);
+      assertThat(lines(parquet, query)).hasSizeGreaterThan(3).isEqualTo(lines(text, query));
+    }
+  }
+
+  @Test
   void oneVariantCostsASmallShareOfTheBytes() throws IOException {
     List<List<Row>> variants = variants(20_000);
     Query one = new Query(RegionText.spans(List.of("X:77-77")), 1);
