@@ -1,0 +1,171 @@
+"""Later nights with many phenotypes, on a local cluster whose workers have cores of their own."""
+
+import argparse
+import hashlib
+import json
+import os
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from harness.shell import family, run, signal_family
+from scenarios import plink
+
+KINDS = {"linear": "PHENO", "case-control": "CASE"}
+GIB_PER_CORE = 3
+TABLE, ROWS = "/later/pheno.tsv", "/later/rows"
+Result = dict[str, Any]
+
+
+def shares(kind: str, count: int) -> dict[str, int]:
+    """Four in five of a mixed table's phenotypes are diseases."""
+    linear = {"linear": count, "case-control": 0, "mixed": count // 5}[kind]
+    return {"linear": linear, "case-control": count - linear}
+
+
+def names(kind: str, count: int) -> list[str]:
+    return [f"{KINDS[each]}{number + 1}" for each, share in shares(kind, count).items() for number in range(share)]
+
+
+def cpu_seconds(pids: list[int]) -> float:
+    """With that of their children that have ended."""
+    ticks = 0
+    for pid in pids:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            ticks += sum(map(int, Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[11:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def is_testing(worker: int) -> bool:
+    for pid in family(worker)[:-1]:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            if any(name.read_text() == "scan-core\n" for name in Path(f"/proc/{pid}/task").glob("*/comm")):
+                return True
+    return False
+
+
+class Nights:
+    def __init__(self, options: argparse.Namespace):
+        self.options, self.folder = options, options.dir / "cluster"
+        self.covariates = ""
+        self.metas: list[int] = []
+        self.workers: list[int] = []
+
+    def roost(self, *arguments: object) -> str:
+        return run(self.options.roost, *arguments, env=os.environ | {"ROOST_CONF": str(self.folder / "client.conf")})
+
+    def start(self) -> None:
+        cores, count = sorted(os.sched_getaffinity(0)), self.options.workers
+        each = max(1, len(cores) // count)
+        memory = self.options.memory or f"{GIB_PER_CORE * each}g"
+        os.sched_setaffinity(0, cores[:each * count])  # The cluster shares out slots by the cores that it starts on.
+        self.roost("cluster", "start", "--dir", self.folder, f"--racks={count}", "--workers-per-rack=1", "--delete-delay=1", f"--memory={memory}")
+        for node in json.loads(self.roost("cluster", "status", "--dir", self.folder, "--json"))["nodes"]:
+            if node["role"] != "worker":
+                self.metas.append(node["pid"])
+                continue
+            own = cores[len(self.workers) * each:][:each] or cores
+            self.workers.append(node["pid"])
+            for pid in family(node["pid"]):
+                for thread in Path(f"/proc/{pid}/task").glob("*"):
+                    with suppress(ProcessLookupError):
+                        os.sched_setaffinity(int(thread.name), own)
+
+    def stop(self) -> None:
+        if self.folder.exists():
+            self.roost("cluster", "stop", "--dir", self.folder)
+
+    def generate(self, size: str, *flags: object) -> Path:
+        folder = self.options.dir / "table"
+        shutil.rmtree(folder, ignore_errors=True)
+        self.covariates = self.roost("generate", folder, *self.options.cohort_flags, *([f"--bytes={size}"] if size else []), *flags).split()[1]
+        return folder
+
+    def table(self, size: str, kind: str, count: int, missing: str) -> Path:
+        """Of only the phenotypes that are scanned."""
+        return self.generate(size, "--part=0/1", *(f"--{each}={share}" for each, share in shares(kind, count).items()), f"--pheno-missing={missing}")
+
+    def scan(self, genotypes: str, table: str, phenotypes: list[str], output: str, *flags: str) -> Result:
+        return json.loads(self.roost("scan", "--json", f"--input={genotypes}", f"--pheno={table}", f"--pheno-name={','.join(phenotypes)}",
+                                     self.covariates, *flags, f"--output={output}"))
+
+    def first_night(self, size: str) -> None:
+        self.generate(size, f"--put=/cohort{size}")
+        self.scan(f"/cohort{size}/vcf", f"/cohort{size}/pheno.tsv", names("linear", 1), f"/first{size}")
+
+    def clear(self) -> None:
+        if "later" in self.roost("ls", "/"):
+            self.roost("rm", "-r", "--purge", "/later")
+
+    def new_table(self, size: str, kind: str, count: int, missing: str) -> None:
+        self.clear()
+        self.roost("put", self.table(size, kind, count, missing) / "pheno.tsv", TABLE)
+
+    def clocks(self) -> dict[str, float]:
+        runners = [pid for worker in self.workers for pid in family(worker)[:-1]]
+        return {"seconds": time.monotonic(), "runner_cpu_seconds": cpu_seconds(runners), "worker_cpu_seconds": cpu_seconds(self.workers),
+                "cpu_seconds": sum(os.times()[2:4]) + cpu_seconds([*self.metas, *self.workers, *runners])}
+
+    def timed_scan(self, *arguments: Any, death_at: float | None = None) -> Result:
+        """Also says when each worker had its models, and what that took of the CPU, if the tests are long enough to be seen."""
+        before, at_start = self.clocks(), {worker: cpu_seconds(family(worker)) for worker in self.workers}
+        ready: dict[int, tuple[float, float]] = {}
+        result: Result = {}
+        with ThreadPoolExecutor() as pool:
+            job = pool.submit(lambda: (self.scan(*arguments), self.clocks()))
+            try:
+                while not wait([job], timeout=0.2).done:
+                    seconds = round(time.monotonic() - before["seconds"], 1)
+                    for worker in filter(is_testing, set(self.workers) - set(ready)):
+                        ready[worker] = seconds, cpu_seconds(family(worker)) - at_start[worker]
+                    if death_at and seconds >= death_at and not result:
+                        signal_family(self.workers[-1], signal.SIGSTOP)
+                        result["death_at"] = seconds
+            finally:
+                signal_family(self.workers[-1], signal.SIGCONT)
+        done, after = job.result()
+        result |= {name: round(now - before[name], 2) for name, now in after.items()}
+        if len(ready) == len(self.workers):
+            result |= {"ready_seconds": sorted(seconds for seconds, _ in ready.values()), "ready_cpu_seconds": round(sum(cpu for _, cpu in ready.values()), 1)}
+        return result | {"variants": done["counters"]["variants"], "pieces": done["pieces"]}
+
+    def later_night(self, size: str, phenotypes: list[str], form: str, death_at: float | None = None) -> Result:
+        result = self.timed_scan(f"/cohort{size}/vcf", TABLE, phenotypes, ROWS, f"--format={form}", *self.options.filters, death_at=death_at)
+        summary = self.roost("cat", f"{ROWS}/_summary.txt").splitlines()
+        too_rare = sum(int(line.split()[-1]) for line in summary if "left out by --min-mac" in line)
+        rows = result["rows"] = result["variants"] * len(phenotypes) - too_rare
+        if "ready_cpu_seconds" in result:
+            result["row_microseconds_once_ready"] = round((result["cpu_seconds"] - result["ready_cpu_seconds"]) * 1e6 / rows, 1)
+        result["bytes_a_row"] = round(json.loads(self.roost("du", "--json", ROWS))["bytes"] / rows, 1)
+        return result | self.check(phenotypes, form)
+
+    def check(self, phenotypes: list[str], form: str) -> Result:
+        """Has some rows fitted again, of the first, the last and a middle phenotype."""
+        local = self.options.dir / "rows"
+        self.roost("get", ROWS, local)
+        digest = hashlib.sha256()
+        for part in sorted(local.rglob("part-*")):
+            digest.update(part.read_bytes())
+        checked = list(dict.fromkeys([phenotypes[0], phenotypes[len(phenotypes) // 2], phenotypes[-1]]))
+        for name in checked if form == "parquet" else []:
+            text = self.roost("results", ROWS, f"--pheno-name={name}").splitlines()
+            (local / name).mkdir()
+            (local / name / "part-00000").write_text("#" + "".join(line.split("\t", 1)[1] + "\n" for line in text))
+        verdict = self.roost("verify", self.options.dir / "table", local, f"--pheno-name={','.join(checked)}", *self.options.filters, "--rows=4")
+        self.roost("rm", "-r", "--purge", ROWS)
+        shutil.rmtree(local)
+        return {"digest": digest.hexdigest()[:16], "check": verdict.strip()}
+
+    def scan_pgen(self, study: plink.Study) -> plink.Spent:
+        """Loading is not timed, and decoding is."""
+        self.clear()
+        for suffix in ".pgen", ".pvar", ".psam":
+            self.roost("put", study.prefix.with_suffix(suffix), f"/later/calls/calls{suffix}")
+        self.roost("put", study.table, TABLE)
+        result = self.timed_scan("/later/calls", TABLE, study.phenotypes, ROWS, *(["--dosage=DS"] if self.options.dosages else []))
+        study.check(self.roost("results", ROWS, f"--pheno-name={study.phenotypes[0]}").splitlines())
+        return result["seconds"], result["cpu_seconds"]
