@@ -23,6 +23,7 @@ import roost.cli.files.RestoreCommand;
 import roost.cli.files.ResultsCommand;
 import roost.cli.files.RmCommand;
 import roost.cli.files.TrashCommand;
+import roost.cli.jobs.FitCommand;
 import roost.cli.jobs.ImportCommand;
 import roost.cli.jobs.JobCommand;
 import roost.cli.jobs.RunCommand;
@@ -73,6 +74,7 @@ final class Subcommands {
           "locate",
           "fsck",
           "scan",
+          "fit",
           "stream",
           "run",
           "import",
@@ -123,6 +125,7 @@ final class Subcommands {
       case "locate" -> LocateCommand.class;
       case "fsck" -> FsckCommand.class;
       case "scan" -> ScanCommand.class;
+      case "fit" -> FitCommand.class;
       case "stream" -> StreamCommand.class;
       case "run" -> RunCommand.class;
       case "import" -> ImportCommand.class;

@@ -73,6 +73,7 @@ final class InputSummary {
       text.count(
           "Samples left out by --keep or --remove", inBoth - lists.genotyped().cardinality());
     }
+    ScanPredictions.describe(options, this::counter, text);
     if (extracted != null) {
       text.count("Names listed for --extract", extracted.names());
     }

@@ -2,6 +2,7 @@ package roost.scan;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import roost.api.Bytes;
 import roost.api.Codec;
@@ -9,6 +10,7 @@ import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
 import roost.api.Split;
+import roost.api.Stage;
 import roost.api.TaskContext;
 import roost.scan.files.GenotypeFiles;
 import roost.scan.output.Format;
@@ -29,6 +31,13 @@ import roost.scan.text.StoredFile;
 public final class ScanJob implements Job {
   /** Raise it with any change to what a file is mapped to, or to which files are refused. */
   private static final int KEPT_VERSION = 17;
+
+  @Override
+  public List<Stage> stages(List<String> args) {
+    List<Stage> stages = new ArrayList<>(ScanPredictions.stagesBefore(ScanOptions.fromArgs(args)));
+    stages.add(new Stage(stages.isEmpty() ? "" : "scan", define(args)).reading(Stage.Input.JOB));
+    return stages;
+  }
 
   @Override
   public Pipeline<Split, Bytes, Bytes> define(List<String> args) {

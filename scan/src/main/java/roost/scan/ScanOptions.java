@@ -85,6 +85,12 @@ public record ScanOptions(
         .toList();
   }
 
+  /** The same files, calls and samples, for a stage that reads any variant and tests none. */
+  ScanOptions forWholeGenome() {
+    return new ScanOptions(
+        table.with(null), decoding, RowFilters.NONE, excluded, List.of(), null, format);
+  }
+
   /** Null without --extract. */
   @Nullable ListedVariants readListedVariants(TaskContext context) throws IOException {
     return extract == null ? null : ListedVariants.of(context, extract);
@@ -106,7 +112,11 @@ public record ScanOptions(
           }
           Budget budget = Budget.of(context);
           TableRoom room = new TableRoom(budget.task() / TABLE_SHARE, budget.machine());
-          return Table.read(files, table, context.workFolder(), room);
+          Table read = Table.read(files, table, context.workFolder(), room);
+          if (table.predictions() != null) {
+            read.addPredictions(table.predictions(), context);
+          }
+          return read;
         });
   }
 

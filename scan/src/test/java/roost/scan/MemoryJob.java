@@ -198,6 +198,14 @@ final class MemoryJob implements Finisher.Results {
     return requireNonNull(output.get(name)).toString(UTF_8);
   }
 
+  byte[] bytes(String name) {
+    return requireNonNull(output.get(name)).toByteArray();
+  }
+
+  List<String> names() {
+    return List.copyOf(output.keySet());
+  }
+
   String summary() {
     return summary;
   }
@@ -427,10 +435,11 @@ final class MemoryJob implements Finisher.Results {
           .orElseThrow(() -> new FileNotFoundException(path));
     }
 
-    /** Any local file will do. */
+    /** Any local file will do, or one beside the table. */
     @Override
     public Split pinnedFile(String path) throws IOException {
-      return MemorySplit.whole(path, Files.readAllBytes(Path.of(path)));
+      Path local = path.lastIndexOf('/') == 0 ? reference(path.substring(1)) : Path.of(path);
+      return MemorySplit.whole(path, Files.readAllBytes(local));
     }
 
     @Override

@@ -79,7 +79,8 @@ class PredictionsTest extends ScanFixture {
   }
 
   @Test
-  void refusesAPhenotypeThatTheListLacks() {
+  void refusesAPhenotypeThatTheListLacks() throws IOException {
+    predictions("FID_IID A B C\n1 0 0 1\n");
     table = table.replace("Y", "Z");
     flags = "--pheno-name Z --loco";
     assertFails("/pred.list has no line for phenotype Z");

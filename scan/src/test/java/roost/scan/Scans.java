@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.math3.special.Erf;
+import org.jspecify.annotations.Nullable;
 import roost.scan.genes.GeneOptions;
 import roost.scan.output.Format;
 import roost.scan.rows.CaseControlJudge;
@@ -39,6 +40,14 @@ final class Scans {
   private Scans() {}
 
   static ScanOptions options(String flags) {
+    return options(
+        flags,
+        flags.contains("--loco")
+            ? new PredictionList("/pred.list", List.of("Y"), List.of("/Y.loco"), false)
+            : null);
+  }
+
+  static ScanOptions options(String flags, @Nullable PredictionList predictions) {
     List<String> words = List.of(flags.strip().replace("'", "").split(" +"));
     ZeroOneTwo zeroOneTwo =
         words.contains("--linear")
@@ -58,9 +67,7 @@ final class Scans {
                 words.contains("--no-input-missing-phenotype")),
             new SampleChoice(path(words, "--keep"), path(words, "--remove")),
             words.contains("--rank-normal"),
-            words.contains("--loco")
-                ? new PredictionList("/pred.list", List.of("Y"), List.of("/Y.loco"))
-                : null),
+            predictions),
         new DecodeOptions(
             words.contains("--dosage"),
             words.contains("--pass-only"),

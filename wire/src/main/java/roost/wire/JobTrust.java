@@ -13,7 +13,8 @@ public final class JobTrust {
    * These run no code of their submitter's, whatever their arguments. Each has the job whose kept
    * output it shares, as in {@code roost.api.Job#keptAs}.
    */
-  private static final Map<String, String> ROOSTS_OWN = Map.of(SCAN, SCAN, IMPORT, IMPORT);
+  private static final Map<String, String> ROOSTS_OWN =
+      Map.of(SCAN, SCAN, "roost.scan.FitJob", SCAN, IMPORT, IMPORT);
 
   private JobTrust() {}
 

@@ -1,9 +1,6 @@
 package roost.cli.jobs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,7 +14,6 @@ import picocli.CommandLine.Option;
 import roost.client.RoostClient;
 import roost.scan.ScanJob;
 import roost.scan.ScanOptions;
-import roost.scan.table.PredictionList;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableRoom;
 
@@ -30,21 +26,12 @@ import roost.scan.table.TableRoom;
       "    --pheno-name HEIGHT --covar-name AGE,SEX --output /results/height"
     })
 public final class ScanCommand implements Callable<Integer> {
-  /** Holds a line for as many phenotypes as a scan takes, with the longest paths. */
-  private static final int MOST_LIST_BYTES = 64 << 20;
-
   @Mixin JobOptions job = new JobOptions();
 
   @Mixin TableChoices table = new TableChoices();
   @Mixin CallChoices calls = new CallChoices();
   @Mixin ScanChoices choices = new ScanChoices();
-
-  @Option(
-      names = "--loco",
-      paramLabel = "PATH",
-      description =
-          "Adjust for relatives with REGENIE's _pred.list, stored beside its .loco files.")
-  @Nullable String predictionList;
+  @Mixin PredictionChoices predictions = new PredictionChoices();
 
   @Option(
       names = "--plot",
@@ -65,20 +52,8 @@ public final class ScanCommand implements Callable<Integer> {
       Optional<List<String>> scanned = table.phenotypes(client);
       int tested =
           Math.min(scanned.map(List::size).orElse(Integer.MAX_VALUE), TableRoom.MAX_PHENOTYPES);
-      if (predictionList != null) {
-        try (InputStream in = client.open(predictionList)) {
-          String text = new String(in.readNBytes(MOST_LIST_BYTES), UTF_8);
-          tables =
-              tables.with(
-                  PredictionList.parse(
-                      predictionList,
-                      text,
-                      name ->
-                          scanned.orElse(List.of()).contains(name)
-                              && !table.covariates.contains(name)));
-        }
-        options = choices.with(tables, calls, plotFolder != null);
-      }
+      tables = tables.with(predictions.pin(table, scanned.orElse(List.of()), client, job));
+      options = choices.with(tables, calls, plotFolder != null);
       job.setFilesPerReduce(options.filesPerPart(tested));
       int exitCode =
           job.run(new ScanJob(), "scan", options.toArgs(), options.references(), List.of(), null);

@@ -16,8 +16,8 @@ public final class Build {
   /** Any other class of the scan counts, so that a new decoder can't be forgotten. */
   private static final Pattern ONLY_USES_IT =
       Pattern.compile(
-          "roost/scan/((export|genes|join|output|parquet|plot|refusals|results|rows|selection|stats|sums|table)/"
-              + "|Scan(Cost|Gatherer|Reducer|Summary)|Summary|MatchedTable|text/RowText)");
+          "roost/scan/((export|fit|genes|join|output|parquet|plot|refusals|results|rows|selection|stats|sums|table)/"
+              + "|Fit|Scan(Predictions|Cost|Gatherer|Reducer|Summary)|Summary|MatchedTable|text/RowText)");
 
   private static final String ID =
       CodeDigest.of("api|formats|scan|shuffle|runner|wire", Build::includes);

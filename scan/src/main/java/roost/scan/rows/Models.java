@@ -3,7 +3,6 @@ package roost.scan.rows;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,10 +27,13 @@ final class Models {
   /** Fewer phenotypes are quicker one by one than in a panel that is mostly empty. */
   private static final int LEAST_IN_PANEL = 3;
 
+  /** A contig's predictions may take this share of the heap, beside the models. */
+  private static final int PREDICTIONS_SHARE = 8;
+
   private final Study study;
   private final Design design;
   private final List<Phenotype> phenotypes;
-  private final Map<Integer, Predictions.Line> predictions = new HashMap<>();
+  private final Map<Integer, Predictions.Line> predictions;
   private final List<TraitGroup> groups = new ArrayList<>();
   private final @Nullable Diseases diseases;
   private final DoubleStore store;
@@ -47,12 +49,7 @@ final class Models {
     this.study = study;
     design = study.design();
     phenotypes = study.table().phenotypes();
-    for (int index = 0; index < phenotypes.size(); index++) {
-      Predictions all = phenotypes.get(index).predictions();
-      if (all != null) {
-        predictions.put(index, all.line(line));
-      }
-    }
+    predictions = Predictions.lines(phenotypes, line, heapBytes / PREDICTIONS_SHARE, context);
     store = new DoubleStore(context.workFolder(), heapBytes / 2);
     listSumsRoom = new AtomicLong(heapBytes / 2);
     int[] linear = indexesOf(Phenotype.Kind.LINEAR).toArray();

@@ -91,7 +91,8 @@ public final class RowWriter implements VariantSink {
     return POINTS_FOLDER + "/" + (TableOptions.isFolderName(name) ? name : "phenotype");
   }
 
-  private static void progress(TaskContext context) {
+  /** Reports progress, and ends a task that has been stopped. */
+  public static void progress(TaskContext context) {
     if (Thread.currentThread().isInterrupted()) {
       throw new UncheckedIOException(new InterruptedIOException("The task has been stopped"));
     }

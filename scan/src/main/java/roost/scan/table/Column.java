@@ -316,6 +316,10 @@ final class Column {
     return levels.names();
   }
 
+  List<String> levelKeys() {
+    return levels.keys();
+  }
+
   /** Each row's number, or the number of its level. */
   Values values() {
     return values;

@@ -25,7 +25,8 @@ public final class Covariates {
    *
    * @param levels empty for a number
    */
-  record Covariate(String name, List<String> levels, Values values, int firstColumn) {
+  record Covariate(
+      String name, List<String> levels, List<String> keys, Values values, int firstColumn) {
     int[] levelsOf(int[] rows) {
       return Arrays.stream(values.get(rows))
           .mapToInt(level -> Double.isNaN(level) ? NO_LEVEL : (int) level)
@@ -55,6 +56,13 @@ public final class Covariates {
     }
   }
 
+  /**
+   * Names a column in any table.
+   *
+   * @param level the same for all its spellings, and empty for a number
+   */
+  public record Name(String covariate, String level) {}
+
   private record Term(Covariate covariate, int level) {}
 
   private final int rows;
@@ -74,7 +82,7 @@ public final class Covariates {
     for (Column column : columns) {
       Values values = byTableRow.apply(column.values());
       complete.and(values.present());
-      add(new Covariate(column.name(), column.levels(), values, terms.size()));
+      add(new Covariate(column.name(), column.levels(), column.levelKeys(), values, terms.size()));
       if (terms.size() > MAX_COLUMNS) {
         throw column
             .file()
@@ -93,7 +101,7 @@ public final class Covariates {
         (name, all) -> {
           Values values = Values.of(store, all);
           complete.and(values.present());
-          add(new Covariate(name, List.of(), values, terms.size()));
+          add(new Covariate(name, List.of(), List.of(), values, terms.size()));
         });
   }
 
@@ -131,7 +139,33 @@ public final class Covariates {
 
   /** A new array with the values of some rows. */
   public double[] column(int column, int[] chosenRows) {
+    return column(terms.get(column), chosenRows);
+  }
+
+  public Name nameOf(int column) {
     Term term = terms.get(column);
+    Covariate covariate = term.covariate();
+    return new Name(
+        covariate.name(), term.level() == NO_LEVEL ? "" : covariate.keys().get(term.level()));
+  }
+
+  /** The same for a column of another table. Nobody has a level that this one lacks. */
+  public double[] column(Name name, int[] chosenRows) throws BadInputException {
+    boolean isNumber = name.level().isEmpty();
+    for (Covariate covariate : named) {
+      if (covariate.name().equals(name.covariate()) && covariate.keys().isEmpty() == isNumber) {
+        int level = covariate.keys().indexOf(name.level());
+        return level < 0 && !isNumber
+            ? new double[chosenRows.length]
+            : column(new Term(covariate, isNumber ? NO_LEVEL : level), chosenRows);
+      }
+    }
+    throw new BadInputException(
+        "The model has covariate %s as %s, and this scan does not. Give --categorical as the fit had it."
+            .formatted(name.covariate(), isNumber ? "a number" : "levels"));
+  }
+
+  private static double[] column(Term term, int[] chosenRows) {
     double[] result = term.covariate().values().get(chosenRows);
     if (term.level() != NO_LEVEL) {
       Arrays.setAll(

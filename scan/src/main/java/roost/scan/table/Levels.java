@@ -1,14 +1,14 @@
 package roost.scan.table;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** The levels of a categorical covariate, numbered and spelled as they first appear. */
 final class Levels {
-  private final Map<String, Integer> byKey = new HashMap<>();
+  private final Map<String, Integer> byKey = new LinkedHashMap<>();
   private final List<String> names = new ArrayList<>();
 
   int numberOf(String text) {
@@ -26,6 +26,11 @@ final class Levels {
         .filter(level -> byKey.containsKey(level.getKey().replaceFirst("\\.$", "")))
         .map(level -> names.get(level.getValue()))
         .min(String::compareTo);
+  }
+
+  /** The same for all spellings, and in the order of the names. */
+  List<String> keys() {
+    return List.copyOf(byKey.keySet());
   }
 
   List<String> names() {

@@ -1,23 +1,66 @@
 package roost.scan.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.scan.text.ArgLists;
 
 /**
- * The files of predictions that --loco gives for a scan's phenotypes.
+ * The files of predictions that --loco or --model gives for a scan's phenotypes.
  *
- * @param path of REGENIE's list
+ * @param path of the list, in REGENIE's format
  * @param files in the order of the phenotypes
+ * @param isModel whether a model of roost fit lies beside it
  */
-public record PredictionList(String path, List<String> phenotypes, List<String> files) {
+public record PredictionList(
+    String path, List<String> phenotypes, List<String> files, boolean isModel) {
+  public static final String MODELS_LIST = "pred.list";
+  public static final String MODELS_SUFFIX = ".loco";
+
+  /** What can't be in a file's name, or in a word of the list. */
+  private static final Pattern UNSAFE = Pattern.compile("[\\p{Cntrl} /%]");
+
+  /** Leaves room for a suffix. */
+  private static final int MOST_NAME_BYTES = 240;
+
   public PredictionList {
     phenotypes = List.copyOf(phenotypes);
     files = List.copyOf(files);
+  }
+
+  /** What a model's list and files call a phenotype. */
+  public static String modelsName(String phenotype) {
+    return UNSAFE.matcher(phenotype).replaceAll(m -> "%%%02X".formatted((int) m.group().charAt(0)));
+  }
+
+  public static boolean canName(String phenotype) {
+    return modelsName(phenotype).getBytes(UTF_8).length <= MOST_NAME_BYTES;
+  }
+
+  public static String modelsLine(String phenotype) {
+    return modelsName(phenotype) + " " + modelsName(phenotype) + MODELS_SUFFIX + "\n";
+  }
+
+  /** Those of a model's list that are among the scanned names. */
+  public static PredictionList ofModel(String path, String text, List<String> scanned)
+      throws BadInputException {
+    Map<String, String> byName = new HashMap<>();
+    scanned.forEach(phenotype -> byName.put(modelsName(phenotype), phenotype));
+    PredictionList listed = parse(path, text, byName::containsKey);
+    return new PredictionList(
+        path, listed.phenotypes.stream().map(byName::get).toList(), listed.files, true);
+  }
+
+  /** The path of a file in the list's folder. */
+  public String beside(String name) {
+    return path.substring(0, path.lastIndexOf('/') + 1) + name;
   }
 
   /** Each line is a phenotype and a path, whose last name is looked for beside the list. */
@@ -40,27 +83,31 @@ public record PredictionList(String path, List<String> phenotypes, List<String> 
                 .formatted(path, words[0], file));
       }
     }
-    return new PredictionList(path, List.copyOf(files.keySet()), List.copyOf(files.values()));
+    return new PredictionList(
+        path, List.copyOf(files.keySet()), List.copyOf(files.values()), false);
   }
 
-  String fileOf(String phenotype) throws BadInputException {
+  public int placeOf(String phenotype) throws BadInputException {
     int place = phenotypes.indexOf(phenotype);
     if (place < 0) {
       throw new BadInputException(
           "%s has no line for phenotype %s. Add its predictions, or leave it out of the scan."
               .formatted(path, phenotype));
     }
-    return files.get(place);
+    return place;
   }
 
   List<String> toArgs() {
-    return ArgLists.join(List.of(List.of(path), phenotypes, files));
+    return ArgLists.join(List.of(List.of(path, Boolean.toString(isModel)), phenotypes, files));
   }
 
   static @Nullable PredictionList fromArgs(List<String> args) {
+    if (args.isEmpty()) {
+      return null;
+    }
     ArgLists lists = new ArgLists(args);
-    return args.isEmpty()
-        ? null
-        : new PredictionList(lists.next().getFirst(), lists.next(), lists.next());
+    List<String> fixed = lists.next();
+    return new PredictionList(
+        fixed.getFirst(), lists.next(), lists.next(), Boolean.parseBoolean(fixed.getLast()));
   }
 }

@@ -1,31 +1,23 @@
 package roost.scan.table;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.util.Arrays;
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.StringTokenizer;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import roost.api.BadInputException;
-import roost.api.Bytes;
+import roost.api.TaskContext;
 import roost.scan.text.Contigs;
 
 /**
- * One phenotype's predictions from the other contigs, as REGENIE writes them: a header of samples,
- * and a line for each of the contigs 1 to 23. Immutable.
+ * One phenotype's predictions from the other contigs, matched with the table. A contig's are
+ * fetched when they are needed. Immutable.
  */
 public final class Predictions {
-  /** Finer than any prediction is known, and lets each take four bytes. */
-  private static final double SCALE = 1e7;
-
-  /** They are in standard deviations or log odds. */
-  private static final double LARGEST = 200;
-
   /** Those for one contig, by row of the table. */
   public static final class Line {
     private final Values values;
@@ -45,92 +37,58 @@ public final class Predictions {
     }
   }
 
-  private final TableFile file;
-  private final Map<Integer, Line> lines = new HashMap<>();
+  /** Opens the files of one list. Those with the same samples are matched once. */
+  static final class Opener {
+    private final PredictionList list;
+    private final SampleIds ids;
+    private final TaskContext context;
+    private final Map<Long, int[]> rowsByDigest = new HashMap<>();
+
+    Opener(PredictionList list, SampleIds ids, TaskContext context) {
+      this.list = list;
+      this.ids = ids;
+      this.context = context;
+    }
+
+    Predictions open(String phenotype) throws IOException {
+      int place = list.placeOf(phenotype);
+      String path = list.files().get(place);
+      PredictionFile file = new PredictionFile(place, context);
+      Predictions predictions = new Predictions(path, file, rowsOf(path, file), ids.size());
+      if (predictions.predicted.isEmpty()) {
+        throw new BadInputException(
+            "%s: it has predictions for none of the table's samples, such as '%s'. Its header must name them FID_IID."
+                .formatted(path, ids.shown(0)));
+      }
+      return predictions;
+    }
+
+    private synchronized int[] rowsOf(String path, PredictionFile file) throws IOException {
+      int[] rows = rowsByDigest.get(file.digest());
+      if (rows == null) {
+        rows = ids.rowsOf(file.samples(context), path);
+        rowsByDigest.put(file.digest(), rows);
+      }
+      return rows;
+    }
+  }
+
+  private final String path;
+  private final PredictionFile file;
+  private final int[] rowOfColumn;
+  private final int rows;
   private final BitSet predicted = new BitSet();
 
-  Predictions(TableFile file, SampleIds ids, ValueStore store) throws IOException {
+  private Predictions(String path, PredictionFile file, int[] rowOfColumn, int rows) {
+    this.path = path;
     this.file = file;
-    predicted.set(0, ids.size());
-    TableFile.Text text = file.open();
-    try (BufferedReader in = text.reader()) {
-      String header = String.valueOf(in.readLine());
-      int[] rows =
-          rowsOf(
-              text.decoded()
-                  ? header
-                  : Cells.decode(header.getBytes(ISO_8859_1), 0, header.length()),
-              ids);
-      int number = 2;
-      for (String line = in.readLine(); line != null; line = in.readLine(), number++) {
-        if (!line.isBlank()) {
-          add(new StringTokenizer(line), number, rows, new double[ids.size()], store);
-        }
+    this.rowOfColumn = rowOfColumn;
+    this.rows = rows;
+    for (int column = 0; column < rowOfColumn.length; column++) {
+      if (rowOfColumn[column] != Table.NO_ROW && file.predicts(column)) {
+        predicted.set(rowOfColumn[column]);
       }
     }
-    if (lines.isEmpty() || predicted.isEmpty()) {
-      throw file.error(
-          "it has predictions for none of the table's samples, such as '%s'. Its header must name them FID_IID"
-              .formatted(ids.shown(0)));
-    }
-  }
-
-  private int[] rowsOf(String header, SampleIds ids) throws BadInputException {
-    StringTokenizer words = new StringTokenizer(header);
-    if (!words.hasMoreTokens() || !words.nextToken().equals("FID_IID")) {
-      throw file.error(
-          1, "it does not start with FID_IID. Give the .loco files of REGENIE's step 1");
-    }
-    int[] rows = new int[words.countTokens()];
-    BitSet seen = new BitSet();
-    for (int column = 0; column < rows.length; column++) {
-      int row = ids.rowOf(words.nextToken());
-      rows[column] = row;
-      if (row != Table.NO_ROW) {
-        if (seen.get(row)) {
-          throw file.error(1, "it has sample %s twice. Remove one".formatted(ids.shown(row)));
-        }
-        seen.set(row);
-      }
-    }
-    return rows;
-  }
-
-  private void add(StringTokenizer words, int line, int[] rows, double[] all, ValueStore store)
-      throws BadInputException {
-    String label = words.nextToken();
-    int contig = Contigs.code(Bytes.of(label));
-    if (contig > Contigs.X || lines.containsKey(contig)) {
-      throw file.error(
-          line,
-          "it starts with '%s'. Each line must start with another of 1 to 23"
-              .formatted(Spelling.shown(label)));
-    }
-    Arrays.fill(all, Double.NaN);
-    int count = 0;
-    for (; words.hasMoreTokens(); count++) {
-      double value = valueOf(words.nextToken(), line);
-      if (count < rows.length && rows[count] != Table.NO_ROW) {
-        all[rows[count]] = value;
-      }
-    }
-    if (count != rows.length) {
-      throw file.error(
-          line,
-          "it has %d predictions for %d samples. Check that the file is whole"
-              .formatted(count, rows.length));
-    }
-    IntStream.range(0, all.length).filter(row -> Double.isNaN(all[row])).forEach(predicted::clear);
-    lines.put(contig, new Line(Values.of(store, all)));
-  }
-
-  private double valueOf(String word, int line) throws BadInputException {
-    double value = Spelling.number(word);
-    if (!(Math.abs(value) <= LARGEST) && !Spelling.isMissing(word)) {
-      throw file.error(
-          line, "'%s' is no prediction. Correct it, or write NA".formatted(Spelling.shown(word)));
-    }
-    return Math.rint(value * SCALE) / SCALE;
   }
 
   /** The number of the line for a contig's {@link Contigs code}. The last serves all others. */
@@ -138,14 +96,53 @@ public final class Predictions {
     return Math.min(contig, Contigs.X);
   }
 
-  public Line line(int number) throws BadInputException {
-    Line line = lines.get(number);
-    if (line == null) {
-      throw file.error(
-          "it has no line %d, which the scan's variants need. Add it, or give --region"
-              .formatted(number));
+  /**
+   * Fetches one line of each phenotype that has predictions, by its index.
+   *
+   * @param heapBytes beyond this they lie in a mapped file
+   */
+  public static Map<Integer, Line> lines(
+      List<Phenotype> phenotypes, int number, long heapBytes, TaskContext context)
+      throws IOException {
+    Map<Integer, Line> lines = new ConcurrentHashMap<>();
+    for (Phenotype phenotype : phenotypes) {
+      Predictions own = phenotype.predictions();
+      if (own != null && !own.file.hasLine(number)) {
+        throw new BadInputException(
+            "%s: it has no line %d, which the scan's variants need. Add it, or give --region."
+                .formatted(own.path, number));
+      }
     }
-    return line;
+    try (ValueStore store = new ValueStore(context.workFolder(), heapBytes)) {
+      IntStream.range(0, phenotypes.size())
+          .parallel()
+          .forEach(
+              index -> {
+                Predictions own = phenotypes.get(index).predictions();
+                if (own != null) {
+                  lines.put(index, own.line(number, store, context));
+                }
+              });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    return lines;
+  }
+
+  private Line line(int number, ValueStore store, TaskContext context) {
+    double[] all = new double[rows];
+    try {
+      int[] units = file.line(number, context);
+      for (int column = 0; column < units.length; column++) {
+        if (rowOfColumn[column] != Table.NO_ROW) {
+          all[rowOfColumn[column]] = units[column] / PredictionFile.SCALE;
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    context.progress();
+    return new Line(Values.of(store, all));
   }
 
   /** The rows that have a prediction in every line. */

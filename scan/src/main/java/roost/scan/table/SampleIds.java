@@ -2,6 +2,8 @@ package roost.scan.table;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +124,28 @@ final class SampleIds {
     int family = familyOfRow[row];
     return key.substring(
         (family == OWN_FAMILY ? key.length() / 2 : families.get(family).length()) + 1);
+  }
+
+  /** FID_IID, with 0 where there is no FID. */
+  String full(int row) {
+    return Objects.requireNonNullElse(family(row), "0") + "_" + id(row);
+  }
+
+  /** The {@link #rowOf row} of each sample that a file names. */
+  int[] rowsOf(List<String> names, String path) throws BadInputException {
+    int[] rows = new int[names.size()];
+    BitSet seen = new BitSet();
+    for (int i = 0; i < rows.length; i++) {
+      rows[i] = rowOf(names.get(i));
+      if (rows[i] != Table.NO_ROW) {
+        if (seen.get(rows[i])) {
+          throw new BadInputException(
+              "%s: it has sample %s twice. Remove one.".formatted(path, shown(rows[i])));
+        }
+        seen.set(rows[i]);
+      }
+    }
+    return rows;
   }
 
   /** For messages: the IID, or FID_IID if that takes both. */

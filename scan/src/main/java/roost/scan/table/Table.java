@@ -17,10 +17,10 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import roost.api.BadInputException;
-import roost.scan.text.Contigs;
+import roost.api.TaskContext;
+import roost.scan.refusals.Lookups;
 import roost.scan.text.Names;
 
 /** The samples of the phenotype table, with the chosen phenotypes and covariates. Immutable. */
@@ -126,9 +126,6 @@ public final class Table {
     notes.addAll(covariates.describeLevels());
     addPhenotypes(
         choice.phenotypes().parallelStream().map(column -> tryPhenotype(column, _ -> true)));
-    if (options.predictions() != null) {
-      addPredictions(options.predictions(), stored, store);
-    }
     List<Column> used =
         Stream.concat(choice.phenotypes().stream(), choice.covariates().stream())
             .filter(column -> !skipped.containsKey(column.name()))
@@ -145,22 +142,12 @@ public final class Table {
     heapLeft = store.heapLeft();
   }
 
-  private void addPredictions(
-      PredictionList list, Function<String, TableFile> stored, ValueStore store)
-      throws BadInputException {
-    room.checkReadable(file, phenotypes.size(), (long) Contigs.X * phenotypes.size() * rows());
-    for (int from = 0; from < phenotypes.size(); from += room.blocksAtOnce()) {
-      IntStream.range(from, Math.min(phenotypes.size(), from + room.blocksAtOnce()))
-          .parallel()
-          .forEach(
-              i -> {
-                try {
-                  TableFile own = stored.apply(list.fileOf(phenotypes.get(i).name()));
-                  phenotypes.set(i, phenotypes.get(i).with(new Predictions(own, ids, store)));
-                } catch (IOException e) {
-                  throw new UncheckedIOException(e);
-                }
-              });
+  /** Gives each phenotype its predictions, which an earlier stage wrote. Call it before any use. */
+  public void addPredictions(PredictionList list, TaskContext context) throws IOException {
+    Predictions.Opener opener = new Predictions.Opener(list, ids, context);
+    List<Predictions> opened = Lookups.each(phenotypes, each -> opener.open(each.name()));
+    for (int i = 0; i < phenotypes.size(); i++) {
+      phenotypes.set(i, phenotypes.get(i).with(opened.get(i)));
     }
   }
 
@@ -403,6 +390,20 @@ public final class Table {
       }
     }
     return row;
+  }
+
+  /** The row of each FID_IID that a file has, or {@link #NO_ROW}. */
+  public int[] rowsOf(List<String> fullIds, String path) throws BadInputException {
+    return ids.rowsOf(fullIds, path);
+  }
+
+  public String iid(int row) {
+    return ids.id(row);
+  }
+
+  /** FID_IID, with 0 where there is no FID. */
+  public String fullId(int row) {
+    return ids.full(row);
   }
 
   public String shownId(int row) {

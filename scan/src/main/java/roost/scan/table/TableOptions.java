@@ -81,16 +81,13 @@ public record TableOptions(
 
   /** The distinct files to read, the phenotypes' table first. */
   public List<String> paths() {
-    return Stream.of(
-            List.of(path, covariateTable()),
-            samples.paths().toList(),
-            predictions == null ? List.<String>of() : predictions.files())
+    return Stream.of(List.of(path, covariateTable()), samples.paths().toList())
         .flatMap(List::stream)
         .distinct()
         .toList();
   }
 
-  public TableOptions with(PredictionList list) {
+  public TableOptions with(@Nullable PredictionList list) {
     return new TableOptions(
         path,
         covariatePath,

@@ -1,0 +1,149 @@
+package roost.scan;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import roost.api.Bytes;
+import roost.api.Codec;
+import roost.api.Finisher;
+import roost.api.Pipeline;
+import roost.api.Reducer;
+import roost.api.Split;
+import roost.api.Stage;
+import roost.api.TaskContext;
+import roost.scan.fit.CallFiles;
+import roost.scan.fit.ModelVariants;
+import roost.scan.fit.NewSamples;
+import roost.scan.fit.PredictionMapper;
+import roost.scan.table.PredictionList;
+import roost.scan.table.Table;
+
+/** The stages that --loco and --model put before a scan's own. */
+final class ScanPredictions {
+  private static final String NEW = "samples that are new to the model, and were predicted";
+  private static final String KNOWN = "samples that the model was fitted on";
+  private static final String WITHDRAWN = "samples of the model that have been withdrawn";
+
+  /** Past this share of new samples, too many pairs of relatives are both unknown to the model. */
+  private static final double REFIT_SHARE = 0.1;
+
+  private final ScanOptions options;
+  private final PredictionList list;
+
+  private ScanPredictions(ScanOptions scan, PredictionList list) {
+    this.list = list;
+    options = scan.forWholeGenome();
+  }
+
+  static List<Stage> stagesBefore(ScanOptions options) {
+    PredictionList list = options.table().predictions();
+    if (list == null) {
+      return List.of();
+    }
+    Pipeline<Split, Bytes, Bytes> convert =
+        Pipeline.<Split, Bytes, Bytes>map(
+                (_, _) -> {},
+                Codec.BYTES,
+                Codec.BYTES,
+                context -> new PredictionMapper(context, list))
+            .readReferencesOnce()
+            .withoutEmptyParts();
+    Stage predictions =
+        new Stage("predictions", convert)
+            .reading(Stage.Input.NOTHING)
+            .maps(PredictionMapper.tasks(list))
+            .lasting();
+    return list.isModel()
+        ? List.of(new ScanPredictions(options, list).newSamples(), predictions)
+        : List.of(predictions);
+  }
+
+  private Stage newSamples() {
+    return new Stage(
+        "new samples",
+        ScanJob.kept(options)
+            .check(context -> NewSamples.check(context, list, options.readTable(context)))
+            .reduce(this::reducer)
+            .inPieces(_ -> FitJob.DECODING)
+            .finish(this::handOn));
+  }
+
+  private NewSamples samples(TaskContext context) throws IOException {
+    MatchedTable matched = MatchedTable.of(context, options);
+    SampleLists lists = matched.lists();
+    return context.shared(
+        NewSamples.class,
+        () -> new NewSamples(context, list, matched.table(), lists.rows(), lists.inBoth()));
+  }
+
+  private Reducer<Bytes, Bytes> reducer(TaskContext context) throws IOException {
+    MatchedTable matched = MatchedTable.of(context, options);
+    Table table = matched.table();
+    SampleClasses classes =
+        context.shared(
+            SampleClasses.class,
+            () -> new SampleClasses(matched.lists().rows(), ScanReducer.usableRows(table)));
+    NewSamples samples = samples(context);
+    @Nullable ModelVariants variants = samples.count() > 0 ? samples.variants(context, list) : null;
+    ScanReducer joiner =
+        new ScanReducer(context, options, matched, classes, samples.writer(context, variants));
+    return new Reducer<>() {
+      @Override
+      public boolean needsInput() {
+        return variants != null;
+      }
+
+      @Override
+      public void reduce(Bytes key, Iterable<Bytes> values) throws IOException {
+        if (variants != null && variants.mayBeAt(key)) {
+          joiner.reduce(key, values);
+        }
+      }
+
+      @Override
+      public void finish() throws IOException {
+        joiner.finish();
+      }
+    };
+  }
+
+  private String handOn(TaskContext context, Finisher.Results results) throws IOException {
+    InputSummary input =
+        new InputSummary(context, options, MatchedTable.of(context, options), results);
+    NewSamples samples = samples(context);
+    samples.handOn(CallFiles.of(input.notes()), results);
+    forget(context, results);
+    context.count(NEW, samples.count());
+    context.count(KNOWN, samples.known());
+    context.count(WITHDRAWN, samples.withdrawn());
+    return "";
+  }
+
+  /** For the finisher of a stage whose input a later one reads, and counts, again. */
+  static void forget(TaskContext context, Finisher.Results results) {
+    results
+        .counters()
+        .forEach(
+            (counter, count) -> {
+              if (!List.of(NEW, KNOWN, WITHDRAWN).contains(counter)) {
+                context.count(counter, -count);
+              }
+            });
+  }
+
+  static void describe(ScanOptions options, ToLongFunction<String> counters, SummaryText text) {
+    PredictionList list = options.table().predictions();
+    if (list == null || !list.isModel()) {
+      return;
+    }
+    for (String counter : List.of(KNOWN, NEW, WITHDRAWN)) {
+      text.counted(counter, "", counters.applyAsLong(counter));
+    }
+    long fresh = counters.applyAsLong(NEW);
+    if (fresh > REFIT_SHARE * (fresh + counters.applyAsLong(KNOWN))) {
+      text.note(
+          "Warning: over a tenth of the samples are new to the model, which can't correct for kinship among them. Run roost fit again");
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package roost.scan.fit;
+
+import java.io.IOException;
+import java.util.List;
+import roost.api.Bytes;
+import roost.api.Emitter;
+import roost.api.Mapper;
+import roost.api.Split;
+import roost.api.TaskContext;
+import roost.scan.text.DoubleStore;
+
+/** Takes the blocks whose middles lie in its splits through level 0. */
+public final class BlockMapper implements Mapper<Split, Parcel, Bytes> {
+  /** Beside the calls: a full block's products, factors and weights. */
+  private static final long OTHER_BYTES = 80 << 20;
+
+  /** The targets may take this share of a machine's heap, and then lie in files. */
+  private static final int TARGETS_SHARE = 8;
+
+  private final TaskContext context;
+  private final Fit fit;
+  private final Places places;
+
+  public BlockMapper(TaskContext context, Fit fit) {
+    this.context = context;
+    this.fit = fit;
+    places = fit.cohort().places();
+  }
+
+  public static boolean reads(String path) {
+    return !path.startsWith(ChosenCalls.SITES_FOLDER);
+  }
+
+  @Override
+  public void map(Split split, Emitter<Parcel, Bytes> out) throws IOException {
+    List<CallFiles.Block> blocks = fit.blocks();
+    for (int number = 0; number < blocks.size(); number++) {
+      CallFiles.Block block = blocks.get(number);
+      if (fit.plan().calls().isIn(block, split, places)) {
+        Sender sender = new Sender(number, out);
+        Targets targets = targets();
+        long bytes = (long) block.size() * CallFiles.recordBytes(places) + OTHER_BYTES;
+        Room.with(bytes, context, () -> run(block, targets, sender));
+      }
+    }
+  }
+
+  private Targets targets() throws IOException {
+    long heapBytes = Runtime.getRuntime().maxMemory() / TARGETS_SHARE;
+    return context.shared(
+        Targets.class,
+        () ->
+            Targets.of(
+                fit.cohort(), new DoubleStore(context.workFolder(), heapBytes), context::progress));
+  }
+
+  private void run(CallFiles.Block block, Targets targets, Sender sender) throws IOException {
+    context.status("Fitting %d variants of contig %d".formatted(block.size(), block.contig()));
+    CallBlock calls = new CallBlock(places, block.size());
+    var _ = fit.plan().calls().load(block, places, calls, context);
+    new LevelZero(fit.cohort(), calls, fit.variants(), Room.progressOf(context))
+        .run(targets.all(), sender);
+  }
+
+  private static final class Sender implements LevelZero.Sink {
+    private final int block;
+    private final Emitter<Parcel, Bytes> out;
+    private Bytes value = new Bytes();
+
+    Sender(int block, Emitter<Parcel, Bytes> out) {
+      this.block = block;
+      this.out = out;
+    }
+
+    @Override
+    public void predictions(int phenotype, int tile, float[] values) throws IOException {
+      send(new Parcel(phenotype, false, tile, block), values);
+    }
+
+    @Override
+    public void weights(int phenotype, int fold, float[] values) throws IOException {
+      send(new Parcel(phenotype, true, fold, block), values);
+    }
+
+    private void send(Parcel key, float[] values) throws IOException {
+      if (value.length() != Float.BYTES * values.length) {
+        value = Bytes.of(new byte[Float.BYTES * values.length]);
+      }
+      Parcel.floats(value).put(values);
+      out.emit(key, value);
+    }
+  }
+}

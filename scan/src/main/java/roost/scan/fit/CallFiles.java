@@ -1,0 +1,135 @@
+package roost.scan.fit;
+
+import static roost.scan.fit.Ridge.BLOCK;
+import static roost.scan.fit.Ridge.CONTIGS;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import roost.api.Split;
+import roost.api.TaskContext;
+import roost.scan.text.ByteReader;
+
+/**
+ * Finds the blocks in what a stage of {@link CallWriter}s wrote. Its parts hold records of one
+ * size, in scan order: a variant's number in a model, its mean, and its bits.
+ */
+public final class CallFiles {
+  private static final int HEAD_BYTES = Long.BYTES + Double.BYTES;
+
+  /** Some records, counted over all parts. */
+  record Block(int contig, long first, int size) {}
+
+  private final int[] byPart;
+  private final int[] byContig;
+
+  private CallFiles(int[] byPart, int[] byContig) {
+    this.byPart = byPart;
+    this.byContig = byContig;
+  }
+
+  /** Takes the writers' notes, in order. */
+  public static CallFiles of(List<ByteReader> notes) {
+    int[] byPart = new int[notes.size()];
+    int[] byContig = new int[CONTIGS];
+    int parts = 0;
+    for (ByteReader note : notes) {
+      parts += note.get();
+      for (int contig = 0; contig < CONTIGS; contig++) {
+        int count = note.getCount();
+        byPart[parts - 1] += count;
+        byContig[contig] += count;
+      }
+    }
+    return new CallFiles(Arrays.copyOf(byPart, parts), byContig);
+  }
+
+  void write(DataOutput out) throws IOException {
+    Binary.writeInts(byPart, out);
+    Binary.writeInts(byContig, out);
+  }
+
+  static CallFiles read(DataInput in) throws IOException {
+    return new CallFiles(Binary.readInts(in), Binary.readInts(in));
+  }
+
+  static int recordBytes(Places places) {
+    return HEAD_BYTES + 2 * places.size() / Byte.SIZE;
+  }
+
+  public long variants() {
+    return Arrays.stream(byContig).asLongStream().sum();
+  }
+
+  long contigs() {
+    return Arrays.stream(byContig).filter(count -> count > 0).count();
+  }
+
+  List<Block> blocks() {
+    List<Block> blocks = new ArrayList<>();
+    long first = 0;
+    for (int contig = 1; contig <= CONTIGS; contig++) {
+      for (int left = byContig[contig - 1]; left > 0; left -= BLOCK) {
+        blocks.add(new Block(contig, first, Math.min(BLOCK, left)));
+        first += blocks.getLast().size();
+      }
+    }
+    return blocks;
+  }
+
+  /** The names of the parts that hold anything. */
+  List<String> parts() {
+    return IntStream.range(0, byPart.length)
+        .filter(part -> byPart[part] > 0)
+        .mapToObj(CallFiles::nameOf)
+        .toList();
+  }
+
+  private static String nameOf(int part) {
+    return "part-%05d".formatted(part);
+  }
+
+  /** Whether a block's middle lies in a split. */
+  boolean isIn(Block block, Split split, Places places) {
+    long record = block.first() + block.size() / 2;
+    int part = 0;
+    for (; record >= byPart[part]; part++) {
+      record -= byPart[part];
+    }
+    long position = record * recordBytes(places);
+    return split.path().equals("/" + nameOf(part))
+        && position >= split.start()
+        && position < split.end();
+  }
+
+  /** Fills a block, and returns its variants' numbers. */
+  int[] load(Block block, Places places, CallBlock into, TaskContext context) throws IOException {
+    ByteBuffer record = ByteBuffer.allocate(recordBytes(places)).order(ByteOrder.LITTLE_ENDIAN);
+    int[] numbers = new int[block.size()];
+    into.clear();
+    long skipped = block.first();
+    for (int part = 0; into.size() < numbers.length; part++) {
+      long end = Math.min(byPart[part], skipped + numbers.length - into.size());
+      if (skipped < end) {
+        Split file = context.temporaryFile(nameOf(part));
+        for (long index = skipped; index < end; index++) {
+          int length = record.clear().capacity();
+          if (file.read(index * length, record.array(), 0, length) < length) {
+            throw new EOFException(file.path() + " has fewer variants than its reducers noted");
+          }
+          numbers[into.size()] = (int) record.getLong();
+          into.add(record.getDouble(), record.asLongBuffer());
+        }
+      }
+      skipped = Math.max(0, skipped - byPart[part]);
+    }
+    return numbers;
+  }
+}

@@ -1,0 +1,65 @@
+package roost.scan.fit;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import roost.api.Bytes;
+import roost.api.TaskContext;
+import roost.scan.rows.VariantSink;
+import roost.scan.text.ByteReader;
+import roost.scan.text.ByteWriter;
+
+/** Writes some of a reducer's variants for {@link CallFiles}. A subclass chooses them. */
+abstract class CallWriter implements VariantSink {
+  private final TaskContext context;
+  private final CallDecoder decoder;
+  private final ByteBuffer record;
+  private final int[] counts = new int[Ridge.CONTIGS];
+  private int contig;
+
+  CallWriter(TaskContext context, PlacedLists lists) {
+    this.context = context;
+    decoder = new CallDecoder(lists);
+    record =
+        ByteBuffer.allocate(CallFiles.recordBytes(lists.places())).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  @Override
+  public final void goTo(int next) {
+    contig = next;
+  }
+
+  @Override
+  public final void add(int list, ByteReader piece, boolean flipped) {
+    decoder.add(list, piece, flipped);
+  }
+
+  @Override
+  public final void endVariant(Bytes site, long end, boolean halved) throws IOException {
+    if (contig <= Ridge.CONTIGS) {
+      consider(ModelVariants.Site.of(site, end), decoder);
+    }
+    decoder.drop();
+  }
+
+  /** May decode the variant, and {@link #write} it. */
+  abstract void consider(ModelVariants.Site site, CallDecoder calls) throws IOException;
+
+  /** It has no calls. */
+  @Override
+  public final void repeatedVariant(Bytes site, long end) {}
+
+  final void write(int number, double mean, long[] planes) throws IOException {
+    record.clear().putLong(number).putDouble(mean).asLongBuffer().put(planes);
+    context.output().write(record.array());
+    counts[contig - 1]++;
+  }
+
+  @Override
+  public final void finish(ByteWriter note) {
+    note.put(context.startsPart() ? 1 : 0);
+    for (int count : counts) {
+      note.putVarint(count);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package roost.scan.fit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import roost.api.Bytes;
+import roost.api.Finisher;
+import roost.api.TaskContext;
+import roost.scan.table.Phenotype;
+import roost.scan.table.PredictionList;
+import roost.scan.table.Table;
+import roost.scan.text.ByteWriter;
+import roost.scan.text.SixDigits;
+import roost.scan.text.SplitStream;
+
+/** What a machine's tasks share in the fit's second stage. */
+public final class Fit {
+  private static final Pattern WHITE_SPACE = Pattern.compile("[\\s\\x00]");
+
+  private final FitPlan plan;
+  private final Recipe recipe;
+  private final Cohort cohort;
+  private final List<CallFiles.Block> blocks;
+
+  /** The samples in the order of their names. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Sorted(List<String> names, int[] places) {}
+
+  private Fit(TaskContext context, Table whole) throws IOException {
+    plan = FitPlan.read(context);
+    Table table = whole.among(plan.genotyped(), context.workFolder());
+    Places places = Places.of(table, FitPlan.usable(table, plan.genotyped()));
+    recipe = Recipe.of(table.covariates(), places, context::progress);
+    cohort = new Cohort(table, places, recipe);
+    blocks = plan.calls().blocks();
+  }
+
+  public static Fit of(TaskContext context, Table whole) throws IOException {
+    return context.shared(Fit.class, () -> new Fit(context, whole));
+  }
+
+  public FitPlan plan() {
+    return plan;
+  }
+
+  public Table table() {
+    return cohort.table();
+  }
+
+  Cohort cohort() {
+    return cohort;
+  }
+
+  List<CallFiles.Block> blocks() {
+    return blocks;
+  }
+
+  int variants() {
+    return (int) plan.calls().variants();
+  }
+
+  /** Writes a phenotype's predictions as REGENIE does, with a space at each line's end. */
+  void writePredictions(ContigSums sums, OutputStream out, TaskContext context) throws IOException {
+    Sorted sorted = sorted(context);
+    ByteWriter line = new ByteWriter().put(Bytes.of("FID_IID "));
+    for (String name : sorted.names()) {
+      line.put(Bytes.of(asWord(name))).put(' ');
+    }
+    line.put('\n').view().writeTo(out);
+    for (int number = 1; number <= ContigSums.LINES; number++) {
+      line.clear().putDecimal(number).put(' ');
+      for (int place : sorted.places()) {
+        SixDigits.print(sums.prediction(number, place), line);
+        line.put(' ');
+      }
+      line.put('\n').view().writeTo(out);
+    }
+  }
+
+  /** A sample's name in a header of predictions. The model's own list has it unchanged. */
+  static String asWord(String name) {
+    return WHITE_SPACE.matcher(name).replaceAll("_");
+  }
+
+  private Sorted sorted(TaskContext context) throws IOException {
+    return context.shared(
+        Sorted.class,
+        () -> {
+          Places places = cohort.places();
+          List<String> names = Arrays.stream(places.rows()).mapToObj(table()::fullId).toList();
+          byte[][] bytes = names.stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
+          List<Integer> order =
+              IntStream.range(0, bytes.length)
+                  .boxed()
+                  .sorted(Comparator.comparing(sample -> bytes[sample], Arrays::compareUnsigned))
+                  .toList();
+          return new Sorted(
+              order.stream().map(names::get).toList(),
+              order.stream().mapToInt(places::placeOf).toArray());
+        });
+  }
+
+  /** Writes the files that belong to no one phenotype. */
+  public void writeCommonFiles(TaskContext context, Finisher.Results results) throws IOException {
+    new Model(table().covariates().names(), recipe, variants(), sorted(context).names())
+        .write(results.create(Model.FILE));
+    try (OutputStream out = results.create(PredictionList.MODELS_LIST)) {
+      for (Phenotype phenotype : table().phenotypes()) {
+        Bytes.of(PredictionList.modelsLine(phenotype.name())).writeTo(out);
+      }
+    }
+    try (OutputStream out = results.create(ModelVariants.FILE)) {
+      Bytes.of(ModelVariants.HEADER).writeTo(out);
+      for (String part : plan.calls().parts()) {
+        String name = ChosenCalls.SITES_FOLDER + "/" + part;
+        try (InputStream in = new SplitStream(context.temporaryFile(name))) {
+          in.transferTo(out);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package roost.scan.fit;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import roost.scan.text.ByteReader;
+import roost.scan.text.ByteWriter;
+
+/**
+ * How one phenotype's level 1 went.
+ *
+ * @param share the h that was best
+ * @param gain the share of the held-out squared error or deviance that the predictions remove
+ */
+public record FitReport(int phenotype, double share, double gain, int passes, boolean converged) {
+  void write(ByteWriter note) {
+    note.putVarint(phenotype)
+        .putLong(Double.doubleToLongBits(share))
+        .putLong(Double.doubleToLongBits(gain))
+        .putVarint(passes)
+        .put(converged ? 1 : 0);
+  }
+
+  /** All that the reducers noted, in the table's order. */
+  public static List<FitReport> of(List<byte[]> notes) {
+    List<FitReport> reports = new ArrayList<>();
+    for (byte[] note : notes) {
+      for (ByteReader in = new ByteReader().open(note, 0); in.position() < note.length; ) {
+        reports.add(
+            new FitReport(
+                in.getCount(),
+                Double.longBitsToDouble(in.getLong()),
+                Double.longBitsToDouble(in.getLong()),
+                in.getCount(),
+                in.get() != 0));
+      }
+    }
+    reports.sort(Comparator.comparingInt(FitReport::phenotype));
+    return reports;
+  }
+}

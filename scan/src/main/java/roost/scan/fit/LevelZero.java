@@ -1,0 +1,253 @@
+package roost.scan.fit;
+
+import static roost.scan.fit.Places.STRIP;
+import static roost.scan.fit.Places.TILE;
+import static roost.scan.fit.Ridge.FOLDS;
+import static roost.scan.fit.Ridge.SHARES;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import roost.scan.fit.Places.Chunk;
+import roost.scan.fit.Targets.Target;
+import roost.scan.stats.Vectors;
+
+/**
+ * One block's ridge regressions. The variants' residuals on the covariates are never formed: their
+ * products follow from those of the calls, and their scale goes into each one's penalty.
+ */
+final class LevelZero {
+  /** So many phenotypes share a pass over the calls, and the factors. */
+  private static final int GROUP = 256;
+
+  /** Floats can't tell less than this share of a variant's squares from nothing. */
+  private static final double NOTHING_LEFT = 1e-5;
+
+  /** A variance so large that the variant gets no weight. */
+  private static final double UNUSED = 1e100;
+
+  /** Takes the results. The arrays are reused. */
+  interface Sink {
+    /** For each strip of the tile, a row for each share. */
+    void predictions(int phenotype, int tile, float[] values) throws IOException;
+
+    /** For each variant and then each covariate column, a weight for each share. */
+    void weights(int phenotype, int fold, float[] values) throws IOException;
+  }
+
+  private final Cohort cohort;
+  private final List<Chunk> chunks;
+  private final CallBlock block;
+  private final int allVariants;
+  private final Runnable progress;
+  private final int variants;
+  private final int covariates;
+  private final Triangle[] products = new Triangle[FOLDS];
+
+  /** A strip of the variants' rows, and then of the covariates'. */
+  private final float[] strip;
+
+  LevelZero(Cohort cohort, CallBlock block, int allVariants, Runnable progress) {
+    this.cohort = cohort;
+    this.block = block;
+    this.allVariants = allVariants;
+    this.progress = progress;
+    chunks = cohort.places().chunks();
+    variants = block.size();
+    covariates = cohort.columns().size();
+    strip = new float[(variants + covariates + Kernels.FLOAT_ROWS) * STRIP];
+    Arrays.setAll(products, fold -> block.products(fold, progress));
+  }
+
+  void run(List<Target> targets, Sink sink) throws IOException {
+    for (int first = 0; first < targets.size(); first += GROUP) {
+      List<Target> group = targets.subList(first, Math.min(targets.size(), first + GROUP));
+      Group fits = new Group(group, crossProducts(group));
+      for (int fold = 0; fold < FOLDS; fold++) {
+        float[][] weights = fits.weightsWithout(fold);
+        for (int i = 0; i < weights.length; i++) {
+          sink.weights(first + i, fold, weights[i]);
+        }
+        predict(fold, weights, first, sink);
+      }
+    }
+  }
+
+  /** By fold and variant: the products with the covariates' columns, and then with the targets. */
+  private double[][][] crossProducts(List<Target> group) {
+    int width = covariates + group.size();
+    double[][][] cross = new double[FOLDS][variants][width];
+    int panels = Math.ceilDiv(width, STRIP);
+    float[][] values = new float[panels][Places.CHUNK * STRIP];
+    float[][] sums = new float[panels][Kernels.roundUp(variants, Kernels.FLOAT_ROWS) * STRIP];
+    for (int c = 0; c < chunks.size(); c++) {
+      Chunk chunk = chunks.get(c);
+      interleave(group, chunk, values);
+      for (int offset = 0; offset < chunk.length(); offset += STRIP) {
+        block.expand(c, offset, strip);
+        for (int panel = 0; panel < panels; panel++) {
+          for (int at = 0; at < variants * STRIP; at += Kernels.FLOAT_ROWS * STRIP) {
+            Kernels.add(strip, at, STRIP, 1, values[panel], offset * STRIP, STRIP, sums[panel], at);
+          }
+        }
+        if ((offset + STRIP) % TILE == 0) {
+          moveSums(sums, cross[chunk.fold()]);
+        }
+      }
+      progress.run();
+    }
+    return cross;
+  }
+
+  /** Lays a chunk's columns out in panels, place after place. */
+  private void interleave(List<Target> group, Chunk chunk, float[][] panels) {
+    double[] column = new double[chunk.length()];
+    for (int k = 0; k < covariates + group.size(); k++) {
+      if (k < covariates) {
+        System.arraycopy(cohort.columns().get(k), chunk.from(), column, 0, column.length);
+      } else {
+        group.get(k - covariates).values().read(chunk.from(), column.length, column, 0);
+      }
+      float[] panel = panels[k / STRIP];
+      for (int i = 0, at = k % STRIP; i < column.length; i++, at += STRIP) {
+        panel[at] = (float) column[i];
+      }
+    }
+  }
+
+  private static void moveSums(float[][] panels, double[][] totals) {
+    for (int panel = 0; panel < panels.length; panel++) {
+      for (int variant = 0; variant < totals.length; variant++) {
+        Kernels.move(panels[panel], variant * STRIP, totals[variant], panel * STRIP);
+      }
+    }
+  }
+
+  private void predict(int fold, float[][] weights, int first, Sink sink) throws IOException {
+    float[][] predicted = new float[weights.length][SHARES * TILE];
+    for (int c = 0; c < chunks.size(); c++) {
+      Chunk chunk = chunks.get(c);
+      for (int offset = 0; chunk.fold() == fold && offset < chunk.length(); offset += STRIP) {
+        block.expand(c, offset, strip);
+        Kernels.narrow(cohort.columns(), chunk.from() + offset, strip, variants * STRIP);
+        int depth = variants + covariates;
+        for (int i = 0; i < weights.length; i++) {
+          Kernels.add(
+              weights[i], 0, 1, SHARES, strip, 0, depth, predicted[i], offset % TILE * SHARES);
+        }
+        for (int i = 0; (offset + STRIP) % TILE == 0 && i < weights.length; i++) {
+          sink.predictions(first + i, (chunk.from() + offset) / TILE, predicted[i]);
+          Arrays.fill(predicted[i], 0);
+        }
+      }
+      progress.run();
+    }
+  }
+
+  /** The regressions of some phenotypes. */
+  private final class Group {
+    private final List<Target> targets;
+    private final double[][][] cross;
+
+    /** Each variant's regression on the covariates, and the variance that it leaves. */
+    private final double[][] slopes = new double[variants][covariates];
+
+    private final double[] variances = new double[variants];
+
+    Group(List<Target> targets, double[][][] cross) {
+      this.targets = targets;
+      this.cross = cross;
+      int samples = cohort.places().samples();
+      for (int variant = 0; variant < variants; variant++) {
+        double squares = 0;
+        for (int fold = 0; fold < FOLDS; fold++) {
+          squares += products[fold].values()[Triangle.at(variant, variant)];
+          for (int k = 0; k < covariates; k++) {
+            slopes[variant][k] += cross[fold][variant][k] / samples;
+          }
+        }
+        double left = squares - samples * Vectors.dot(slopes[variant], slopes[variant]);
+        // One that varies at all has half a square or more.
+        boolean varies = samples > covariates && left > NOTHING_LEFT * Math.max(1, squares);
+        variances[variant] = varies ? left / (samples - covariates) : UNUSED;
+      }
+    }
+
+    /** By phenotype, as {@link Sink#weights} takes them. */
+    float[][] weightsWithout(int fold) {
+      double[][] training = new double[variants][];
+      Arrays.setAll(training, variant -> without(fold, other -> cross[other][variant]));
+      Triangle residuals = residualProducts(fold, training);
+      double[][] sides = sides(fold, training, residuals);
+      float[][] weights = new float[targets.size()][(variants + covariates) * SHARES];
+      Triangle factor = new Triangle(variants);
+      for (int share = 0; share < SHARES; share++) {
+        double penalty = Ridge.penalty(allVariants, share);
+        System.arraycopy(residuals.values(), 0, factor.values(), 0, factor.values().length);
+        factor.factor(variant -> penalty * variances[variant]);
+        for (int panel = 0; panel < sides.length; panel++) {
+          double[] solved = sides[panel].clone();
+          factor.solve(solved);
+          int first = panel * Triangle.WIDTH;
+          for (int i = first; i < Math.min(weights.length, first + Triangle.WIDTH); i++) {
+            copyWeights(solved, i - first, weights[i], share);
+          }
+        }
+        progress.run();
+      }
+      return weights;
+    }
+
+    private Triangle residualProducts(int fold, double[][] training) {
+      Triangle residuals = new Triangle(variants, without(fold, other -> products[other].values()));
+      double[][] own = new double[covariates][];
+      Arrays.setAll(own, k -> without(fold, other -> cohort.products(other)[k]));
+      double[][] halves = new double[variants][covariates];
+      for (int variant = 0; variant < variants; variant++) {
+        for (int k = 0; k < covariates; k++) {
+          halves[variant][k] = training[variant][k] - Vectors.dot(own[k], slopes[variant]) / 2;
+        }
+      }
+      residuals.subtractBothWays(slopes, halves);
+      return residuals;
+    }
+
+    private double[][] sides(int fold, double[][] training, Triangle equations) {
+      double[][] sides = new double[Math.ceilDiv(targets.size(), Triangle.WIDTH)][];
+      Arrays.setAll(sides, _ -> equations.newSides());
+      for (int i = 0; i < targets.size(); i++) {
+        double[][] byFold = targets.get(i).products();
+        double[] withCovariates = without(fold, other -> byFold[other]);
+        for (int variant = 0; variant < variants; variant++) {
+          sides[i / Triangle.WIDTH][variant * Triangle.WIDTH + i % Triangle.WIDTH] =
+              training[variant][covariates + i] - Vectors.dot(slopes[variant], withCovariates);
+        }
+      }
+      return sides;
+    }
+
+    private void copyWeights(double[] solved, int side, float[] weights, int share) {
+      double[] terms = new double[covariates];
+      for (int variant = 0; variant < variants; variant++) {
+        float weight = (float) solved[variant * Triangle.WIDTH + side];
+        weights[variant * SHARES + share] = weight;
+        Vectors.addScaled(terms, -weight, slopes[variant]);
+      }
+      for (int k = 0; k < covariates; k++) {
+        weights[(variants + k) * SHARES + share] = (float) terms[k];
+      }
+    }
+  }
+
+  /** The sum of the other folds' arrays. */
+  private static double[] without(int fold, IntFunction<double[]> ofFold) {
+    double[] sum = new double[ofFold.apply(fold).length];
+    for (int other = 0; other < FOLDS; other++) {
+      if (other != fold) {
+        Vectors.addScaled(sum, 1, ofFold.apply(other));
+      }
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,63 @@
+package roost.scan.fit;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import roost.api.BadInputException;
+import roost.api.Split;
+import roost.api.TaskContext;
+import roost.scan.table.PredictionList;
+import roost.scan.text.SplitStream;
+
+/**
+ * What all of a model's phenotypes share.
+ *
+ * @param covariates as the table heads them
+ * @param samples each as FID_IID, in the order of the predictions
+ */
+record Model(List<String> covariates, Recipe recipe, int variants, List<String> samples) {
+  static final String FILE = "design.bin";
+
+  /** Starts this file, and each file of weights. The last byte is the format's version. */
+  static final long MAGIC = 0x726f6f7374666901L;
+
+  void write(OutputStream file) throws IOException {
+    try (DataOutputStream out = Binary.to(file)) {
+      out.writeLong(MAGIC);
+      Binary.writeTexts(covariates, out);
+      recipe.write(out);
+      out.writeInt(variants);
+      Binary.writeTexts(samples, out);
+    }
+  }
+
+  /** Read once on each machine. */
+  static Model of(TaskContext context, PredictionList list) throws IOException {
+    return context.shared(Model.class, () -> read(context.pinnedFile(list.beside(FILE))));
+  }
+
+  private static Model read(Split file) throws IOException {
+    try (DataInputStream in = open(file)) {
+      return new Model(Binary.readTexts(in), Recipe.read(in), in.readInt(), Binary.readTexts(in));
+    } catch (EOFException _) {
+      throw changed(file.path());
+    }
+  }
+
+  /** Opens one of a model's binary files, past its start. */
+  static DataInputStream open(Split file) throws IOException {
+    DataInputStream in = Binary.from(new SplitStream(file));
+    if (in.readLong() != MAGIC) {
+      throw changed(file.path());
+    }
+    return in;
+  }
+
+  static BadInputException changed(String path) {
+    return new BadInputException(
+        path + " is not as this version of roost fit wrote it for this model. Run the fit again.");
+  }
+}

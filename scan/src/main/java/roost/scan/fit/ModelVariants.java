@@ -1,0 +1,103 @@
+package roost.scan.fit;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static roost.scan.vcf.Variant.NO_END;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
+import roost.api.Bytes;
+import roost.api.Split;
+import roost.scan.shuffle.LocusKey;
+import roost.scan.text.ByteWriter;
+import roost.scan.text.Names;
+import roost.scan.text.SplitStream;
+
+/** A model's table of variants, in the order of its weights. Immutable. */
+public final class ModelVariants {
+  static final String FILE = "variants.tsv";
+  static final String HEADER = "#CHROM\tPOS\tID\tREF\tALT\tEND\tMEAN\n";
+  static final int ABSENT = -1;
+
+  /** A variant's cells, as {@link Names raw} text. */
+  record Site(String contig, String position, String id, String ref, String alt, String end) {
+    /** Takes the cells of a scan's row. */
+    static Site of(Bytes row, long end) {
+      String[] cells =
+          Names.raw(row.array(), row.offset(), row.offset() + row.length()).split("\t", -1);
+      return of(cells, end == NO_END ? "." : Long.toString(end));
+    }
+
+    private static Site of(String[] cells, String end) {
+      return new Site(cells[0], cells[1], cells[2], cells[3], cells[4], end);
+    }
+
+    Bytes line(double mean) {
+      return Names.bytes(String.join("\t", contig, position, id, ref, alt, end, mean + "\n"));
+    }
+
+    /** The same SNP, where a batch of PLINK's has guessed the other REF. */
+    Site swapped() {
+      return ref.length() == 1 && alt.length() == 1
+          ? new Site(contig, position, id, alt, ref, end)
+          : this;
+    }
+
+    private long identity() {
+      return Names.hash(
+          String.join("\t", contig, position, position.equals("0") ? id : "", ref, alt, end));
+    }
+  }
+
+  private final Map<Long, Integer> numbers = new HashMap<>();
+  private final long[] loci;
+  private final double[] means;
+
+  ModelVariants(Split file, int count) throws IOException {
+    DoubleStream.Builder found = DoubleStream.builder();
+    LongStream.Builder places = LongStream.builder();
+    ByteWriter key = new ByteWriter();
+    try (BufferedReader in =
+        new BufferedReader(new InputStreamReader(new SplitStream(file), ISO_8859_1))) {
+      for (String line : (Iterable<String>) in.lines().skip(1)::iterator) {
+        String[] cells = line.split("\t", -1);
+        numbers.put(Site.of(cells, cells[5]).identity(), numbers.size());
+        found.add(Double.parseDouble(cells[6]));
+        places.add(locus(LocusKey.encode(Names.bytes(cells[0]), Long.parseLong(cells[1]), key)));
+      }
+    } catch (NumberFormatException | ArrayIndexOutOfBoundsException _) {
+      throw Model.changed(file.path());
+    }
+    means = found.build().toArray();
+    loci = places.build().sorted().toArray();
+    if (numbers.size() != count || means.length != count) {
+      throw Model.changed(file.path());
+    }
+  }
+
+  private static long locus(Bytes key) {
+    long locus = 0;
+    for (int i = 0; i < key.length(); i++) {
+      locus = locus << Byte.SIZE | Byte.toUnsignedInt(key.array()[key.offset() + i]);
+    }
+    return locus;
+  }
+
+  /** Whether any lies at the position of a {@link LocusKey}. */
+  public boolean mayBeAt(Bytes key) {
+    return Arrays.binarySearch(loci, locus(key)) >= 0;
+  }
+
+  int numberOf(Site site) {
+    return numbers.getOrDefault(site.identity(), ABSENT);
+  }
+
+  double mean(int number) {
+    return means[number];
+  }
+}

@@ -1,0 +1,114 @@
+package roost.scan.fit;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import roost.api.BadInputException;
+import roost.api.Finisher;
+import roost.api.TaskContext;
+import roost.scan.rows.VariantSink;
+import roost.scan.table.PredictionList;
+import roost.scan.table.Table;
+
+/** The samples of a scan that its model has not seen. A machine's reducers share this. */
+public final class NewSamples {
+  static final String FILE = "_model.samples";
+
+  private final Model model;
+  private final Table table;
+  private final PlacedLists lists;
+  private final int known;
+  private final int withdrawn;
+
+  /**
+   * @param lists the table's row for each column of each sample list
+   * @param inBoth the table's rows that some file has
+   */
+  public NewSamples(
+      TaskContext context, PredictionList list, Table table, List<int[]> lists, BitSet inBoth)
+      throws IOException {
+    this.table = table;
+    model = Model.of(context, list);
+    BitSet seen = new BitSet();
+    Arrays.stream(table.rowsOf(model.samples(), list.beside(Model.FILE)))
+        .filter(row -> row != Table.NO_ROW && inBoth.get(row))
+        .forEach(seen::set);
+    withdrawn = model.samples().size() - seen.cardinality();
+    BitSet rows = FitPlan.usable(table, inBoth);
+    int all = rows.cardinality();
+    rows.andNot(seen);
+    known = all - rows.cardinality();
+    this.lists = new PlacedLists(Places.of(table, rows), table, lists);
+  }
+
+  /** Refuses a table without the model's covariates. */
+  public static void check(TaskContext context, PredictionList list, Table table)
+      throws IOException {
+    Model model = Model.of(context, list);
+    if (!table.covariates().names().containsAll(model.covariates())) {
+      throw new BadInputException(
+          "The model %s was fitted with the covariates %s, and needs them to predict new samples. Give them all to --covar-name."
+              .formatted(list.beside(""), String.join(",", model.covariates())));
+    }
+    model.recipe().apply(table.covariates(), Places.of(table, new BitSet()));
+  }
+
+  public int count() {
+    return lists.places().samples();
+  }
+
+  /** The scan's other samples. */
+  public int known() {
+    return known;
+  }
+
+  /** The model's samples that the files or the table no longer have. */
+  public int withdrawn() {
+    return withdrawn;
+  }
+
+  /** Read once on each machine. */
+  public ModelVariants variants(TaskContext context, PredictionList list) throws IOException {
+    return context.shared(
+        ModelVariants.class,
+        () ->
+            new ModelVariants(
+                context.pinnedFile(list.beside(ModelVariants.FILE)), model.variants()));
+  }
+
+  /** Writes their calls at the model's variants, and drops all others. */
+  public VariantSink writer(TaskContext context, @Nullable ModelVariants variants) {
+    return new CallWriter(context, lists) {
+      @Override
+      void consider(ModelVariants.Site site, CallDecoder calls) throws IOException {
+        if (variants == null) {
+          return;
+        }
+        boolean swapped = variants.numberOf(site) == ModelVariants.ABSENT;
+        int number = variants.numberOf(swapped ? site.swapped() : site);
+        if (number != ModelVariants.ABSENT) {
+          write(number, variants.mean(number), calls.decode(swapped));
+        }
+      }
+    };
+  }
+
+  /** Leaves the next stage all that it needs to predict them, so that it reads no table. */
+  public void handOn(CallFiles calls, Finisher.Results results) throws IOException {
+    Places places = lists.places();
+    try (DataOutputStream out = Binary.to(results.create(FILE))) {
+      calls.write(out);
+      Binary.writeInts(IntStream.range(0, Ridge.FOLDS).map(places::foldSize).toArray(), out);
+      Binary.writeTexts(Arrays.stream(places.rows()).mapToObj(table::fullId).toList(), out);
+      for (double[] column : model.recipe().apply(table.covariates(), places)) {
+        for (double value : column) {
+          out.writeDouble(value);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package roost.scan.fit;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import roost.api.Bytes;
+import roost.api.Emitter;
+import roost.api.Mapper;
+import roost.api.Split;
+import roost.api.TaskContext;
+import roost.scan.table.LocoText;
+import roost.scan.table.PredictionFile;
+import roost.scan.table.PredictionList;
+import roost.scan.table.TableFile;
+import roost.scan.text.SplitStream;
+
+/**
+ * Turns a few phenotypes' predictions into {@link PredictionFile}s, once for the whole cluster.
+ * With a model, it adds those of the new samples.
+ */
+public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
+  /** One phenotype's predictions for the new samples. */
+  private record Additions(Model model, Scorer scorer, ContigSums sums) {
+    /** The model's samples, and then the new ones. */
+    List<String> samples(List<String> header, String path) throws IOException {
+      if (!header.equals(model.samples().stream().map(Fit::asWord).toList())) {
+        throw Model.changed(path);
+      }
+      return Stream.concat(model.samples().stream(), scorer.names().stream()).toList();
+    }
+
+    void complete(int line, double[] values) {
+      for (int sample = 0; sample < scorer.names().size(); sample++) {
+        values[model.samples().size() + sample] =
+            sums.prediction(line, scorer.places().placeOf(sample));
+      }
+    }
+  }
+
+  private final TaskContext context;
+  private final PredictionList list;
+
+  public PredictionMapper(TaskContext context, PredictionList list) {
+    this.context = context;
+    this.list = list;
+  }
+
+  public static int tasks(PredictionList list) {
+    return Math.max(1, Math.ceilDiv(list.files().size(), perTask(list)));
+  }
+
+  private static int perTask(PredictionList list) {
+    return list.isModel() ? Scorer.AT_ONCE : 1;
+  }
+
+  @Override
+  public void map(Split none, Emitter<Bytes, Bytes> out) {}
+
+  @Override
+  public void finish(Emitter<Bytes, Bytes> out) throws IOException {
+    int first = context.task() * perTask(list);
+    int end = Math.min(list.files().size(), first + perTask(list));
+    if (!list.isModel()) {
+      for (int phenotype = first; phenotype < end; phenotype++) {
+        convert(phenotype, null);
+      }
+      return;
+    }
+    Model model = Model.of(context, list);
+    Scorer scorer = context.shared(Scorer.class, () -> new Scorer(context, model));
+    long bytes =
+        (long) Float.BYTES * Scorer.AT_ONCE * Ridge.FOLDS * model.variants()
+            + (long) Ridge.BLOCK * scorer.places().size();
+    Room.with(bytes, context, () -> convert(first, end, model, scorer));
+  }
+
+  private void convert(int first, int end, Model model, Scorer scorer) throws IOException {
+    List<Weights> weights = new ArrayList<>();
+    for (String phenotype : list.phenotypes().subList(first, end)) {
+      String path = list.beside(PredictionList.modelsName(phenotype) + Weights.SUFFIX);
+      boolean needed = !scorer.names().isEmpty();
+      weights.add(needed ? Weights.read(context.pinnedFile(path), model) : new Weights(0, 0));
+    }
+    List<ContigSums> predicted = scorer.predict(weights, context);
+    for (int phenotype = first; phenotype < end; phenotype++) {
+      convert(phenotype, new Additions(model, scorer, predicted.get(phenotype - first)));
+    }
+  }
+
+  private void convert(int phenotype, @Nullable Additions additions) throws IOException {
+    String path = list.files().get(phenotype);
+    context.status("Reading " + path);
+    Path local = context.workFolder().resolve("predictions");
+    try (InputStream in = Binary.from(new SplitStream(context.pinnedFile(path)))) {
+      Files.copy(in, local);
+    }
+    try (LocoText text = new LocoText(new TableFile(path, local))) {
+      List<String> header = text.readHeader();
+      List<String> samples = additions == null ? header : additions.samples(header, path);
+      PredictionFile.Writer out =
+          new PredictionFile.Writer(context.create(PredictionFile.nameOf(phenotype)), samples);
+      double[] values = new double[samples.size()];
+      for (int line = text.readLine(values); line > 0; line = text.readLine(values)) {
+        if (additions != null) {
+          additions.complete(line, values);
+        }
+        out.add(line, values);
+      }
+      out.finish();
+    }
+    Files.delete(local);
+  }
+}

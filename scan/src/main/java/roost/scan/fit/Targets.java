@@ -1,0 +1,37 @@
+package roost.scan.fit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import roost.scan.text.DoubleStore;
+
+/** The phenotypes as level 0 predicts them. A machine's tasks share them. */
+record Targets(List<Target> all) {
+  /**
+   * @param values {@link Cohort#scaled scaled}, by place
+   * @param products with the covariates' columns, by fold
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Target(DoubleStore.Stored values, double[][] products) {}
+
+  static Targets of(Cohort cohort, DoubleStore store, Runnable progress) throws IOException {
+    try {
+      return new Targets(
+          cohort.table().phenotypes().parallelStream()
+              .map(phenotype -> target(cohort.scaled(phenotype), cohort, store, progress))
+              .toList());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private static Target target(
+      double[] values, Cohort cohort, DoubleStore store, Runnable progress) {
+    progress.run();
+    try {
+      return new Target(store.add(values), cohort.productsWith(values));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

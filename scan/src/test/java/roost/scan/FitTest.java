@@ -1,0 +1,273 @@
+package roost.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.api.BadInputException;
+import roost.scan.MemoryJob.Plan;
+import roost.scan.table.PredictionList;
+
+class FitTest {
+  private static final int SAMPLES = 900;
+
+  /** Those from here on are new. Those before the other are withdrawn after the fit. */
+  private static final int FITTED = 780;
+
+  private static final int WITHDRAWN = 40;
+  private static final Plan SCATTERED = new Plan(40_000, 5, 4);
+  private static final String COVARIATES = " --covar-name AGE,SEX,SITE";
+  private static final String FIT = " --min-maf 0.02 --max-missing 0.1" + COVARIATES;
+
+  @TempDir Path folder;
+  private final Random random = new Random(35);
+  private final List<String> iids = IntStream.range(0, SAMPLES).mapToObj(i -> "S" + i * 7).toList();
+  private final double[] age = each(_ -> 2000 + random.nextInt(30));
+  private final double[] sex = each(_ -> random.nextInt(2));
+  private final double[] site = each(i -> random.nextInt(i < FITTED ? 3 : 4));
+  private final List<List<double[]>> contigs = new ArrayList<>();
+  private final Map<String, double[]> phenotypes = new TreeMap<>();
+  private final SortedMap<String, byte[]> files = new TreeMap<>();
+
+  private static double[] each(IntToDoubleFunction value) {
+    return IntStream.range(0, SAMPLES).mapToDouble(value).toArray();
+  }
+
+  @BeforeEach
+  void threeContigs() {
+    double[] genetic = new double[SAMPLES];
+    for (int size : new int[] {37, 18, 3}) {
+      contigs.add(IntStream.range(0, size).mapToObj(this::variant).toList());
+      for (double[] calls : contigs.getLast()) {
+        double effect = random.nextGaussian() / 5;
+        Arrays.setAll(genetic, i -> genetic[i] + (calls[i] >= 0 ? effect * calls[i] : 0));
+      }
+    }
+    double mean = Arrays.stream(genetic).average().orElseThrow();
+    IntToDoubleFunction liability = i -> genetic[i] - mean + sex[i] + random.nextGaussian();
+    phenotypes.put("Y", each(i -> i % 11 == 0 ? Double.NaN : 170 + liability.applyAsDouble(i)));
+    phenotypes.put("CASE", each(i -> i % 13 == 0 ? Double.NaN : caseIf(liability, i)));
+    phenotypes.put("MEN", each(i -> sex[i] == 0 ? Double.NaN : caseIf(liability, i)));
+  }
+
+  private static double caseIf(IntToDoubleFunction liability, int sample) {
+    return liability.applyAsDouble(sample) > 1.5 ? 1 : 0;
+  }
+
+  /** One repeats a covariate, one is absent from the first batch, and one from the new samples. */
+  private double[] variant(int number) {
+    double frequency = 0.1 + 0.8 * random.nextDouble();
+    IntToDoubleFunction drawn = _ -> random.doubles(2).filter(u -> u < frequency).count();
+    return each(
+        switch (number % 9) {
+          case 2 -> i -> random.nextInt(20) == 0 ? Double.NaN : drawn.applyAsDouble(i);
+          case 4 -> i -> sex[i];
+          case 5 -> i -> i < WITHDRAWN ? Double.NaN : drawn.applyAsDouble(i);
+          case 6 -> i -> i >= FITTED ? Double.NaN : drawn.applyAsDouble(i);
+          default -> drawn;
+        });
+  }
+
+  private void batch(String name, int from, int to) {
+    List<String> records = new ArrayList<>();
+    for (int contig = 0; contig < contigs.size(); contig++) {
+      for (int at = 0; at < contigs.get(contig).size(); at++) {
+        double[] calls = contigs.get(contig).get(at);
+        if (Arrays.stream(calls, from, to).anyMatch(g -> g >= 0)) {
+          records.add(record(contig + 1 + " " + (at + 1), from, to, i -> calls[i]));
+        }
+      }
+    }
+    records.add(record("1 5000", from, to, i -> i % 100 == 0 ? 1 : 0));
+    records.add(record("2 5000", from, to, i -> i % 5 == 0 ? Double.NaN : i % 3));
+    records.add(record("X 1", from, to, i -> i % 3));
+    String header = String.join(" ", iids.subList(from, to));
+    files.put(name, ScanFixture.vcf(header, records.toArray(String[]::new)).getBytes(UTF_8));
+  }
+
+  private static String record(String place, int from, int to, IntToDoubleFunction calls) {
+    List<String> spelt = List.of("0/0", "0/1", "1/1");
+    return IntStream.range(from, to)
+        .mapToDouble(calls)
+        .mapToObj(g -> g >= 0 ? spelt.get((int) g) : "./.")
+        .collect(Collectors.joining(" ", place + " . A C . . . GT ", ""));
+  }
+
+  /** The rows' order decides which level is the first. */
+  private Path table(boolean backwards) throws IOException {
+    StringBuilder text = new StringBuilder("IID AGE SEX SITE ");
+    text.append(String.join(" ", phenotypes.keySet())).append('\n');
+    for (int row = 0; row < SAMPLES; row++) {
+      int i = backwards ? SAMPLES - 1 - row : row;
+      String level = (backwards ? "SITE" : "site") + (int) site[i];
+      text.append("%s %s %s %s".formatted(iids.get(i), age[i], sex[i], level));
+      phenotypes.values().forEach(y -> text.append(' ').append(y[i]));
+      text.append('\n');
+    }
+    return Files.writeString(folder.resolve("pheno.tsv"), text);
+  }
+
+  private MemoryJob fit(String names, Plan plan) throws IOException {
+    if (files.isEmpty()) {
+      batch("a.vcf", 0, WITHDRAWN);
+      batch("b.vcf", WITHDRAWN, FITTED);
+    }
+    List<String> args = Scans.options("--pheno-name " + names + FIT).toArgs();
+    return MemoryJob.run(new FitJob(), args, table(false), files, plan);
+  }
+
+  private double[][] expected(String name) {
+    List<double[]> covariates = new ArrayList<>(List.of(each(_ -> 1), each(i -> age[i] - 2000)));
+    IntStream.range(0, 3)
+        .filter(level -> level != site[0])
+        .forEach(level -> covariates.add(each(i -> site[i] == level ? 1 : 0)));
+    List<double[]> withoutSex = List.copyOf(covariates);
+    covariates.add(sex);
+    return new FitOracle(iids, i -> i < FITTED, covariates, contigs)
+        .predict(
+            phenotypes.get(name), !name.equals("Y"), name.equals("MEN") ? withoutSex : covariates);
+  }
+
+  @Test
+  void predictsAsTheMethodIsDefined() throws IOException {
+    MemoryJob job = fit("Y,CASE,MEN", Plan.SIMPLE);
+    assertThat(job.file("pred.list")).isEqualTo("Y Y.loco\nCASE CASE.loco\nMEN MEN.loco\n");
+    assertThat(job.counters())
+        .containsEntry("variants in the model", 58L)
+        .containsEntry("variants left out by --min-maf", 1L)
+        .containsEntry("variants left out by --max-missing", 1L);
+    for (String name : phenotypes.keySet()) {
+      List<List<String>> lines =
+          job.file(name + ".loco").lines().map(line -> List.of(line.split(" "))).toList();
+      List<String> samples = lines.getFirst().subList(1, FITTED + 1);
+      assertThat(lines).hasSize(24).allMatch(line -> line.size() == FITTED + 1);
+      assertThat(samples).isSorted();
+      double[][] expected = expected(name);
+      for (int line = 0; line < expected.length; line++) {
+        double[] wanted = expected[line];
+        assertThat(lines.get(line + 1).stream().skip(1).mapToDouble(Double::parseDouble).toArray())
+            .as("%s, line %d", name, line + 1)
+            .containsExactly(
+                samples.stream().mapToDouble(id -> wanted[iids.indexOf(id.substring(2))]).toArray(),
+                within(3e-4));
+      }
+    }
+  }
+
+  @Test
+  void bytesDependOnNeitherTasksNorBatchesNorOtherPhenotypes() throws IOException {
+    contigs.set(1, IntStream.range(0, 1003).mapToObj(this::variant).toList());
+    MemoryJob all = fit("Y,MEN,CASE", Plan.SIMPLE);
+    files.clear();
+    batch("late.vcf", 500, FITTED);
+    batch("soon.vcf", 0, 500);
+    MemoryJob alone = fit("CASE", SCATTERED);
+    for (String name : List.of("CASE.loco", "CASE.weights", "variants.tsv", "design.bin")) {
+      assertThat(alone.bytes(name)).as(name).isEqualTo(all.bytes(name));
+    }
+  }
+
+  /** Fits, and then has the files of a later night. */
+  private PredictionList model() throws IOException {
+    MemoryJob job = fit("Y,CASE", SCATTERED);
+    for (String name : job.names()) {
+      Files.write(folder.resolve(name), job.bytes(name));
+    }
+    files.remove("a.vcf");
+    batch("new.vcf", FITTED, SAMPLES);
+    String list = folder.resolve("pred.list").toString();
+    return PredictionList.ofModel(list, job.file("pred.list"), List.of("Y", "CASE"));
+  }
+
+  private MemoryJob scan(String flags, PredictionList list, Plan plan) throws IOException {
+    return MemoryJob.run(Scans.options(flags, list), table(true), files, plan);
+  }
+
+  @Test
+  void aScanPredictsNewSamplesAndCountsWithdrawnOnes() throws IOException {
+    PredictionList model = model();
+    String flags = "--pheno-name Y,CASE" + COVARIATES;
+    MemoryJob job = scan(flags, model, Plan.SIMPLE);
+    assertThat(job.summary())
+        .containsPattern("new to the model.* 120\n")
+        .containsPattern("have been withdrawn +40\n")
+        .containsPattern("Files read +2\n")
+        .containsPattern("Records read +116\n")
+        .contains("Run roost fit again");
+    MemoryJob region = scan(flags + " --region 2", model, SCATTERED);
+    for (String name : model.phenotypes()) {
+      double[][] expected = expected(name);
+      IntFunction<String> line =
+          c ->
+              c
+                  + " "
+                  + String.join(" ", Arrays.stream(expected[c - 1]).mapToObj(v -> "" + v).toList());
+      Path file = folder.resolve("expected.loco");
+      Files.writeString(file, "FID_IID " + String.join(" ", iids) + "\n");
+      Files.write(file, IntStream.rangeClosed(1, 23).mapToObj(line).toList(), APPEND);
+      PredictionList own = new PredictionList("/list", List.of(name), List.of("" + file), false);
+      List<List<String>> wanted =
+          Scans.rows(scan("--pheno-name " + name + COVARIATES, own, Plan.SIMPLE).table(""));
+      List<List<String>> rows = Scans.rows(job.table(name + "/"));
+      assertThat(rows).hasSameSizeAs(wanted);
+      assertThat(statistics(rows)).containsExactly(statistics(wanted), within(1e-3));
+      assertThat(Scans.rows(region.table(name + "/")))
+          .isEqualTo(rows.stream().filter(row -> row.getFirst().equals("2")).toList());
+    }
+  }
+
+  private static double[] statistics(List<List<String>> rows) {
+    return rows.stream()
+        .filter(row -> !row.get(Scans.STATISTIC).equals("NA"))
+        .mapToDouble(row -> Scans.number(row, Scans.STATISTIC))
+        .toArray();
+  }
+
+  @Test
+  void aScanNeedsTheFitsCovariatesAndAnUnchangedModel() throws IOException {
+    PredictionList model = model();
+    assertRefused(() -> scan("--pheno-name Y --covar-name AGE", model, SCATTERED), "AGE,SEX,SITE");
+    String flags = "--pheno-name Y" + COVARIATES;
+    assertRefused(() -> scan(flags + " --categorical SEX", model, SCATTERED), "SEX as a number");
+    assertRefused(() -> scan(flags.replace("Y", "MEN"), model, SCATTERED), "phenotype MEN");
+    Path weights = folder.resolve("Y.weights");
+    Files.write(weights, Arrays.copyOf(Files.readAllBytes(weights), 500));
+    assertRefused(() -> scan(flags, model, SCATTERED), "Y.weights is not as");
+  }
+
+  @Test
+  void refusesADiseaseWhoseCasesShareAFold() {
+    phenotypes.put("CASE", each(i -> FitOracle.foldOf(iids.get(i)) == 3 && i % 2 == 0 ? 1 : 0));
+    assertRefused(() -> fit("Y,CASE", SCATTERED), "CASE has too few cases");
+  }
+
+  @Test
+  void refusesVariantsOfOneContig() {
+    contigs.subList(1, 3).clear();
+    assertRefused(() -> fit("Y", SCATTERED), "the 37 that pass its filters are on 1");
+  }
+
+  private static void assertRefused(ThrowingCallable job, String cause) {
+    assertThatThrownBy(job).isInstanceOf(BadInputException.class).hasMessageContaining(cause);
+  }
+}
