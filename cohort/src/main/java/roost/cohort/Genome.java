@@ -21,6 +21,8 @@ record Genome(long seed, int variants, int samples, Kind kind) {
 
   private static final int SITE_STREAM = -1;
   private static final int CARRIER_STREAM = -2;
+  private static final int PARENT_STREAM = -3;
+  private static final int SIBLINGS = 4;
 
   /** A variant. They are numbered in the order of a scan's output. */
   record Site(int contig, int position, String id, char ref, char alt, double frequency) {
@@ -66,6 +68,10 @@ record Genome(long seed, int variants, int samples, Kind kind) {
   /** Fills in the batch's copies of ALT, or MISSING. Returns whether the batch lists the site. */
   boolean fill(int variant, Site site, Batch batch, byte[] calls) {
     SplittableRandom random = random(variant, batch.index());
+    if (kind == Kind.FAMILIES) {
+      inherit(site, random(variant, PARENT_STREAM).nextLong(), batch, random, calls);
+      return true;
+    }
     if (!kind.sequenced()) {
       drawEach(site, random, calls);
       return true;
@@ -89,6 +95,20 @@ record Genome(long seed, int variants, int samples, Kind kind) {
       int copies =
           ((draws & DRAW_MASK) < alt ? 1 : 0) + ((draws >> DRAW_BITS & DRAW_MASK) < alt ? 1 : 0);
       calls[i] = (draws >> (2 * DRAW_BITS) & DRAW_MASK) < absent ? MISSING : (byte) copies;
+    }
+  }
+
+  /** Consecutive samples are siblings, whose parents' four alleles are 16 bits of one draw each. */
+  private void inherit(Site site, long salt, Batch batch, SplittableRandom random, byte[] calls) {
+    long alt = Math.round(site.frequency() * Character.MAX_VALUE);
+    for (int i = 0; i < calls.length; i++) {
+      long parents = new SplittableRandom(salt + (batch.firstSample() + i) / SIBLINGS).nextLong();
+      int copies = 0;
+      for (int parent = 0; parent < 2; parent++) {
+        int allele = 2 * parent + random.nextInt(2);
+        copies += (char) (parents >>> (Character.SIZE * allele)) < alt ? 1 : 0;
+      }
+      calls[i] = random.nextDouble() < kind.missingCalls() ? MISSING : (byte) copies;
     }
   }
 

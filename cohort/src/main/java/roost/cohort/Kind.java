@@ -6,6 +6,8 @@ import java.util.Locale;
 /** The make-up of each named cohort, and its size unless one is given. */
 enum Kind {
   DEMO(100_000_000, 4_000, 4),
+  /** The demo in families of four siblings, with phenotypes that many variants shape. */
+  FAMILIES(100_000_000, 8_000, 4),
   SMALL(4_000_000_000L, 10_000, 0),
   MANY(12L << 30, 10_000, 0),
   NIGHT(8L << 30, 200_000, 10),
@@ -47,7 +49,7 @@ enum Kind {
   int files(long bytes, int samples) {
     int threeForEachBatch = 3 * Math.ceilDiv(samples, smallestBatch() / 2 + largestBatch() / 2);
     return switch (this) {
-      case DEMO -> 500;
+      case DEMO, FAMILIES -> 500;
       case SMALL -> 20_000;
       case MANY -> 150_000;
       case NIGHT, GENOMES -> (int) Math.max(threeForEachBatch, bytes / MEAN_FILE_BYTES);
@@ -62,7 +64,7 @@ enum Kind {
 
   int largestBatch() {
     return switch (this) {
-      case DEMO -> 1_000;
+      case DEMO, FAMILIES -> 1_000;
       case SMALL, MANY, NIGHT, GENOMES -> 2_000;
       case REGIONS -> Integer.MAX_VALUE - 1;
       case FULL -> 30;
@@ -75,7 +77,7 @@ enum Kind {
 
   /** Whether half the stored bytes are bgzip, rather than all plain. */
   boolean mixed() {
-    return this == DEMO || realSizes();
+    return this == DEMO || this == FAMILIES || realSizes();
   }
 
   /** Whether files' sizes are log-normal, rather than by Zipf's law. */

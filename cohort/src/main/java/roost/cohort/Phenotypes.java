@@ -21,6 +21,11 @@ import org.apache.commons.math3.analysis.solvers.BrentSolver;
 /** Writes a cohort's table. Each phenotype is made of noise, the covariates and three variants. */
 final class Phenotypes {
   private static final int CAUSAL_VARIANTS = 3;
+
+  /** In families, up to so many more variants have effects, which add this much variance. */
+  private static final int POLYGENES = 1000;
+
+  private static final double POLYGENIC_VARIANCE = 1;
   private static final double COMMON = 0.1;
   private static final int CELLS_PER_SLICE = 1 << 17;
   private static final int DECIMALS = 100_000;
@@ -44,6 +49,7 @@ final class Phenotypes {
     traits = recipe.shape().traits();
     covariates = recipe.shape().kind().covariates;
     double[] genetic = geneticEffects(recipe);
+    double[] polygenic = polygenicEffects(recipe);
     // A case says less than a measurement, so the variants need a larger effect to stand out.
     double boost = 0.7 / Math.sqrt(traits.caseRate() * (1 - traits.caseRate()));
     double oddsPerEffect = Math.min(boost, Math.sqrt(recipe.shape().samples()) / 24);
@@ -54,8 +60,8 @@ final class Phenotypes {
       for (int i = 1; i <= covariates; i++) {
         fromCovariates += deviation(sample, i) / i;
       }
-      means[sample] = MEAN + genetic[sample] + fromCovariates;
-      logOdds[sample] = oddsPerEffect * genetic[sample] + fromCovariates / 2;
+      means[sample] = MEAN + genetic[sample] + fromCovariates + polygenic[sample];
+      logOdds[sample] = oddsPerEffect * genetic[sample] + fromCovariates / 2 + polygenic[sample];
     }
     Map<Double, double[]> byRate = new HashMap<>();
     risks = new double[traits.caseControl()][];
@@ -142,6 +148,26 @@ final class Phenotypes {
       byte[] calls = genome.calls(variant, night);
       for (int i = 0; i < effects.length; i++) {
         effects[i] += calls[i] == Genome.MISSING ? 0 : calls[i] * (12 + 4 * k) * scale;
+      }
+    }
+    return effects;
+  }
+
+  /** What makes siblings alike. It is 0 in other cohorts. */
+  private static double[] polygenicEffects(Recipe recipe) {
+    Genome genome = recipe.genome();
+    Night night = recipe.batches();
+    double[] effects = new double[night.samples()];
+    int count = genome.kind() == Kind.FAMILIES ? Math.min(POLYGENES, recipe.variants()) : 0;
+    SplittableRandom sizes = new SplittableRandom(recipe.seed());
+    for (int k = 0; k < count; k++) {
+      int variant = (int) ((long) recipe.variants() * k / count);
+      double frequency = genome.site(variant).frequency();
+      double spread = Math.sqrt(POLYGENIC_VARIANCE / count / (2 * frequency * (1 - frequency)));
+      double size = sizes.nextBoolean() ? spread : -spread;
+      byte[] calls = genome.calls(variant, night);
+      for (int i = 0; i < effects.length; i++) {
+        effects[i] += calls[i] == Genome.MISSING ? 0 : (calls[i] - 2 * frequency) * size;
       }
     }
     return effects;
