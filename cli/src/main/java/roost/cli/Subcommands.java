@@ -3,7 +3,10 @@ package roost.cli;
 import java.util.ArrayList;
 import java.util.List;
 import roost.cli.access.CredentialCommand;
+import roost.cli.access.GroupCommand;
 import roost.cli.access.InitCommand;
+import roost.cli.access.ShareCommand;
+import roost.cli.access.WithdrawCommand;
 import roost.cli.cohorts.DemoCommand;
 import roost.cli.cohorts.GenerateCommand;
 import roost.cli.cohorts.VerifyCommand;
@@ -49,6 +52,9 @@ final class Subcommands {
           "cluster",
           "init",
           "credential",
+          "withdraw",
+          "group",
+          "share",
           "meta",
           "worker",
           "status",
@@ -100,6 +106,9 @@ final class Subcommands {
       case "cluster" -> ClusterCommand.class;
       case "init" -> InitCommand.class;
       case "credential" -> CredentialCommand.class;
+      case "withdraw" -> WithdrawCommand.class;
+      case "group" -> GroupCommand.class;
+      case "share" -> ShareCommand.class;
       case "meta" -> MetaCommand.class;
       case "worker" -> WorkerCommand.class;
       case "status" -> StatusCommand.class;

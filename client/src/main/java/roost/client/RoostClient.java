@@ -275,6 +275,11 @@ public final class RoostClient implements AutoCloseable {
     trash().purge(path, recursive);
   }
 
+  /** Shares, groups and withdrawals. */
+  public Access access() {
+    return new Access(meta);
+  }
+
   public Trash trash() {
     return new Trash(meta);
   }

@@ -1,5 +1,6 @@
 package roost.meta;
 
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import roost.consensus.StateMachine;
 import roost.consensus.Transaction;
 import roost.consensus.View;
+import roost.meta.access.Members;
+import roost.meta.access.Withdrawals;
 import roost.meta.blocks.Blocks;
 import roost.meta.blocks.Drains;
 import roost.meta.blocks.Groups;
@@ -15,13 +18,16 @@ import roost.meta.blocks.Registrations;
 import roost.meta.blocks.Relocation;
 import roost.meta.blocks.Topology;
 import roost.meta.jobs.JobRecords;
+import roost.meta.jobs.JobRights;
 import roost.meta.jobs.Jobs;
 import roost.meta.jobs.Pins;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Reaper;
+import roost.meta.namespace.Rights;
 import roost.meta.namespace.TrashClock;
 import roost.meta.namespace.TrashGiving;
 import roost.meta.namespace.Tree;
@@ -33,11 +39,13 @@ import roost.meta.tables.Values;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
+import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Horizon;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
+import roost.wire.proto.Revocations;
 import roost.wire.proto.Upkeep;
 
 /**
@@ -57,7 +65,8 @@ public final class MetaState implements StateMachine {
   private volatile long lastTerm;
 
   private @Nullable Groups changedGroups;
-  private @Nullable JobRecord changedJob;
+  private List<JobRecord> changedJobs = List.of();
+  private volatile Revocations revocations = Revocations.getDefaultInstance();
 
   /** Tells {@code jobChanged} of each submission and end, once it is visible. */
   public MetaState(Consumer<JobRecord> jobChanged) {
@@ -86,6 +95,10 @@ public final class MetaState implements StateMachine {
   /** The stored format in use. Nothing of a newer one may be written anywhere in the cluster. */
   public int activeFormat() {
     return Formats.active(cluster.getFormat());
+  }
+
+  public Revocations revocations() {
+    return revocations;
   }
 
   /** Time as the log has seen it pass. */
@@ -148,10 +161,8 @@ public final class MetaState implements StateMachine {
       changedGroups.publish();
       changedGroups = null;
     }
-    if (changedJob != null) {
-      jobChanged.accept(changedJob);
-      changedJob = null;
-    }
+    changedJobs.forEach(jobChanged);
+    changedJobs = List.of();
   }
 
   @Override
@@ -165,6 +176,7 @@ public final class MetaState implements StateMachine {
     lastTerm = 0;
     cluster = cluster(state);
     topology = Topology.load(state);
+    revocations = Withdrawals.read(state);
   }
 
   private Reply execute(Command command, long epoch, long index, Transaction store)
@@ -196,11 +208,20 @@ public final class MetaState implements StateMachine {
       case REGISTER_WORKER ->
           reply.setRegistration(
               Registrations.apply(command.getRegisterWorker(), cluster, topology, groups, index));
-      case SUBMIT_JOB -> reply.setJob(jobs.submit(command.getSubmitJob(), command.getTimeMillis()));
+      case SHARE -> FolderShares.apply(store, actor, command.getShare());
+      case CHANGE_GROUP -> Members.change(store, command.getChangeGroup());
+      case WITHDRAW -> Withdrawals.apply(store, command.getWithdraw());
+      case SUBMIT_JOB -> {
+        JobRights.requireAllowed(store, actor, command.getSubmitJob().getSpec());
+        reply.setJob(jobs.submit(command.getSubmitJob(), command.getTimeMillis()));
+      }
       case SET_BOUNDARIES -> reply.setJob(jobs.setBoundaries(command.getSetBoundaries()));
       case RECORD_RESULTS ->
           jobs.recordResults(command.getRecordResults(), command.getTimeMillis());
-      case END_JOB -> reply.setJob(jobs.end(command.getEndJob(), command.getTimeMillis()));
+      case END_JOB ->
+          reply.setJob(
+              jobs.end(
+                  JobRights.checked(store, actor, command.getEndJob()), command.getTimeMillis()));
       case SET_DRAINING -> Drains.apply(command.getSetDraining(), topology, groups, index);
       case RELOCATE ->
           new Relocation(topology, groups)
@@ -239,10 +260,23 @@ public final class MetaState implements StateMachine {
       case KIND_NOT_SET ->
           throw new IllegalStateException("Log entry " + index + " has no command");
     }
+    List<JobRecord> changed = new ArrayList<>();
+    if (command.hasSubmitJob() || command.hasEndJob()) {
+      changed.add(reply.getJob());
+    }
+    if (actor.format() >= Rights.SINCE_FORMAT && Withdrawals.follow(command)) {
+      Jobs asLeader =
+          new Jobs(
+              store, epoch, index, blocks, new Actor("", true, actor.millis(), actor.format()));
+      for (EndJob end : JobRights.forfeited(store, epoch)) {
+        changed.add(asLeader.end(end, actor.millis()));
+      }
+      revocations = Withdrawals.note(store, index);
+    }
     blocks.save();
     groups.save(store);
     changedGroups = groups;
-    changedJob = command.hasSubmitJob() || command.hasEndJob() ? reply.getJob() : null;
+    changedJobs = changed;
     return reply.build();
   }
 
@@ -285,6 +319,9 @@ public final class MetaState implements StateMachine {
                 Math.max(cluster.getLastJobBeforeLoss(), command.getFloor().getLastJobBeforeLoss()))
             .setStampMillis(command.getTimeMillis())
             .setLogMillis(cluster.getLogMillis() + step);
+    if (cluster.getFormat() == 0) {
+      next.setBeganPrivate(next.getFormat() >= Rights.SINCE_FORMAT);
+    }
     if (cluster.getId().isEmpty()) {
       next.setId(HexFormat.of().formatHex(command.getId().toByteArray()));
     }

@@ -124,8 +124,13 @@ public final class Restoration {
           ErrorCode.INVALID,
           "This cluster has resumed already, or was not restored and has lost no changes");
     }
+    // What was withdrawn since the backup must be withdrawn again before the cluster goes on.
+    boolean ofRights = command.hasShare() || command.hasChangeGroup() || command.hasWithdraw();
     if (cluster.getFrozen()
-        && !(command.hasRelocate() || command.hasRegisterWorker() || command.hasUpkeep())) {
+        && !(command.hasRelocate()
+            || command.hasRegisterWorker()
+            || command.hasUpkeep()
+            || ofRights)) {
       throw new RoostException(ErrorCode.DENIED, WHY_FROZEN);
     }
   }

@@ -1,5 +1,7 @@
 package roost.meta;
 
+import org.junit.jupiter.params.provider.Arguments;
+import roost.meta.namespace.Rights;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.TestLog.by;
@@ -62,14 +64,14 @@ class OwnersModelTest {
 
   OwnersModelTest() throws IOException {}
 
-  static LongStream seeds() {
-    return LongStream.range(0, 60);
-  }
+  static Stream<Arguments> seeds() { return LongStream.range(0, 120).mapToObj(seed -> Arguments.of(seed / 2, 4 + (int) seed % 2)); }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void agreesWithTheModel(long seed) throws IOException {
+  void agreesWithTheModel(long seed, int format) throws IOException {
     random.setSeed(seed);
+log.format = format;
+if (format >= Rights.SINCE_FORMAT) { log.openToEveryone(); }
     for (int i = 0; i < 25; i++) {
       create(path());
     }
@@ -144,7 +146,11 @@ class OwnersModelTest {
     RemovedPart part = RemovedPart.newBuilder().setId(bin.id).setPath(from).build();
     assertThat(log.trash(from)).contains(part);
     String to = random.nextBoolean() ? from : path();
-    if (random.nextInt(3) == 0) {
+    if (log.format >= Rights.SINCE_FORMAT && !mayChange(bin.items, from)) {
+// It may have come from a folder of hers, which this model does not follow. RightsTest does.
+return;
+}
+if (random.nextInt(3) == 0) {
       if (send(purge(part), mayChange(bin.items, from) && mayPurge(bin.items, from))) {
         cut(bin.items, from);
       }
@@ -205,15 +211,17 @@ class OwnersModelTest {
   private boolean mayChange(NavigableMap<String, Item> items, String path) {
     Item top = items.get(path);
     return top != null
-        && (who.equals("admin")
+        && (who.equals("admin") || (log.format >= Rights.SINCE_FORMAT && ownsItOrAbove(items, path))
             || ((top.file != null || FolderTotals.areComplete(log.store))
                 && subtree(items, path).values().stream()
                     .allMatch(item -> item.owner.isEmpty() || item.owner.equals(who))));
   }
 
-  private boolean mayPurge(NavigableMap<String, Item> items, String path) {
-    return who.equals("admin")
-        || subtree(items, path).values().stream().noneMatch(item -> item.owner.isEmpty());
+  private boolean ownsItOrAbove(Map<String, Item> items, String path) {
+return items.entrySet().stream().anyMatch(above -> (path + "/").startsWith(above.getKey() + "/") && above.getValue().owner.equals(who));
+}
+
+private boolean mayPurge(NavigableMap<String, Item> items, String path) { return who.equals("admin") || ((subtree(items, path).firstEntry().getValue().file != null || FolderTotals.areComplete(log.store)) && subtree(items, path).values().stream().noneMatch(item -> item.owner.isEmpty()));
   }
 
   private boolean send(Command.Builder builder, boolean allowed) {

@@ -28,7 +28,7 @@ import roost.wire.proto.SubmitJob;
 
 /** What {@link OwnersModelTest} leaves out: jobs, tasks, times and messages. */
 class OwnersTest {
-  private final TestLog log = TestLog.withBlock();
+  private final TestLog log = TestLog.withBlock().openToEveryone();
 
   OwnersTest() throws IOException {}
 
@@ -42,10 +42,9 @@ class OwnersTest {
         DENIED,
         "it belongs to ann, and you are bob",
         () -> log.run(by("bob", toTrash("/results/ann"))));
-    assertRefused(
-        DENIED,
-        "holds files or folders of bob (2)",
-        () -> log.run(by("ann", move("/results", "/mine"))));
+    log.put("/old/unowned");
+log.run(by("bob", createFiles(log.file("/old/deep/bob", 1))));
+assertRefused(DENIED, "holds files or folders of bob (2)", () -> log.run(by("ann", move("/old", "/mine"))));
     assertRefused(
         INVALID, "cannot be an owner", () -> log.run(by("admin", chown("Ann B", "/results"))));
     assertRefused(INVALID, "root folder", () -> log.run(by("admin", chown("ann", "/"))));

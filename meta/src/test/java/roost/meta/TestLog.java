@@ -1,5 +1,7 @@
 package roost.meta;
 
+import roost.wire.proto.Share;
+import java.util.function.UnaryOperator;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -177,7 +179,17 @@ final class TestLog {
     return command.setSender(Sender.newBuilder().setOwner(owner).setAdmin(owner.equals("admin")));
   }
 
-  void countAll() {
+  static Command.Builder share(String path, UnaryOperator<Share.Builder> change) {
+return Command.newBuilder().setShare(change.apply(Share.newBuilder().setPath(path)));
+}
+
+/** As in a cluster that was upgraded. */
+TestLog openToEveryone() throws RoostException {
+run(by("admin", share("/", root -> root.addRead("@everyone").addWrite("@everyone"))));
+return this;
+}
+
+void countAll() {
     upkeep(Upkeep.newBuilder().setCount(Integer.MAX_VALUE));
   }
 

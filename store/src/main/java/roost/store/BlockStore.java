@@ -35,6 +35,7 @@ import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.RegisterWorker;
 import roost.wire.proto.Registration;
 import roost.wire.proto.Reply;
+import roost.wire.proto.Revocations;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Nonces;
 import roost.wire.rpc.RpcServer;
@@ -75,6 +76,7 @@ public final class BlockStore implements AutoCloseable {
   private volatile long scatteredBytes;
   private volatile OptionalLong garbageBytes = OptionalLong.empty();
   private volatile HeartbeatReply lastReply = HeartbeatReply.getDefaultInstance();
+  private volatile Revocations revocations = Revocations.getDefaultInstance();
   private volatile long measuredAt;
   private volatile long capacityBytes;
   private final AwakeClock awake =
@@ -192,6 +194,7 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private void serveOn(RpcServer server) {
+    server.security().followWithdrawals(() -> revocations.getWithdrawnList());
     writes.serveOn(server);
     reads.serveOn(server);
     fetches.serveOn(server);
@@ -248,6 +251,7 @@ public final class BlockStore implements AutoCloseable {
             // A hung disk offers no room, so that new blocks go elsewhere.
             .setFreeBytes(hung ? 0 : freeBytes)
             .setHung(hung)
+            .setRevokedIndex(revocations.getIndex())
             .setKeptInUseBytes(keptInUseBytes)
             .setScatteredBytes(scatteredBytes)
             .setCapacityBytes(capacityBytes)
@@ -274,6 +278,9 @@ public final class BlockStore implements AutoCloseable {
       return;
     }
     lastReply = reply;
+    if (reply.hasRevocations()) {
+      revocations = reply.getRevocations();
+    }
     reconciler.assign(reply.getAssignmentsList(), reply.getRepairReserveBytes());
     writes.retireSealed(reply.getSealedBlocksList());
   }

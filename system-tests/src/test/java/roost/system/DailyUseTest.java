@@ -21,7 +21,8 @@ class DailyUseTest {
   @BeforeAll
   static void start() {
     cluster = TestCluster.start(scratch, "--racks=1", "--workers-per-rack=3");
-    for (String name : List.of("ann", "bob")) {
+    cluster.ok("share", "/", "--read=@everyone", "--write=@everyone");
+for (String name : List.of("ann", "bob")) {
       cluster.ok("credential", name, scratch.resolve(name + ".conf"));
     }
   }

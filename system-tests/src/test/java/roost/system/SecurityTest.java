@@ -87,6 +87,7 @@ class SecurityTest {
     Path nodeFile = cluster.nodeFile();
     Files.writeString(nodeFile, Files.readString(nodeFile).replace("withdrawn=", "withdrawn=gone"));
     cluster.start();
+assertThat(as("admin", "share", "/", "--read=@everyone", "--write=@everyone").exitCode()).isZero();
     Path text = Files.writeString(scratch.resolve("text"), TEXT);
     assertThat(as("ann", "put", text, "/kept/text").exitCode()).isZero();
   }
@@ -164,7 +165,7 @@ class SecurityTest {
   @Test
   void anAnalystSmugglesNothingIntoTheLog() throws IOException {
     Set<String> allowed =
-        Set.of("create_files", "remove", "purge", "restore", "move", "submit_job");
+        Set.of("create_files", "change_object", "remove", "purge", "restore", "move", "share", "submit_job");
     try (Rpc rpc = cluster.config("ann.conf").rpc()) {
       MetaClient meta = new MetaClient(rpc, cluster.metas);
       for (FieldDescriptor kind : Command.getDescriptor().getOneofs().getFirst().getFields()) {
@@ -192,7 +193,7 @@ class SecurityTest {
       }
       MetaClient meta = new MetaClient(rpc, cluster.metas);
       List<FieldDescriptor> kinds =
-          Stream.of("create_files", "remove", "move", "submit_job", "end_job")
+          Stream.of("create_files", "remove", "move", "share", "submit_job", "end_job")
               .map(Command.getDescriptor()::findFieldByName)
               .toList();
       for (int seed = 0; seed < 500; seed++) {

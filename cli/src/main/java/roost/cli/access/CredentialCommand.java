@@ -18,7 +18,7 @@ import roost.wire.proto.ErrorCode;
     name = "credential",
     description = {
       "Write a client file for an analyst, who can use files and jobs but not change the cluster.",
-      "To withdraw it, add the name to 'withdrawn' in the nodes' files and restart them one by one."
+      "'roost withdraw' voids it."
     },
     footer = "%nExample:%n  roost credential alice alice.conf --conf admin.conf")
 public final class CredentialCommand implements Callable<Integer> {

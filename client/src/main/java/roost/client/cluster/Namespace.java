@@ -45,6 +45,10 @@ public record Namespace(MetaClient meta) {
     if (!entry.getFolder()) {
       return Totals.newBuilder().setFiles(1).setBytes(entry.getData().getSize()).build();
     }
+    if (entry.getRestricted()) {
+      throw new RoostException(
+          ErrorCode.DENIED, "Cannot count " + entry.getPath() + ": you may not read all of it");
+    }
     if (!entry.hasTotals()) {
       throw new RoostException(
           ErrorCode.UNAVAILABLE,

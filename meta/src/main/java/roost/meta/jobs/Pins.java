@@ -138,8 +138,10 @@ public final class Pins {
     boolean exists = Tree.current(store).find(path) != null;
     if (exists) {
       names.requirePurgeable(path, path, recursive);
+    } else {
+      var _ = names.owns(path, "remove", path);
     }
-    TrashSearch found = TrashSearch.of(store, path, request);
+    TrashSearch found = TrashSearch.of(store, actor, path, request);
     Purged.Builder purged = Purged.newBuilder().setDoubtful(found.doubtful());
     try {
       for (RemovedPart part : found.parts()) {

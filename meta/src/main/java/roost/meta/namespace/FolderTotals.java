@@ -135,6 +135,7 @@ public final class FolderTotals {
   /** For a folder that is being freed. */
   static void forget(Transaction store, long folder) {
     store.delete(Table.FOLDERS.key(folder));
+    FolderShares.forget(store, folder);
   }
 
   /** Takes the pass over all links up to {@code most} links further. */

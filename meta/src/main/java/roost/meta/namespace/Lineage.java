@@ -67,7 +67,7 @@ final class Lineage {
     Set<Long> seen = new HashSet<>();
     Long next = removal.hasFolder() ? removal.getFolder() : null;
     while (next != null && next != folder && seen.add(next)) {
-      next = above(FolderTotals.read(view, next));
+      next = above(view, next);
     }
     return next != null && next == folder;
   }
@@ -83,7 +83,7 @@ final class Lineage {
     for (Long next = folder; next != null && !depthsOfFolders.containsKey(next); ) {
       unknown.push(next);
       depthsOfFolders.put(next, Set.of());
-      next = above(FolderTotals.read(view, next));
+      next = above(view, next);
     }
     for (long next : unknown) {
       depthsOfFolders.put(next, depths(next));
@@ -91,15 +91,17 @@ final class Lineage {
   }
 
   /** The folder that one is in, or was removed from. */
-  private @Nullable Long above(FolderRecord folder) {
+  static @Nullable Long above(View view, long id) {
+    FolderRecord folder = FolderTotals.read(view, id);
     if (!folder.hasParent() || folder.getParent() != Trash.FOLDER) {
       return folder.hasParent() ? folder.getParent() : null;
     }
-    return removalOf(folder).filter(Removal::hasFolder).map(Removal::getFolder).orElse(null);
+    return removalOf(view, folder).filter(Removal::hasFolder).map(Removal::getFolder).orElse(null);
   }
 
-  private Optional<Removal> removalOf(FolderRecord folder) {
-    return Optional.ofNullable(tree.storedChild(Trash.FOLDER, Trash.name(folder.getRemoval())))
+  private static Optional<Removal> removalOf(View view, FolderRecord folder) {
+    return Optional.ofNullable(
+            Tree.current(view).storedChild(Trash.FOLDER, Trash.name(folder.getRemoval())))
         .map(Link::getRemoval);
   }
 
@@ -109,7 +111,7 @@ final class Lineage {
       return Set.of();
     }
     if (folder.getParent() == Trash.FOLDER) {
-      Optional<Removal> removal = removalOf(folder);
+      Optional<Removal> removal = removalOf(view, folder);
       return removal.isPresent() ? depths(removal.get()) : Set.of();
     }
     return stepDown(

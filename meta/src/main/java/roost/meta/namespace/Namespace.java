@@ -63,6 +63,15 @@ public final class Namespace {
 
   /** Makes missing parents, and accepts folders that exist. Paths start at this one's root. */
   public void create(List<String> folders, List<NamedFile> files) throws RoostException {
+    if (root == Tree.ROOT && !actor.admin() && actor.format() >= Rights.SINCE_FORMAT) {
+      Rights rights = Rights.of(store, actor);
+      for (String folder : folders) {
+        rights.requireMakeable(parseNew(folder));
+      }
+      for (NamedFile file : files) {
+        rights.requireWritable(parseNew(file.getPath()));
+      }
+    }
     for (String folder : folders) {
       makeFolder(parseNew(folder), FolderKind.PLAIN);
     }
@@ -85,7 +94,7 @@ public final class Namespace {
 
   /** Changes what is stored with an entry, but not its target's bytes, its owner or its age. */
   public void amend(FilePath path, UnaryOperator<Link.Builder> change) throws RoostException {
-    requireOwn(path, "change " + path);
+    requireOwn(path, "change", path);
     Place place = find(path);
     store.put(place.key(), change.apply(place.link.toBuilder()).build().toByteArray());
   }
@@ -113,13 +122,14 @@ public final class Namespace {
       throw new RoostException(
           ErrorCode.INVALID, "Cannot remove the root folder. Remove its entries one by one");
     }
+    var _ = owns(path, "remove", shown);
     Link link = tree.get(path);
     if (!recursive && link.hasFolder() && !tree.isEmpty(link.getFolder())) {
       throw new RoostException(
           ErrorCode.INVALID,
           "Cannot remove " + shown + ": the folder is not empty. Use -r to remove its content too");
     }
-    requireOwn(path, "remove " + shown);
+    requireOwn(path, "remove", shown);
   }
 
   /** As {@link #requireRemovable}, for a removal that can't be undone. */
@@ -182,13 +192,15 @@ public final class Namespace {
   }
 
   public void move(FilePath from, FilePath to) throws RoostException {
+    var _ = from.isRoot() || owns(from, "move", from);
+    Rights.of(store, actor).requireWritable(to);
     if (from.isRoot() || (tree.get(from).hasFolder() && to.isBelow(from))) {
       throw new RoostException(
           ErrorCode.INVALID,
           "Cannot move " + from + " into itself, at " + to + ". Choose a place outside it");
     }
     requireFree(to);
-    requireOwn(from, "move " + from);
+    requireOwn(from, "move", from);
     put(to, take(from));
   }
 
@@ -206,6 +218,9 @@ public final class Namespace {
     FolderTotals.requireComplete(store);
     Place place = find(path);
     Link granted = place.link.toBuilder().setOwner(owner).setGranted(index).build();
+    if (actor.format() >= Rights.SINCE_FORMAT && granted.hasFolder() && path.names().size() > 1) {
+      FolderShares.changeOwner(store, granted.getFolder(), place.link.getOwner(), owner);
+    }
     totals.went(place.key(), place.link);
     storeGranted(place.key(), granted);
     totals.came(place.key(), granted);
@@ -233,9 +248,28 @@ public final class Namespace {
     Reaper.ORPHANS.add(store, Orphan.newBuilder().setFolder(hiddenFolder).build());
   }
 
-  /** Fails with DENIED if the entry, or any below it, is somebody else's. */
-  void requireOwn(FilePath path, String deed) throws RoostException {
+  /** Fails with DENIED if the actor may change nothing at the path, whether or not it exists. */
+  public boolean owns(FilePath path, String verb, FilePath shown) throws RoostException {
+    Rights rights = Rights.of(store, actor);
+    Rights.Reach reach =
+        root == Tree.ROOT
+            ? rights.reach(path)
+            : rights.reachRemoved(
+                tree.get(path.prefix(1)), path.names().subList(1, path.names().size()));
+    return rights.owns(reach, verb, shown);
+  }
+
+  /**
+   * Fails with DENIED unless the entry is in the actor's folder, or holds nothing of anybody
+   * else's.
+   */
+  void requireOwn(FilePath path, String verb, FilePath shown) throws RoostException {
+    boolean hers = owns(path, verb, shown);
     Link link = find(path).link;
+    if (hers) {
+      return;
+    }
+    String deed = verb + " " + shown;
     if (!actor.mayChangeWhatIsOwnedBy(link.getOwner())) {
       throw denied(deed, "it belongs to " + link.getOwner());
     }

@@ -72,7 +72,8 @@ public final class Trash {
           ErrorCode.NOT_FOUND,
           part.getPath() + " is no longer in the trash. `roost trash` lists what is");
     }
-    removed.requireOwn(place, "restore " + part.getPath());
+    removed.requireOwn(place, "restore", FilePath.parse(part.getPath()));
+    Rights.of(store, actor).requireWritable(to);
     names.put(to, removed.take(place).clearRemoval());
   }
 
@@ -103,6 +104,22 @@ public final class Trash {
       return null;
     }
     FilePath place = place(part.getId(), removal, path);
+    if (!Rights.of(store, actor)
+        .reachRemoved(top, place.names().subList(1, place.names().size()))
+        .last()
+        .clearance()
+        .read()) {
+      throw notHers(actor.owner());
+    }
     return tree.find(place) == null ? null : place;
+  }
+
+  /** It names no path, since she may not know it. */
+  static RoostException notHers(String who) {
+    return new RoostException(
+        ErrorCode.DENIED,
+        "The trash holds something from there that is not shared with "
+            + who
+            + ". Nothing was changed. Ask its owner or an admin");
   }
 }

@@ -53,6 +53,24 @@ public final class TrashListing {
     return page(view, request, MOST_LOOKED_AT);
   }
 
+  /** Leaves out what she may not read. */
+  public static RemovedPage page(View view, RemovedRequest request, Rights rights)
+      throws RoostException {
+    RemovedPage all = page(view, request);
+    RemovedPage.Builder visible = all.toBuilder().clearRemoved();
+    for (Removed removed : all.getRemovedList()) {
+      Link top =
+          Tree.current(view, Trash.FOLDER)
+              .get(new FilePath(List.of(Trash.name(removed.getPart().getId()))));
+      List<String> names = FilePath.parse(removed.getPart().getPath()).names();
+      int depth = FilePath.parse(top.getRemoval().getPath()).names().size();
+      if (rights.reachRemoved(top, names.subList(depth, names.size())).last().clearance().read()) {
+        visible.addRemoved(removed);
+      }
+    }
+    return visible.build();
+  }
+
   public static RemovedPage page(View view, RemovedRequest request, int mostLookedAt)
       throws RoostException {
     FilePath wanted = FilePath.parse(request.getPath());

@@ -27,7 +27,8 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
 
   private static final int PATH_CHARS_PER_LOOK_UP = 64;
 
-  public static TrashSearch of(View view, FilePath path, Purge request) throws RoostException {
+  public static TrashSearch of(View view, Actor actor, FilePath path, Purge request)
+      throws RoostException {
     boolean recursive = request.getRecursive();
     long fromId = request.getFromId();
     Tree tree = Tree.current(view, Trash.FOLDER);
@@ -59,6 +60,9 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
         Lineage.Parts found = lineage.partsOf(removal, recursive);
         List<FilePath> meant = found.meant();
         if (request.getRefuseIfBelow() && found.leftBelow()) {
+          if (!Rights.of(view, actor).reachRemoved(link, List.of()).last().clearance().read()) {
+            throw Trash.notHers(actor.owner());
+          }
           throw new RoostException(
               ErrorCode.INVALID,
               "The trash holds %s from below %s. Restore it, or give -r to purge it too"

@@ -31,6 +31,7 @@ import roost.wire.proto.ManifestRequest;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.PeersRequest;
 import roost.wire.proto.Reply;
+import roost.wire.proto.Revocations;
 import roost.wire.proto.Sender;
 import roost.wire.proto.WorkerList;
 import roost.wire.rpc.RpcServer;
@@ -191,7 +192,13 @@ final class LeaderService {
     confirmIfUnknown(beat.getWorker(), beat.getIncarnation());
     // First, so that no worker counts as having reported before its ids are known.
     HeartbeatReply ids = current.ids().hear(beat);
-    return current.call(leader -> leader.heartbeat(beat)).toBuilder().mergeFrom(ids).build();
+    HeartbeatReply.Builder reply =
+        current.call(leader -> leader.heartbeat(beat)).toBuilder().mergeFrom(ids);
+    Revocations revocations = state.revocations();
+    return (revocations.getIndex() == beat.getRevokedIndex()
+            ? reply
+            : reply.setRevocations(revocations))
+        .build();
   }
 
   private Manifest manifest(ManifestRequest request) throws RoostException {

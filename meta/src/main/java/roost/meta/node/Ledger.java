@@ -13,6 +13,9 @@ import roost.consensus.View;
 import roost.meta.MetaState;
 import roost.meta.blocks.Catalog;
 import roost.meta.jobs.JobRecords;
+import roost.meta.jobs.JobRights;
+import roost.meta.namespace.FilePath;
+import roost.meta.stored.RunningJob;
 import roost.scheduler.JobLedger;
 import roost.scheduler.core.Room;
 import roost.scheduler.plan.FileSink;
@@ -81,7 +84,11 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc
   @Override
   public NamedFile pinnedFile(long job, String path) throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLatest()) {
-      return new JobRecords(snapshot).pinnedFile(job, path);
+      JobRecords jobs = new JobRecords(snapshot);
+      RunningJob running = jobs.requireRunning(job);
+      JobRights.pinned(snapshot, running.getId(), running.getOwner())
+          .requireReadable(FilePath.parse(path));
+      return jobs.pinnedFile(job, path);
     }
   }
 

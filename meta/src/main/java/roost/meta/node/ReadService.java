@@ -13,11 +13,14 @@ import roost.meta.jobs.Timelines;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Occupancy;
+import roost.meta.namespace.Rights;
+import roost.meta.namespace.Sight;
 import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.access.Caller;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.WatchMethods;
 import roost.wire.proto.Entry;
@@ -55,19 +58,20 @@ final class ReadService {
   }
 
   void serveOn(RpcServer server) {
-    server.handle(MetaMethods.STAT, this::stat);
-    server.handle(MetaMethods.OCCUPANTS, this::occupants);
-    server.stream(MetaMethods.LIST, this::list);
+    server.handleWithCaller(MetaMethods.STAT, this::stat);
+    server.handleWithCaller(MetaMethods.OCCUPANTS, this::occupants);
+    server.streamWithCaller(
+        MetaMethods.LIST, caller -> (request, exchange) -> list(request, caller, exchange));
     server.handle(MetaMethods.LOCATE, this::locate);
-    server.handle(MetaMethods.REMOVED, this::removed);
-    server.handle(WatchMethods.FOLDER, this::folder);
+    server.handleWithCaller(MetaMethods.REMOVED, this::removed);
+    server.handleWithCaller(WatchMethods.FOLDER, this::folder);
     server.handle(WatchMethods.TIMELINE, this::timeline);
   }
 
-  private FolderPage folder(FolderRequest request) throws IOException {
+  private FolderPage folder(FolderRequest request, Caller caller) throws IOException {
     FolderPage.Builder page = FolderPage.newBuilder();
-    Tree.Visitor fill =
-        (path, link) -> {
+    Sight.Visitor fill =
+        (path, link, _) -> {
           if (page.getEntriesCount() < ENTRIES_TO_BROWSE) {
             page.addEntries(entry(path, link, false));
           } else {
@@ -75,15 +79,15 @@ final class ReadService {
           }
         };
     try (View.Snapshot snapshot = log.readLatest()) {
-      Tree.current(snapshot)
+      sight(snapshot, caller)
           .page(FilePath.parse(request.getPath()), request.getFrom(), ENTRIES_TO_BROWSE + 1, fill);
     }
     return page.build();
   }
 
-  private RemovedPage removed(RemovedRequest request) throws RoostException {
+  private RemovedPage removed(RemovedRequest request, Caller caller) throws RoostException {
     try (View.Snapshot snapshot = log.readLatest()) {
-      return TrashListing.page(snapshot, request);
+      return TrashListing.page(snapshot, request, Rights.of(snapshot, caller.owner()));
     }
   }
 
@@ -93,11 +97,12 @@ final class ReadService {
     }
   }
 
-  private StatReply stat(StatRequest request) throws RoostException {
+  private StatReply stat(StatRequest request, Caller caller) throws RoostException {
     FilePath path = FilePath.parse(request.getPath());
     try (View.Snapshot snapshot = log.readLatest()) {
-      Link link = Tree.current(snapshot).get(path);
-      Entry entry = withTotals(snapshot, link, entry(path.toString(), link, true));
+      Rights.Step step = sight(snapshot, caller).get(path);
+      Entry entry =
+          withTotals(snapshot, step.link(), step, entry(path.toString(), step.link(), true));
       return StatReply.newBuilder()
           .setEntry(entry)
           .addAllLocations(locateNew(snapshot, entry, new HashSet<>()))
@@ -105,29 +110,51 @@ final class ReadService {
     }
   }
 
-  private Occupants occupants(Paths request) throws RoostException {
+  private Occupants occupants(Paths request, Caller caller) throws RoostException {
     try (View.Snapshot snapshot = log.readLatest()) {
       Occupancy occupancy = new Occupancy(Tree.current(snapshot));
+      Rights rights = Rights.of(snapshot, caller.owner());
+      boolean readsAll = rights.readsEverything();
       Occupants.Builder reply = Occupants.newBuilder();
       for (int i = 0; i < request.getPathsCount(); i++) {
-        Occupancy.Holder holder = occupancy.of(FilePath.parse(request.getPaths(i)));
+        FilePath path = FilePath.parse(request.getPaths(i));
+        Occupancy.Holder holder = occupancy.of(path);
+        boolean readable =
+            holder != null && (readsAll || rights.reach(path).last().clearance().read());
+        if (!readable) {
+          // Only writers ask, and this spares them an upload that would be refused.
+          rights.requireWritable(path);
+        }
         if (holder != null) {
-          reply.putEntries(i, entry(holder.path().toString(), holder.link(), false));
+          String taken = holder.path().toString();
+          reply.putEntries(
+              i,
+              readable
+                  ? entry(taken, holder.link(), false)
+                  : Entry.newBuilder()
+                      .setPath(taken)
+                      .setFolder(holder.link().hasFolder())
+                      .setRestricted(true)
+                      .build());
         }
       }
       return reply.build();
     }
   }
 
-  private void list(ListRequest request, Exchange exchange) throws IOException {
+  private static Sight sight(View view, Caller caller) throws RoostException {
+    return new Sight(view, Rights.of(view, caller.owner()));
+  }
+
+  private void list(ListRequest request, Caller caller, Exchange exchange) throws IOException {
     FilePath path = FilePath.parse(request.getPath());
     try (View.Snapshot snapshot = log.readLatest()) {
       Pager pager = new Pager(snapshot, request, exchange);
-      Tree tree = Tree.current(snapshot);
+      Sight sight = sight(snapshot, caller);
       if (request.getMostEntries() > 0) {
-        tree.page(path, request.getFrom(), request.getMostEntries(), pager);
+        sight.page(path, request.getFrom(), request.getMostEntries(), pager);
       } else {
-        tree.walk(path, request.getRecursive(), pager);
+        sight.walk(path, request.getRecursive(), pager);
       }
       exchange.send(pager.page.setLast(true).build());
     }
@@ -173,7 +200,10 @@ final class ReadService {
     return entry.build();
   }
 
-  private static Entry withTotals(View view, Link link, Entry entry) {
+  private static Entry withTotals(View view, Link link, Rights.Step right, Entry entry) {
+    if (!right.clearance().read() && !right.clearance().isRoot()) {
+      return entry.toBuilder().setRestricted(true).build();
+    }
     return link.hasFile()
         ? entry
         : FolderTotals.of(view, link)
@@ -181,7 +211,7 @@ final class ReadService {
             .orElse(entry);
   }
 
-  private final class Pager implements Tree.Visitor {
+  private final class Pager implements Sight.Visitor {
     private final View view;
     private final ListRequest request;
     private final Exchange exchange;
@@ -196,9 +226,9 @@ final class ReadService {
     }
 
     @Override
-    public void visit(String path, Link link) throws RoostException {
+    public void visit(String path, Link link, Rights.Step right) throws RoostException {
       Entry plain = entry(path, link, request.getWithExtents());
-      Entry entry = request.getWithTotals() ? withTotals(view, link, plain) : plain;
+      Entry entry = request.getWithTotals() ? withTotals(view, link, right, plain) : plain;
       page.addEntries(entry).addAllLocations(locateNew(view, entry, located));
       pageBytes += entry.getSerializedSize();
       if (pageBytes >= PAGE_BYTES) {

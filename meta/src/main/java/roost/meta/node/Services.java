@@ -36,6 +36,8 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
     new StatusService(leadership, log, state).serveOn(server);
     new ReadService(log, leadership::withHints).serveOn(server);
     new UploadService(log).serveOn(server);
+    config.security().followWithdrawals(() -> state.revocations().getWithdrawnList());
+    new AccessService(log).serveOn(server);
     new StandingService(log, config.security()).serveOn(server);
     new UpgradeService(leadership, proposer, config.addressesByName(), rpc).serveOn(server);
     scheduler =

@@ -1,5 +1,7 @@
 package roost.meta.objects;
 
+import roost.meta.namespace.FolderShares;
+import roost.meta.namespace.Rights;
 import roost.consensus.Transaction;
 import roost.meta.blocks.Blocks;
 import roost.meta.jobs.Pins;
@@ -36,7 +38,8 @@ public final class ObjectChanges {
 
   public void apply(ChangeObject change, Reply.Builder reply) throws RoostException {
     FilePath path = FilePath.parseNew(change.getPath());
-    switch (change.getKindCase()) {
+    if (!change.hasAbortUpload()) { Rights.of(store, actor).requireWritable(path); }
+switch (change.getKindCase()) {
       case MARK_FOLDER -> names.markFolder(path);
       case UNMARK_FOLDER -> unmark(path);
       case DELETE_FILE -> {
@@ -79,7 +82,7 @@ public final class ObjectChanges {
 
   private boolean goesWithItsLastEntry(FilePath folder) throws RoostException {
     Link link = names.get(folder);
-    if (link.getKind() != FolderKind.IMPLIED
+    if (link.getKind() != FolderKind.IMPLIED || FolderShares.isShared(store, link.getFolder())
         || Tree.current(store).countUpTo(2, link.getFolder()) > 1) {
       return false;
     }

@@ -35,6 +35,12 @@ public enum Table {
   UPLOADS('u'),
   /** Upload id and a part's number, to Link. */
   PARTS('p'),
+  /** Folder id to Shares, for folders that have any, and for a root that has been changed. */
+  SHARES('r'),
+  /** A group's name, a zero byte and an analyst's name, to nothing. */
+  MEMBERS('g'),
+  /** The one Revocations. */
+  REVOCATIONS('w'),
   /** Name to WorkerRecord. */
   WORKERS('W'),
   /** Group id to GroupRecord. */

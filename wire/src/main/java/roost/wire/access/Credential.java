@@ -23,10 +23,14 @@ import javax.crypto.spec.SecretKeySpec;
 public final class Credential {
   public static final int MOST_IDENTITY_BYTES = 96;
   public static final int PROOF_BYTES = 32;
+
+  /** The admin's identity, and the owner's name for admins and nodes. */
+  public static final String ADMIN = "admin";
+
   private static final int MOST_NAME_BYTES = 48;
   private static final String ALGORITHM = "HmacSHA256";
   private static final String NODE = "node";
-  private static final String ADMIN = "admin";
+
   private static final String ANALYST = "analyst:";
   private static final String RUNNER = "runner:";
 

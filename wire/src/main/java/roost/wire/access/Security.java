@@ -6,13 +6,17 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 
 /** A node's keys, and whom it lets in. Thread-safe. */
 public final class Security {
   private final Credential secret;
   private final Tls tls;
   private final Set<String> withdrawn;
+  private volatile Supplier<Collection<String>> withdrawnInLog = Set::of;
   private final String issuer = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
 
   /** {@code withdrawn} names the analysts whose credentials no longer count. */
@@ -24,7 +28,11 @@ public final class Security {
               .formatted(this.secret));
     }
     this.tls = tls;
-    this.withdrawn = withdrawn.stream().map(Credential::analyst).collect(Collectors.toSet());
+    this.withdrawn =
+        withdrawn.stream()
+            .map(Credential::analyst)
+            .map(Credential::ownerName)
+            .collect(Collectors.toSet());
   }
 
   /** For a node that serves only its own machine. */
@@ -50,14 +58,21 @@ public final class Security {
     return secret.issue(Credential.runner(UUID.randomUUID().toString())).orElseThrow();
   }
 
+  /** From now on these are withdrawn too, whoever they are at the time. */
+  public void followWithdrawals(Supplier<Collection<String>> owners) {
+    withdrawnInLog = owners;
+  }
+
   public boolean hasWithdrawnOwner(String owner) {
-    return withdrawn.stream().map(Credential::ownerName).anyMatch(owner::equals);
+    return withdrawn.contains(owner) || withdrawnInLog.get().contains(owner);
   }
 
   /** An analyst's tasks are withdrawn with her. */
   public boolean hasWithdrawn(String identity) {
-    return withdrawn.contains(identity)
-        || TaskIdentity.parse(identity).filter(task -> hasWithdrawnOwner(task.owner())).isPresent();
+    return hasWithdrawnOwner(
+        TaskIdentity.parse(identity)
+            .map(TaskIdentity::owner)
+            .orElseGet(() -> Credential.ownerName(identity)));
   }
 
   /** The credential that a caller must hold to pass for {@code identity}, if anyone may. */
@@ -71,5 +86,10 @@ public final class Security {
     boolean ownTask =
         TaskIdentity.parse(identity).filter(task -> task.issuer().equals(issuer)).isPresent();
     return new Caller(ownTask ? Role.RUNNER : credential.role(), identity);
+  }
+
+  public static RoostException withdrawal(String owner) {
+    return new RoostException(
+        ErrorCode.DENIED, "The credential of " + owner + " was withdrawn. Ask an admin");
   }
 }

@@ -54,6 +54,11 @@ public final class RpcServer implements AutoCloseable {
     boolean runs(TaskIdentity task, Role role) throws IOException;
   }
 
+  /** Fits a reply to the rights of its caller, or refuses it. */
+  public interface Screen<Q, R> {
+    R pass(Q request, R reply, Caller caller) throws IOException;
+  }
+
   private interface Service {
     void serve(Exchange exchange, Caller caller, Allowance.Share memory)
         throws IOException, InterruptedException;
@@ -64,10 +69,11 @@ public final class RpcServer implements AutoCloseable {
   private final Security security;
   private final Lobby lobby = new Lobby();
   private final Allowance allowance = new Allowance();
-  private final TaskGate tasks = new TaskGate();
+  private final TaskGate tasks;
   private final Port port;
   private final String address;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
+  private final Map<Method<?, ?>, Screen<?, ?>> screens = new ConcurrentHashMap<>();
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
   private final Semaphore room = new Semaphore(MOST_CONNECTIONS);
 
@@ -85,12 +91,17 @@ public final class RpcServer implements AutoCloseable {
     // Fails now, not at each connection, if the address needs a key and there is none.
     var unused = security.tls().serverContext(local.getAddress());
     this.security = security;
+    tasks = new TaskGate(security);
     try {
       port = Port.bind(local);
     } catch (IOException e) {
       throw new IOException("Cannot listen on " + bindAddress + ": " + e.getMessage(), e);
     }
     address = local.getHostString() + ":" + port.number();
+  }
+
+  public Security security() {
+    return security;
   }
 
   public String address() {
@@ -110,8 +121,23 @@ public final class RpcServer implements AutoCloseable {
   public <Q extends Message, R extends Message> void handleWithCaller(
       Method<Q, R> method, CallerHandler<Q, R> handler) {
     Service service =
-        (call, caller, unused) -> call.send(handler.handle(request(method, call, caller), caller));
+        (call, caller, unused) -> {
+          Q request = request(method, call, caller);
+          call.send(screenOf(method).pass(request, handler.handle(request, caller), caller));
+        };
     add(new Route(method, service, false));
+  }
+
+  /** For a method that is no stream, and whose handler knows nothing of rights. */
+  public <Q extends Message, R extends Message> void screen(
+      Method<Q, R> method, Screen<Q, R> screen) {
+    screens.put(method, screen);
+  }
+
+  @SuppressWarnings("unchecked") // Only screen() fills the map.
+  private <Q extends Message, R extends Message> Screen<Q, R> screenOf(Method<Q, R> method) {
+    Screen<Q, R> none = (request, reply, caller) -> reply;
+    return (Screen<Q, R>) screens.getOrDefault(method, none);
   }
 
   public <Q extends Message> void stream(Method<Q, ?> method, StreamHandler<Q> handler) {

@@ -14,11 +14,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
+import roost.wire.access.Role;
+import roost.wire.access.Security;
 import roost.wire.access.TaskIdentity;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 
-/** Lets a task act only for its own job, and only while that runs. Thread-safe. */
+/**
+ * Stops withdrawn analysts, and lets a task act only for its own job, while that runs. Thread-safe.
+ */
 final class TaskGate {
   private static final Logger LOG = LoggerFactory.getLogger(TaskGate.class);
   private static final Duration LOOK_AT_STREAMS_EVERY = Duration.ofSeconds(2);
@@ -26,12 +30,20 @@ final class TaskGate {
   private final Map<Link, Caller> streams = new ConcurrentHashMap<>();
   private volatile RpcServer.JobCheck jobs = (unused, alsoUnused) -> false;
 
+  private final Security security;
+
+  TaskGate(Security security) {
+    this.security = security;
+  }
+
   void checkBy(RpcServer.JobCheck jobs) {
     this.jobs = jobs;
   }
 
-  /** Any caller but a task passes. */
   void admit(Caller caller, Message request) throws IOException {
+    if (isWithdrawn(caller)) {
+      throw Security.withdrawal(caller.owner());
+    }
     Optional<TaskIdentity> task = caller.task();
     if (task.isEmpty()) {
       return;
@@ -48,6 +60,10 @@ final class TaskGate {
     }
   }
 
+  private boolean isWithdrawn(Caller caller) {
+    return !caller.role().covers(Role.ADMIN) && security.hasWithdrawn(caller.identity());
+  }
+
   /** Goes by the field's name, so that a new method can't be overlooked. */
   private static boolean namesNoOtherJob(Message request, long job) {
     Message subject = request instanceof Command command ? command.getCreateFiles() : request;
@@ -56,7 +72,7 @@ final class TaskGate {
   }
 
   void streamBegan(Link link, Caller caller) {
-    if (caller.task().isPresent()) {
+    if (!caller.role().covers(Role.ADMIN)) {
       streams.put(link, caller);
     }
   }
@@ -75,7 +91,8 @@ final class TaskGate {
 
   private void cutOffIfEnded(Caller caller) {
     try {
-      if (!jobs.runs(caller.task().orElseThrow(), caller.role())) {
+      Optional<TaskIdentity> task = caller.task();
+      if (isWithdrawn(caller) || (task.isPresent() && !jobs.runs(task.get(), caller.role()))) {
         streams.entrySet().stream()
             .filter(stream -> stream.getValue().equals(caller))
             .forEach(stream -> stream.getKey().close());

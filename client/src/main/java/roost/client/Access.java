@@ -1,0 +1,78 @@
+package roost.client;
+
+import java.io.IOException;
+import java.util.List;
+import roost.client.cluster.RoostPaths;
+import roost.wire.MetaClient;
+import roost.wire.methods.AccessMethods;
+import roost.wire.proto.ChangeGroup;
+import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
+import roost.wire.proto.PathRights;
+import roost.wire.proto.People;
+import roost.wire.proto.RightsRequest;
+import roost.wire.proto.Share;
+import roost.wire.proto.Withdraw;
+
+/**
+ * Who may use which folders. Thread-safe. A share names analysts, groups as {@code @GROUP}, and
+ * {@code @everyone}. It holds for all below its folder.
+ */
+public final class Access {
+  private final MetaClient meta;
+
+  public Access(MetaClient meta) {
+    this.meta = meta;
+  }
+
+  /**
+   * For a folder's owner or an admin. Those who may write can't read others' files for that alone.
+   */
+  public void share(String folder, List<String> readers, List<String> writers) throws IOException {
+    change(folder, readers, writers, List.of());
+  }
+
+  /** Takes their shares of the folder and of those below it. Their jobs that needed one fail. */
+  public void revoke(String folder, List<String> who) throws IOException {
+    change(folder, List.of(), List.of(), who);
+  }
+
+  /** Revokes and then shares, in one step. */
+  public void change(
+      String folder, List<String> readers, List<String> writers, List<String> revoked)
+      throws IOException {
+    Share.Builder share = Share.newBuilder().setPath(RoostPaths.normalize(folder));
+    meta.mutate(
+        Command.newBuilder()
+            .setShare(share.addAllRead(readers).addAllWrite(writers).addAllRevoke(revoked)));
+  }
+
+  /** The owners and shares that give rights on a path, from the root down. */
+  public List<PathRights.Folder> rights(String path) throws IOException {
+    RightsRequest request = RightsRequest.newBuilder().setPath(RoostPaths.normalize(path)).build();
+    return meta.call(AccessMethods.RIGHTS, request).getFoldersList();
+  }
+
+  /** For admins. A group exists for as long as it has members. */
+  public void changeGroup(String group, List<String> added, List<String> removed)
+      throws IOException {
+    ChangeGroup.Builder change = ChangeGroup.newBuilder().setName(group);
+    meta.mutate(Command.newBuilder().setChangeGroup(change.addAllAdd(added).addAllRemove(removed)));
+  }
+
+  /** All groups, and who has been withdrawn. */
+  public People people() throws IOException {
+    return meta.call(AccessMethods.PEOPLE, Empty.getDefaultInstance());
+  }
+
+  /** For admins: voids an analyst's credential, tokens and S3 keys, and fails her running jobs. */
+  public void withdraw(String analyst) throws IOException {
+    meta.mutate(Command.newBuilder().setWithdraw(Withdraw.newBuilder().setAnalyst(analyst)));
+  }
+
+  /** For admins: her old credential works again. */
+  public void readmit(String analyst) throws IOException {
+    meta.mutate(
+        Command.newBuilder().setWithdraw(Withdraw.newBuilder().setAnalyst(analyst).setUndo(true)));
+  }
+}

@@ -1,0 +1,65 @@
+package roost.meta.access;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import roost.consensus.Transaction;
+import roost.consensus.View;
+import roost.meta.tables.Table;
+import roost.meta.tables.Values;
+import roost.wire.RoostException;
+import roost.wire.access.Credential;
+import roost.wire.proto.Command;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Revocations;
+import roost.wire.proto.Withdraw;
+
+/** The one record of who has been withdrawn, and of when a right was last taken away. */
+public final class Withdrawals {
+  private Withdrawals() {}
+
+  public static Revocations read(View view) {
+    return Values.orEmpty(view, Table.REVOCATIONS.key(), Revocations.parser());
+  }
+
+  public static boolean has(View view, String analyst) {
+    return read(view).getWithdrawnList().contains(analyst);
+  }
+
+  public static void apply(Transaction store, Withdraw request) throws RoostException {
+    String analyst = request.getAnalyst();
+    Members.requireNames(List.of(analyst), false);
+    if (analyst.equals(Credential.ADMIN)) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "To withdraw the admin, change the cluster's keys. An analyst of that name is analyst:admin");
+    }
+    Revocations before = read(store);
+    Set<String> withdrawn = new TreeSet<>(before.getWithdrawnList());
+    if (request.getUndo()) {
+      withdrawn.remove(analyst);
+    } else {
+      withdrawn.add(analyst);
+    }
+    save(store, before.toBuilder().clearWithdrawn().addAllWithdrawn(withdrawn));
+  }
+
+  /** Whether somebody may have fewer rights after this command, or a withdrawal is undone. */
+  public static boolean follow(Command command) {
+    return command.hasWithdraw()
+        || command.hasChown()
+        || command.getShare().getRevokeCount() > 0
+        || command.getChangeGroup().getRemoveCount() > 0;
+  }
+
+  /** Makes every node check again what it has allowed so far. */
+  public static Revocations note(Transaction store, long index) {
+    return save(store, read(store).toBuilder().setIndex(index));
+  }
+
+  private static Revocations save(Transaction store, Revocations.Builder changed) {
+    Revocations revocations = changed.build();
+    store.put(Table.REVOCATIONS.key(), revocations.toByteArray());
+    return revocations;
+  }
+}

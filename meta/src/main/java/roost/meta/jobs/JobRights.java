@@ -1,0 +1,88 @@
+package roost.meta.jobs;
+
+import java.util.ArrayList;
+import java.util.List;
+import roost.consensus.View;
+import roost.meta.namespace.Actor;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Rights;
+import roost.meta.namespace.Tree;
+import roost.wire.JobInputs;
+import roost.wire.RoostException;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
+
+/**
+ * Holds jobs to their owners' rights: at the start, at the end, and whenever a right is taken away.
+ */
+public final class JobRights {
+  private JobRights() {}
+
+  /** It comes before any other check, so that no refusal shows what is in a private folder. */
+  public static void requireAllowed(View view, Actor actor, JobSpec spec) throws RoostException {
+    if (actor.format() >= Rights.SINCE_FORMAT) {
+      Rights rights = Rights.of(view, actor);
+      requireInputs(rights, spec);
+      requireOutput(rights, spec);
+    }
+  }
+
+  /** The same end, or a failure if the output would now land in another's folder. */
+  public static EndJob checked(View view, Actor actor, EndJob end) throws RoostException {
+    if (actor.format() < Rights.SINCE_FORMAT || end.getState() != JobState.SUCCEEDED) {
+      return end;
+    }
+    JobRecord job = new JobRecords(view).get(end.getJob());
+    try {
+      requireOutput(Rights.of(view, job.getOwner()), job.getSpec());
+      return end;
+    } catch (RoostException refusal) {
+      return failure(end.toBuilder(), refusal);
+    }
+  }
+
+  /** The ends of the running jobs whose owners could not submit them now. */
+  public static List<EndJob> forfeited(View view, long epoch) throws RoostException {
+    List<EndJob> ends = new ArrayList<>();
+    for (JobRecord job : new JobRecords(view).running()) {
+      try {
+        requireInputs(pinned(view, job.getId(), job.getOwner()), job.getSpec());
+        requireOutput(Rights.of(view, job.getOwner()), job.getSpec());
+      } catch (RoostException refusal) {
+        EndJob.Builder end = EndJob.newBuilder().setJob(job.getId()).setEpoch(epoch);
+        ends.add(failure(end.setReport(job.getProgress().getReport()), refusal));
+      }
+    }
+    return ends;
+  }
+
+  /** Today's rights to the files as they lay when a running job was submitted. */
+  public static Rights pinned(View view, long job, String owner) throws RoostException {
+    return Rights.in(view, Tree.pinned(view, job), owner);
+  }
+
+  private static void requireInputs(Rights rights, JobSpec spec) throws RoostException {
+    for (List<String> paths : List.of(JobInputs.of(spec), spec.getReferencesList())) {
+      for (String path : paths) {
+        rights.requireReadable(FilePath.parse(path));
+      }
+    }
+  }
+
+  private static void requireOutput(Rights rights, JobSpec spec) throws RoostException {
+    if (!spec.getOutput().isEmpty()) {
+      rights.requireWritable(FilePath.parse(spec.getOutput()));
+    }
+  }
+
+  private static EndJob failure(EndJob.Builder end, RoostException refusal) {
+    end.getReportBuilder()
+        .setErrorCode(refusal.code())
+        .setError(
+            "The job's owner lost a right while it ran. "
+                + refusal.failure().getMessage().replace(" Nothing was changed.", ""));
+    return end.setState(JobState.FAILED).build();
+  }
+}

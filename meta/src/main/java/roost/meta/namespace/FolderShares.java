@@ -1,0 +1,217 @@
+package roost.meta.namespace;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import roost.consensus.Transaction;
+import roost.consensus.View;
+import roost.meta.access.Members;
+import roost.meta.access.Withdrawals;
+import roost.meta.stored.ClusterRecord;
+import roost.meta.stored.Link;
+import roost.meta.tables.Table;
+import roost.meta.tables.Values;
+import roost.wire.RoostException;
+import roost.wire.access.Credential;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.PathRights;
+import roost.wire.proto.Share;
+import roost.wire.proto.Shares;
+
+/**
+ * Whom folders are shared with. Shares go by a folder's id, so they follow it through moves and the
+ * trash.
+ */
+public final class FolderShares {
+  /** A revocation, and a listing of the root, look at all of them. */
+  private static final int MOST_SHARED_FOLDERS = 20_000;
+
+  private static final int MOST_NAMES = 200;
+  private static final Shares OPEN =
+      Shares.newBuilder().addReaders(Members.EVERYONE).addWriters(Members.EVERYONE).build();
+
+  private FolderShares() {}
+
+  public static boolean isShared(View view, long folder) {
+    return !of(view, folder).equals(Shares.getDefaultInstance());
+  }
+
+  static Shares of(View view, long folder) {
+    Shares stored = Values.find(view, Table.SHARES.key(folder), Shares.parser());
+    if (stored != null) {
+      return stored;
+    }
+    return folder == Tree.ROOT && beganOpen(view) ? OPEN : Shares.getDefaultInstance();
+  }
+
+  private static boolean beganOpen(View view) {
+    ClusterRecord cluster = Values.orEmpty(view, Table.CLUSTER.key(), ClusterRecord.parser());
+    return cluster.getFormat() > 0 && !cluster.getBeganPrivate();
+  }
+
+  /** By folder id, without the root. */
+  static SortedMap<Long, Shares> all(View view) {
+    SortedMap<Long, Shares> all = new TreeMap<>();
+    try (View.Cursor stored = Table.SHARES.scan(view)) {
+      while (stored.next()) {
+        all.put(Table.number(stored.key()), Values.parse(Shares.parser(), stored.value()));
+      }
+    }
+    all.remove(Tree.ROOT);
+    return all;
+  }
+
+  public static void apply(Transaction store, Actor actor, Share request) throws RoostException {
+    for (List<String> names :
+        List.of(request.getReadList(), request.getWriteList(), request.getRevokeList())) {
+      Members.requireNames(names, true);
+    }
+    FilePath path = FilePath.parse(request.getPath());
+    Rights rights = Rights.of(store, actor);
+    if (!rights.owns(rights.reach(path), "share", path) && rights.reach(path).whole()) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "Cannot share %s: only an owner or an admin can, and you are %s. Nothing was changed"
+              .formatted(path, actor.owner()));
+    }
+    Link link = Tree.current(store).get(path);
+    if (link.hasFile()) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          path + " is a file, and only folders are shared. Share a folder that holds it");
+    }
+    long folder = link.getFolder();
+    if (!path.isRoot()) {
+      FolderTotals.requireComplete(store);
+      requireNotInherited(store, rights.way(path), path, request.getRevokeList());
+      SortedMap<Long, Shares> all = all(store);
+      if (all.size() >= MOST_SHARED_FOLDERS
+          && !all.containsKey(folder)
+          && request.getReadCount() + request.getWriteCount() > 0) {
+        throw new RoostException(
+            ErrorCode.INVALID,
+            MOST_SHARED_FOLDERS
+                + " folders are shared, which is the limit. Share a parent instead");
+      }
+      revokeBelow(store, folder, all, request.getRevokeList());
+    }
+    Shares changed = change(of(store, folder), request);
+    if (Math.max(changed.getReadersCount(), changed.getWritersCount()) > MOST_NAMES) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "A folder may have " + MOST_NAMES + " readers and as many writers. Use a group");
+    }
+    save(store, folder, changed);
+  }
+
+  /** An owner inside another's folder has her rights only while she may write. */
+  static void changeOwner(Transaction store, long folder, String from, String to) {
+    Share.Builder share = Share.newBuilder().addRevoke(from);
+    if (!to.equals(Credential.ADMIN)) {
+      share.addWrite(to);
+    }
+    save(store, folder, change(of(store, folder), share.build()));
+  }
+
+  /** What a share gives can't be taken back further down, and a revocation must not seem to. */
+  private static void requireNotInherited(
+      View view, List<Rights.Step> way, FilePath path, List<String> revoked) throws RoostException {
+    Shares own = of(view, way.getLast().link().getFolder());
+    for (int depth = 0; depth < way.size() - 1; depth++) {
+      Shares above = of(view, way.get(depth).link().getFolder());
+      for (String who : revoked) {
+        if (names(above, who) && !names(own, who)) {
+          throw new RoostException(
+              ErrorCode.INVALID,
+              "%s has rights on %s from the share of %s. Revoke them there, or move the folder out. Nothing was changed"
+                  .formatted(who, path, path.prefix(depth)));
+        }
+      }
+    }
+  }
+
+  private static void revokeBelow(
+      Transaction store, long top, Map<Long, Shares> all, List<String> revoked) {
+    Share revocation = Share.newBuilder().addAllRevoke(revoked).build();
+    all.forEach(
+        (folder, shares) -> {
+          Shares left = change(shares, revocation);
+          if (!left.equals(shares) && above(store, folder).contains(top)) {
+            save(store, folder, left);
+          }
+        });
+  }
+
+  /** The folders that one lies in, or was removed from. */
+  static Set<Long> above(View view, long folder) {
+    Set<Long> above = new HashSet<>();
+    Long next = Lineage.above(view, folder);
+    while (next != null && above.add(next)) {
+      next = Lineage.above(view, next);
+    }
+    return above;
+  }
+
+  private static boolean names(Shares shares, String who) {
+    return shares.getReadersList().contains(who) || shares.getWritersList().contains(who);
+  }
+
+  private static Shares change(Shares shares, Share request) {
+    return Shares.newBuilder()
+        .addAllReaders(
+            change(shares.getReadersList(), request.getRevokeList(), request.getReadList()))
+        .addAllWriters(
+            change(shares.getWritersList(), request.getRevokeList(), request.getWriteList()))
+        .build();
+  }
+
+  private static Set<String> change(List<String> names, List<String> gone, List<String> added) {
+    Set<String> changed = new TreeSet<>(names);
+    gone.forEach(changed::remove);
+    changed.addAll(added);
+    return changed;
+  }
+
+  private static void save(Transaction store, long folder, Shares shares) {
+    if (folder != Tree.ROOT && shares.equals(Shares.getDefaultInstance())) {
+      store.delete(Table.SHARES.key(folder));
+    } else {
+      store.put(Table.SHARES.key(folder), shares.toByteArray());
+    }
+  }
+
+  /** For a folder that is being freed. */
+  static void forget(Transaction store, long folder) {
+    if (isShared(store, folder)) {
+      store.delete(Table.SHARES.key(folder));
+    }
+  }
+
+  /** The owners and shares that give rights on a path. */
+  public static PathRights describe(View view, Rights asker, FilePath path) throws RoostException {
+    PathRights.Builder described = PathRights.newBuilder();
+    List<Rights.Step> way = asker.way(path);
+    for (int depth = 0; depth < way.size(); depth++) {
+      Link link = way.get(depth).link();
+      FilePath here = path.prefix(depth);
+      boolean counts =
+          depth > 0
+              && !link.getOwner().isEmpty()
+              && !Withdrawals.has(view, link.getOwner())
+              && !link.getOwner().equals(way.get(depth - 1).link().getOwner())
+              && Rights.of(view, link.getOwner()).reach(here).last().clearance().owns();
+      if (counts || (link.hasFolder() && isShared(view, link.getFolder()))) {
+        described
+            .addFoldersBuilder()
+            .setPath(here.toString())
+            .setOwner(counts ? link.getOwner() : "")
+            .setShares(link.hasFolder() ? of(view, link.getFolder()) : Shares.getDefaultInstance());
+      }
+    }
+    return described.build();
+  }
+}

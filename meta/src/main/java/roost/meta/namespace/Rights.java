@@ -1,0 +1,283 @@
+package roost.meta.namespace;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import roost.consensus.View;
+import roost.meta.access.Members;
+import roost.meta.access.Withdrawals;
+import roost.meta.stored.FolderRecord;
+import roost.meta.stored.Link;
+import roost.meta.stored.Removal;
+import roost.wire.RoostException;
+import roost.wire.access.Credential;
+import roost.wire.access.Security;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Shares;
+
+/**
+ * Works out one person's rights, which only grow on the way down from the root. So the right to a
+ * tree is that to its top, and no check walks one. The view must not change meanwhile.
+ */
+public final class Rights {
+  /** The first stored format whose entries are checked. */
+  public static final int SINCE_FORMAT = 5;
+
+  /** Earlier formats knew only the owners of single entries. */
+  private static final Clearance BEFORE_RIGHTS = new Clearance(true, true, false, false);
+
+  private static final int MOST_SIBLINGS_SEARCHED = 10_000;
+
+  /** An entry, with the clearance for it and for the folder that it is in. */
+  public record Step(Link link, Clearance clearance, long folder, Clearance inFolder) {}
+
+  /**
+   * How far a path leads: to its entry if it is {@code whole}, or else to the last one on its way.
+   */
+  public record Reach(Step last, boolean whole) {
+    /** Of the last folder on the way. */
+    Clearance ofFolder() {
+      return last.link.hasFolder() ? last.clearance : last.inFolder;
+    }
+  }
+
+  private final View view;
+  private final Tree tree;
+  private final String who;
+  private final @Nullable Clearance everywhere;
+  private final Map<String, Boolean> covering = new HashMap<>();
+  private final Map<Long, Clearance> byFolder = new HashMap<>();
+
+  /** The last path's way. Its neighbours share most of it. */
+  private final List<Step> steps = new ArrayList<>();
+
+  private List<String> stepNames = List.of();
+
+  private Rights(View view, Tree tree, String who, @Nullable Clearance everywhere) {
+    this.view = view;
+    this.tree = tree;
+    this.who = who;
+    this.everywhere = everywhere;
+  }
+
+  /** Fails with DENIED if this owner has been withdrawn. */
+  public static Rights of(View view, String who) throws RoostException {
+    return in(view, Tree.current(view), who);
+  }
+
+  /** Today's shares, with the names of another tree. */
+  public static Rights in(View view, Tree tree, String who) throws RoostException {
+    if (who.equals(Credential.ADMIN)) {
+      return new Rights(view, tree, who, Clearance.FULL);
+    }
+    if (Withdrawals.has(view, who)) {
+      throw Security.withdrawal(who);
+    }
+    return new Rights(view, tree, who, null);
+  }
+
+  public static Rights of(View view, Actor actor) throws RoostException {
+    return actor.admin() || actor.format() < SINCE_FORMAT
+        ? new Rights(
+            view, Tree.current(view), actor.owner(), actor.admin() ? Clearance.FULL : BEFORE_RIGHTS)
+        : of(view, actor.owner());
+  }
+
+  public boolean readsEverything() {
+    return atRoot().read();
+  }
+
+  /** Fails with DENIED unless she may read all that is at the path, if anything is. */
+  public void requireReadable(FilePath path) throws RoostException {
+    Reach reach = reach(path);
+    if (!reach.last.clearance.read() && (reach.whole || !reach.ofFolder().mayAdd())) {
+      throw denied("read", path);
+    }
+  }
+
+  /** Fails with DENIED unless she may make an entry at the path, or in the folder that is there. */
+  public void requireWritable(FilePath path) throws RoostException {
+    if (everywhere == null && !reach(path).ofFolder().mayAdd()) {
+      throw denied("write to", path);
+    }
+  }
+
+  /** As {@link #requireWritable}, but a folder that she can read is there already. */
+  void requireMakeable(FilePath folder) throws RoostException {
+    if (everywhere == null) {
+      Reach reach = reach(folder);
+      if (!reach.whole || !reach.last.clearance.read()) {
+        requireWritable(folder);
+      }
+    }
+  }
+
+  /**
+   * Whether she owns the entry, rather than only writing beside it. Fails with DENIED if she does
+   * neither.
+   */
+  boolean owns(Reach reach, String deed, FilePath shown) throws RoostException {
+    Step last = reach.last;
+    boolean allowed =
+        reach.whole
+            ? last.clearance.owns() || (last.inFolder.write() && last.clearance.read())
+            : reach.ofFolder().mayAdd();
+    if (!allowed) {
+      throw denied(deed, shown);
+    }
+    return last.clearance.owns();
+  }
+
+  public Reach reach(FilePath path) {
+    if (steps.isEmpty()) {
+      Clearance root = atRoot();
+      steps.add(new Step(Link.newBuilder().setFolder(Tree.ROOT).build(), root, Tree.ROOT, root));
+    }
+    List<String> names = path.names();
+    int shared = 0;
+    while (shared < Math.min(steps.size() - 1, names.size())
+        && names.get(shared).equals(stepNames.get(shared))) {
+      shared++;
+    }
+    steps.subList(shared + 1, steps.size()).clear();
+    stepNames = names;
+    return follow(steps, names.subList(shared, names.size()));
+  }
+
+  /** The entries on the way to a path, the root first. */
+  List<Step> way(FilePath path) {
+    var _ = reach(path);
+    return List.copyOf(steps);
+  }
+
+  /**
+   * For a place in the trash, where an entry has the rights of the folder that it was removed from.
+   */
+  Reach reachRemoved(Link top, List<String> below) {
+    Removal removal = top.getRemoval();
+    Clearance from =
+        removal.hasFolder() ? ofFolder(removal.getFolder(), removal.getPath()) : atRoot();
+    return follow(
+        new ArrayList<>(List.of(new Step(top, into(from, top), Trash.FOLDER, from))), below);
+  }
+
+  private Reach follow(List<Step> way, List<String> names) {
+    for (String name : names) {
+      Step last = way.getLast();
+      Link link = last.link.hasFile() ? null : tree.child(last.link, name);
+      if (link == null) {
+        return new Reach(last, false);
+      }
+      way.add(new Step(link, into(last.clearance, link), last.link.getFolder(), last.clearance));
+    }
+    return new Reach(way.getLast(), true);
+  }
+
+  /**
+   * For a folder wherever it is now, in the trash too.
+   *
+   * @param hint a path that may have the names of the folders above it, or empty
+   */
+  public Clearance ofFolder(long folder, String hint) {
+    Deque<Long> unknown = new ArrayDeque<>();
+    Long next = folder;
+    while (everywhere == null && next != null && next != Tree.ROOT && !byFolder.containsKey(next)) {
+      unknown.push(next);
+      byFolder.put(next, Clearance.NONE);
+      next = Lineage.above(view, next);
+    }
+    // What has lost its place has only the rights of the root.
+    Clearance clearance =
+        next == null
+            ? plus(atRoot(), Shares.getDefaultInstance())
+            : byFolder.getOrDefault(next, atRoot());
+    Link link = Link.newBuilder().setFolder(Tree.ROOT).build();
+    List<String> names = List.of(hint.split("/"));
+    for (long id : unknown) {
+      boolean ownerMatters =
+          !clearance.owns()
+              && (clearance.mayAdd() || isNamed(FolderShares.of(view, id).getWritersList()));
+      link =
+          Grants.inherit(
+              link, ownerMatters ? linkTo(id, names) : Link.newBuilder().setFolder(id).build());
+      clearance = into(clearance, link);
+      byFolder.put(id, clearance);
+    }
+    return clearance;
+  }
+
+  /** A folder doesn't know its name. One that isn't found has no owner, which gives nobody more. */
+  private Link linkTo(long id, List<String> likelyNames) {
+    FolderRecord folder = FolderTotals.read(view, id);
+    List<String> names =
+        folder.getParent() == Trash.FOLDER ? List.of(Trash.name(folder.getRemoval())) : likelyNames;
+    for (String name : names) {
+      Link link = tree.storedChild(folder.getParent(), name);
+      if (link != null && link.getFolder() == id) {
+        return link;
+      }
+    }
+    try (Children siblings = tree.children(folder.getParent(), Tree.FIRST_NAME)) {
+      Children.Child next = siblings.next();
+      for (int seen = 0;
+          next != null && seen < MOST_SIBLINGS_SEARCHED;
+          seen++, next = siblings.next()) {
+        if (next.link.isFolder && next.link.parse().getFolder() == id) {
+          return next.link.parse();
+        }
+      }
+    }
+    return Link.newBuilder().setFolder(id).build();
+  }
+
+  private Clearance atRoot() {
+    if (everywhere != null) {
+      return everywhere;
+    }
+    Clearance shared = plus(Clearance.NONE, FolderShares.of(view, Tree.ROOT));
+    return new Clearance(shared.read(), shared.write(), false, true);
+  }
+
+  /** What she made in another's folder is hers only for as long as she may write there. */
+  Clearance into(Clearance folder, Link entry) {
+    if (everywhere != null || folder.owns()) {
+      return folder;
+    }
+    boolean mayGrow = entry.hasFolder() && !(folder.read() && folder.write());
+    Clearance shared =
+        plus(
+            folder,
+            mayGrow ? FolderShares.of(view, entry.getFolder()) : Shares.getDefaultInstance());
+    boolean hers = !who.isEmpty() && entry.getOwner().equals(who);
+    return hers && (folder.isRoot() || shared.write()) ? Clearance.FULL : shared;
+  }
+
+  private Clearance plus(Clearance above, Shares shares) {
+    return new Clearance(
+        above.read() || isNamed(shares.getReadersList()),
+        above.write() || isNamed(shares.getWritersList()),
+        false,
+        false);
+  }
+
+  boolean isNamed(List<String> names) {
+    for (String name : names) {
+      if (covering.computeIfAbsent(name, _ -> Members.covers(view, name, who))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The same whether or not anything is at the path. */
+  RoostException denied(String deed, FilePath path) {
+    return new RoostException(
+        ErrorCode.DENIED,
+        "Cannot %s %s: you are %s, and lack that right. Nothing was changed. The folder's owner or an admin can give it with `roost share`"
+            .formatted(deed, path, who));
+  }
+}

@@ -1,0 +1,131 @@
+package roost.meta.node;
+
+import roost.consensus.ReplicatedLog;
+import roost.consensus.View;
+import roost.meta.access.Members;
+import roost.meta.access.Withdrawals;
+import roost.meta.jobs.JobRecords;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.FolderShares;
+import roost.meta.namespace.Rights;
+import roost.meta.namespace.Sight;
+import roost.wire.RoostException;
+import roost.wire.access.Caller;
+import roost.wire.access.Role;
+import roost.wire.methods.AccessMethods;
+import roost.wire.methods.MetaMethods;
+import roost.wire.methods.SchedulerMethods;
+import roost.wire.methods.WatchMethods;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobList;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.PathRights;
+import roost.wire.proto.People;
+import roost.wire.proto.RightsRequest;
+import roost.wire.proto.Timeline;
+import roost.wire.proto.TimelineRequest;
+import roost.wire.rpc.RpcServer;
+
+/** Tells of rights, and keeps what jobs read, write and log from other analysts. */
+record AccessService(ReplicatedLog log) {
+  void serveOn(RpcServer server) {
+    server.handleWithCaller(AccessMethods.RIGHTS, this::rights);
+    server.handle(AccessMethods.PEOPLE, _ -> people());
+    server.screen(SchedulerMethods.LIST_JOBS, (_, jobs, caller) -> screen(jobs, caller));
+    server.screen(SchedulerMethods.JOB_REPORTS, (_, jobs, caller) -> screen(jobs, caller));
+    server.screen(SchedulerMethods.JOB_STATUS, (_, job, caller) -> requireVisible(job, caller));
+
+    server.screen(WatchMethods.TIMELINE, this::screenTimeline);
+    server.screen(
+        MetaMethods.MUTATE,
+        (_, reply, caller) ->
+            reply.hasJob()
+                ? reply.toBuilder().setJob(screen(reply.getJob(), caller)).build()
+                : reply);
+  }
+
+  private PathRights rights(RightsRequest request, Caller caller) throws RoostException {
+    FilePath path = FilePath.parse(request.getPath());
+    try (View.Snapshot snapshot = log.readLatest()) {
+      Rights rights = Rights.of(snapshot, caller.owner());
+      var _ = new Sight(snapshot, rights).get(path);
+      return FolderShares.describe(snapshot, rights, path);
+    }
+  }
+
+  private People people() throws RoostException {
+    try (View.Snapshot snapshot = log.readLatest()) {
+      return People.newBuilder()
+          .addAllGroups(Members.groups(snapshot))
+          .addAllWithdrawn(Withdrawals.read(snapshot).getWithdrawnList())
+          .build();
+    }
+  }
+
+  /** A job's log may show anything that its owner can read. */
+  private boolean sees(JobRecord job, Caller caller) throws RoostException {
+    return job.getOwner().equals(caller.owner()) || readsEverything(caller);
+  }
+
+  private boolean readsEverything(Caller caller) throws RoostException {
+    try (View.Snapshot snapshot = log.readLocal()) {
+      return Rights.of(snapshot, caller.owner()).readsEverything();
+    }
+  }
+
+  private JobRecord requireVisible(JobRecord job, Caller caller) throws RoostException {
+    if (!sees(job, caller)) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "Job %d belongs to %s, and you are %s. Ask the owner or an admin"
+              .formatted(job.getId(), job.getOwner(), caller.owner()));
+    }
+    // A kept shuffle's boundaries are keys of whoever's scan began it.
+    return caller.role().covers(Role.ADMIN) ? job : job.toBuilder().clearBoundaries().build();
+  }
+
+  private JobList screen(JobList jobs, Caller caller) throws RoostException {
+    JobList.Builder screened = jobs.toBuilder().clearJobs();
+    for (JobRecord job : jobs.getJobsList()) {
+      screened.addJobs(screen(job, caller));
+    }
+    return screened.build();
+  }
+
+  /** Of another's job, an analyst sees who has the cluster's slots, and for how long. */
+  private JobRecord screen(JobRecord job, Caller caller) throws RoostException {
+    if (sees(job, caller)) {
+      return requireVisible(job, caller);
+    }
+    JobReport report = job.getReport();
+    return JobRecord.newBuilder()
+        .setId(job.getId())
+        .setOwner(job.getOwner())
+        .setState(job.getState())
+        .setSubmittedMillis(job.getSubmittedMillis())
+        .setEndedMillis(job.getEndedMillis())
+        .setSpec(JobSpec.newBuilder().setName("private"))
+        .setReport(
+            JobReport.newBuilder()
+                .setMaps(report.getMaps())
+                .setMapsDone(report.getMapsDone())
+                .setReduces(report.getReduces())
+                .setReducesDone(report.getReducesDone())
+                .setMapShare(report.getMapShare())
+                .setReduceShare(report.getReduceShare())
+                .setAttemptsRunning(report.getAttemptsRunning()))
+        .build();
+  }
+
+  private Timeline screenTimeline(TimelineRequest request, Timeline timeline, Caller caller)
+      throws RoostException {
+    if (!readsEverything(caller)) {
+      try (View.Snapshot snapshot = log.readLocal()) {
+        var _ = requireVisible(new JobRecords(snapshot).get(request.getJob()), caller);
+      }
+    }
+    return timeline;
+  }
+}

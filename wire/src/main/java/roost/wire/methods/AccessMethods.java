@@ -1,0 +1,19 @@
+package roost.wire.methods;
+
+import roost.wire.access.Role;
+import roost.wire.proto.Empty;
+import roost.wire.proto.PathRights;
+import roost.wire.proto.People;
+import roost.wire.proto.RightsRequest;
+import roost.wire.rpc.Method;
+
+/** What any metadata node serves about rights. Ids 140 to 149. */
+public final class AccessMethods {
+  public static final Method<RightsRequest, PathRights> RIGHTS =
+      new Method<>(140, Role.ANALYST, RightsRequest::parser, PathRights::parser);
+
+  public static final Method<Empty, People> PEOPLE =
+      new Method<>(141, Role.ANALYST, Empty::parser, People::parser);
+
+  private AccessMethods() {}
+}
