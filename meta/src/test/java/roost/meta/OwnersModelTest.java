@@ -1,7 +1,5 @@
 package roost.meta;
 
-import org.junit.jupiter.params.provider.Arguments;
-import roost.meta.namespace.Rights;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.TestLog.by;
@@ -24,9 +22,11 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderTotals;
+import roost.meta.namespace.Rights;
 import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
 import roost.meta.tables.Table;
@@ -64,14 +64,18 @@ class OwnersModelTest {
 
   OwnersModelTest() throws IOException {}
 
-  static Stream<Arguments> seeds() { return LongStream.range(0, 120).mapToObj(seed -> Arguments.of(seed / 2, 4 + (int) seed % 2)); }
+  static Stream<Arguments> seeds() {
+    return LongStream.range(0, 120).mapToObj(seed -> Arguments.of(seed / 2, 4 + (int) seed % 2));
+  }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void agreesWithTheModel(long seed, int format) throws IOException {
     random.setSeed(seed);
-log.format = format;
-if (format >= Rights.SINCE_FORMAT) { log.openToEveryone(); }
+    log.format = format;
+    if (format >= Rights.SINCE_FORMAT) {
+      log.openToEveryone();
+    }
     for (int i = 0; i < 25; i++) {
       create(path());
     }
@@ -147,10 +151,10 @@ if (format >= Rights.SINCE_FORMAT) { log.openToEveryone(); }
     assertThat(log.trash(from)).contains(part);
     String to = random.nextBoolean() ? from : path();
     if (log.format >= Rights.SINCE_FORMAT && !mayChange(bin.items, from)) {
-// It may have come from a folder of hers, which this model does not follow. RightsTest does.
-return;
-}
-if (random.nextInt(3) == 0) {
+      // It may have come from a folder of hers, which this model does not follow. RightsTest does.
+      return;
+    }
+    if (random.nextInt(3) == 0) {
       if (send(purge(part), mayChange(bin.items, from) && mayPurge(bin.items, from))) {
         cut(bin.items, from);
       }
@@ -211,17 +215,26 @@ if (random.nextInt(3) == 0) {
   private boolean mayChange(NavigableMap<String, Item> items, String path) {
     Item top = items.get(path);
     return top != null
-        && (who.equals("admin") || (log.format >= Rights.SINCE_FORMAT && ownsItOrAbove(items, path))
+        && (who.equals("admin")
+            || (log.format >= Rights.SINCE_FORMAT && ownsItOrAbove(items, path))
             || ((top.file != null || FolderTotals.areComplete(log.store))
                 && subtree(items, path).values().stream()
                     .allMatch(item -> item.owner.isEmpty() || item.owner.equals(who))));
   }
 
   private boolean ownsItOrAbove(Map<String, Item> items, String path) {
-return items.entrySet().stream().anyMatch(above -> (path + "/").startsWith(above.getKey() + "/") && above.getValue().owner.equals(who));
-}
+    return items.entrySet().stream()
+        .anyMatch(
+            above ->
+                (path + "/").startsWith(above.getKey() + "/")
+                    && above.getValue().owner.equals(who));
+  }
 
-private boolean mayPurge(NavigableMap<String, Item> items, String path) { return who.equals("admin") || ((subtree(items, path).firstEntry().getValue().file != null || FolderTotals.areComplete(log.store)) && subtree(items, path).values().stream().noneMatch(item -> item.owner.isEmpty()));
+  private boolean mayPurge(NavigableMap<String, Item> items, String path) {
+    return who.equals("admin")
+        || ((subtree(items, path).firstEntry().getValue().file != null
+                || FolderTotals.areComplete(log.store))
+            && subtree(items, path).values().stream().noneMatch(item -> item.owner.isEmpty()));
   }
 
   private boolean send(Command.Builder builder, boolean allowed) {

@@ -43,8 +43,11 @@ class OwnersTest {
         "it belongs to ann, and you are bob",
         () -> log.run(by("bob", toTrash("/results/ann"))));
     log.put("/old/unowned");
-log.run(by("bob", createFiles(log.file("/old/deep/bob", 1))));
-assertRefused(DENIED, "holds files or folders of bob (2)", () -> log.run(by("ann", move("/old", "/mine"))));
+    log.run(by("bob", createFiles(log.file("/old/deep/bob", 1))));
+    assertRefused(
+        DENIED,
+        "holds files or folders of bob (2)",
+        () -> log.run(by("ann", move("/old", "/mine"))));
     assertRefused(
         INVALID, "cannot be an owner", () -> log.run(by("admin", chown("Ann B", "/results"))));
     assertRefused(INVALID, "root folder", () -> log.run(by("admin", chown("ann", "/"))));

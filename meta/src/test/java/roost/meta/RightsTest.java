@@ -1,28 +1,5 @@
 package roost.meta;
 
-import java.util.ArrayList;
-import roost.wire.proto.ChangeGroup;
-import roost.wire.proto.EndJob;
-import roost.meta.namespace.FilePath;
-import java.io.IOException;
-import roost.wire.proto.JobRecord;
-import roost.meta.jobs.JobRecords;
-import roost.wire.proto.JobSpec;
-import roost.wire.proto.JobState;
-import java.util.List;
-import roost.wire.proto.NamedFile;
-import roost.wire.proto.RemovedPart;
-import roost.wire.proto.RemovedRequest;
-import roost.meta.namespace.Rights;
-import roost.wire.RoostException;
-import roost.meta.namespace.Sight;
-import java.util.stream.Stream;
-import roost.wire.proto.SubmitJob;
-import roost.meta.tables.Table;
-import org.junit.jupiter.api.Test;
-import roost.meta.namespace.TrashListing;
-import java.util.function.UnaryOperator;
-import roost.wire.proto.Withdraw;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.Refusals.assertRefused;
 import static roost.meta.TestLog.by;
@@ -37,7 +14,31 @@ import static roost.meta.TestLog.toTrash;
 import static roost.wire.proto.ErrorCode.DENIED;
 import static roost.wire.proto.ErrorCode.INVALID;
 import static roost.wire.proto.ErrorCode.NOT_FOUND;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import roost.meta.jobs.JobRecords;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Rights;
+import roost.meta.namespace.Sight;
+import roost.meta.namespace.TrashListing;
+import roost.meta.tables.Table;
+import roost.wire.RoostException;
+import roost.wire.proto.ChangeGroup;
 import roost.wire.proto.Command;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.RemovedPart;
+import roost.wire.proto.RemovedRequest;
+import roost.wire.proto.SubmitJob;
+import roost.wire.proto.Withdraw;
 
 /** Shares, groups and withdrawals, in the replicated state. */
 class RightsTest {
@@ -52,9 +53,19 @@ class RightsTest {
   @Test
   void aRefusalIsTheSameWhetherOrNotSomethingIsThere() {
     for (String path : List.of("/ann/cohort", "/ann/cohort/a", "/ann/none", "/ann/cohort/a/b")) {
-      for (Command.Builder command : List.of(createFiles(log.file(path, 1)), makeFolder(path), toTrash(path), purge(path),
-          move(path, "/bob/x"), move("/bob/c", path), share(path, it -> it.addRead("bob")), job(path, ""), job("/bob", path))) {
-        assertRefused(DENIED, path + ": you are bob, and lack that right", () -> log.run(by("bob", command)));
+      for (Command.Builder command :
+          List.of(
+              createFiles(log.file(path, 1)),
+              makeFolder(path),
+              toTrash(path),
+              purge(path),
+              move(path, "/bob/x"),
+              move("/bob/c", path),
+              share(path, it -> it.addRead("bob")),
+              job(path, ""),
+              job("/bob", path))) {
+        assertRefused(
+            DENIED, path + ": you are bob, and lack that right", () -> log.run(by("bob", command)));
       }
       assertRefused(DENIED, "lack that right", () -> seenBy("bob", path));
     }
@@ -68,11 +79,15 @@ class RightsTest {
     log.run(by("ann", share("/ann/cohort", it -> it.addRead("@lab"))));
     put("ann", "/ann/cohort/later/d");
 
-    assertThat(seenBy("bob", "/ann")).containsExactly("/ann/cohort", "/ann/cohort/a", "/ann/cohort/later", "/ann/cohort/later/d");
+    assertThat(seenBy("bob", "/ann"))
+        .containsExactly(
+            "/ann/cohort", "/ann/cohort/a", "/ann/cohort/later", "/ann/cohort/later/d");
     assertRefused(DENIED, "write to", () -> put("bob", "/ann/cohort/stray"));
     assertRefused(DENIED, "read /ann:", () -> log.run(by("bob", job("/ann", ""))));
     log.run(by("ann", move("/ann/cohort", "/ann/private/moved")));
-    assertThat(seenBy("bob", "/ann/private")).contains("/ann/private/moved/a").doesNotContain("/ann/private/b");
+    assertThat(seenBy("bob", "/ann/private"))
+        .contains("/ann/private/moved/a")
+        .doesNotContain("/ann/private/b");
     group(it -> it.addRemove("bob"));
     assertThat(seenBy("bob", "/")).containsExactly("/bob", "/bob/c");
   }
@@ -82,9 +97,12 @@ class RightsTest {
     log.run(by("ann", share("/ann/cohort", it -> it.addWrite("bob"))));
     put("bob", "/ann/cohort/bobs/d");
     log.run(by("bob", share("/ann/cohort/bobs", it -> it.addWrite("bob"))));
-    assertThat(seenBy("bob", "/ann/cohort")).containsExactly("/ann/cohort/bobs", "/ann/cohort/bobs/d");
-    assertRefused(DENIED, "lack that right", () -> log.run(by("bob", move("/ann/cohort/a", "/bob/a"))));
-    assertRefused(DENIED, "bob", () -> log.run(by("bob", share("/ann/cohort", it -> it.addRead("bob")))));
+    assertThat(seenBy("bob", "/ann/cohort"))
+        .containsExactly("/ann/cohort/bobs", "/ann/cohort/bobs/d");
+    assertRefused(
+        DENIED, "lack that right", () -> log.run(by("bob", move("/ann/cohort/a", "/bob/a"))));
+    assertRefused(
+        DENIED, "bob", () -> log.run(by("bob", share("/ann/cohort", it -> it.addRead("bob")))));
 
     log.run(by("ann", share("/ann", it -> it.addRevoke("bob"))));
     assertRefused(DENIED, "lack that right", () -> put("bob", "/ann/cohort/bobs/e"));
@@ -94,9 +112,18 @@ class RightsTest {
   @Test
   void whatIsInheritedIsNotRevokedFurtherDown() throws IOException {
     log.run(by("ann", share("/ann", it -> it.addRead("bob"))));
-    assertRefused(INVALID, "from the share of /ann.", () -> log.run(by("ann", share("/ann/private", it -> it.addRevoke("bob")))));
-    assertRefused(INVALID, "only folders", () -> log.run(by("ann", share("/ann/private/b", it -> it.addRead("bob")))));
-    assertRefused(INVALID, "not an analyst's name", () -> log.run(by("ann", share("/ann", it -> it.addRead("Bob B")))));
+    assertRefused(
+        INVALID,
+        "from the share of /ann.",
+        () -> log.run(by("ann", share("/ann/private", it -> it.addRevoke("bob")))));
+    assertRefused(
+        INVALID,
+        "only folders",
+        () -> log.run(by("ann", share("/ann/private/b", it -> it.addRead("bob")))));
+    assertRefused(
+        INVALID,
+        "not an analyst's name",
+        () -> log.run(by("ann", share("/ann", it -> it.addRead("Bob B")))));
   }
 
   @Test
@@ -122,10 +149,14 @@ class RightsTest {
     assertThat(trashOf("bob")).isEmpty();
     assertThat(trashOf("ann")).containsExactly("/ann/private/b", "/ann");
     for (RemovedPart part : log.trash("/")) {
-      assertRefused(DENIED, "not shared with bob", () -> log.run(by("bob", restore(part, "/bob/x"))));
+      assertRefused(
+          DENIED, "not shared with bob", () -> log.run(by("bob", restore(part, "/bob/x"))));
       assertRefused(DENIED, "not shared with bob", () -> log.run(by("bob", purge(part))));
     }
-    assertRefused(DENIED, "lack that right", () -> log.run(by("ann", restore(log.trash("/").getFirst(), "/ann/b"))));
+    assertRefused(
+        DENIED,
+        "lack that right",
+        () -> log.run(by("ann", restore(log.trash("/").getFirst(), "/ann/b"))));
   }
 
   @Test
@@ -148,7 +179,9 @@ class RightsTest {
     log.run(by("ann", share("/ann", it -> it.addRevoke("bob"))));
     assertThat(log.jobChanges.getLast().getId()).isEqualTo(reading);
     assertThat(log.jobChanges.getLast().getReport().getErrorCode()).isEqualTo(DENIED);
-    assertThat(new JobRecords(log.store).running()).extracting(JobRecord::getId).containsExactly(own);
+    assertThat(new JobRecords(log.store).running())
+        .extracting(JobRecord::getId)
+        .containsExactly(own);
 
     log.run(by("admin", Command.newBuilder().setWithdraw(Withdraw.newBuilder().setAnalyst("bob"))));
     log.failOver();
@@ -161,9 +194,11 @@ class RightsTest {
   void anOutputDoesNotLandInAFolderThatAnotherHasMadeMeanwhile() throws IOException {
     long job = log.run(by("bob", job("/bob", "/later/out"))).getJob().getId();
     put("ann", "/later/mine");
-    EndJob.Builder end = EndJob.newBuilder().setJob(job).setEpoch(log.term).setState(JobState.SUCCEEDED);
+    EndJob.Builder end =
+        EndJob.newBuilder().setJob(job).setEpoch(log.term).setState(JobState.SUCCEEDED);
 
-    assertThat(log.run(Command.newBuilder().setEndJob(end)).getJob().getState()).isEqualTo(JobState.FAILED);
+    assertThat(log.run(Command.newBuilder().setEndJob(end)).getJob().getState())
+        .isEqualTo(JobState.FAILED);
     assertThat(seenBy("ann", "/later")).containsExactly("/later/mine");
   }
 
@@ -181,25 +216,40 @@ class RightsTest {
   }
 
   private void put(String who, String... paths) throws RoostException {
-    log.run(by(who, createFiles(Stream.of(paths).map(path -> log.file(path, 1)).toArray(NamedFile[]::new))));
+    log.run(
+        by(
+            who,
+            createFiles(
+                Stream.of(paths).map(path -> log.file(path, 1)).toArray(NamedFile[]::new))));
   }
 
   private void group(UnaryOperator<ChangeGroup.Builder> change) throws RoostException {
-    log.run(by("admin", Command.newBuilder().setChangeGroup(change.apply(ChangeGroup.newBuilder().setName("lab")))));
+    log.run(
+        by(
+            "admin",
+            Command.newBuilder()
+                .setChangeGroup(change.apply(ChangeGroup.newBuilder().setName("lab")))));
   }
 
   private static Command.Builder job(String input, String output) {
-    return Command.newBuilder().setSubmitJob(SubmitJob.newBuilder().setSpec(JobSpec.newBuilder().setInput(input).setOutput(output)));
+    return Command.newBuilder()
+        .setSubmitJob(
+            SubmitJob.newBuilder().setSpec(JobSpec.newBuilder().setInput(input).setOutput(output)));
   }
 
   private List<String> seenBy(String who, String path) throws IOException {
     List<String> seen = new ArrayList<>();
-    new Sight(log.store, Rights.of(log.store, who)).walk(FilePath.parse(path), true, (below, _, _) -> seen.add(below));
+    new Sight(log.store, Rights.of(log.store, who))
+        .walk(FilePath.parse(path), true, (below, _, _) -> seen.add(below));
     return seen;
   }
 
   private List<String> trashOf(String who) throws RoostException {
-    return TrashListing.page(log.store, RemovedRequest.newBuilder().setPath("/").build(), Rights.of(log.store, who))
-        .getRemovedList().stream().map(removed -> removed.getPart().getPath()).toList();
+    return TrashListing.page(
+            log.store, RemovedRequest.newBuilder().setPath("/").build(), Rights.of(log.store, who))
+        .getRemovedList()
+        .stream()
+        .map(removed -> removed.getPart().getPath())
+        .toList();
   }
 }

@@ -1,7 +1,5 @@
 package roost.meta;
 
-import roost.wire.proto.Share;
-import java.util.function.UnaryOperator;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.UnaryOperator;
 import roost.consensus.MemoryStore;
 import roost.consensus.View;
 import roost.meta.blocks.Catalog;
@@ -49,6 +48,7 @@ import roost.wire.proto.RemovedRequest;
 import roost.wire.proto.Reply;
 import roost.wire.proto.Restore;
 import roost.wire.proto.Sender;
+import roost.wire.proto.Share;
 import roost.wire.proto.SubmitJob;
 import roost.wire.proto.Upkeep;
 import roost.wire.proto.WorkerInfo;
@@ -180,16 +180,16 @@ final class TestLog {
   }
 
   static Command.Builder share(String path, UnaryOperator<Share.Builder> change) {
-return Command.newBuilder().setShare(change.apply(Share.newBuilder().setPath(path)));
-}
+    return Command.newBuilder().setShare(change.apply(Share.newBuilder().setPath(path)));
+  }
 
-/** As in a cluster that was upgraded. */
-TestLog openToEveryone() throws RoostException {
-run(by("admin", share("/", root -> root.addRead("@everyone").addWrite("@everyone"))));
-return this;
-}
+  /** As in a cluster that was upgraded. */
+  TestLog openToEveryone() throws RoostException {
+    run(by("admin", share("/", root -> root.addRead("@everyone").addWrite("@everyone"))));
+    return this;
+  }
 
-void countAll() {
+  void countAll() {
     upkeep(Upkeep.newBuilder().setCount(Integer.MAX_VALUE));
   }
 

@@ -1,5 +1,6 @@
 package roost.meta.namespace;
 
+import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -28,7 +29,7 @@ public final class Sight {
   }
 
   /** A folder that she may not read, and where its listing goes on. */
-  private record Level(FilePath path, Rights.Step folder, byte[] from) {}
+  private record Level(FilePath path, Rights.Step folder, ByteString from) {}
 
   private final View view;
   private final Tree tree;
@@ -62,7 +63,7 @@ public final class Sight {
     if (top.clearance().read()) {
       tree.walk(path, recursive, (below, link) -> visitor.visit(below, link, top));
     } else {
-      pick(new Level(path, top, Tree.FIRST_NAME), recursive, Long.MAX_VALUE, visitor);
+      pick(new Level(path, top, ByteString.EMPTY), recursive, Long.MAX_VALUE, visitor);
     }
   }
 
@@ -72,7 +73,7 @@ public final class Sight {
     if (top.clearance().read()) {
       tree.page(folder, from, most, (below, link) -> visitor.visit(below, link, top));
     } else {
-      pick(new Level(folder, top, from.getBytes(UTF_8)), false, most, visitor);
+      pick(new Level(folder, top, ByteString.copyFromUtf8(from)), false, most, visitor);
     }
   }
 
@@ -98,15 +99,15 @@ public final class Sight {
   private @Nullable Level firstVisible(Level level, Deque<Level> levels) {
     Link folder = level.folder.link();
     Clearance inFolder = level.folder.clearance();
-    try (Children children = tree.children(folder.getFolder(), level.from)) {
+    try (Children children = tree.children(folder.getFolder(), level.from.toByteArray())) {
       for (Children.Child child = children.next(); child != null; child = children.next()) {
         Link link = Grants.inherit(folder, child.link.parse());
         Rights.Step step =
             new Rights.Step(link, rights.into(inFolder, link), folder.getFolder(), inFolder);
         if (step.clearance().read() || leadsToAShare(step)) {
-          levels.push(new Level(level.path, level.folder, Children.after(child.name)));
+          levels.push(new Level(level.path, level.folder, ByteString.copyFrom(Children.after(child.name))));
           return new Level(
-              level.path.plus(List.of(new String(child.name, UTF_8))), step, Tree.FIRST_NAME);
+              level.path.plus(List.of(new String(child.name, UTF_8))), step, ByteString.EMPTY);
         }
       }
     }

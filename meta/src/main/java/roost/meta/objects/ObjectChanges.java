@@ -1,13 +1,13 @@
 package roost.meta.objects;
 
-import roost.meta.namespace.FolderShares;
-import roost.meta.namespace.Rights;
 import roost.consensus.Transaction;
 import roost.meta.blocks.Blocks;
 import roost.meta.jobs.Pins;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Namespace;
+import roost.meta.namespace.Rights;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
 import roost.wire.RoostException;
@@ -38,8 +38,10 @@ public final class ObjectChanges {
 
   public void apply(ChangeObject change, Reply.Builder reply) throws RoostException {
     FilePath path = FilePath.parseNew(change.getPath());
-    if (!change.hasAbortUpload()) { Rights.of(store, actor).requireWritable(path); }
-switch (change.getKindCase()) {
+    if (!change.hasAbortUpload()) {
+      Rights.of(store, actor).requireWritable(path);
+    }
+    switch (change.getKindCase()) {
       case MARK_FOLDER -> names.markFolder(path);
       case UNMARK_FOLDER -> unmark(path);
       case DELETE_FILE -> {
@@ -82,7 +84,8 @@ switch (change.getKindCase()) {
 
   private boolean goesWithItsLastEntry(FilePath folder) throws RoostException {
     Link link = names.get(folder);
-    if (link.getKind() != FolderKind.IMPLIED || FolderShares.isShared(store, link.getFolder())
+    if (link.getKind() != FolderKind.IMPLIED
+        || FolderShares.isShared(store, link.getFolder())
         || Tree.current(store).countUpTo(2, link.getFolder()) > 1) {
       return false;
     }
