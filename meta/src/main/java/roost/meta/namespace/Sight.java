@@ -1,8 +1,8 @@
 package roost.meta.namespace;
 
-import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -105,7 +105,8 @@ public final class Sight {
         Rights.Step step =
             new Rights.Step(link, rights.into(inFolder, link), folder.getFolder(), inFolder);
         if (step.clearance().read() || leadsToAShare(step)) {
-          levels.push(new Level(level.path, level.folder, ByteString.copyFrom(Children.after(child.name))));
+          levels.push(
+              new Level(level.path, level.folder, ByteString.copyFrom(Children.after(child.name))));
           return new Level(
               level.path.plus(List.of(new String(child.name, UTF_8))), step, ByteString.EMPTY);
         }
