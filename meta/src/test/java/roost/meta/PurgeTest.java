@@ -31,7 +31,10 @@ import roost.wire.proto.RemovedPart;
 class PurgeTest {
   private static final long FILE_BYTES = Frames.storedLength(100);
 
-  private final TestLog log = TestLog.withBlock();
+  /** Since then, a folder's owner purges others' removals from it. */
+private static final int BEFORE_RIGHTS = 4;
+
+private final TestLog log = TestLog.withBlock().openToEveryone();
 
   PurgeTest() throws IOException {}
 
@@ -153,6 +156,7 @@ class PurgeTest {
 
   @Test
   void aFolderStaysWhileARefusedRemovalCanBeFoundOnlyThroughIt() throws IOException {
+log.format = BEFORE_RIGHTS;
     log.run(by("ann", createFiles(log.file("/in/ann", 1))));
     log.run(by("bob", createFiles(log.file("/in/bob", 1))));
     discard("/in/bob");
@@ -165,6 +169,7 @@ class PurgeTest {
 
   @Test
   void aFolderStaysWhileAnothersRemovalNeedsItToFollowAMove() throws IOException {
+log.format = BEFORE_RIGHTS;
     log.run(by("ann", createFiles(log.file("/in/b7/sub/ann", 1))));
     log.run(by("bob", createFiles(log.file("/in/b7/sub/bob", 1))));
     discard("/in/b7/sub/bob");
@@ -188,6 +193,7 @@ class PurgeTest {
 
   @Test
   void anOlderEntryStillTakesTheFolderOfAnothersRemoval() throws IOException {
+log.format = BEFORE_RIGHTS;
     log.run(by("ann", createFiles(log.file("/x/ann", 1))));
     log.run(by("bob", createFiles(log.file("/x/bob", 1))));
     discard("/x/bob");

@@ -25,7 +25,7 @@ import roost.wire.proto.NamedFile;
 import roost.wire.proto.Replaces;
 
 class ReplaceTest {
-  private final TestLog log = TestLog.withBlock();
+  private final TestLog log = TestLog.withBlock().openToEveryone();
   private final Map<String, FileData> before;
 
   ReplaceTest() throws IOException {

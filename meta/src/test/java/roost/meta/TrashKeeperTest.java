@@ -31,7 +31,7 @@ class TrashKeeperTest {
   private static final long DAY = TrashKeeper.KEPT_FOR.toMillis();
   private static final Duration TIME_TO_FREE = Duration.ofMinutes(3);
 
-  private final TestLog log = TestLog.withBlock();
+  private final TestLog log = TestLog.withBlock().openToEveryone();
   private TrashKeeper keeper = new TrashKeeper();
   private long inOfficeMillis;
   private long recovery;

@@ -1,5 +1,6 @@
 package roost.meta.jobs;
 
+import roost.wire.Runs;
 import java.util.ArrayList;
 import java.util.List;
 import roost.consensus.View;
@@ -34,9 +35,8 @@ public final class JobRights {
     if (actor.format() < Rights.SINCE_FORMAT || end.getState() != JobState.SUCCEEDED) {
       return end;
     }
-    JobRecord job = new JobRecords(view).get(end.getJob());
-    try {
-      requireOutput(Rights.of(view, job.getOwner()), job.getSpec());
+    JobRecord job = new JobRecords(view).get(Runs.jobOf(end.getJob()));
+try { if (!job.getOwner().isEmpty()) { requireOutput(Rights.of(view, job.getOwner()), job.getSpec()); }
       return end;
     } catch (RoostException refusal) {
       return failure(end.toBuilder(), refusal);
@@ -51,7 +51,7 @@ public final class JobRights {
         requireInputs(pinned(view, job.getId(), job.getOwner()), job.getSpec());
         requireOutput(Rights.of(view, job.getOwner()), job.getSpec());
       } catch (RoostException refusal) {
-        EndJob.Builder end = EndJob.newBuilder().setJob(job.getId()).setEpoch(epoch);
+        EndJob.Builder end = EndJob.newBuilder().setJob(Runs.currentId(job)).setEpoch(epoch);
         ends.add(failure(end.setReport(job.getProgress().getReport()), refusal));
       }
     }
@@ -64,7 +64,7 @@ public final class JobRights {
   }
 
   private static void requireInputs(Rights rights, JobSpec spec) throws RoostException {
-    for (List<String> paths : List.of(JobInputs.of(spec), spec.getReferencesList())) {
+    for (List<String> paths : List.of(JobInputs.of(spec), spec.getReferencesList(), spec.getPinnedList())) {
       for (String path : paths) {
         rights.requireReadable(FilePath.parse(path));
       }
