@@ -32,9 +32,9 @@ class PurgeTest {
   private static final long FILE_BYTES = Frames.storedLength(100);
 
   /** Since then, a folder's owner purges others' removals from it. */
-private static final int BEFORE_RIGHTS = 4;
+  private static final int BEFORE_RIGHTS = 4;
 
-private final TestLog log = TestLog.withBlock().openToEveryone();
+  private final TestLog log = TestLog.withBlock().openToEveryone();
 
   PurgeTest() throws IOException {}
 
@@ -156,7 +156,7 @@ private final TestLog log = TestLog.withBlock().openToEveryone();
 
   @Test
   void aFolderStaysWhileARefusedRemovalCanBeFoundOnlyThroughIt() throws IOException {
-log.format = BEFORE_RIGHTS;
+    log.format = BEFORE_RIGHTS;
     log.run(by("ann", createFiles(log.file("/in/ann", 1))));
     log.run(by("bob", createFiles(log.file("/in/bob", 1))));
     discard("/in/bob");
@@ -169,7 +169,7 @@ log.format = BEFORE_RIGHTS;
 
   @Test
   void aFolderStaysWhileAnothersRemovalNeedsItToFollowAMove() throws IOException {
-log.format = BEFORE_RIGHTS;
+    log.format = BEFORE_RIGHTS;
     log.run(by("ann", createFiles(log.file("/in/b7/sub/ann", 1))));
     log.run(by("bob", createFiles(log.file("/in/b7/sub/bob", 1))));
     discard("/in/b7/sub/bob");
@@ -193,7 +193,7 @@ log.format = BEFORE_RIGHTS;
 
   @Test
   void anOlderEntryStillTakesTheFolderOfAnothersRemoval() throws IOException {
-log.format = BEFORE_RIGHTS;
+    log.format = BEFORE_RIGHTS;
     log.run(by("ann", createFiles(log.file("/x/ann", 1))));
     log.run(by("bob", createFiles(log.file("/x/bob", 1))));
     discard("/x/bob");

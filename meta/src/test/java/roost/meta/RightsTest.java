@@ -170,7 +170,8 @@ class RightsTest {
     assertRefused(DENIED, "lack that right", () -> put("ann", "/home/x/again"));
   }
 
-  @Test void aJobFailsWhenItsOwnerLosesARight() throws IOException {
+  @Test
+  void aJobFailsWhenItsOwnerLosesARight() throws IOException {
     log.run(by("ann", share("/ann/cohort", it -> it.addRead("bob"))));
     long reading = log.run(by("bob", job("/ann/cohort", "/bob/out"))).getJob().getId();
     long own = log.run(by("bob", job("/bob", "/bob/other"))).getJob().getId();

@@ -22,7 +22,7 @@ class DailyUseTest {
   static void start() {
     cluster = TestCluster.start(scratch, "--racks=1", "--workers-per-rack=3");
     cluster.ok("share", "/", "--read=@everyone", "--write=@everyone");
-for (String name : List.of("ann", "bob")) {
+    for (String name : List.of("ann", "bob")) {
       cluster.ok("credential", name, scratch.resolve(name + ".conf"));
     }
   }

@@ -87,7 +87,8 @@ class SecurityTest {
     Path nodeFile = cluster.nodeFile();
     Files.writeString(nodeFile, Files.readString(nodeFile).replace("withdrawn=", "withdrawn=gone"));
     cluster.start();
-assertThat(as("admin", "share", "/", "--read=@everyone", "--write=@everyone").exitCode()).isZero();
+    assertThat(as("admin", "share", "/", "--read=@everyone", "--write=@everyone").exitCode())
+        .isZero();
     Path text = Files.writeString(scratch.resolve("text"), TEXT);
     assertThat(as("ann", "put", text, "/kept/text").exitCode()).isZero();
   }
@@ -165,7 +166,15 @@ assertThat(as("admin", "share", "/", "--read=@everyone", "--write=@everyone").ex
   @Test
   void anAnalystSmugglesNothingIntoTheLog() throws IOException {
     Set<String> allowed =
-        Set.of("create_files", "change_object", "remove", "purge", "restore", "move", "share", "submit_job");
+        Set.of(
+            "create_files",
+            "change_object",
+            "remove",
+            "purge",
+            "restore",
+            "move",
+            "share",
+            "submit_job");
     try (Rpc rpc = cluster.config("ann.conf").rpc()) {
       MetaClient meta = new MetaClient(rpc, cluster.metas);
       for (FieldDescriptor kind : Command.getDescriptor().getOneofs().getFirst().getFields()) {

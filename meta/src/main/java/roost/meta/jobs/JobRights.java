@@ -1,6 +1,5 @@
 package roost.meta.jobs;
 
-import roost.wire.Runs;
 import java.util.ArrayList;
 import java.util.List;
 import roost.consensus.View;
@@ -10,6 +9,7 @@ import roost.meta.namespace.Rights;
 import roost.meta.namespace.Tree;
 import roost.wire.JobInputs;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
@@ -36,7 +36,10 @@ public final class JobRights {
       return end;
     }
     JobRecord job = new JobRecords(view).get(Runs.jobOf(end.getJob()));
-try { if (!job.getOwner().isEmpty()) { requireOutput(Rights.of(view, job.getOwner()), job.getSpec()); }
+    try {
+      if (!job.getOwner().isEmpty()) {
+        requireOutput(Rights.of(view, job.getOwner()), job.getSpec());
+      }
       return end;
     } catch (RoostException refusal) {
       return failure(end.toBuilder(), refusal);
@@ -64,7 +67,8 @@ try { if (!job.getOwner().isEmpty()) { requireOutput(Rights.of(view, job.getOwne
   }
 
   private static void requireInputs(Rights rights, JobSpec spec) throws RoostException {
-    for (List<String> paths : List.of(JobInputs.of(spec), spec.getReferencesList(), spec.getPinnedList())) {
+    for (List<String> paths :
+        List.of(JobInputs.of(spec), spec.getReferencesList(), spec.getPinnedList())) {
       for (String path : paths) {
         rights.requireReadable(FilePath.parse(path));
       }
