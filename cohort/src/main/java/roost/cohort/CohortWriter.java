@@ -35,10 +35,16 @@ public final class CohortWriter {
     Files.createDirectories(dir);
   }
 
-  /** Writes the table, the recipe and, on a later night, the folders that it withdraws. */
+  /**
+   * Writes the table, the recipe, the families' genes and, on a later night, the folders that it
+   * withdraws.
+   */
   public static void writeTable(Recipe recipe, Path dir) throws IOException {
     new Phenotypes(recipe).write(dir.resolve(TABLE));
     recipe.save(dir);
+    if (recipe.genome().kind() == Kind.FAMILIES) {
+      new GeneFiles(recipe.genome()).write(dir);
+    }
     if (recipe.night() > 1) {
       List<Batch> withdrawn = recipe.batches().withdrawn();
       Files.write(dir.resolve(WITHDRAWN), withdrawn.stream().map(Batch::folder).toList());

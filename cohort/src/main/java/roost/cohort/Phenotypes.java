@@ -170,6 +170,9 @@ final class Phenotypes {
         effects[i] += calls[i] == Genome.MISSING ? 0 : (calls[i] - 2 * frequency) * size;
       }
     }
+    if (genome.kind() == Kind.FAMILIES) {
+      new GeneFiles(genome).addEffects(night, effects);
+    }
     return effects;
   }
 

@@ -55,11 +55,13 @@ final class SampleLists implements Batches {
   }
 
   /** Matches the gathered lists once on each machine. */
-  static SampleLists of(TaskContext context, Table table, String tablePath) throws IOException {
+  static SampleLists of(
+      TaskContext context, TaskContext.Builder<InputStream> gathered, Table table, String tablePath)
+      throws IOException {
     return context.shared(
         SampleLists.class,
         () -> {
-          try (InputStream in = context.gathered()) {
+          try (InputStream in = gathered.build()) {
             return new SampleLists(new ByteReader().open(in.readAllBytes(), 0), table, tablePath);
           }
         });
@@ -181,6 +183,12 @@ final class SampleLists implements Batches {
   /** Those of them that --keep and --remove leave. The lists have no others. */
   BitSet genotyped() {
     return genotyped;
+  }
+
+  int genotypedAmong(BitSet rows) {
+    BitSet both = (BitSet) rows.clone();
+    both.and(genotyped);
+    return both.cardinality();
   }
 
   /** How many distinct samples of the files the table lacks. */

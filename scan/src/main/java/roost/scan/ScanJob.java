@@ -34,8 +34,14 @@ public final class ScanJob implements Job {
 
   @Override
   public List<Stage> stages(List<String> args) {
-    List<Stage> stages = new ArrayList<>(ScanPredictions.stagesBefore(ScanOptions.fromArgs(args)));
-    stages.add(new Stage(stages.isEmpty() ? "" : "scan", define(args)).reading(Stage.Input.JOB));
+    ScanOptions options = ScanOptions.fromArgs(args);
+    List<Stage> stages = new ArrayList<>(ScanPredictions.stagesBefore(options));
+    stages.addAll(Conditioning.stagesBefore(options));
+    if (options.genes() != null) {
+      stages.addAll(GeneStages.of(options, options.genes()));
+    } else {
+      stages.add(new Stage(stages.isEmpty() ? "" : "scan", define(args)).reading(Stage.Input.JOB));
+    }
     return stages;
   }
 

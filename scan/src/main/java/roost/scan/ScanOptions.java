@@ -91,6 +91,11 @@ public record ScanOptions(
         table.with(null), decoding, RowFilters.NONE, excluded, List.of(), null, format);
   }
 
+  ScanOptions in(List<String> others) {
+    return new ScanOptions(
+        table, decoding, filters, excluded, others, extract, format, condition, genes);
+  }
+
   /** Null without --extract. */
   @Nullable ListedVariants readListedVariants(TaskContext context) throws IOException {
     return extract == null ? null : ListedVariants.of(context, extract);

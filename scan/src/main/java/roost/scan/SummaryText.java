@@ -1,7 +1,11 @@
 package roost.scan;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.util.Locale;
+import roost.api.Bytes;
+import roost.api.Finisher;
 import roost.api.TaskContext;
 
 /**
@@ -79,6 +83,14 @@ final class SummaryText {
 
   String whole() {
     return text.toString();
+  }
+
+  /** Writes the file, and returns what to print. */
+  String save(Finisher.Results results) throws IOException {
+    try (OutputStream out = results.create(SummaryFile.NAME)) {
+      Bytes.of(whole()).writeTo(out);
+    }
+    return shortened();
   }
 
   String shortened() {

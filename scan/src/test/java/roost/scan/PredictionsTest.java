@@ -91,6 +91,8 @@ class PredictionsTest extends ScanFixture {
     String text = "A /home/my runs/s_1.loco.gz\r\nB /other/s_1.loco.gz\n\nC\ts_3.loco\n";
     assertThat(PredictionList.parse("/in/list", text, name -> !name.equals("B")).files())
         .containsExactly("/in/s_1.loco.gz", "/in/s_3.loco");
+    assertThat(PredictionList.parse("/in/list", "A s.loco\nB s.loco", _ -> true).files())
+        .containsExactly("/in/s.loco", "/in/s.loco");
     assertThatThrownBy(() -> PredictionList.parse("/in/list", text, _ -> true))
         .hasMessageContaining("twice");
   }

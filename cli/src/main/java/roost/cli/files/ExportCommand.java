@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Parameters;
 import roost.cli.Connection;
 import roost.client.RoostClient;
 import roost.client.tree.LocalDraft;
+import roost.scan.export.Receiver;
 import roost.scan.export.TableExport;
 import roost.scan.export.TableExport.Tally;
 import roost.scan.results.ScanResult;
@@ -39,7 +41,8 @@ import roost.scan.results.ScanResult;
       "%nExamples:",
       "  roost export /results --pheno-name HEIGHT height.tsv.gz",
       "  tabix -S1 -s1 -b2 -e2 height.tsv.gz",
-      "  roost export /results tables"
+      "  roost export /results tables",
+      "  roost export --for metal /results --pheno-name HEIGHT height.metal.gz"
     })
 public final class ExportCommand implements Callable<Integer> {
   /** A Parquet result is read once for this many open files. */
@@ -55,8 +58,13 @@ public final class ExportCommand implements Callable<Integer> {
   String local = "";
 
   @Option(
-      names = "--ssf",
-      description = "Write GWAS-SSF's columns. Rows that it can't hold are left out, and counted.")
+      names = "--for",
+      paramLabel = "PROGRAM",
+      description =
+          "Write the columns of metal, ldsc, pheweb or ssf. Rows that it can't take are left out, and counted.")
+  @Nullable String program;
+
+  @Option(names = "--ssf", description = "The same as --for ssf: the GWAS Catalog's format.")
   boolean ssf;
 
   @Override
@@ -109,10 +117,17 @@ public final class ExportCommand implements Callable<Integer> {
       for (Path file : files) {
         streams.add(Files.newOutputStream(file, CREATE_NEW));
       }
-      return TableExport.write(result, phenotypes, ssf, streams);
+      return TableExport.write(result, phenotypes, receiver(), streams);
     } finally {
       IOUtils.close(streams.toArray(OutputStream[]::new));
     }
+  }
+
+  private @Nullable Receiver receiver() {
+    if (ssf && program != null) {
+      throw new IllegalArgumentException("Give --ssf or --for, not both");
+    }
+    return ssf ? Receiver.SSF : program == null ? null : Receiver.named(program);
   }
 
   private static void report(List<Tally> tallies, Path target) {

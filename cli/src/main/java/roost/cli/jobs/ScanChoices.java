@@ -3,6 +3,7 @@ package roost.cli.jobs;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import roost.scan.ScanOptions;
 import roost.scan.output.Format;
@@ -24,6 +25,13 @@ final class ScanChoices {
       paramLabel = "PATH",
       description = "Only the variants that this file in Roost lists, by ID or CONTIG:POS:REF:ALT.")
   @Nullable String extract;
+
+  @Option(
+      names = "--condition",
+      split = ",",
+      paramLabel = "VARIANT",
+      description = "Add these variants as covariates, by ID or CONTIG:POS:REF:ALT.")
+  List<String> condition = new ArrayList<>();
 
   @Option(
       names = "--min-mac",
@@ -64,6 +72,8 @@ final class ScanChoices {
       description = "tsv (the default), or parquet: one table for all phenotypes.")
   String format = "tsv";
 
+  @Mixin GeneChoices genes = new GeneChoices();
+
   ScanOptions with(TableOptions table, CallChoices calls, boolean plotted) {
     return new ScanOptions(
         table,
@@ -72,6 +82,8 @@ final class ScanChoices {
         calls.excluded,
         regions,
         extract,
-        Format.named(format));
+        Format.named(format),
+        condition,
+        genes.options());
   }
 }

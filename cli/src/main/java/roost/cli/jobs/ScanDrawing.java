@@ -8,6 +8,7 @@ import roost.cli.files.StoredResult;
 import roost.client.RoostClient;
 import roost.scan.ScanOptions;
 import roost.scan.plot.ScanPlots;
+import roost.scan.plot.ScanPlots.Source;
 import roost.scan.rows.RowWriter;
 
 /** Draws the plots of a finished scan into a local folder. */
@@ -38,7 +39,9 @@ final class ScanDrawing {
     ScanPlots.draw(
         StoredResult.open(
             client, points ? output + "/" + RowWriter.POINTS_FOLDER : output, List.of()),
-        points ? ScanPlots.Source.POINTS : ScanPlots.Source.ROWS,
+        options.genes() == null
+            ? (points ? Source.POINTS : Source.ROWS)
+            : (points ? Source.GENE_POINTS : Source.GENES),
         folder,
         file -> System.err.println("Drew " + file));
   }

@@ -7,11 +7,11 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 import roost.api.Bytes;
 import roost.formats.Bgzf;
 import roost.scan.results.InOrder;
+import roost.scan.results.PrintedRows;
 
 /** Converts and compresses one file's lines in batches, on several cores. */
 final class BgzfLines {
@@ -26,17 +26,14 @@ final class BgzfLines {
 
   private final OutputStream out;
   private final InOrder<Packed> packing;
-  private final Function<String, @Nullable String> convert;
+  private final UnaryOperator<List<String>> convert;
   private List<String> batch = new ArrayList<>();
   private int batchBytes;
   private long added;
 
-  /** {@code convert} runs on any thread, and gives null to leave a line out. */
+  /** {@code convert} runs on any thread, and takes whole positions. */
   BgzfLines(
-      OutputStream out,
-      InOrder<Packed> packing,
-      String header,
-      Function<String, @Nullable String> convert)
+      OutputStream out, InOrder<Packed> packing, String header, UnaryOperator<List<String>> convert)
       throws IOException {
     this.out = out;
     this.packing = packing;
@@ -45,12 +42,13 @@ final class BgzfLines {
   }
 
   void add(String line) throws IOException {
+    if (batchBytes >= BATCH_BYTES
+        && !PrintedRows.cell(line, 1).equals(PrintedRows.cell(batch.getLast(), 1))) {
+      submit(false);
+    }
     added++;
     batch.add(line);
     batchBytes += line.length() + 1;
-    if (batchBytes >= BATCH_BYTES) {
-      submit(false);
-    }
   }
 
   long added() {
@@ -71,12 +69,7 @@ final class BgzfLines {
 
   private byte[] pack(List<String> lines, boolean last) {
     StringBuilder text = new StringBuilder();
-    for (String line : lines) {
-      String converted = convert.apply(line);
-      if (converted != null) {
-        text.append(converted).append('\n');
-      }
-    }
+    convert.apply(lines).forEach(line -> text.append(line).append('\n'));
     return compress(text.toString(), last);
   }
 

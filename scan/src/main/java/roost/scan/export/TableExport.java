@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import roost.scan.results.InOrder;
 import roost.scan.results.Query;
 import roost.scan.results.ScanResult;
@@ -27,27 +28,30 @@ public final class TableExport {
   /**
    * Takes a file for each phenotype, and returns a tally for each.
    *
-   * @param ssf whether to write the rows that GWAS-SSF can hold, with its columns
+   * @param receiver null for the scan's own rows
    */
   public static List<Tally> write(
-      ScanResult result, List<String> phenotypes, boolean ssf, List<OutputStream> files)
+      ScanResult result,
+      List<String> phenotypes,
+      @Nullable Receiver receiver,
+      List<OutputStream> files)
       throws IOException {
     InOrder<BgzfLines.Packed> packing = new InOrder<>(BgzfLines.Packed::write);
     List<Table> tables = new ArrayList<>();
     for (int i = 0; i < phenotypes.size(); i++) {
       String header = result.header(phenotypes.get(i));
-      if (ssf) {
-        SsfRows rows = new SsfRows(header);
+      if (receiver != null) {
+        Conversion rows = new Conversion(receiver, header);
         tables.add(
             new Table(
-                new BgzfLines(files.get(i), packing, SsfRows.HEADER, rows::convert),
+                new BgzfLines(files.get(i), packing, receiver.header(), rows::convert),
                 rows.leftOut()));
       } else {
-        tables.add(new Table(new BgzfLines(files.get(i), packing, header, row -> row), Map.of()));
+        tables.add(new Table(new BgzfLines(files.get(i), packing, header, rows -> rows), Map.of()));
       }
     }
     ScanResult.Sink sink = (phenotype, row) -> tables.get(phenotype).lines().add(row);
-    if (ssf && result instanceof TextResult text) {
+    if (receiver != null && result instanceof TextResult text) {
       XyInX.read(text, phenotypes, sink);
     } else {
       result.read(phenotypes, Query.ALL, sink);

@@ -11,8 +11,8 @@ import roost.scan.results.TextResult;
 import roost.scan.text.Place;
 
 /**
- * Reads tables with the rows of XY among those of X, since GWAS-SSF calls both 23. Stored results
- * of release 88ea96df and before have that short contig, after Y.
+ * Reads tables with the rows of XY among those of X, since other programs know only X. Stored
+ * results of release 88ea96df and before have that short contig, after Y.
  */
 final class XyInX {
   private static final byte[] X = {'X'};

@@ -22,7 +22,6 @@ final class Manhattan {
   private static final int COLUMNS = 4096;
   private static final Bins ROWS = new Bins(4096);
   private static final int MAX_LABELS = 1000;
-  private static final double GENOME_WIDE = -Math.log10(5e-8);
 
   private record Label(String contig, double middle) {}
 
@@ -30,6 +29,7 @@ final class Manhattan {
   private final BitSet[] cells = {new BitSet(), new BitSet()};
 
   private final List<Label> labels = new ArrayList<>();
+  private final String threshold;
   private String contig = "";
   private long contigs;
   private long contigStart;
@@ -37,6 +37,11 @@ final class Manhattan {
   private long end;
   private long basesPerColumn = 1;
   private double highest;
+
+  /** Takes the P at which to draw a line. */
+  Manhattan(String threshold) {
+    this.threshold = threshold;
+  }
 
   void add(String name, long position, double score) {
     if (!name.equals(contig)) {
@@ -85,12 +90,13 @@ final class Manhattan {
             .add((cell % COLUMNS + 0.5) * basesPerColumn, ROWS.score(cell / COLUMNS), false);
       }
     }
+    double line = -Math.log10(Double.parseDouble(threshold));
     NumberAxis x = Scatter.axis("Chromosome", new ContigAxis(labels));
     x.setRange(-0.005 * end, 1.005 * end + 1);
     NumberAxis y = Scatter.axis("−log10 P", new NumberAxis());
-    y.setRange(0, 1.06 * Math.max(highest, GENOME_WIDE));
-    JFreeChart chart = Scatter.chart(phenotype + " (dashed: P = 5e-8)", x, y, series);
-    chart.getXYPlot().addRangeMarker(new ValueMarker(GENOME_WIDE, Scatter.GUIDE, Scatter.DASHED));
+    y.setRange(0, 1.06 * Math.max(highest, line));
+    JFreeChart chart = Scatter.chart(phenotype + " (dashed: P = " + threshold + ")", x, y, series);
+    chart.getXYPlot().addRangeMarker(new ValueMarker(line, Scatter.GUIDE, Scatter.DASHED));
     return chart;
   }
 

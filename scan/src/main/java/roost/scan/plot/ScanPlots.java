@@ -23,14 +23,20 @@ public final class ScanPlots {
     /** The table itself. */
     ROWS,
     /** CHROM, POS and P. */
-    POINTS
+    POINTS,
+    /** A table of gene tests. Each set's combined P is drawn. */
+    GENES,
+    /** CHROM, POS and that P. */
+    GENE_POINTS
   }
 
   private final String phenotype;
-  private final Manhattan manhattan = new Manhattan();
+  private final Manhattan manhattan;
   private final QuantilePlot quantiles = new QuantilePlot();
 
-  private ScanPlots(String phenotype) {
+  private ScanPlots(String phenotype, Source source) {
+    boolean genes = source == Source.GENES || source == Source.GENE_POINTS;
+    manhattan = new Manhattan(genes ? "2.5e-6" : "5e-8");
     this.phenotype = phenotype;
   }
 
@@ -39,7 +45,7 @@ public final class ScanPlots {
       throws IOException {
     for (List<String> some :
         result.phenotypes().stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
-      List<ScanPlots> plots = some.stream().map(ScanPlots::new).toList();
+      List<ScanPlots> plots = some.stream().map(name -> new ScanPlots(name, source)).toList();
       result.read(some, Query.ALL, (phenotype, row) -> plots.get(phenotype).add(row, source));
       for (ScanPlots each : plots) {
         each.save(folder).forEach(drawn);
@@ -49,9 +55,12 @@ public final class ScanPlots {
 
   private void add(String row, Source source) {
     double score =
-        source == Source.ROWS
-            ? PrintedRows.minusLog10P(row)
-            : PrintedRows.minusLog10(PrintedRows.cell(row, 2));
+        switch (source) {
+          case ROWS -> PrintedRows.minusLog10P(row, false);
+          case GENES ->
+              PrintedRows.isWholeSet(row) ? PrintedRows.minusLog10P(row, true) : Double.NaN;
+          case POINTS, GENE_POINTS -> PrintedRows.minusLog10(PrintedRows.cell(row, 2));
+        };
     if (!Double.isNaN(score)) {
       String contig = new String(PrintedRows.cell(row, 0).getBytes(ISO_8859_1), UTF_8);
       manhattan.add(contig, Long.parseLong(PrintedRows.cell(row, 1)), score);

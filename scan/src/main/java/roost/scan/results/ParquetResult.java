@@ -78,7 +78,7 @@ public final class ParquetResult implements ScanResult {
         row -> {
           Bytes line = text.line(row);
           String printed = new String(line.array(), line.offset(), line.length() - 1, ISO_8859_1);
-          if (query.admitsP(printed)) {
+          if (query.admitsP(printed, false)) {
             rows.add(new Printed(Objects.requireNonNull(places.get(row.phenotype())), printed));
           }
         });

@@ -6,7 +6,8 @@ import roost.scan.text.Place;
 
 /** Reads the cells of printed rows. */
 public final class PrintedRows {
-  static final int P_COLUMN = 10;
+  private static final int P_COLUMN = 10;
+  private static final int GENE_P_COLUMN = 14;
 
   private PrintedRows() {}
 
@@ -27,9 +28,18 @@ public final class PrintedRows {
     return Place.of(cell(row, 0).getBytes(ISO_8859_1), Long.parseLong(cell(row, 1)));
   }
 
+  public static boolean isOfGenes(String header) {
+    return header.startsWith("#CHROM\tPOS\tSET\t");
+  }
+
   /** NaN for NA. */
-  public static double minusLog10P(String row) {
-    return minusLog10(cell(row, P_COLUMN));
+  public static double minusLog10P(String row, boolean ofGenes) {
+    return minusLog10(cell(row, ofGenes ? GENE_P_COLUMN : P_COLUMN));
+  }
+
+  /** Whether a row of gene tests is the one that combines its set's others. */
+  public static boolean isWholeSet(String row) {
+    return cell(row, 3).equals("ALL");
   }
 
   /** The exponent is parsed apart, since the number may be too small for a double. */

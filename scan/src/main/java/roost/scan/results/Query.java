@@ -20,7 +20,7 @@ public record Query(List<Place.Span> spans, double maxP) {
     RowFilters.checkMaxP(maxP);
   }
 
-  boolean admitsP(String row) {
-    return maxP == 1 || PrintedRows.minusLog10P(row) >= -Math.log10(maxP) - SLACK;
+  boolean admitsP(String row, boolean ofGenes) {
+    return maxP == 1 || PrintedRows.minusLog10P(row, ofGenes) >= -Math.log10(maxP) - SLACK;
   }
 }

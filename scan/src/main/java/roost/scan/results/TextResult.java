@@ -29,7 +29,9 @@ public final class TextResult implements ScanResult {
 
   @Override
   public void read(List<String> phenotypes, Query query, Sink sink) throws IOException {
-    InOrder<Stretch> finding = new InOrder<>(stretch -> stretch.read(query, sink));
+    // Only --max-p needs to know where P is.
+    boolean ofGenes = query.maxP() < 1 && PrintedRows.isOfGenes(header(phenotypes.getFirst()));
+    InOrder<Stretch> finding = new InOrder<>(stretch -> stretch.read(query, ofGenes, sink));
     for (int i = 0; i < phenotypes.size(); i++) {
       int phenotype = i;
       for (Place.Span span : query.spans()) {
@@ -40,10 +42,10 @@ public final class TextResult implements ScanResult {
   }
 
   private record Stretch(int phenotype, TextTable.Found rows) {
-    void read(Query query, Sink sink) throws IOException {
+    void read(Query query, boolean ofGenes, Sink sink) throws IOException {
       rows.read(
           row -> {
-            if (query.admitsP(row)) {
+            if (query.admitsP(row, ofGenes)) {
               sink.accept(phenotype, row);
             }
           });

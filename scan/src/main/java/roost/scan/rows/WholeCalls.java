@@ -62,6 +62,21 @@ public final class WholeCalls {
     return joined;
   }
 
+  /** The same with no filter and no rounding: each slot's g, or NaN. */
+  public double[] endAsDosages(boolean halved) {
+    Calls calls = builder.build(false);
+    var _ = builder.takeHaploids(calls);
+    double[] copies = new double[lists.slots()];
+    Arrays.fill(copies, Double.NaN);
+    calls.calledSlots(lists).stream().forEach(slot -> copies[slot] = 0);
+    Listed alt = ofAlt(calls);
+    for (int i = alt.from(); i < alt.to(); i++) {
+      copies[alt.slots()[i]] = alt.units()[i] / ((halved ? 2.0 : 1.0) * UNITS_PER_COPY);
+    }
+    builder.release();
+    return copies;
+  }
+
   private Joined whole(Calls calls, @Nullable Haploids haploids, boolean halved) {
     Listed alt = ofAlt(calls);
     int[] carriers = new int[alt.size()];

@@ -3,28 +3,20 @@ package roost.scan.selection;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.Scanner;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.TaskContext;
 import roost.scan.shuffle.Alleles;
-import roost.scan.shuffle.LocusKey;
 import roost.scan.shuffle.VariantId;
 import roost.scan.table.TableFile;
-import roost.scan.text.ByteWriter;
 import roost.scan.text.Names;
-import roost.scan.vcf.Variant;
 
 /** The variants that --extract lists, as hashes, so that millions fit. Immutable. */
 public final class ListedVariants {
   private static final Pattern BETWEEN_NAMES = Pattern.compile("[\\s,;\"]+");
-
-  /** A contig's name may hold colons, and so may a symbolic ALT. */
-  private static final Pattern PLACE = Pattern.compile("(.+):(\\d{1,12}):([A-Za-z]+):(.+)");
 
   /** While the hashes are collected and sorted. */
   private static final int BYTES_PER_NAME = 64;
@@ -63,22 +55,10 @@ public final class ListedVariants {
 
   private static void add(String name, LongStream.Builder hashes) {
     hashes.add(Names.hash(name));
-    Matcher place = PLACE.matcher(name);
-    if (place.matches()) {
-      Variant variant =
-          Variant.shortest(Long.parseLong(place.group(2)), place.group(3), place.group(4));
-      Bytes key =
-          LocusKey.encode(Names.bytes(place.group(1)), variant.position(), new ByteWriter());
-      hashes.add(hashOfPlace(key, raw(variant.ref()), raw(variant.alt())));
+    String place = VariantNames.placeIn(name);
+    if (place != null && !place.equals(name)) {
+      hashes.add(Names.hash(place));
     }
-  }
-
-  private static long hashOfPlace(Bytes key, String ref, String alt) {
-    return Names.hash(raw(key) + (" " + ref + " " + alt).toUpperCase(Locale.ROOT));
-  }
-
-  private static String raw(Bytes bytes) {
-    return Names.raw(bytes.array(), bytes.offset(), bytes.offset() + bytes.length());
   }
 
   public int names() {
@@ -86,7 +66,7 @@ public final class ListedVariants {
   }
 
   public boolean hasPlace(Bytes key, Alleles alleles) {
-    return has(hashOfPlace(key, alleles.ref(), alleles.alt()));
+    return has(Names.hash(VariantNames.place(key, alleles.ref(), alleles.alt())));
   }
 
   /** Whether any of the names in a record's ID is listed. */

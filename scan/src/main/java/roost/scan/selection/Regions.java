@@ -1,63 +1,71 @@
 package roost.scan.selection;
 
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import roost.api.Bytes;
 import roost.api.KeyRange;
 import roost.scan.shuffle.LocusKey;
 import roost.scan.text.ByteWriter;
+import roost.scan.text.Contigs;
+import roost.scan.text.Names;
+import roost.scan.text.Place;
 import roost.scan.text.RegionText;
 
-/** The positions that --region asks for. It is asked about keys in their order. */
+/** The {@link RegionText#spans spans} of --region, for the keys of the shuffle. Immutable. */
 public final class Regions {
   /** Only neighbouring SNPs show that a batch's A/T or C/G SNP is on the other strand. */
   private static final long FEWEST_POSITIONS_READ = 30_000;
 
-  private final List<RegionText.Region> regions;
-  private final List<KeyRange<byte[]>> ascending;
-  private int passed;
+  private final List<Place.Span> spans;
+  private final List<Place> ends;
+  private final boolean everywhere;
 
   public Regions(List<String> texts) {
-    regions = texts.stream().map(RegionText::parse).toList();
-    ascending =
-        regions.stream()
-            .map(region -> keysOf(region, 0))
-            .sorted(Comparator.comparing(KeyRange::from, Arrays::compareUnsigned))
-            .toList();
+    spans = RegionText.spans(texts);
+    ends = spans.stream().map(Place.Span::last).toList();
+    everywhere = texts.isEmpty();
   }
 
-  /** These include some around a narrow region. */
+  /** These include some around a narrow region. None stands for all. */
   public List<KeyRange<Bytes>> keysToRead() {
-    return regions.stream()
-        .map(region -> keysOf(region, FEWEST_POSITIONS_READ))
-        .map(keys -> new KeyRange<>(Bytes.of(keys.from()), Bytes.of(keys.to())))
-        .toList();
+    return everywhere
+        ? List.of()
+        : spans.stream().filter(Regions::isOnAKeyedContig).map(Regions::keysAround).toList();
   }
 
-  private static KeyRange<byte[]> keysOf(RegionText.Region region, long leastWidth) {
-    long flank = Math.max(0, leastWidth - (region.to() - region.from())) / 2;
+  /** Only earlier releases printed XY, and a span of X comes with each of those. */
+  private static boolean isOnAKeyedContig(Place.Span span) {
+    return span.first().contig() != Contigs.XY;
+  }
+
+  private static KeyRange<Bytes> keysAround(Place.Span span) {
+    long first = span.first().position();
+    long flank = Math.max(0, FEWEST_POSITIONS_READ - (span.last().position() - first)) / 2;
     // No flank reaches POS 0, where there may be thousands of probes.
-    long from = Math.max(region.from() - flank, Math.min(region.from(), 1));
-    byte[] last = key(region.contig(), region.to() + flank);
-    return new KeyRange<>(key(region.contig(), from), Arrays.copyOf(last, last.length + 1));
+    byte[] from = key(span.first(), Math.max(first - flank, Math.min(first, 1)));
+    byte[] last = key(span.last(), span.last().position() + flank);
+    return new KeyRange<>(Bytes.of(from), Bytes.of(Arrays.copyOf(last, last.length + 1)));
   }
 
-  private static byte[] key(String contig, long position) {
+  private static byte[] key(Place on, long position) {
+    String contig = on.contig() == Contigs.OTHER ? on.other() : Integer.toString(on.contig());
     return LocusKey.encode(
-            Bytes.of(contig), Math.min(position, LocusKey.MAX_POSITION), new ByteWriter())
+            Names.bytes(contig), Math.min(position, LocusKey.MAX_POSITION), new ByteWriter())
         .copy();
   }
 
   public boolean areEverywhere() {
-    return ascending.isEmpty();
+    return everywhere;
   }
 
   public boolean contain(Bytes key) {
-    while (passed < ascending.size() && LocusKey.compare(key, ascending.get(passed).to()) >= 0) {
-      passed++;
+    if (everywhere) {
+      return true;
     }
-    return areEverywhere()
-        || (passed < ascending.size() && LocusKey.compare(key, ascending.get(passed).from()) >= 0);
+    Place place = LocusKey.place(key);
+    int found = Collections.binarySearch(ends, place);
+    int next = found < 0 ? -found - 1 : found;
+    return next < spans.size() && !place.isBefore(spans.get(next).first());
   }
 }

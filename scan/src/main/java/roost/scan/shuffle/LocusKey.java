@@ -4,6 +4,8 @@ import java.util.Arrays;
 import roost.api.Bytes;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.Contigs;
+import roost.scan.text.Names;
+import roost.scan.text.Place;
 
 /**
  * A position as bytes that sort in output order: the contig's code (then its name and a tab, if it
@@ -57,6 +59,13 @@ public final class LocusKey {
       Contigs.print(bytes[key.offset()], out);
     }
     return out.put(separator).putDecimal(position(key));
+  }
+
+  public static Place place(Bytes key) {
+    int name = key.offset() + 1;
+    int end = key.offset() + key.length() - POSITION_BYTES - 1;
+    String other = contig(key) == Contigs.OTHER ? Names.raw(key.array(), name, end) : "";
+    return new Place(contig(key), other, position(key));
   }
 
   private static long position(Bytes key) {

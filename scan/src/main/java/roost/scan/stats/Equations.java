@@ -10,7 +10,7 @@ import roost.scan.sums.Layout;
  * The normal equations H = Σwxxᵀ of some samples, factored as LLᵀ. Levels and covariates that add
  * nothing among these samples are left out. Vectors have the slopes first, and then the levels.
  */
-final class Equations {
+public final class Equations {
   /** The relative error that rounding may have given H at worst, for it to be of any use. */
   private static final double SOUND = 1e-3;
 
@@ -40,7 +40,7 @@ final class Equations {
   /** The most that rounding can have changed vᵀHv for any slopes v, as a share of it. */
   private double error;
 
-  Equations(Design design) {
+  public Equations(Design design) {
     this.design = design;
     layout = design.layout();
     slopes = layout.slopes();
@@ -51,7 +51,7 @@ final class Equations {
     row = new double[slopes];
   }
 
-  double[] newVector() {
+  public double[] newVector() {
     return new double[layout.slopes() + layout.levels()];
   }
 
@@ -61,7 +61,7 @@ final class Equations {
   }
 
   /** Takes weighted sums that were added up sample by sample. */
-  void factorDirect(double[] sums) {
+  public void factorDirect(double[] sums) {
     double largest = 0;
     for (int level = 0; level < layout.levels(); level++) {
       largest += sums[layout.weights(level)];
@@ -160,12 +160,12 @@ final class Equations {
   }
 
   /** The levels and covariates that were kept. */
-  int rank() {
+  public int rank() {
     return rank;
   }
 
   /** The covariates that were kept. */
-  int keptSlopes() {
+  public int keptSlopes() {
     return keptSlopes;
   }
 
@@ -174,7 +174,7 @@ final class Equations {
    *
    * @param start where each level's part of v is in the sums
    */
-  void whiten(double[] sums, IntUnaryOperator start, double[] into) {
+  public void whiten(double[] sums, IntUnaryOperator start, double[] into) {
     Arrays.fill(into, 0, slopes, 0);
     for (int level = 0; level < layout.levels(); level++) {
       int at = start.applyAsInt(level);
@@ -184,6 +184,18 @@ final class Equations {
       }
     }
     substitute(into);
+  }
+
+  /** Replaces a vector v by L⁻¹v. */
+  public void whiten(double[] vector) {
+    for (int level = 0; level < layout.levels(); level++) {
+      double sum = vector[slopes + level];
+      for (int j = 0; sum != 0 && j < slopes; j++) {
+        vector[j] -= means[level * slopes + j] * sum;
+      }
+      vector[slopes + level] = sum * inverses[slopes + level];
+    }
+    substitute(vector);
   }
 
   private void substitute(double[] vector) {
@@ -197,7 +209,7 @@ final class Equations {
   }
 
   /** Gives the coefficients H⁻¹v from L⁻¹v. */
-  void solve(double[] whitened, double[] into) {
+  public void solve(double[] whitened, double[] into) {
     System.arraycopy(whitened, 0, into, 0, slopes);
     for (int i = slopes - 1; i >= 0; i--) {
       into[i] *= inverses[i];

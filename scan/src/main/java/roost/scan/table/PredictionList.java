@@ -68,6 +68,7 @@ public record PredictionList(
       throws BadInputException {
     String folder = path.substring(0, path.lastIndexOf('/') + 1);
     Map<String, String> files = new LinkedHashMap<>();
+    Map<String, String> listedAs = new HashMap<>();
     for (String line : text.lines().map(Spelling::trimmed).filter(l -> !l.isEmpty()).toList()) {
       String[] words = line.split("[ \t]+", 2);
       if (words.length < 2) {
@@ -77,7 +78,8 @@ public record PredictionList(
       }
       String file = folder + words[1].substring(words[1].lastIndexOf('/') + 1);
       if (scanned.test(words[0])
-          && (files.containsValue(file) || files.put(words[0], file) != null)) {
+          && (!listedAs.computeIfAbsent(file, _ -> words[1]).equals(words[1])
+              || files.put(words[0], file) != null)) {
         throw new BadInputException(
             "%s names %s or %s twice. Give each phenotype one file, with a name of its own."
                 .formatted(path, words[0], file));

@@ -11,7 +11,7 @@ public final class Contigs {
   /** Any other name. */
   public static final int OTHER = 27;
 
-  private static final int XY = 25;
+  public static final int XY = 25;
   private static final int LOWER_CASE = 0x20;
 
   private Contigs() {}

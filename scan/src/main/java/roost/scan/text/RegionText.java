@@ -17,11 +17,11 @@ public final class RegionText {
       Pattern.compile("(.+):(\\d[\\d,]{0,16})-(\\d[\\d,]{0,16})");
 
   /** Both ends are included. */
-  public record Region(String contig, long from, long to) {}
+  private record Region(String contig, long from, long to) {}
 
   private RegionText() {}
 
-  public static Region parse(String text) {
+  private static Region parse(String text) {
     Matcher stretch = STRETCH.matcher(text);
     if (stretch.matches()) {
       long from = Long.parseLong(stretch.group(2).replace(",", ""));

@@ -3,20 +3,22 @@ package roost.scan.export;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static roost.scan.export.Receiver.SSF;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import roost.scan.export.TableExport.Tally;
+import roost.scan.genes.GeneText;
+import roost.scan.results.Query;
 import roost.scan.results.Stored;
 
 class TableExportTest {
-  private static final boolean SSF = true;
-  private static final boolean AS_SCANNED = false;
   private static final String HEADER =
       "#CHROM POS ID REF ALT A1 OBS_CT BETA SE Z_STAT P A1_FREQ MAC NOTE\n";
 
@@ -29,7 +31,7 @@ class TableExportTest {
       many.append(row("2", position));
     }
     String odd = "KI27é 5 . A <DEL> <DEL> 0 NA NA NA NA NA 0 NO_CALLS\n";
-    Tally tally = export(AS_SCANNED, HEADER, "", many.toString(), odd);
+    Tally tally = export(null, HEADER, "", many.toString(), odd);
     assertThat(text().equals(HEADER + many + odd)).isTrue();
     assertThat(tally).isEqualTo(new Tally(500_001, Map.of()));
   }
@@ -37,7 +39,7 @@ class TableExportTest {
   @Test
   void aCarriageReturnInAnIdEndsNoRow() throws IOException {
     String rows = "1 10 rs7\r A G G 90 0.5 0.25 2 0.01 0.125 22 .\n";
-    assertThat(export(AS_SCANNED, HEADER + rows).rows()).isEqualTo(1);
+    assertThat(export(null, HEADER + rows).rows()).isEqualTo(1);
     assertThat(text()).isEqualTo(HEADER + rows);
     assertThat(export(SSF, HEADER + rows).rows()).isEqualTo(1);
   }
@@ -75,6 +77,54 @@ class TableExportTest {
   }
 
   @Test
+  void eachProgramGetsItsColumnsAndOneRowForEachName() throws IOException {
+    String rows =
+        """
+        #CHROM POS ID REF ALT A1 OBS_CT BETA SE T_STAT P A1_FREQ MAC NOTE END
+        1 0 probe A G G 90 0.5 0.25 2 0.01 0.1 18 . .
+        1 10 rs7 A C C 90 0.5 0.25 2 0.01 0.01 2 . .
+        1 10 rs7 A G G 91 -1.5 0.02 -63 2e-862 0.75 45 . .
+        1 11 . C T T 90 NA NA NA NA 0 0 MONOMORPHIC .
+        1 12 . C <DEL> <DEL> 90 1 1 1 0.3 0.1 18 . 50
+        1 12 . C <DEL> <DEL> 90 2 1 2 0.04 0.2 36 . 99
+        """;
+    export(Receiver.METAL, rows);
+    export(Receiver.LDSC, rows);
+    assertThat(export(Receiver.PHEWEB, rows).rows()).isEqualTo(3);
+    assertThat(text())
+        .isEqualTo(
+            """
+            CHROMOSOME POSITION MARKER ALLELE1 ALLELE2 FREQ EFFECT STDERR PVALUE N
+            1 0 1:0:A:G:probe G A 0.1 0.5 0.25 0.01 90
+            1 10 1:10:A:C C A 0.01 0.5 0.25 0.01 90
+            1 10 1:10:A:G G A 0.75 -1.5 0.02 1e-300 91
+            1 12 1:12:C:<DEL>:50 <DEL> C 0.1 1 1 0.3 90
+            1 12 1:12:C:<DEL>:99 <DEL> C 0.2 2 1 0.04 90
+            CHR BP SNP A1 A2 FRQ Z P N
+            1 0 1:0:A:G:probe G A 0.1 2 0.01 90
+            1 10 rs7 G A 0.75 -63 1e-300 91
+            chrom pos ref alt af beta sebeta pval
+            1 10 A C 0.01 0.5 0.25 0.01
+            1 10 A G 0.75 -1.5 0.02 1e-300
+            1 12 C <DEL> 0.2 2 1 0.04
+            """);
+  }
+
+  @Test
+  void geneTestsAreExportedAndLookedUpOnlyAsTheyAre() throws IOException {
+    String header = GeneText.HEADER.replace('\t', ' ') + "\n";
+    String low = "1 5 A M1 0.01 90 2 3 0 1 0.5 0.4 0.4 0.4 1e-09 .\n";
+    String rows = header + low + "1 5 A M2 0.01 90 2 3 0 1 1e-09 0.4 0.4 0.4 0.4 .\n";
+    assertThatThrownBy(() -> export(SSF, rows)).hasMessageContaining("These are gene tests");
+    export(null, rows);
+    assertThat(text()).isEqualTo(rows);
+    List<String> found = new ArrayList<>();
+    Stored.table("Y", rows)
+        .read(List.of("Y"), new Query(Query.ALL.spans(), 1e-6), (_, row) -> found.add(row));
+    assertThat(found).containsExactly(low.strip().replace(' ', '\t'));
+  }
+
+  @Test
   void pseudoAutosomalRowsJoinXInOrder() throws IOException {
     assertThat(
             sites(
@@ -92,8 +142,7 @@ class TableExportTest {
 
   @Test
   void anotherTableIsRefused() {
-    assertThatThrownBy(() -> export(AS_SCANNED, "word 3\n"))
-        .hasMessageContaining("a scan's header");
+    assertThatThrownBy(() -> export(null, "word 3\n")).hasMessageContaining("a scan's header");
     assertThatThrownBy(() -> export(SSF, "#CHROM POS ID REF ALT\n"))
         .hasMessageContaining("no column OBS_CT");
     assertThatThrownBy(() -> export(SSF, HEADER + "1 5 rs1\n"))
@@ -111,8 +160,9 @@ class TableExportTest {
     return contig + " " + position + " . A G G 90 0.5 0.25 2 0.01 0.125 22 .\n";
   }
 
-  private Tally export(boolean ssf, String... parts) throws IOException {
-    return TableExport.write(Stored.table("Y", parts), List.of("Y"), ssf, List.of(out)).getFirst();
+  private Tally export(Receiver receiver, String... parts) throws IOException {
+    return TableExport.write(Stored.table("Y", parts), List.of("Y"), receiver, List.of(out))
+        .getFirst();
   }
 
   private String text() throws IOException {

@@ -40,7 +40,7 @@ class ScanPlotsTest {
 
   @Test
   void thinsManyVariantsButKeepsThePeakInPlace() {
-    Manhattan manhattan = new Manhattan();
+    Manhattan manhattan = new Manhattan("5e-8");
     for (int position = 0; position < 1_000_000; position++) {
       manhattan.add("1", position, position == 250_000 ? 30 : position % 2);
     }

@@ -1,0 +1,185 @@
+package roost.scan;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import roost.api.BadInputException;
+import roost.api.Bytes;
+import roost.api.Finisher;
+import roost.api.Reducer;
+import roost.api.Split;
+import roost.api.Stage;
+import roost.api.TaskContext;
+import roost.scan.rows.ChosenVariants;
+import roost.scan.rows.QualityFilters;
+import roost.scan.rows.Slots;
+import roost.scan.rows.WholeCalls;
+import roost.scan.selection.VariantNames;
+import roost.scan.table.Table;
+import roost.scan.text.ByteReader;
+import roost.scan.text.ByteWriter;
+import roost.scan.text.Names;
+
+/**
+ * The stage that --condition puts before the tests. It finds the named variants among the kept
+ * genotypes, and leaves each one's g, by row of the table, for the later stages to take as a
+ * covariate.
+ */
+final class Conditioning {
+  /** The places of the variants that were found, one on a line. */
+  private static final String PLACES = "_summary.condition";
+
+  private final List<String> given;
+  private final List<String> wanted;
+  private final ScanOptions options;
+
+  private Conditioning(ScanOptions scan) {
+    given = scan.condition();
+    wanted = given.stream().map(name -> VariantNames.usual(Names.raw(name))).toList();
+    // An ID may be anywhere, but places need only their own stretches of what is kept.
+    List<String> regions =
+        given.stream().map(VariantNames::regionOf).flatMap(Optional::stream).toList();
+    options = scan.forWholeGenome().in(regions.size() == given.size() ? regions : List.of());
+  }
+
+  static List<Stage> stagesBefore(ScanOptions scan) {
+    return scan.condition().isEmpty() ? List.of() : List.of(new Conditioning(scan).stage());
+  }
+
+  private Stage stage() {
+    return new Stage(
+            "condition",
+            ScanJob.kept(options)
+                .reduce(this::finder)
+                .inPieces(_ -> FitJob.DECODING)
+                .finish(this::handOn))
+        .reading(Stage.Input.JOB)
+        .lasting();
+  }
+
+  private Reducer<Bytes, Bytes> finder(TaskContext context) throws IOException {
+    MatchedTable matched = MatchedTable.of(context, options);
+    Table table = matched.table();
+    List<int[]> lists = matched.lists().rows();
+    SampleClasses classes =
+        context.shared(
+            SampleClasses.class, () -> new SampleClasses(lists, ScanReducer.usableRows(table)));
+    Slots slots = context.shared(Slots.class, () -> new Slots(table, lists));
+    return new ScanReducer(context, options, matched, classes, new Finder(table, slots, context));
+  }
+
+  private final class Finder extends ChosenVariants {
+    private final int rows;
+    private final int[] rowOfSlot;
+    private final TaskContext context;
+    private final Set<String> written = new LinkedHashSet<>();
+    private final ByteWriter found = new ByteWriter();
+    private String place = "";
+
+    Finder(Table table, Slots slots, TaskContext context) {
+      super(new WholeCalls(slots.lists(), QualityFilters.NONE, context));
+      rows = table.rows();
+      rowOfSlot = slots.rows();
+      this.context = context;
+    }
+
+    @Override
+    protected boolean wants(List<String> names) {
+      place = names.getFirst();
+      int before = found.length();
+      for (int i = 0; i < wanted.size(); i++) {
+        if (names.contains(wanted.get(i))) {
+          found.putVarint(i + 1).putSized(Names.bytes(place));
+        }
+      }
+      return found.length() > before && written.add(place);
+    }
+
+    @Override
+    protected void take(WholeCalls added, boolean halved) throws IOException {
+      double[] bySlot = added.endAsDosages(halved);
+      double[] byRow = new double[rows];
+      Arrays.fill(byRow, Double.NaN);
+      for (int slot = 0; slot < bySlot.length; slot++) {
+        byRow[rowOfSlot[slot]] = bySlot[slot];
+      }
+      ByteBuffer bytes = ByteBuffer.allocate(Double.BYTES * rows);
+      bytes.asDoubleBuffer().put(byRow);
+      context.create(fileOf(place)).write(bytes.array());
+    }
+
+    @Override
+    public void finish(ByteWriter note) {
+      note.put(found.view()).putVarint(0);
+    }
+  }
+
+  private static String fileOf(String place) {
+    return "condition-" + Long.toHexString(Names.hash(place));
+  }
+
+  private String handOn(TaskContext context, Finisher.Results results) throws IOException {
+    InputSummary input =
+        new InputSummary(context, options, MatchedTable.of(context, options), results);
+    List<List<String>> matches = given.stream().<List<String>>map(_ -> new ArrayList<>()).toList();
+    for (ByteReader note : input.notes()) {
+      for (int name = note.getCount(); name > 0; name = note.getCount()) {
+        byte[] place = note.getSized(new Bytes()).copy();
+        matches.get(name - 1).add(Names.raw(place, 0, place.length));
+      }
+    }
+    for (int name = 0; name < given.size(); name++) {
+      refuseUnlessOne(given.get(name), matches.get(name));
+    }
+    try (OutputStream out = results.create(PLACES)) {
+      Names.bytes(String.join("\n", matches.stream().map(List::getFirst).distinct().toList()))
+          .writeTo(out);
+    }
+    ScanPredictions.forget(context, results);
+    return "";
+  }
+
+  private static void refuseUnlessOne(String name, List<String> places) throws BadInputException {
+    if (places.isEmpty()) {
+      throw new BadInputException(
+          "--condition names %s, which is no variant of the input, or one that a file repeats. Give the ID that a scan prints, or CONTIG:POS:REF:ALT."
+              .formatted(name));
+    }
+    if (places.size() > 1) {
+      throw new BadInputException(
+          "--condition names %s, which is %d variants, such as %s and %s. Name each as CONTIG:POS:REF:ALT."
+              .formatted(
+                  name, places.size(), Names.shown(places.get(0)), Names.shown(places.get(1))));
+    }
+  }
+
+  /** For the builder of a shared value in a later stage: each variant's g, by its place. */
+  static Map<String, double[]> covariates(TaskContext context, ScanOptions options)
+      throws IOException {
+    Map<String, double[]> columns = new LinkedHashMap<>();
+    if (options.condition().isEmpty()) {
+      return columns;
+    }
+    for (String place : Files.readAllLines(context.reference(PLACES), ISO_8859_1)) {
+      Split file = context.temporaryFile(fileOf(place));
+      byte[] bytes = new byte[Math.toIntExact(file.fileSize())];
+      file.read(0, bytes, 0, bytes.length);
+      double[] values = new double[bytes.length / Double.BYTES];
+      ByteBuffer.wrap(bytes).asDoubleBuffer().get(values);
+      columns.put(new String(place.getBytes(ISO_8859_1), UTF_8), values);
+    }
+    return columns;
+  }
+}

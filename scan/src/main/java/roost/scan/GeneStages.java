@@ -1,0 +1,208 @@
+package roost.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Optional;
+import roost.api.BadInputException;
+import roost.api.Bytes;
+import roost.api.Codec;
+import roost.api.Finisher;
+import roost.api.Partitioner;
+import roost.api.Pipeline;
+import roost.api.Reducer;
+import roost.api.Stage;
+import roost.api.TaskContext;
+import roost.scan.genes.Definitions;
+import roost.scan.genes.GeneCount;
+import roost.scan.genes.GeneOptions;
+import roost.scan.genes.GeneReducer;
+import roost.scan.genes.GeneStudy;
+import roost.scan.genes.MemberFiles;
+import roost.scan.genes.MemberWriter;
+import roost.scan.genes.SetKey;
+import roost.scan.join.VariantCount;
+import roost.scan.rows.Budget;
+import roost.scan.rows.Limits;
+import roost.scan.rows.RowTally;
+import roost.scan.rows.Slots;
+import roost.scan.table.Table;
+import roost.scan.text.ByteReader;
+
+/**
+ * The two stages of gene tests. The first takes the listed variants from the kept genotypes. The
+ * second shuffles them by set, so a set may span any reducers, or overlap others.
+ */
+final class GeneStages {
+  /** What the first stage hands on. No user's file is likely to have such a name. */
+  private static final String SAMPLES = "_summary.samples";
+
+  private static final String INPUT_SUMMARY = "_summary.input";
+
+  private static final String NAMES = "names listed in sets";
+
+  /** About what a listed variant costs the second stage, for each phenotype and once. */
+  private static final double SECONDS_PER_VARIANT = 4e-6;
+
+  private static final double SECONDS_PER_VARIANT_AND_SAMPLE = 2e-10;
+  private static final double SECONDS_PER_REDUCE = 0.25;
+  private static final int MOST_REDUCES = 2000;
+  private static final int MOST_FILES = 500_000;
+
+  private final ScanOptions options;
+  private final GeneOptions genes;
+
+  /** --region chooses sets, whose variants may lie anywhere. */
+  private final ScanOptions everywhere;
+
+  private GeneStages(ScanOptions options, GeneOptions genes) {
+    this.options = options;
+    this.genes = genes;
+    everywhere = options.in(List.of());
+  }
+
+  static List<Stage> of(ScanOptions options, GeneOptions genes) {
+    GeneStages stages = new GeneStages(options, genes);
+    return List.of(stages.collecting(), stages.testing());
+  }
+
+  private Stage collecting() {
+    return new Stage(
+            "variants",
+            ScanJob.kept(everywhere)
+                .check(this::check)
+                .reduce(this::collector)
+                .inPieces(_ -> FitJob.DECODING)
+                .finish(this::handOn))
+        .reading(Stage.Input.JOB);
+  }
+
+  private Stage testing() {
+    return new Stage(
+        "sets",
+        Pipeline.<Bytes, Bytes, Bytes>map(
+                new MemberFiles(), Codec.BYTES, Codec.BYTES, _ -> MemberFiles::emit)
+            .readReferencesOnce()
+            .partition(new Partitioner.Custom<>(SetKey::partition))
+            .reduce(this::tester)
+            .finish(this::summarise));
+  }
+
+  private Definitions definitions(TaskContext context) throws IOException {
+    return Definitions.of(context, genes, options.regions());
+  }
+
+  private void check(TaskContext context) throws IOException {
+    definitions(context);
+    Limits.check(options.readTable(context), Budget.of(context));
+    options.readListedVariants(context);
+  }
+
+  private Reducer<Bytes, Bytes> collector(TaskContext context) throws IOException {
+    MatchedTable matched = MatchedTable.of(context, options);
+    Table table = matched.table();
+    List<int[]> lists = matched.lists().rows();
+    // Frequencies count all who have the covariates, so none of those may be in two files.
+    SampleClasses classes =
+        context.shared(
+            SampleClasses.class, () -> new SampleClasses(lists, table.covariates().complete()));
+    Slots slots = context.shared(Slots.class, () -> new Slots(table, lists));
+    MemberWriter members =
+        new MemberWriter(definitions(context), slots.lists(), options.filters().quality(), context);
+    return new ScanReducer(context, everywhere, matched, classes, members);
+  }
+
+  private String handOn(TaskContext context, Finisher.Results results) throws IOException {
+    MatchedTable matched = MatchedTable.of(context, options);
+    InputSummary input = new InputSummary(context, options, matched, results);
+    Definitions definitions = definitions(context);
+    long members = input.counter(GeneCount.MEMBERS.counter());
+    if (members == 0) {
+      throw new BadInputException(
+          "%s lists none of the %d variants that the scan read and kept. Name each by its ID, or as CONTIG:POS:REF:ALT on the same genome build."
+              .formatted(genes.sets(), input.counter(VariantCount.VARIANTS.counter())));
+    }
+
+    SummaryText text = new SummaryText(context);
+    input.describe(text);
+    describe(definitions, input, text);
+    try (OutputStream out = results.create(INPUT_SUMMARY)) {
+      out.write(text.whole().getBytes(UTF_8));
+    }
+    try (InputStream in = context.gathered();
+        OutputStream out = results.create(SAMPLES)) {
+      in.transferTo(out);
+    }
+    results.sizeNextStage(0, reduces(matched.table(), members, definitions.sets()));
+    return "";
+  }
+
+  private static void describe(Definitions definitions, InputSummary input, SummaryText text) {
+    text.count("Sets", definitions.sets());
+    text.count("Annotations of other sets, left out", definitions.strayAnnotations());
+    if (!definitions.categoriesWithoutVariants().isEmpty()) {
+      text.note(
+          "Warning: no annotation has these categories of the masks. Check their spelling: "
+              + String.join(", ", definitions.categoriesWithoutVariants()));
+    }
+    for (GeneCount count : List.of(GeneCount.MEMBERS, GeneCount.UNANNOTATED)) {
+      text.counted(count.counter(), "", input.counter(count.counter()));
+    }
+    text.count("Names listed in sets", definitions.names());
+  }
+
+  private int reduces(Table table, long members, int sets) {
+    int phenotypes = table.phenotypes().size();
+    double seconds =
+        members
+            * (SECONDS_PER_VARIANT * (phenotypes + 1)
+                + SECONDS_PER_VARIANT_AND_SAMPLE * table.rows());
+    int most = Math.min(MOST_REDUCES, MOST_FILES / options.filesPerPart(phenotypes));
+    return Math.clamp(Math.round(seconds / SECONDS_PER_REDUCE), 1, Math.min(sets, most));
+  }
+
+  private MatchedTable matchedAgain(TaskContext context) throws IOException {
+    return MatchedTable.of(
+        context, options, () -> Files.newInputStream(context.reference(SAMPLES)));
+  }
+
+  private Reducer<Bytes, Bytes> tester(TaskContext context) throws IOException {
+    MatchedTable matched = matchedAgain(context);
+    GeneStudy study =
+        context.shared(
+            GeneStudy.class, () -> new GeneStudy(matched.table(), matched.lists().rows(), context));
+    return new GeneReducer(study, genes, options.filters(), context);
+  }
+
+  private String summarise(TaskContext context, Finisher.Results results) throws IOException {
+    MatchedTable matched = matchedAgain(context);
+    RowTally tally = new RowTally(matched.table().phenotypes().size());
+    results.notes().forEach(note -> tally.add(new ByteReader().open(note, 0)));
+    long tested = results.counters().getOrDefault(GeneCount.SETS_TESTED.counter(), 0L);
+    if (tested == 0) {
+      throw new BadInputException(
+          "No set has a variant that is in a mask of %s and rare enough for --aaf-bins. Check that %s has those categories, and names variants and sets as %s does."
+              .formatted(genes.masks(), genes.annotations(), genes.sets()));
+    }
+    PhenotypeSummary phenotypes =
+        new PhenotypeSummary(options, matched, tally, _ -> Optional.empty());
+    phenotypes.refuseUntested();
+
+    SummaryText text = new SummaryText(context);
+    text.note(
+        context
+            .shared(String.class, () -> Files.readString(context.reference(INPUT_SUMMARY)))
+            .stripTrailing());
+    text.count(
+        "Names listed in sets that match no variant",
+        results.counters().getOrDefault(NAMES, 0L)
+            - results.counters().getOrDefault(GeneCount.NAMES_FOUND.counter(), 0L));
+    text.counted(GeneCount.SETS_TESTED.counter(), "", tested);
+    phenotypes.describe(text);
+    return text.save(results);
+  }
+}

@@ -1,0 +1,105 @@
+package roost.scan.export;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import roost.scan.results.PrintedRows;
+
+/** One of a scan's rows of single variants, by the names of its columns. */
+final class Cells {
+  private static final Pattern RSID = Pattern.compile("rs[0-9]+");
+  private static final Pattern HUMAN = Pattern.compile("[1-9]|1[0-9]|2[0-2]|X|Y|MT");
+  private static final Pattern BASES = Pattern.compile("[ACGT]+");
+
+  /** Other programs read P as a double, and drop or refuse one that has become 0. */
+  private static final int LEAST_P_EXPONENT = 300;
+
+  /** Where each column is. */
+  record Header(Map<String, Integer> places) {
+    static Header of(String line) throws IOException {
+      if (PrintedRows.isOfGenes(line)) {
+        throw new IllegalArgumentException(
+            "These are gene tests, and that format holds only single variants. Export them without --for or --ssf.");
+      }
+      Map<String, Integer> places = new HashMap<>();
+      for (String name : line.split("\t", -1)) {
+        places.put(name.matches("[TZ]_STAT") ? "STAT" : name, places.size());
+      }
+      for (String name : List.of("ID", "REF", "ALT", "OBS_CT", "BETA", "SE", "P", "A1_FREQ")) {
+        if (!places.containsKey(name)) {
+          throw new IOException("The table has no column " + name + ", so no scan wrote it");
+        }
+      }
+      return new Header(places);
+    }
+  }
+
+  private final Header header;
+  private final String[] cells;
+
+  Cells(Header header, String row) {
+    this.header = header;
+    cells = row.split("\t", -1);
+    if (cells.length != header.places().size()) {
+      throw new IllegalArgumentException(
+          "A row lacks the header's %d columns, so no scan wrote it: %.200s"
+              .formatted(header.places().size(), row));
+    }
+  }
+
+  /** A dot if an earlier release didn't print it. */
+  String get(String column) {
+    Integer place = header.places().get(column);
+    return place == null ? "." : cells[place];
+  }
+
+  /** Earlier releases printed the pseudo-autosomal regions of X as XY. */
+  String contig() {
+    return cells[0].equals("XY") ? "X" : cells[0];
+  }
+
+  String position() {
+    return cells[1];
+  }
+
+  boolean isPlaced() {
+    return HUMAN.matcher(contig()).matches() && !position().equals("0");
+  }
+
+  boolean isOfBases() {
+    return BASES.matcher(get("REF")).matches() && BASES.matcher(get("ALT")).matches();
+  }
+
+  /** CONTIG:POS:REF:ALT, as in every cohort on the same build. */
+  String place() {
+    return String.join(":", contig(), position(), get("REF"), get("ALT"));
+  }
+
+  /** The place, and whatever else tells variants apart there. */
+  String fullName() {
+    String end = get("END").equals(".") ? "" : ":" + get("END");
+    return place() + end + (position().equals("0") ? ":" + get("ID").replace(' ', '_') : "");
+  }
+
+  /** An ID may list several names. Of two rsIDs, nothing says which is this allele's. */
+  @Nullable String rsid() {
+    List<String> listed =
+        Stream.of(get("ID").split(";", -1)).filter(RSID.asMatchPredicate()).toList();
+    return listed.size() == 1 ? listed.getFirst() : null;
+  }
+
+  String doubleP() {
+    return PrintedRows.minusLog10(get("P")) > LEAST_P_EXPONENT
+        ? "1e-" + LEAST_P_EXPONENT
+        : get("P");
+  }
+
+  double minorFrequency() {
+    double frequency = Double.parseDouble(get("A1_FREQ"));
+    return Math.min(frequency, 1 - frequency);
+  }
+}

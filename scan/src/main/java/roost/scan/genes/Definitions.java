@@ -1,0 +1,214 @@
+package roost.scan.genes;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import roost.api.BadInputException;
+import roost.api.Bytes;
+import roost.api.TaskContext;
+import roost.scan.selection.Regions;
+import roost.scan.selection.VariantNames;
+import roost.scan.shuffle.LocusKey;
+import roost.scan.text.ByteWriter;
+import roost.scan.text.Names;
+
+/** Which variants each set lists, and their categories in it. Immutable. */
+public final class Definitions {
+  /** A variant's part in one set. */
+  static final class Membership {
+    /** The hashes of the names by which the set lists it. */
+    final List<Long> listedAs = new ArrayList<>();
+
+    int category = NameIndex.NOT_ANNOTATED;
+    private boolean disputed;
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Listed(int number, String name, byte[] place, int names) {}
+
+  private static final int OUTSIDE_REGIONS = -1;
+
+  /** A set costs about as much as so many variants, beside its own. */
+  private static final int WORK_PER_SET = 20;
+
+  /** The index may take this share of the heap. While it grows, it takes two thirds more. */
+  private static final int HEAP_SHARE = 4;
+
+  private final GeneOptions options;
+  private final Masks masks;
+  private final NameIndex index = new NameIndex();
+  private final Map<String, Integer> numbers = new HashMap<>();
+  private final List<Listed> sets = new ArrayList<>();
+  private final BitSet categoriesSeen = new BitSet();
+  private final byte[][] keys;
+  private long names;
+  private long strayAnnotations;
+
+  /** Reads and checks the three files, once on each machine. */
+  public static Definitions of(TaskContext context, GeneOptions options, List<String> regions)
+      throws IOException {
+    Masks masks = Masks.of(context, options);
+    return context.shared(
+        Definitions.class, () -> new Definitions(context, options, masks, new Regions(regions)));
+  }
+
+  private Definitions(TaskContext context, GeneOptions options, Masks masks, Regions regions)
+      throws IOException {
+    this.options = options;
+    this.masks = masks;
+    Lines setLines = new Lines(context, options.sets());
+    setLines.read("SET CHROM POS VARIANT,VARIANT", words -> addSet(words, regions, setLines));
+    if (sets.isEmpty()) {
+      throw new BadInputException(
+          options.sets()
+              + (numbers.isEmpty()
+                  ? " has no set. Give each on a line, as 'SET CHROM POS VARIANT,VARIANT'."
+                  : " has no set whose CHROM and POS are in --region."));
+    }
+    Lines annotations = new Lines(context, options.annotations());
+    annotations.read("VARIANT SET CATEGORY", words -> annotate(words, annotations));
+    keys = keys();
+  }
+
+  private void addSet(List<String> words, Regions regions, Lines lines) throws BadInputException {
+    String name = words.get(0);
+    if (!words.get(2).matches("[0-9]{1,12}")) {
+      throw lines.error(
+          "'%s' is no position. Give SET, CHROM, POS and the variants, with no header"
+              .formatted(Names.shown(words.get(2))));
+    }
+    Bytes place =
+        LocusKey.encode(Names.bytes(words.get(1)), Long.parseLong(words.get(2)), new ByteWriter());
+    boolean wanted = regions.contain(place);
+    if (numbers.put(name, wanted ? sets.size() : OUTSIDE_REGIONS) != null) {
+      throw lines.error(
+          "set %s is defined again. Remove or rename one".formatted(Names.shown(name)));
+    }
+    if (wanted) {
+      int listed = 0;
+      for (String variant : Lines.items(words.get(3))) {
+        listed += index.list(hashOf(variant), sets.size()) ? 1 : 0;
+        checkRoom(lines);
+      }
+      names += listed;
+      sets.add(new Listed(sets.size(), name, place.copy(), listed));
+    }
+  }
+
+  private void annotate(List<String> words, Lines lines) throws BadInputException {
+    int category = masks.numberOf(words.get(2));
+    categoriesSeen.set(category);
+    Integer set = numbers.get(words.get(1));
+    if (set == null) {
+      strayAnnotations++;
+    } else if (set != OUTSIDE_REGIONS && !index.annotate(hashOf(words.get(0)), set, category)) {
+      throw lines.error(
+          "variant %s is annotated again for set %s. Keep only its most severe category"
+              .formatted(Names.shown(words.get(0)), Names.shown(words.get(1))));
+    }
+    checkRoom(lines);
+  }
+
+  private static long hashOf(String name) {
+    return Names.hash(VariantNames.usual(name));
+  }
+
+  private void checkRoom(Lines lines) throws BadInputException {
+    if (sets.size() >= NameIndex.MOST_SETS
+        || (long) NameIndex.BYTES_PER_SLOT * index.slots() * HEAP_SHARE
+            > Runtime.getRuntime().maxMemory()) {
+      throw lines.error(
+          "no more sets and variants fit in a worker's memory. Test some contigs at a time with --region, or give the workers more --memory");
+    }
+  }
+
+  private byte[][] keys() {
+    List<Listed> ordered = new ArrayList<>(sets);
+    ordered.sort(
+        Comparator.comparing(Listed::place, Arrays::compareUnsigned).thenComparing(Listed::name));
+    byte[][] made = new byte[sets.size()][];
+    double work = names + (double) WORK_PER_SET * sets.size();
+    double before = 0;
+    for (int rank = 0; rank < made.length; rank++) {
+      Listed set = ordered.get(rank);
+      Bytes place = Bytes.of(set.place());
+      ByteWriter cells = LocusKey.print(place, '\t', new ByteWriter());
+      cells.put('\t').put(Names.bytes(set.name()));
+      made[set.number()] = SetKey.of(before / work, rank, LocusKey.contig(place), cells.view());
+      before += set.names() + WORK_PER_SET;
+    }
+    return made;
+  }
+
+  /** The sets that list a variant by any of its {@link VariantNames#of names}. */
+  SortedMap<Integer, Membership> setsOf(List<String> variant) throws BadInputException {
+    SortedMap<Integer, Membership> found = new TreeMap<>();
+    for (String name : variant) {
+      long hash = Names.hash(name);
+      index.find(
+          hash,
+          (set, listed, category) -> {
+            Membership part = found.computeIfAbsent(set, _ -> new Membership());
+            if (listed) {
+              part.listedAs.add(hash);
+            }
+            if (category != NameIndex.NOT_ANNOTATED) {
+              part.disputed |=
+                  part.category != NameIndex.NOT_ANNOTATED && part.category != category;
+              part.category = category;
+            }
+          });
+    }
+    found.values().removeIf(part -> part.listedAs.isEmpty());
+    for (Map.Entry<Integer, Membership> part : found.entrySet()) {
+      if (part.getValue().disputed) {
+        throw new BadInputException(
+            "%s gives one variant two categories in set %s, as %s. Keep one of those lines."
+                .formatted(
+                    options.annotations(),
+                    Names.shown(sets.get(part.getKey()).name()),
+                    Names.shown(String.join(" and ", variant))));
+      }
+    }
+    return found;
+  }
+
+  Masks masks() {
+    return masks;
+  }
+
+  Bytes keyOf(int set) {
+    return Bytes.of(keys[set]);
+  }
+
+  public int sets() {
+    return sets.size();
+  }
+
+  /** Of all sets together. */
+  public long names() {
+    return names;
+  }
+
+  /** The annotations of sets that are not defined. */
+  public long strayAnnotations() {
+    return strayAnnotations;
+  }
+
+  /** Those that a mask names and no annotation has, which may be misspelt. */
+  public List<String> categoriesWithoutVariants() {
+    return masks.categories().entrySet().stream()
+        .filter(each -> !categoriesSeen.get(each.getValue()))
+        .map(each -> Names.shown(each.getKey()))
+        .filter(name -> !name.equals(Masks.NO_CATEGORY))
+        .sorted()
+        .toList();
+  }
+}

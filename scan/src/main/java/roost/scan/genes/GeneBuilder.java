@@ -1,0 +1,158 @@
+package roost.scan.genes;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import roost.api.BadInputException;
+import roost.api.Bytes;
+import roost.scan.genes.CarrierGroups.Carried;
+import roost.scan.rows.WholeCalls.Joined;
+import roost.scan.text.Names;
+
+/** Puts a set's members into its rows, as they come. Not thread-safe. */
+final class GeneBuilder {
+  /** Variants with up to so many copies of ALT merge into one column. */
+  private static final int HANDFUL = 10;
+
+  /** The variants that are in exactly the same rows. */
+  private record Cell(int number, CallCounts calls, List<Carried> rare, List<Carried> common) {}
+
+  private final GeneStudy study;
+  private final Masks masks;
+  private final boolean sums;
+  private final long[] signatures;
+  private final int[] leaders;
+  private final Map<BitSet, Cell> cells = new LinkedHashMap<>();
+  private final List<Carried> variants = new ArrayList<>();
+  private long namesFound;
+
+  GeneBuilder(GeneStudy study, Masks masks, boolean sums) {
+    this.study = study;
+    this.masks = masks;
+    this.sums = sums;
+    signatures = new long[study.lists().slots()];
+    leaders = new int[study.lists().slots()];
+  }
+
+  /** Null if it has no rows. */
+  @Nullable Gene build(Bytes key, Iterable<Bytes> members) throws BadInputException {
+    cells.clear();
+    variants.clear();
+    Coverage coverage = new Coverage(study.lists());
+    Set<Long> names = new HashSet<>();
+    // Missing calls are not held, but those of a variant whose bin depends on who is yet to come.
+    List<Member> undecided = new ArrayList<>();
+    for (Bytes value : members) {
+      Member member = Member.read(value);
+      names.addAll(member.listedAs());
+      coverage.add(member.calls());
+      BitSet rows = member.rowsAmong(study.lists().slots(), masks);
+      if (rows.equals(member.rowsAmong(coverage.count(), masks))) {
+        add(member.calls(), rows);
+      } else {
+        undecided.add(member);
+      }
+    }
+    undecided.forEach(member -> add(member.calls(), member.rowsAmong(coverage.count(), masks)));
+    namesFound += names.size();
+    return variants.isEmpty() ? null : assemble(key, coverage);
+  }
+
+  private void add(Joined calls, BitSet rows) {
+    if (rows.isEmpty()) {
+      return;
+    }
+    Cell cell =
+        cells.computeIfAbsent(
+            rows,
+            _ ->
+                new Cell(
+                    cells.size(),
+                    new CallCounts(study.lists()),
+                    new ArrayList<>(),
+                    new ArrayList<>()));
+    cell.calls().add(calls);
+    boolean rare = calls.alleles() <= HANDFUL;
+    Carried carried =
+        new Carried(
+            rare ? 2 * cell.number() : 2 * variants.size() + 1,
+            new Joined(
+                calls.lists(), new int[0], calls.carriers(), calls.copies(), calls.alleles()));
+    (rare ? cell.rare() : cell.common()).add(carried);
+    variants.add(carried);
+  }
+
+  private Gene assemble(Bytes key, Coverage coverage) throws BadInputException {
+    Bytes shown = SetKey.cells(key);
+    CarrierGroups groups = new CarrierGroups(variants, signatures, leaders);
+    ColumnMaker maker = new ColumnMaker(groups, coverage.count(), sums);
+    List<long[]> calls =
+        cells.values().stream()
+            .map(cell -> study.usables().stream().mapToLong(cell.calls()::among).toArray())
+            .toList();
+    List<Gene.Row> rows = new ArrayList<>();
+    for (int row = 0; row < masks.labels().size(); row++) {
+      List<Carried> rare = new ArrayList<>();
+      List<Carried> common = new ArrayList<>();
+      long[] called = new long[study.usables().size()];
+      for (Map.Entry<BitSet, Cell> cell : cells.entrySet()) {
+        if (cell.getKey().get(row)) {
+          rare.addAll(cell.getValue().rare());
+          common.addAll(cell.getValue().common());
+          for (int i = 0; i < called.length; i++) {
+            called[i] += calls.get(cell.getValue().number())[i];
+          }
+        }
+      }
+      String label = masks.labels().get(row);
+      refuseTooMany(common.size() + (rare.isEmpty() ? 0 : 1), shown, label);
+      if (!rare.isEmpty() || !common.isEmpty()) {
+        rows.add(maker.row(Names.bytes(label), rare, common, called));
+      }
+    }
+    groups.release();
+
+    BitSet uncovered = new BitSet();
+    if (coverage.count() < study.lists().slots()) {
+      uncovered.set(0, study.lists().slots());
+      uncovered.andNot(coverage.slots());
+    }
+    long pattern = 0;
+    for (long word : uncovered.toLongArray()) {
+      pattern = CarrierGroups.mixed(CarrierGroups.mixed(pattern + 1) ^ word);
+    }
+    return new Gene(
+        shown,
+        SetKey.contig(key),
+        uncovered,
+        pattern,
+        groups.slots,
+        groups.ends,
+        maker.columns(),
+        rows);
+  }
+
+  private static void refuseTooMany(int columns, Bytes cells, String label)
+      throws BadInputException {
+    if (columns > Skat.MOST_COLUMNS) {
+      throw new BadInputException(
+          "Set %s has %d variants with over %d copies in row %s, and SKAT takes %d. Split the set, or give lower --aaf-bins."
+              .formatted(
+                  cells.toString().split("\t", -1)[2],
+                  columns,
+                  HANDFUL,
+                  Names.shown(label).replace('\t', ' '),
+                  Skat.MOST_COLUMNS));
+    }
+  }
+
+  /** The distinct names of each set so far that matched a variant. */
+  long namesFound() {
+    return namesFound;
+  }
+}

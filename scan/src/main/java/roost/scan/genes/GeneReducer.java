@@ -1,0 +1,103 @@
+package roost.scan.genes;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import roost.api.Bytes;
+import roost.api.Reducer;
+import roost.api.TaskContext;
+import roost.scan.rows.RowFilters;
+import roost.scan.text.ByteWriter;
+import roost.scan.text.DoubleStore;
+
+/**
+ * The second stage: tests each set whole. It gathers a block of sets, and tests that against one
+ * panel of phenotypes after another, so that a model which lies in a file is read once a block.
+ */
+public final class GeneReducer implements Reducer<Bytes, Bytes> {
+  private final TaskContext context;
+  private final GeneStudy study;
+  private final GeneBuilder builder;
+  private final GeneTester tester;
+  private final GeneText text;
+  private final List<Gene> block = new ArrayList<>();
+  private final List<DoubleStore.Buffer> buffers = new ArrayList<>();
+  private List<FutureTask<NullFit>> models = List.of();
+  private int line;
+  private long blockBytes;
+  private long sets;
+
+  public GeneReducer(GeneStudy study, GeneOptions options, RowFilters filters, TaskContext context)
+      throws IOException {
+    this.context = context;
+    this.study = study;
+    builder = new GeneBuilder(study, Masks.of(context, options), options.sums());
+    tester = new GeneTester(study, context::progress);
+    text = new GeneText(study, filters, context);
+    long width = study.budget().task() / 8 / Float.BYTES / Math.max(1, study.lists().slots());
+    for (int i = 0; i < Math.clamp(width, 1, study.phenotypes().size()); i++) {
+      buffers.add(new DoubleStore.Buffer());
+    }
+  }
+
+  @Override
+  public void reduce(Bytes key, Iterable<Bytes> members) throws IOException {
+    Gene gene = builder.build(key, members);
+    if (gene == null) {
+      return;
+    }
+    if (models.isEmpty() || study.lineOf(gene.contig()) != line) {
+      testBlock();
+      line = study.lineOf(gene.contig());
+      models = List.of(); // Those of the last contig may give way.
+      models = study.fit(line, context);
+    }
+    block.add(gene);
+    blockBytes += gene.bytes();
+    if (blockBytes >= study.budget().task() / 8) {
+      testBlock();
+    }
+  }
+
+  private void testBlock() throws IOException {
+    for (int first = 0; first < models.size() && !block.isEmpty(); first += buffers.size()) {
+      testPanel(
+          models.subList(first, Math.min(models.size(), first + buffers.size())).stream()
+              .map(FutureTask::resultNow)
+              .toList());
+    }
+    sets += block.size();
+    context.status("Tested " + sets + " sets");
+    block.clear();
+    blockBytes = 0;
+  }
+
+  private void testPanel(List<NullFit> panel) throws IOException {
+    float[][] values = new float[panel.size()][];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = panel.get(i).values.fetch(buffers.get(i));
+    }
+    for (Gene gene : block) {
+      tester.take(gene);
+      for (int i = 0; i < values.length; i++) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw new InterruptedIOException("The task has been stopped");
+        }
+        text.write(gene, panel.get(i), tester.test(gene, panel.get(i), values[i]));
+        context.progress();
+      }
+    }
+  }
+
+  @Override
+  public void finish() throws IOException {
+    testBlock();
+    context.count(GeneCount.NAMES_FOUND.counter(), builder.namesFound());
+    context.count(GeneCount.SETS_TESTED.counter(), sets);
+    ByteWriter note = new ByteWriter();
+    text.tally().write(note);
+    context.note(note.view().copy());
+  }
+}

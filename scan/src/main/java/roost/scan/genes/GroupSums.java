@@ -1,0 +1,179 @@
+package roost.scan.genes;
+
+import java.util.Arrays;
+import roost.scan.stats.Exponential;
+import roost.scan.stats.Vectors;
+
+/** One phenotype's sums over each of a gene's groups, and from those any column's score. */
+final class GroupSums {
+  /** A column is monomorphic if the covariates leave less than this share of its Σg²w. */
+  private static final double MONOMORPHIC = 1e-9;
+
+  /**
+   * A column's score U, and its variance V for a residual variance of 1.
+   *
+   * @param carriers the usable ones
+   * @param weight Σgw
+   * @param squares Σg²w
+   * @param whitened L⁻¹Σgwx
+   * @param error what a fit of one step may have done to Z
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Score(
+      int carriers,
+      double score,
+      double variance,
+      double weight,
+      double squares,
+      double[] whitened,
+      double error) {
+    boolean varies() {
+      return carriers > 0 && variance > MONOMORPHIC * squares;
+    }
+
+    double z() {
+      return score / Math.sqrt(variance);
+    }
+  }
+
+  final CarrierRows rows;
+
+  /** By carrier: its {@link Odds} under the set's fit, or 0 if it is not usable. */
+  double[] odds = {};
+
+  /** By carrier. */
+  double[] weights = {};
+
+  private final int terms;
+  private int[] counts = {};
+  private double[] groupWeights = {};
+  private double[] groupResiduals = {};
+  private double[] groupMoves = {};
+  private double[] products = {};
+
+  GroupSums(CarrierRows rows) {
+    this.rows = rows;
+    terms = rows.terms();
+  }
+
+  void take(Gene gene) {
+    rows.take(gene.slots());
+    if (odds.length < gene.slots().length) {
+      odds = new double[2 * gene.slots().length];
+      weights = new double[odds.length];
+    }
+    int groups = gene.groupEnds().length;
+    if (counts.length < groups) {
+      counts = new int[groups + groups / 4];
+      groupWeights = new double[counts.length];
+      groupResiduals = new double[counts.length];
+      groupMoves = new double[counts.length];
+      products = new double[Math.multiplyExact(counts.length, terms)];
+    }
+  }
+
+  /** Passes over the carriers of the gene that was taken. */
+  void sum(Gene gene, boolean linear, float[] values, SetFit fit) {
+    int[] slots = gene.slots();
+    // In so short a loop, many are fetched at once.
+    for (int i = 0; i < slots.length; i++) {
+      odds[i] = values[slots[i]];
+    }
+    int groups = gene.groupEnds().length;
+    Arrays.fill(products, 0, groups * terms, 0);
+    for (int group = 0, from = 0; group < groups; from = gene.groupEnds()[group++]) {
+      int to = gene.groupEnds()[group];
+      if (linear) {
+        sumLinear(group, from, to);
+      } else {
+        groupMoves[group] = fit.shift.length == 0 ? 0 : shift(from, to, fit.shift);
+        sumDisease(group, from, to);
+      }
+      rows.addWeighted(from, to, weights, products, group * terms);
+    }
+  }
+
+  private void sumLinear(int group, int from, int to) {
+    int count = 0;
+    double residuals = 0;
+    for (int i = from; i < to; i++) {
+      boolean usable = !Double.isNaN(odds[i]);
+      weights[i] = usable ? 1 : 0;
+      residuals += usable ? odds[i] : 0;
+      count += usable ? 1 : 0;
+    }
+    counts[group] = count;
+    groupWeights[group] = count;
+    groupResiduals[group] = residuals;
+  }
+
+  /** Returns the weighted squares of the moves. */
+  private double shift(int from, int to, double[] coefficients) {
+    double squares = 0;
+    for (int i = from; i < to; i++) {
+      if (!Double.isNaN(odds[i])) {
+        double move = rows.predict(i, coefficients);
+        squares += Odds.weight(odds[i]) * move * move;
+        odds[i] *= Exponential.of(move);
+      }
+    }
+    return squares;
+  }
+
+  private void sumDisease(int group, int from, int to) {
+    int count = 0;
+    double weight = 0;
+    double residuals = 0;
+    for (int i = from; i < to; i++) {
+      boolean usable = !Double.isNaN(odds[i]);
+      double signed = usable ? odds[i] : 0;
+      odds[i] = signed;
+      weights[i] = Odds.weight(signed);
+      weight += weights[i];
+      residuals += Odds.residual(signed);
+      count += usable ? 1 : 0;
+    }
+    counts[group] = count;
+    groupWeights[group] = weight;
+    groupResiduals[group] = residuals;
+  }
+
+  double weightOf(int group) {
+    return groupWeights[group];
+  }
+
+  Score scoreOf(Gene.Column column, boolean linear, SetFit fit) {
+    int carriers = 0;
+    double score = 0;
+    double weight = 0;
+    double squares = 0;
+    double moves = 0;
+    double[] whitened = new double[terms];
+    for (int i = 0; i < column.groups().length; i++) {
+      int group = column.groups()[i];
+      double value = column.values()[i];
+      carriers += counts[group];
+      score += value * groupResiduals[group];
+      weight += value * groupWeights[group];
+      squares += value * value * groupWeights[group];
+      moves += value * groupMoves[group];
+      for (int j = 0, at = group * terms; j < terms; j++) {
+        whitened[j] += value * products[at + j];
+      }
+    }
+    fit.equations.whiten(whitened);
+    double explained = Vectors.dot(whitened, whitened);
+    double variance = squares - explained;
+    if (linear || !fit.isOneStep || carriers == 0) {
+      score -= Vectors.dot(whitened, fit.score);
+      return new Score(carriers, score, variance, weight, squares, whitened, 0);
+    }
+    // The step leaves half its square in each log odds, and the equations' weights are a step old.
+    double squaredMove = Math.max(fit.squaredMove(), moves / weight);
+    double root = Math.sqrt(variance);
+    double error =
+        squaredMove * weight / (2 * root)
+            + Math.sqrt(squaredMove) * explained / variance * (1 + Math.abs(score) / root) / 2;
+    return new Score(carriers, score, variance, weight, squares, whitened, error);
+  }
+}

@@ -1,0 +1,54 @@
+package roost.scan.genes;
+
+import roost.scan.stats.Equations;
+import roost.scan.stats.Vectors;
+
+/** A phenotype's null model on one set's samples, as a change of that on all. Immutable. */
+final class SetFit {
+  final Equations equations;
+  final int samples;
+  final int cases;
+
+  /** Σw. */
+  final double weight;
+
+  /** What is added to the coefficients of the fit on all samples. Empty for nothing. */
+  final double[] shift;
+
+  /** L⁻¹Σrx, before the shift. */
+  final double[] score;
+
+  /** The residuals' sum of squares, for a linear phenotype. */
+  final double squares;
+
+  /** Whether the equations have the weights from before the shift. */
+  final boolean isOneStep;
+
+  /** A step of Newton's method, which is all that a linear fit needs. */
+  static SetFit stepFrom(SampleSums sums) {
+    SetFit fit = new SetFit(sums, new double[sums.terms()], true);
+    fit.equations.solve(fit.score, fit.shift);
+    return fit;
+  }
+
+  /** From the sums of a fit that has been shifted so. */
+  static SetFit settled(SampleSums sums, double[] shift) {
+    return new SetFit(sums, shift, false);
+  }
+
+  private SetFit(SampleSums sums, double[] shift, boolean isOneStep) {
+    this.shift = shift;
+    this.isOneStep = isOneStep;
+    equations = sums.factor();
+    samples = sums.samples;
+    cases = sums.cases;
+    weight = sums.weight;
+    score = sums.whitenedScore(equations);
+    squares = sums.squares - Vectors.dot(score, score);
+  }
+
+  /** The mean square of what the step does to the log odds. */
+  double squaredMove() {
+    return Vectors.dot(score, score) / weight;
+  }
+}

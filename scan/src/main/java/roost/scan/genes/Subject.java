@@ -1,0 +1,14 @@
+package roost.scan.genes;
+
+/**
+ * One gene and one phenotype.
+ *
+ * @param values those of the model, by slot
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Subject(Gene gene, NullFit model, float[] values, SetFit fit) {
+  /** Of the null model. */
+  int freedom() {
+    return fit.samples - fit.equations.rank();
+  }
+}
