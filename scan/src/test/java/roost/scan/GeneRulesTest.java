@@ -71,7 +71,12 @@ class GeneRulesTest extends ScanFixture {
   @Test
   void filesAsUsersSaveThemGiveTheSameRows() throws IOException {
     String clean = run().table("");
-    save("sets.txt", "\uFEFF" + SETS.replace(" 1 5", " chr1 5").replace(" chr1 ", "\tchr1  ").replace("\n", " \r\n\r\n"));
+    save(
+        "sets.txt",
+        "\uFEFF"
+            + SETS.replace(" 1 5", " chr1 5")
+                .replace(" chr1 ", "\tchr1  ")
+                .replace("\n", " \r\n\r\n"));
     save("masks.txt", "# most severe last\r" + MASKS.strip());
     try (OutputStream out =
         new GZIPOutputStream(Files.newOutputStream(folder.resolve("anno.txt")))) {
