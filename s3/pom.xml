@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>roost-s3</artifactId>
-  <description>A read-only S3 endpoint</description>
+  <description>An S3 endpoint</description>
 
   <dependencies>
     <dependency>

@@ -11,8 +11,8 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 
 
-def connect(**overrides):
-    config = Config(retries={"max_attempts": 0}, s3={"addressing_style": "path"})
+def connect(signature_version=None, **overrides):
+    config = Config(retries={"max_attempts": 0}, s3={"addressing_style": "path"}, signature_version=signature_version)
     url = os.environ["AWS_ENDPOINT_URL"]
     return boto3.client("s3", endpoint_url=url, region_name="eu-west-2", config=config, **overrides)
 
@@ -123,7 +123,7 @@ def refusals():
         refusal(s3.delete_object, **BIG),
     ):
         assert answer.startswith("AccessDenied") and "roost put" in answer and "roost import" in answer
-    assert refusal(s3.get_object_tagging, **BIG).startswith("NotImplemented")
+    assert refusal(s3.get_object_acl, **BIG).startswith("NotImplemented")
     mistyped = connect(aws_access_key_id=os.environ["AWS_ACCESS_KEY_ID"], aws_secret_access_key="x")
     assert refusal(mistyped.get_object, **BIG).startswith("SignatureDoesNotMatch")
 
@@ -151,4 +151,5 @@ def stalls():
         assert body.read() == big[3 << 20 :]
 
 
-globals()[sys.argv[1]]()
+if __name__ == "__main__":
+    globals()[sys.argv[1]]()

@@ -1,19 +1,22 @@
 package roost.s3;
 
+import roost.client.ClientConfig;
+import java.util.concurrent.ConcurrentHashMap;
+import roost.wire.access.Credential;
+import org.eclipse.jetty.http.HttpFields;
 import java.time.Instant;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import org.eclipse.jetty.server.Request;
 import org.jspecify.annotations.Nullable;
-import roost.client.ClientConfig;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import roost.wire.access.Role;
 import roost.client.RoostClient;
 import roost.s3.Refusal.Code;
-import roost.wire.access.Credential;
-import roost.wire.access.Role;
 
 /**
  * Serves the endpoint's own credential, and those that it could issue. Each caller reaches the
- * cluster under its own, so the nodes refuse one that is withdrawn. Thread-safe.
+ * cluster under its own, so the nodes apply its rights, and refuse one that is withdrawn.
+ * Thread-safe.
  */
 final class Callers implements AutoCloseable {
   private final ClientConfig config;
@@ -25,13 +28,14 @@ final class Callers implements AutoCloseable {
     this.node = node;
   }
 
-  /** The client of whoever signed the request. */
-  RoostClient admit(Request request, Target target) throws Refusal {
-    Signature signature = Signature.in(request.getHeaders());
+  /** Checks who signed the request. */
+  Call admit(Request request, Response response) throws Refusal {
+    Target target = Target.parse(request.getHttpURI().getPath(), request.getHttpURI().getQuery());
+    Signature signature = Signature.in(request.getHeaders(), target);
     Credential caller =
         config
             .credential()
-            .issue(signature.keyId())
+            .issue(S3Keys.identity(signature.keyId()))
             .filter(credential -> credential.role().covers(Role.ANALYST))
             .orElseThrow(
                 () ->
@@ -39,8 +43,26 @@ final class Callers implements AutoCloseable {
                         Code.InvalidAccessKeyId,
                         "This endpoint does not serve '%s'. `roost s3` starts one of your own"
                             .formatted(signature.keyId())));
-    signature.check(
-        S3Keys.of(caller), request.getMethod(), target, request.getHeaders(), Instant.now());
+    boolean writes = S3Keys.writes(signature.keyId());
+    Signer signer =
+        signature.check(
+            S3Keys.of(caller, writes),
+            request.getMethod(),
+            target,
+            request.getHeaders(),
+            Instant.now());
+    // A presigned URL may carry headers in its query.
+    HttpFields.Mutable headers = HttpFields.build(request.getHeaders());
+    target.amazonParameters().forEach(headers::put);
+    return new Call(request, response, target, headers, clientOf(caller), writes, signer);
+  }
+
+  /** The endpoint's own. */
+  RoostClient own() {
+    return clientOf(config.credential());
+  }
+
+  private RoostClient clientOf(Credential caller) {
     return clients.computeIfAbsent(
         caller.identity(), _ -> RoostClient.connect(config.with(caller), node));
   }

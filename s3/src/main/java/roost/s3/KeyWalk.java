@@ -1,5 +1,6 @@
 package roost.s3;
 
+import roost.wire.proto.FolderKind;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,24 +48,32 @@ final class KeyWalk {
     KeyWalk walk = new KeyWalk(folders, prefix, delimiter, after, most);
     int slash = prefix.lastIndexOf('/');
     if (slash < 0 || Stored.isPath(prefix.substring(0, slash))) {
-      walk.walk(prefix.substring(0, slash + 1), prefix.substring(slash + 1));
+      String folder = prefix.substring(0, slash + 1);
+      Entry top = folder.equals(prefix) && Stored.compare(folder, after) > 0 ? walk.folderAt(folder) : null;
+      walk.walk(folder, prefix.substring(slash + 1), top);
     }
     return walk.items;
   }
 
-  /** Visits the names that start with {@code stem}. A folder's key ends with its slash. */
-  private void walk(String folder, String stem) throws IOException {
+  /**
+   * Visits the names that start with {@code stem}. A folder's key ends with its slash.
+   *
+   * @param itself the folder's entry, if its own key may be listed
+   */
+  private void walk(String folder, String stem, @Nullable Entry itself) throws IOException {
     if (!after.startsWith(folder) && Stored.compare(folder, after) < 0) {
       return;
     }
     String reached = reachedIn(folder);
-    Deque<String> waiting = waitingAt(folder, stem, reached);
+    Deque<Entry> waiting = waitingAt(folder, stem, reached);
     String from = Stored.compare(reached, stem) > 0 ? reached : stem;
     int pageSize = Math.max(most, FEWEST_ENTRIES_PER_CALL);
     for (boolean more = true; more && !isFull(); ) {
       List<Entry> page = folders.page("/" + folder, from, pageSize);
       more = page.size() == pageSize;
-      if (page.isEmpty() && from.isEmpty() && isFolder(folder)) {
+      if (itself != null
+          && from.isEmpty()
+          && (page.isEmpty() || itself.getKind() == FolderKind.MARKED)) {
         add(new Item(folder, Stored.emptyFolder(folder)));
       }
       for (Entry entry : page) {
@@ -73,19 +82,19 @@ final class KeyWalk {
           more = false;
           break;
         }
-        while (!waiting.isEmpty() && Stored.compare(waiting.element(), key) < 0) {
-          visit(waiting.pop(), null);
+        while (!waiting.isEmpty() && Stored.compare(keyOf(waiting.element()) + "/", key) < 0) {
+          visit(waiting.pop());
         }
         if (entry.getFolder()) {
-          waiting.push(key + "/");
+          waiting.push(entry);
         } else {
-          visit(key, entry);
+          visit(entry);
         }
         from = key.substring(folder.length()) + '\1';
       }
     }
     while (!waiting.isEmpty()) {
-      visit(waiting.pop(), null);
+      visit(waiting.pop());
     }
   }
 
@@ -99,36 +108,39 @@ final class KeyWalk {
   }
 
   /** The folders whose names come before that one, though their keys don't. */
-  private Deque<String> waitingAt(String folder, String stem, String reached) throws IOException {
-    Deque<String> waiting = new ArrayDeque<>();
+  private Deque<Entry> waitingAt(String folder, String stem, String reached) throws IOException {
+    Deque<Entry> waiting = new ArrayDeque<>();
     for (int end = 1; end < reached.length(); end++) {
       String name = reached.substring(0, end);
-      if (reached.charAt(end) <= '/' && name.startsWith(stem) && isFolder(folder + name + "/")) {
-        waiting.push(folder + name + "/");
+      Entry entry =
+          reached.charAt(end) <= '/' && name.startsWith(stem) ? folderAt(folder + name + "/") : null;
+      if (entry != null) {
+        waiting.push(entry);
       }
     }
     return waiting;
   }
 
-  private boolean isFolder(String key) throws IOException {
+  private @Nullable Entry folderAt(String key) throws IOException {
     if (key.isEmpty()) {
-      return false; // The root is the bucket, which has no key.
+      return null; // The root is the bucket, which has no key.
     }
     int name = key.lastIndexOf('/', key.length() - 2) + 1;
     return folders
         .page("/" + key.substring(0, name), key.substring(name, key.length() - 1), 1)
         .stream()
-        .anyMatch(entry -> entry.getFolder() && key.equals(keyOf(entry) + "/"));
+        .filter(entry -> entry.getFolder() && key.equals(keyOf(entry) + "/")).findAny().orElse(null);
   }
 
-  private void visit(String key, @Nullable Entry file) throws IOException {
+  private void visit(Entry entry) throws IOException {
+    String key = keyOf(entry) + (entry.getFolder() ? "/" : "");
     int cut = delimiter.isEmpty() ? -1 : key.indexOf(delimiter, prefix.length());
     if (cut >= 0) {
       add(new Item(key.substring(0, cut + delimiter.length()), null));
-    } else if (file != null) {
-      add(new Item(key, file));
+    } else if (!entry.getFolder()) {
+      add(new Item(key, entry));
     } else if (!isFull()) {
-      walk(key, "");
+      walk(key, "", entry);
     }
   }
 

@@ -1,5 +1,11 @@
 package roost.s3;
 
+import java.util.Base64;
+import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import java.util.stream.Collectors;
+import roost.wire.proto.FileData;
+import java.util.Map;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +28,12 @@ import roost.wire.proto.StatReply;
 
 /** Answers GetObject and HeadObject, with HTTP's ranges and conditions. */
 final class ObjectGet {
-  private static final String PART_NUMBER = "partNumber";
+  private static final String OVERRIDE = "response-";
+  private static final String RCLONES_MD5 = "x-amz-meta-md5chksum";
+  private static final Set<String> PARAMETERS =
+      Stream.concat(
+              Stream.of(Multipart.PART_NUMBER), Metadata.STANDARD.stream().map(OVERRIDE::concat))
+          .collect(Collectors.toSet());
 
   private final HttpFields asked;
   private final Response response;
@@ -37,95 +48,100 @@ final class ObjectGet {
   }
 
   /** Returns once the body is sent. */
-  static void answer(Target target, RoostClient client, Sender sender, Response response)
-      throws IOException {
-    target.allowOnly(Set.of(PART_NUMBER));
-    StatReply found = find(target.key(), new Namespace(client.meta()));
-    Request request = response.getRequest();
-    FileRange body =
-        new ObjectGet(request.getHeaders(), response, found.getEntry()).writeHeaders(target);
-    if (body != null && HttpMethod.GET.is(request.getMethod())) {
-      sender.send(client, body, found.getLocationsList(), response);
+  static void answer(Call call, Sender sender, Md5s md5s) throws IOException {
+    call.target().allowOnly(PARAMETERS);
+    StatReply found = Stored.find(call.target().key(), call.namespace());
+    ObjectGet get = new ObjectGet(call.headers(), call.response(), found.getEntry());
+    FileRange body = get.writeHeaders(call.target());
+    if (body == null) {
+      return;
+    }
+    boolean withBody = HttpMethod.GET.is(call.request().getMethod());
+    if (get.rcloneLacksMd5()) {
+      // rclone asks for a hash with a HEAD, and without one it compares only sizes.
+      ByteString md5 = withBody ? md5s.known(found.getEntry()) : md5s.of(found, call.client());
+      if (!md5.isEmpty()) {
+        call.answer(RCLONES_MD5, Base64.getEncoder().encodeToString(md5.toByteArray()));
+      }
+    }
+    if (withBody) {
+      sender.send(call.client(), body, found.getLocationsList(), call.response());
     }
   }
 
-  private static StatReply find(String key, Namespace namespace) throws IOException {
-    boolean namesFolder = key.endsWith("/");
-    String path = namesFolder ? key.substring(0, key.length() - 1) : key;
-    if (Stored.isPath(path)) {
-      StatReply found = namespace.stat("/" + path);
-      boolean isFolder = found.getEntry().getFolder();
-      if (!namesFolder && !isFolder) {
-        return found;
-      }
-      if (namesFolder && isFolder && namespace.page("/" + key, "", 1).isEmpty()) {
-        return StatReply.newBuilder().setEntry(Stored.emptyFolder(key)).build();
-      }
-    }
-    throw new Refusal(Code.NoSuchKey, "/" + key + " is not a file");
+  private boolean rcloneLacksMd5() {
+    return String.valueOf(asked.get(HttpHeader.USER_AGENT)).startsWith("rclone/")
+        && etag.contains("-")
+        && !response.getHeaders().contains(RCLONES_MD5);
   }
 
   /** Returns the bytes that the headers describe, if any. */
   private @Nullable FileRange writeHeaders(Target target) throws Refusal {
-    if (Boolean.TRUE.equals(differs(HttpHeader.IF_MATCH, HttpHeader.IF_UNMODIFIED_SINCE))) {
+    Conditions conditions = new Conditions(asked, "", file);
+    if (conditions.wantAnother()) {
       throw new Refusal(Code.PreconditionFailed, file.getPath() + " is another file now");
     }
     long size = file.getData().getSize();
     HttpFields.Mutable headers = response.getHeaders();
     headers.put(HttpHeader.ETAG, etag);
     headers.putDate(HttpHeader.LAST_MODIFIED, Stored.modified(file).toEpochMilli());
-    if (Boolean.FALSE.equals(differs(HttpHeader.IF_NONE_MATCH, HttpHeader.IF_MODIFIED_SINCE))) {
+    if (conditions.haveThis()) {
       response.setStatus(HttpStatus.NOT_MODIFIED_304);
       headers.put(HttpHeader.CONTENT_LENGTH, size);
       return null;
     }
     FileRange body = FileRange.whole(file.getData());
     ByteRange range =
-        target.query().containsKey(PART_NUMBER)
-            ? part(target.parameter(PART_NUMBER), size)
+        target.has(Multipart.PART_NUMBER)
+            ? part(Multipart.number(target.parameter(Multipart.PART_NUMBER)), size)
             : range(size);
     if (range != null) {
       response.setStatus(HttpStatus.PARTIAL_CONTENT_206);
       headers.put(HttpHeader.CONTENT_RANGE, range.toHeaderValue(size));
       body = new FileRange(file.getData(), range.first(), range.last() + 1);
+    } else if ("ENABLED".equalsIgnoreCase(asked.get("x-amz-checksum-mode"))) {
+      checksums().forEach(headers::put);
     }
     headers.put(HttpHeader.ACCEPT_RANGES, "bytes");
-    headers.put(HttpHeader.CONTENT_TYPE, "application/octet-stream");
+    headers.put(HttpHeader.CONTENT_TYPE, Metadata.USUAL_TYPE);
+    file.getData().getFacts().getHeadersMap().forEach(headers::put);
+    for (String name : Metadata.STANDARD) {
+      if (target.has(OVERRIDE + name)) {
+        headers.put(name, target.parameter(OVERRIDE + name));
+      }
+    }
     headers.put(HttpHeader.CONTENT_LENGTH, body.end() - body.start());
     return body;
   }
 
-  /**
-   * Whether the file is not the one that the client names by tag or time. Null if it names none.
-   */
-  private @Nullable Boolean differs(HttpHeader byTag, HttpHeader byTime) {
-    List<String> tags = asked.getValuesList(byTag);
-    if (!tags.isEmpty()) {
-      return Stream.of(String.join(",", tags).replace("\"", "").split(",", -1))
-          .map(String::strip)
-          .map(tag -> byTag == HttpHeader.IF_NONE_MATCH ? tag.replaceFirst("^W/", "") : tag)
-          .noneMatch(tag -> tag.equals("*") || etag.equals('"' + tag + '"'));
+  /** The one that its S3 client chose, or else the CRC32C that its writer made. */
+  private Map<String, String> checksums() {
+    FileData data = file.getData();
+    if (data.getFacts().getChecksumsCount() > 0 || !data.hasCrc32C()) {
+      return data.getFacts().getChecksumsMap();
     }
-    // An older file may have been moved into place, so any other time is a change.
-    String time = asked.get(byTime);
-    long millis = time == null ? -1 : HttpDateTime.parseToEpoch(time);
-    return millis < 0 ? null : Stored.modified(file).toEpochMilli() != millis;
+    byte[] crc = ByteBuffer.allocate(Integer.BYTES).putInt(data.getCrc32C()).array();
+    return Map.of(
+        Algorithm.CRC32C.header(),
+        Base64.getEncoder().encodeToString(crc),
+        Algorithm.TYPE_HEADER,
+        Algorithm.FULL_OBJECT);
   }
 
-  /** Every object has one part, as its ETag says. An empty one has no range. */
-  private @Nullable ByteRange part(String number, long size) throws Refusal {
-    if (!number.matches("[1-9]\\d{0,3}|10000")) {
-      throw new Refusal(
-          Code.InvalidArgument, "partNumber must be from 1 to 10000, not '" + number + "'");
-    }
+  /** An object that did not come in parts has one, as its ETag says. An empty one has no range. */
+  private @Nullable ByteRange part(int number, long size) throws Refusal {
     if (asked.contains(HttpHeader.RANGE)) {
       throw new Refusal(Code.InvalidRequest, "Ask for a Range or a partNumber, not both");
     }
-    if (!number.equals("1")) {
-      throw new Refusal(Code.InvalidPartNumber, file.getPath() + " has only one part");
+    List<Long> stored = file.getData().getFacts().getPartSizesList();
+    List<Long> sizes = stored.isEmpty() ? List.of(size) : stored;
+    if (number > sizes.size()) {
+      throw new Refusal(
+          Code.InvalidPartNumber, "%s has only %d part(s)".formatted(file.getPath(), sizes.size()));
     }
-    response.getHeaders().put("x-amz-mp-parts-count", 1);
-    return size == 0 ? null : new ByteRange(0, size - 1);
+    response.getHeaders().put("x-amz-mp-parts-count", sizes.size());
+    long start = sizes.stream().limit(number - 1L).mapToLong(Long::longValue).sum();
+    return size == 0 ? null : new ByteRange(start, start + sizes.get(number - 1) - 1);
   }
 
   /** Like S3, it sends the whole file unless there is one well-formed range. */

@@ -36,31 +36,33 @@ final class ObjectList {
 
   Xml answer(Namespace namespace) throws IOException {
     target.allowOnly(PARAMETERS);
-    int most = mostKeys();
+    int most = target.count("max-keys", MOST_KEYS, MOST_KEYS);
     String prefix = target.parameter("prefix");
     List<Item> found =
         KeyWalk.list(namespace::page, prefix, target.parameter("delimiter"), after(), most + 1);
     List<Item> items = found.subList(0, Math.min(most, found.size()));
     boolean truncated = most > 0 && found.size() > most;
 
-    xml.add("Name", target.bucket()).add("Prefix", shown(prefix));
+    xml.add("Name", target.bucket()).add("Prefix", target.shown(prefix));
     xml.add("MaxKeys", most).add("IsTruncated", truncated);
-    echo("Delimiter", shown(target.parameter("delimiter")));
+    echo("Delimiter", target.shown(target.parameter("delimiter")));
     echo("EncodingType", target.parameter("encoding-type"));
     String last = truncated ? items.getLast().key() : "";
     if (isSecondVersion()) {
       xml.add("KeyCount", items.size());
-      echo("StartAfter", shown(target.parameter("start-after")));
-      echo("ContinuationToken", target.parameter("continuation-token"));
+      echo("StartAfter", target.shown(target.parameter("start-after")));
+      if (target.has("continuation-token")) {
+        xml.add("ContinuationToken", target.parameter("continuation-token"));
+      }
       echo("NextContinuationToken", Target.encodePath(last));
     } else {
-      xml.add("Marker", shown(target.parameter("marker")));
-      echo("NextMarker", shown(last));
+      xml.add("Marker", target.shown(target.parameter("marker")));
+      echo("NextMarker", target.shown(last));
     }
     items.forEach(this::addIfObject);
     for (Item item : items) {
       if (item.file() == null) {
-        xml.begin("CommonPrefixes").add("Prefix", shown(item.key())).end();
+        xml.begin("CommonPrefixes").add("Prefix", target.shown(item.key())).end();
       }
     }
     return xml;
@@ -69,11 +71,12 @@ final class ObjectList {
   private void addIfObject(Item item) {
     Entry file = item.file();
     if (file != null) {
-      xml.begin("Contents").add("Key", shown(item.key()));
+      xml.begin("Contents").add("Key", target.shown(item.key()));
       xml.add("LastModified", TIME.format(Stored.modified(file))).add("ETag", Stored.etag(file));
       xml.add("Size", file.getData().getSize()).add("StorageClass", "STANDARD");
-      if (!file.getOwner().isEmpty()) {
-        xml.begin("Owner").add("ID", file.getOwner()).add("DisplayName", file.getOwner()).end();
+      boolean wanted = !isSecondVersion() || target.parameter("fetch-owner").equals("true");
+      if (wanted && !file.getOwner().isEmpty()) {
+        xml.person("Owner", file.getOwner());
       }
       xml.end();
     }
@@ -89,18 +92,6 @@ final class ObjectList {
     }
     String token = target.parameter("continuation-token");
     return token.isEmpty() ? target.parameter("start-after") : Target.decode(token);
-  }
-
-  private int mostKeys() throws Refusal {
-    String asked = target.parameter("max-keys");
-    if (!asked.matches("\\d{0,18}")) {
-      throw new Refusal(Code.InvalidArgument, "max-keys must be 0 or more, not '" + asked + "'");
-    }
-    return asked.isEmpty() ? MOST_KEYS : Math.clamp(Long.parseLong(asked), 0, MOST_KEYS);
-  }
-
-  private String shown(String key) {
-    return target.parameter("encoding-type").equals("url") ? Target.encodePath(key) : key;
   }
 
   private void echo(String element, String value) {

@@ -11,17 +11,31 @@ final class Refusal extends IOException {
     InvalidArgument(400),
     InvalidRequest(400),
     AuthorizationHeaderMalformed(400),
+    BadDigest(400),
+    InvalidDigest(400),
+    XAmzContentSHA256Mismatch(400),
+    IncompleteBody(400),
+    MalformedXML(400),
+    MetadataTooLarge(400),
+    EntityTooSmall(400),
+    InvalidPart(400),
+    InvalidPartOrder(400),
     AccessDenied(403),
     InvalidAccessKeyId(403),
     SignatureDoesNotMatch(403),
     RequestTimeTooSkewed(403),
     NoSuchBucket(404),
     NoSuchKey(404),
+    NoSuchUpload(404),
+    MethodNotAllowed(405),
+    BucketAlreadyOwnedByYou(409),
+    KeyAlreadyExists(409),
     PreconditionFailed(412),
     InvalidRange(416),
     InvalidPartNumber(416),
     InternalError(500),
     NotImplemented(501),
+    SlowDown(503),
     ServiceUnavailable(503);
 
     final int status;
@@ -51,12 +65,14 @@ final class Refusal extends IOException {
       case NOT_FOUND -> Code.NoSuchKey;
       case INVALID -> Code.InvalidArgument;
       case DENIED -> Code.AccessDenied;
-      case UNAVAILABLE, UNREACHABLE, NOT_LEADER, CONNECTION_LOST -> Code.ServiceUnavailable;
+      case ALREADY_EXISTS -> Code.KeyAlreadyExists;
+      // Clients repeat the request, and every write is safe to repeat.
+      case UNAVAILABLE, OUTCOME_UNKNOWN, UNREACHABLE, NOT_LEADER, CONNECTION_LOST -> Code.ServiceUnavailable;
       default -> Code.InternalError;
     };
   }
 
-  Xml xml() {
-    return Xml.bare("Error").add("Code", code).add("Message", String.valueOf(getMessage()));
+  Xml addTo(Xml error) {
+    return error.add("Code", code).add("Message", String.valueOf(getMessage()));
   }
 }

@@ -1,42 +1,56 @@
 package roost.s3;
 
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.Set;
-import org.eclipse.jetty.http.HttpMethod;
-import org.eclipse.jetty.server.Handler;
-import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.server.Response;
-import org.eclipse.jetty.util.Callback;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.client.RoostClient;
-import roost.client.cluster.Namespace;
-import roost.s3.Refusal.Code;
+import org.jspecify.annotations.Nullable;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import roost.wire.RoostException;
+import java.util.Set;
+import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.util.Callback;
+import roost.s3.Refusal.Code;
 
 /** Admits a request and picks its operation, on a virtual thread of its own. */
 final class Router extends Handler.Abstract {
   private static final Logger LOGGER = LoggerFactory.getLogger(Router.class);
-  private static final String BUCKET = "roost";
 
   private final Callers callers;
   private final Sender sender = new Sender();
+  private final Saver saver;
 
-  Router(Callers callers) {
+  Router(Callers callers, boolean overwrites) {
     this.callers = callers;
+    saver = new Saver(overwrites, new Turns(), new Md5s(callers));
   }
 
   @Override
   public boolean handle(Request request, Response response, Callback done) {
+    boolean admitted = false;
     try {
-      route(request, response, done);
+      Call call = callers.admit(request, response);
+      admitted = true;
+      Xml answer = route(call);
+      if (answer == null) {
+        done.succeeded();
+      } else {
+        answer.send(response, done);
+      }
     } catch (IOException e) {
       if (!response.isCommitted()) {
+        if (admitted) {
+          skipBody(request);
+        }
         Refusal refusal = Refusal.of(e);
         response.reset();
         response.setStatus(refusal.code.status);
-        refusal.xml().send(response, done);
+        refusal.addTo(Xml.bare("Error")).send(response, done);
       } else {
         // The connection breaks short of its Content-Length, which is all that the client learns.
         if (e instanceof RoostException) {
@@ -48,30 +62,107 @@ final class Router extends Handler.Abstract {
     return true;
   }
 
-  private void route(Request request, Response response, Callback done) throws IOException {
-    Target target = Target.parse(request.getHttpURI().getPath(), request.getHttpURI().getQuery());
-    RoostClient client = callers.admit(request, target);
-    if (!HttpMethod.GET.is(request.getMethod()) && !HttpMethod.HEAD.is(request.getMethod())) {
+  /** A client that is still sending would see a broken pipe, and not the reason. */
+  private static void skipBody(Request request) {
+    if (Request.getContentBytesRead(request) > 0
+        || !request.getHeaders().contains(HttpHeader.EXPECT, HttpHeaderValue.CONTINUE.asString())) {
+      try {
+        Content.Source.consumeAll(request);
+      } catch (IOException ignored) {
+        // The client has gone, and the answer will fail too.
+      }
+    }
+  }
+
+  /** Returns the answer's body, unless it has none or has been sent. */
+  private @Nullable Xml route(Call call) throws IOException {
+    String method = call.request().getMethod();
+    boolean reads = method.equals("GET") || method.equals("HEAD");
+    if (!reads && !call.mayWrite()) {
       throw new Refusal(
           Code.AccessDenied,
-          "Roost's S3 endpoint is read-only. Write with `roost put` or `roost import`");
+          "These keys only read. `roost s3 env --write` prints keys that write. Or use `roost put` or `roost import`");
     }
-    if (target.path().equals("/")) {
+    if (reads && call.target().path().equals("/")) {
       Xml xml = Xml.of("ListAllMyBucketsResult").begin("Buckets").begin("Bucket");
-      xml.add("Name", BUCKET).add("CreationDate", ObjectList.TIME.format(Instant.EPOCH));
-      xml.send(response, done);
-    } else if (!target.bucket().equals(BUCKET)) {
-      throw new Refusal(
-          Code.NoSuchBucket,
-          "The only bucket is '%1$s'. Try s3://%1$s%2$s".formatted(BUCKET, target.path()));
-    } else if (!target.key().isEmpty()) {
-      ObjectGet.answer(target, client, sender, response);
-      done.succeeded();
-    } else if (target.query().containsKey("location")) {
-      target.allowOnly(Set.of("location"));
-      Xml.of("LocationConstraint").send(response, done);
-    } else {
-      new ObjectList(target).answer(new Namespace(client.meta())).send(response, done);
+      return xml.add("Name", Target.BUCKET).add("CreationDate", ObjectList.TIME.format(Instant.EPOCH));
     }
+    call.target().requireBucket();
+    if (call.target().key().isEmpty()) {
+      return reads ? readBucket(call) : changeBucket(call, method);
+    }
+    return switch (method) {
+      case "GET", "HEAD" -> get(call);
+      case "PUT" -> put(call);
+      case "POST" -> post(call);
+      case "DELETE" -> delete(call);
+      default -> throw new Refusal(Code.MethodNotAllowed, "S3 has no method " + method);
+    };
+  }
+
+  private static Xml readBucket(Call call) throws IOException {
+    Target target = call.target();
+    if (target.has("location")) {
+      return Xml.of("LocationConstraint");
+    }
+    if (target.has("versioning")) {
+      return Xml.of("VersioningConfiguration");
+    }
+    return target.has("uploads")
+        ? UploadList.answer(call)
+        : new ObjectList(target).answer(call.namespace());
+  }
+
+  private Xml changeBucket(Call call, String method) throws IOException {
+    if (method.equals("POST") && call.target().has("delete")) {
+      return ObjectDelete.many(call, saver.turns());
+    }
+    call.target().allowOnly(Set.of());
+    throw method.equals("PUT")
+        ? new Refusal(Code.BucketAlreadyOwnedByYou, "The bucket exists")
+        : new Refusal(Code.MethodNotAllowed, "The bucket can't be deleted, and takes no forms");
+  }
+
+  private @Nullable Xml get(Call call) throws IOException {
+    if (call.target().has(Multipart.ID)) {
+      return Multipart.listParts(call);
+    }
+    if (call.target().has("tagging")) {
+      // The AWS CLI asks before it copies a large object.
+      var _ = Stored.find(call.target().key(), call.namespace());
+      return Xml.of("Tagging").begin("TagSet");
+    }
+    ObjectGet.answer(call, sender, saver.md5s());
+    return null;
+  }
+
+  private @Nullable Xml put(Call call) throws IOException {
+    boolean isPart = call.target().has(Multipart.ID);
+    if (call.headers().contains(CopySource.HEADER)) {
+      return isPart ? new Multipart(saver).copyPart(call) : new ObjectPut(saver).copy(call);
+    }
+    if (isPart) {
+      new Multipart(saver).putPart(call);
+    } else {
+      new ObjectPut(saver).put(call);
+    }
+    return null;
+  }
+
+  private Xml post(Call call) throws IOException {
+    if (call.target().has("uploads")) {
+      return Multipart.begin(call);
+    }
+    return new Multipart(saver).complete(call);
+  }
+
+  private static @Nullable Xml delete(Call call) throws IOException {
+    if (call.target().has(Multipart.ID)) {
+      Multipart.abort(call);
+    } else {
+      ObjectDelete.one(call);
+    }
+    call.response().setStatus(HttpStatus.NO_CONTENT_204);
+    return null;
   }
 }

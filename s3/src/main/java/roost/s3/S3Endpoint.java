@@ -29,15 +29,18 @@ public final class S3Endpoint implements AutoCloseable {
   /** The longest path, with every byte escaped, and room for headers. */
   private static final int REQUEST_HEAD_BYTES = 64 << 10;
 
+  private static final int INPUT_BUFFER_BYTES = 64 << 10;
+
   private final Server server;
   private final ServerConnector connector;
   private final Callers callers;
 
   /**
-   * @param node the worker to read through, or null for the one on this host, if any
+   * @param node the worker to read and write through, or null for the one on this host, if any
    * @param tls null for plain HTTP
+   * @param overwrites whether a write may put the file at its key in the trash
    */
-  public S3Endpoint(ClientConfig config, @Nullable String node, @Nullable SSLContext tls) {
+  public S3Endpoint(ClientConfig config, @Nullable String node, @Nullable SSLContext tls, boolean overwrites) {
     QueuedThreadPool threads = new QueuedThreadPool();
     threads.setVirtualThreadsExecutor(VirtualThreads.getDefaultVirtualThreadsExecutor());
     server = new Server(threads);
@@ -47,7 +50,7 @@ public final class S3Endpoint implements AutoCloseable {
     server.addConnector(connector);
     server.addBean(new NetworkConnectionLimit(MOST_CONNECTIONS, server));
     callers = new Callers(config, node);
-    server.setHandler(new Router(callers));
+    server.setHandler(new Router(callers, overwrites));
   }
 
   private static SslContextFactory.Server secured(SSLContext tls) {
@@ -63,6 +66,7 @@ public final class S3Endpoint implements AutoCloseable {
     // Signatures cover headers' exact values.
     http.setHeaderCacheCaseSensitive(true);
     http.setRequestHeaderSize(REQUEST_HEAD_BYTES);
+    http.setInputBufferSize(INPUT_BUFFER_BYTES);
     http.setIdleTimeout(WITHIN_A_RESPONSE.toMillis());
     http.setSendServerVersion(false);
     // There is one certificate, and the client checks its name.

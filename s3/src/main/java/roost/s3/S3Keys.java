@@ -1,13 +1,26 @@
 package roost.s3;
-
-import java.util.HexFormat;
 import roost.wire.access.Credential;
+import java.util.HexFormat;
 
-/** What an S3 client signs with. The credential can't be worked out from it, so it only reads. */
+/**
+ * What an S3 client signs with. Neither the credential nor the keys that write can be worked out
+ * from the keys that read.
+ */
 public record S3Keys(String id, String secret) {
-  public static S3Keys of(Credential credential) {
+  private static final String WRITING = "write:";
+
+  public static S3Keys of(Credential credential, boolean writing) {
+    byte[] secret = credential.sign(writing ? "s3 write" : "s3", new byte[0]);
     return new S3Keys(
-        credential.identity(), HexFormat.of().formatHex(credential.sign("s3", new byte[0])));
+        (writing ? WRITING : "") + credential.identity(), HexFormat.of().formatHex(secret));
+  }
+
+  static boolean writes(String id) {
+    return id.startsWith(WRITING);
+  }
+
+  static String identity(String id) {
+    return writes(id) ? id.substring(WRITING.length()) : id;
   }
 
   /** Leaves the secret out. */

@@ -1,73 +1,113 @@
 package roost.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
-
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
-import java.time.Duration;
-import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
+import java.time.Duration;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpMethod;
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
+
+import org.eclipse.jetty.http.HttpField;
 import roost.s3.Refusal.Code;
 
 /**
- * A request's AWS Signature Version 4.
+ * A request's AWS Signature Version 4, from its header or from the query of a presigned URL.
  *
  * @param scope the day, any region, and the service
+ * @param lifetime only for a presigned URL
  */
-record Signature(String keyId, String scope, List<String> signedHeaders, String value) {
-  private static final String ALGORITHM = "AWS4-HMAC-SHA256";
+record Signature(
+    String keyId,
+    String scope,
+    List<String> signedHeaders,
+    String value,
+    String time,
+    @Nullable Duration lifetime) {
+  static final String IN_QUERY = "X-Amz-Signature";
+  static final String BODY_HASH = "x-amz-content-sha256";
+  static final String UNSIGNED = "UNSIGNED-PAYLOAD";
+
   private static final Pattern HEADER =
       Pattern.compile(
-          ALGORITHM
+          Signer.ALGORITHM
               + " +Credential=([^/]+)/(\\d{8}/[^/]*/s3/aws4_request)"
               + ", *SignedHeaders=([^,]+), *Signature=(\\p{XDigit}{64})");
   private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssX");
   private static final Duration MOST_SKEW = Duration.ofMinutes(15);
+  private static final Duration LONGEST_LIFETIME = Duration.ofDays(7);
 
-  static Signature in(HttpFields headers) throws Refusal {
+  static Signature in(HttpFields headers, Target target) throws Refusal {
     String header = headers.get(HttpHeader.AUTHORIZATION);
-    if (header == null) {
-      throw new Refusal(
-          Code.AccessDenied,
-          "The request has no Authorization header. `roost s3 env` prints keys to sign it with");
+    if (header != null) {
+      return parse(header, requireNonNullElse(headers.get("x-amz-date"), ""), null);
     }
+    if (target.has(IN_QUERY)) {
+      return parse(
+          "%s Credential=%s, SignedHeaders=%s, Signature=%s"
+              .formatted(
+                  target.parameter("X-Amz-Algorithm"),
+                  target.parameter("X-Amz-Credential"),
+                  target.parameter("X-Amz-SignedHeaders"),
+                  target.parameter(IN_QUERY)),
+          target.parameter("X-Amz-Date"),
+          lifetime(target.parameter("X-Amz-Expires")));
+    }
+    throw new Refusal(
+        Code.AccessDenied,
+        target.has("AWSAccessKeyId")
+            ? "The URL is signed with Version 2. Use Version 4, as after `roost s3 env`"
+            : "The request has no Authorization header. `roost s3 env` prints keys to sign it with");
+  }
+
+  private static Signature parse(String header, String time, @Nullable Duration lifetime)
+      throws Refusal {
     Matcher parts = HEADER.matcher(header);
     if (!parts.matches() || !List.of(parts.group(3).split(";", -1)).contains("host")) {
       throw new Refusal(
-          Code.AuthorizationHeaderMalformed, "Sign with " + ALGORITHM + ", and cover the host");
+          Code.AuthorizationHeaderMalformed,
+          "Sign with " + Signer.ALGORITHM + ", and cover the host");
     }
-    return new Signature(
-        parts.group(1), parts.group(2), List.of(parts.group(3).split(";", -1)), parts.group(4));
+    List<String> signed = List.of(parts.group(3).split(";", -1));
+    return new Signature(parts.group(1), parts.group(2), signed, parts.group(4), time, lifetime);
   }
 
-  void check(S3Keys keys, String method, Target target, HttpFields headers, Instant now)
+  private static Duration lifetime(String seconds) throws Refusal {
+    if (!seconds.matches("\\d{1,6}") || Long.parseLong(seconds) > LONGEST_LIFETIME.toSeconds()) {
+      throw new Refusal(Code.AccessDenied, "A presigned URL must expire within 7 days");
+    }
+    return Duration.ofSeconds(Long.parseLong(seconds));
+  }
+
+  /** The body's hash is as the client states it. {@link Body} checks that. */
+  Signer check(S3Keys keys, String method, Target target, HttpFields headers, Instant now)
       throws Refusal {
-    String time = requireNonNullElse(headers.get("x-amz-date"), "");
-    checkFresh(time, now);
-    byte[] key = ("AWS4" + keys.secret()).getBytes(UTF_8);
-    for (String step : scope.split("/", -1)) {
-      key = hmac(key, step);
+    checkFresh(now);
+    Signer signer = new Signer(keys, time, scope);
+    signer.checkRequest(canonicalRequest(method, target, headers).getBytes(ISO_8859_1), value);
+    if (!HttpMethod.GET.is(method) && !HttpMethod.HEAD.is(method)) {
+      checkCovers(headers);
     }
-    String request = sha256(canonicalRequest(method, target, headers).getBytes(UTF_8));
-    byte[] expected = hmac(key, String.join("\n", ALGORITHM, time, scope, request));
-    if (!MessageDigest.isEqual(expected, HexFormat.of().parseHex(value))) {
-      throw new Refusal(
-          Code.SignatureDoesNotMatch,
-          "The signature is not that of '" + keyId + "'. `roost s3 env` prints the keys");
+    return signer;
+  }
+
+  /** Otherwise whoever has a URL for one PUT could make it a copy of any file. */
+  private void checkCovers(HttpFields headers) throws Refusal {
+    for (HttpField header : headers) {
+      String name = header.getLowerCaseName();
+      if (name.startsWith("x-amz-") && !name.equals(BODY_HASH) && !signedHeaders.contains(name)) {
+        throw new Refusal(Code.AccessDenied, "The signature does not cover the header " + name);
+      }
     }
   }
 
-  private void checkFresh(String time, Instant now) throws Refusal {
+  private void checkFresh(Instant now) throws Refusal {
     Instant signed;
     try {
       signed = TIME.parse(time, Instant::from);
@@ -77,19 +117,23 @@ record Signature(String keyId, String scope, List<String> signedHeaders, String 
     if (!scope.startsWith(time.substring(0, 8))) {
       throw new Refusal(Code.AuthorizationHeaderMalformed, "Its day is not that of x-amz-date");
     }
-    if (Duration.between(signed, now).abs().compareTo(MOST_SKEW) > 0) {
+    if (lifetime != null && now.isAfter(signed.plus(lifetime))) {
+      throw new Refusal(Code.AccessDenied, "The URL expired at " + signed.plus(lifetime));
+    }
+    if (now.isBefore(signed.minus(MOST_SKEW))
+        || (lifetime == null && now.isAfter(signed.plus(MOST_SKEW)))) {
       throw new Refusal(
           Code.RequestTimeTooSkewed,
           "The request was signed at %s, and here it is %s. Set the clocks".formatted(signed, now));
     }
   }
 
-  /** No body is ever read, so the hash that the client states for it is not checked. */
   private String canonicalRequest(String method, Target target, HttpFields headers) {
     StringBuilder lines = new StringBuilder();
     for (String name : signedHeaders) {
       String values = String.join(",", headers.getValuesList(name));
-      lines.append(name).append(':').append(values.replaceAll(" +", " ")).append('\n');
+      values = values.contains("  ") ? values.replaceAll(" +", " ") : values;
+      lines.append(name).append(':').append(values).append('\n');
     }
     return String.join(
         "\n",
@@ -98,24 +142,12 @@ record Signature(String keyId, String scope, List<String> signedHeaders, String 
         target.canonicalQuery(),
         lines,
         String.join(";", signedHeaders),
-        requireNonNullElse(headers.get("x-amz-content-sha256"), sha256(new byte[0])));
+        bodyHash(headers, target));
   }
 
-  static String sha256(byte[] bytes) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("Every JDK has SHA-256", e);
-    }
-  }
-
-  private static byte[] hmac(byte[] key, String text) {
-    try {
-      Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
-      return mac.doFinal(text.getBytes(UTF_8));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("Every JDK has HmacSHA256", e);
-    }
+  /** The hash of the body, or the word that says how the body is sent. */
+  static String bodyHash(HttpFields headers, Target target) {
+    return requireNonNullElse(
+        headers.get(BODY_HASH), target.has(IN_QUERY) ? UNSIGNED : Signer.NO_BYTES);
   }
 }

@@ -1,5 +1,12 @@
 package roost.s3;
 
+import com.google.protobuf.ByteString;
+import roost.wire.Checksums;
+import roost.wire.proto.FolderKind;
+import java.util.HexFormat;
+import java.io.IOException;
+import roost.wire.proto.StatReply;
+import roost.client.cluster.Namespace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Instant;
@@ -19,7 +26,7 @@ final class Stored {
   }
 
   /**
-   * The empty object {@code dir/} that stands for an empty folder. Clients expect some key below
+   * The empty object {@code dir/} that stands for an empty or MARKED folder. Clients expect some key below
    * every common prefix.
    */
   static Entry emptyFolder(String key) {
@@ -31,13 +38,48 @@ final class Stored {
     return Arrays.compareUnsigned(key.getBytes(UTF_8), other.getBytes(UTF_8));
   }
 
+  static String withoutSlash(String key) {
+    return key.endsWith("/") ? key.substring(0, key.length() - 1) : key;
+  }
+
+  static StatReply find(String key, Namespace namespace) throws IOException {
+    boolean namesFolder = key.endsWith("/");
+    if (isPath(withoutSlash(key))) {
+      StatReply found = namespace.stat("/" + withoutSlash(key));
+      Entry entry = found.getEntry();
+      if (!namesFolder && !entry.getFolder()) {
+        return found;
+      }
+      if (namesFolder
+          && entry.getFolder()
+          && (entry.getKind() == FolderKind.MARKED || namespace.page("/" + key, "", 1).isEmpty())) {
+        return StatReply.newBuilder().setEntry(emptyFolder(key)).build();
+      }
+    }
+    throw new Refusal(Refusal.Code.NoSuchKey, "/" + key + " is not a file");
+  }
+
   /**
-   * A file's extents never change or name other bytes. The suffix, that of an upload in parts,
-   * tells clients that this is no MD5 of the content.
+   * As in S3, if the writer made the MD5s. Otherwise it comes from the extents, which never change
+   * or name other bytes. Its suffix, that of an upload in parts, tells clients that it is no MD5.
    */
   static String etag(Entry file) {
-    FileData extents = FileData.newBuilder().addAllExtents(file.getData().getExtentsList()).build();
-    return '"' + Signature.sha256(extents.toByteArray()).substring(0, 32) + "-1\"";
+    FileData data = file.getData();
+    if (data.getFacts().getPartSizesCount() > 0) {
+      return etag(data.getFacts().getPartsMd5(), "-" + data.getFacts().getPartSizesCount());
+    }
+    if (!data.getMd5().isEmpty()) {
+      return etag(data.getMd5(), "");
+    }
+    if (data.getSize() == 0) {
+      return etag(ByteString.copyFrom(Checksums.md5().digest()), "");
+    }
+    FileData extents = FileData.newBuilder().addAllExtents(data.getExtentsList()).build();
+    return '"' + Signer.sha256(extents.toByteArray()).substring(0, 32) + "-1\"";
+  }
+
+  static String etag(ByteString md5, String suffix) {
+    return '"' + HexFormat.of().formatHex(md5.toByteArray()) + suffix + '"';
   }
 
   /** In whole seconds, so that listings agree with HTTP's headers. */

@@ -52,6 +52,10 @@ final class Xml {
     return end();
   }
 
+  Xml person(String element, String name) {
+    return begin(element).add("ID", name).add("DisplayName", name).end();
+  }
+
   /** Ends the open elements, and the response. */
   void send(Response response, Callback done) {
     while (!open.isEmpty()) {

@@ -42,12 +42,13 @@ class OtherToolsTest {
 
   @TempDir static Path scratch;
   private static TestCluster cluster;
-  private static final List<Process> endpoints = new ArrayList<>();
+  private static Shell shell;
   private static String asAnn;
 
   @BeforeAll
   static void start() throws Exception {
     cluster = TestCluster.start(scratch, "--racks=1", "--workers-per-rack=3", "--block-size=16m");
+    shell = new Shell(scratch, cluster);
     cluster.ok("credential", "ann", scratch.resolve("ann.conf"));
     cluster.ok("credential", "bob", scratch.resolve("bob.conf"));
     byte[] big = new byte[40_000_003];
@@ -59,7 +60,7 @@ class OtherToolsTest {
       String quoted = "'tree/odd/" + name.replace("'", "'\\''") + "'";
       script.append("echo %1$s > %1$s\n".formatted(quoted));
     }
-    shell(
+    shell.run(
         script
             + """
             touch tree/odd/empty
@@ -75,30 +76,30 @@ class OtherToolsTest {
             for file in indexed.vcf.gz* cohort; do roost put $file /$file; done
             """);
     // Too small a heap for stalled clients to keep what was read ahead for them.
-    asAnn = "eval \"$(roost s3 env --conf ann.conf %s)\"\n".formatted(serve("-J-Xmx256m s3"));
+    asAnn = "eval \"$(roost s3 env --conf ann.conf %s)\"\n".formatted(shell.serve("-J-Xmx256m s3"));
   }
 
   @AfterAll
   static void stop() {
-    endpoints.forEach(Process::destroyForcibly);
+    shell.close();
     cluster.close();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"lists", "reads", "empty_folders", "parts", "refusals", "stalls"})
   void boto3(String check) throws Exception {
-    shell(asAnn + boto3Check(check));
+    shell.run(asAnn + boto3Check(check));
   }
 
   @Test
   void bcftoolsReadsARegion() throws Exception {
-    assertThat(shell(asAnn + regionQuery("s3+http")).lines()).hasSize(1);
+    assertThat(shell.run(asAnn + regionQuery("s3+http")).lines()).hasSize(1);
   }
 
   @Test
   void rcloneCopiesAndChecks() throws Exception {
     String refused =
-        shell(
+        shell.run(
             asAnn
                 + """
                 # rclone spells control characters in its own way.
@@ -117,28 +118,28 @@ class OtherToolsTest {
 
   @Test
   void allThreeTrustANewKey() throws Exception {
-    String url = serve("s3 --conf ann.conf --node r1w1 --tls-key s3.p12");
+    String url = shell.serve("s3 --conf ann.conf --node r1w1 --tls-key s3.p12");
     assertThat(url).startsWith("https://");
     String env = "eval \"$(roost s3 env %s --trust s3.p12.crt --conf %%s.conf)\"\n".formatted(url);
-    shell(
+    shell.run(
         env.formatted("ann")
             + regionQuery("s3")
             + boto3Check("reads")
             + "rclone cat roost:roost/tree/big | cmp - tree/big");
-    assertThat(shell(env.formatted("bob") + "! rclone lsf roost:roost 2>&1"))
+    assertThat(shell.run(env.formatted("bob") + "! rclone lsf roost:roost 2>&1"))
         .contains("InvalidAccessKeyId");
   }
 
   @Test
   void anUnsignedRequestIsRefused() throws Exception {
     String unsigned = "unset RCLONE_CONFIG_ROOST_{ACCESS_KEY_ID,SECRET_ACCESS_KEY}\n";
-    assertThat(shell(asAnn + unsigned + "! rclone lsf roost:roost/tree 2>&1"))
+    assertThat(shell.run(asAnn + unsigned + "! rclone lsf roost:roost/tree 2>&1"))
         .contains("AccessDenied", "roost s3 env");
   }
 
   @Test
   void tabixIndexesBothFormsOfAnExport() throws Exception {
-    shell(
+    shell.run(
         """
         roost scan --input /cohort/vcf --pheno /cohort/pheno.tsv --pheno-name PHENO1,CASE1 \\
           --reduces 3 --output /results
@@ -164,7 +165,7 @@ class OtherToolsTest {
 
   @Test
   void parquetGivesWhatTextGives() throws Exception {
-    shell(
+    shell.run(
         """
         scan='roost scan --input /cohort/vcf --pheno /cohort/pheno.tsv --pheno-name PHENO1,CASE1 --reduces 3'
         for format in tsv parquet; do
@@ -199,48 +200,6 @@ class OtherToolsTest {
   }
 
   private static String boto3Check(String check) {
-    Path checks = TestCluster.CHECKOUT.resolve("system-tests/src/test/resources/s3/checks.py");
-    return "/usr/bin/python3 '%s' %s\n".formatted(checks, check);
-  }
-
-  /** Starts an endpoint on a free port of the loopback, and returns its URL. */
-  private static String serve(String arguments) throws Exception {
-    Path log = Files.createTempFile(scratch, "endpoint", "");
-    Process endpoint =
-        bash("exec roost " + arguments + " --address 127.0.0.1:0")
-            .redirectError(log.toFile())
-            .start();
-    endpoints.add(endpoint);
-    while (!Files.readString(log).contains(Foreground.READY)) {
-      assertThat(endpoint.waitFor(50, TimeUnit.MILLISECONDS)).as(Files.readString(log)).isFalse();
-    }
-    return Files.readString(log).replaceFirst("(?s).*(https?://\\S+).*", "$1");
-  }
-
-  private static String shell(String script) throws Exception {
-    Path out = Files.createTempFile(scratch, "out", "");
-    Path err = Files.createTempFile(scratch, "err", "");
-    Process shell = bash(script).redirectOutput(out.toFile()).redirectError(err.toFile()).start();
-    if (!shell.waitFor(10, TimeUnit.MINUTES)) {
-      shell.descendants().forEach(ProcessHandle::destroyForcibly);
-    }
-    assertThat(shell.waitFor())
-        .as("%s%n%s%s", script, Files.readString(out), Files.readString(err))
-        .isZero();
-    return Files.readString(out);
-  }
-
-  /** No proxy, profile or credential of the machine reaches a client, and none looks for any. */
-  private static ProcessBuilder bash(String script) throws IOException {
-    Path file = Files.writeString(Files.createTempFile(scratch, "script", ""), script);
-    ProcessBuilder builder = new ProcessBuilder("bash", "-euo", "pipefail", file.toString());
-    Map<String, String> environment = builder.directory(scratch.toFile()).environment();
-    environment.keySet().retainAll(List.of("JAVA_HOME"));
-    environment.put("PATH", TestCluster.CHECKOUT.resolve("bin") + ":" + System.getenv("PATH"));
-    environment.put("HOME", scratch.toString());
-    environment.put("LC_ALL", "C.UTF-8");
-    environment.put("AWS_EC2_METADATA_DISABLED", "true");
-    environment.put("ROOST_CONF", cluster.dir().resolve("client.conf").toString());
-    return builder;
+    return Shell.python("checks.py", check);
   }
 }

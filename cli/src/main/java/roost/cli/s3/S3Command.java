@@ -26,7 +26,7 @@ import roost.wire.rpc.Addresses;
 @Command(
     name = "s3",
     description = {
-      "Serve Roost's files to S3 clients, read-only, as the bucket 'roost', until stopped.",
+      "Serve Roost's files to S3 clients as the bucket 'roost', until stopped.",
       "With an admin's credential it serves every analyst, and otherwise only you."
     },
     subcommands = S3EnvCommand.class,
@@ -57,6 +57,13 @@ public final class S3Command implements Callable<Integer> {
               + " self-signed key for HOST is made, and its certificate saved as FILE.crt.")
   @Nullable Path tlsKey;
 
+  @Option(
+      names = "--overwrite",
+      description =
+          "Let a write replace a file, which then goes to the trash. Otherwise a taken key refuses"
+              + " other bytes.")
+  boolean overwrite;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     log.start("s3");
@@ -75,7 +82,7 @@ public final class S3Command implements Callable<Integer> {
     }
     String host = address.substring(0, address.lastIndexOf(':'));
     SSLContext tls = tlsKey == null ? null : key(tlsKey, bound);
-    try (S3Endpoint endpoint = new S3Endpoint(config, connection.node(), tls)) {
+    try (S3Endpoint endpoint = new S3Endpoint(config, connection.node(), tls, overwrite)) {
       int port = endpoint.start(bound);
       Foreground.announce("%s://%s:%d".formatted(tls == null ? "http" : "https", host, port));
       endpoint.awaitEnd();

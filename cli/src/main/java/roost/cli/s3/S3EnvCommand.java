@@ -17,7 +17,7 @@ import roost.s3.S3Keys;
     name = "env",
     description = {
       "Print shell lines that point htslib, rclone (as 'roost:') and Amazon's libraries at an"
-          + " endpoint. Their keys come from your credential, and can only read."
+          + " endpoint. Their keys come from your credential, and only read unless you give --write."
     },
     footer = {"%nExample:", "  eval \"$(roost s3 env https://host42:7300 --trust s3.p12.crt)\""})
 final class S3EnvCommand implements Callable<Integer> {
@@ -35,13 +35,16 @@ final class S3EnvCommand implements Callable<Integer> {
       description = "The endpoint's certificate, if it is self-signed.")
   @Nullable Path certificate;
 
+  @Option(names = "--write", description = "Print keys that may also write and delete, as you.")
+  boolean write;
+
   @Override
   public Integer call() throws IOException {
     if (!url.matches("https?://[^/]+/?")) {
       throw new IllegalArgumentException("'" + url + "' is not of the form https://host:port");
     }
     String host = URI.create(url).getRawAuthority();
-    S3Keys keys = S3Keys.of(conf.config().credential());
+    S3Keys keys = S3Keys.of(conf.config().credential(), write);
     if (certificate != null) {
       String file = certificate.toRealPath().toString();
       // boto3 reads this too. With AWS_CA_BUNDLE set, rclone 1.60 does not start.
@@ -52,6 +55,9 @@ final class S3EnvCommand implements Callable<Integer> {
     export("AWS_ACCESS_KEY_ID", keys.id());
     export("AWS_SECRET_ACCESS_KEY", keys.secret());
     export("AWS_ENDPOINT_URL", url);
+    // Without a region of our own, boto3 would presign URLs with the old Signature Version 2.
+    export("AWS_DEFAULT_REGION", "roost");
+    export("AWS_REGION", "roost");
     export("AWS_EC2_METADATA_DISABLED", "true");
     export("HTS_S3_HOST", host);
     export("HTS_S3_ADDRESS_STYLE", "path");

@@ -106,7 +106,7 @@ public final class ObjectChanges {
     }
     FileData.Builder data = link.getFile().toBuilder();
     if (change.hasFacts()) {
-      data.setFacts(change.getFacts());
+      data.getFactsBuilder().clearHeaders().putAllHeaders(change.getFacts().getHeadersMap());
     } else {
       data.setLaterMd5(change.getLaterMd5());
     }

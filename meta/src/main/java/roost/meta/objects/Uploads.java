@@ -96,6 +96,7 @@ public final class Uploads {
             ErrorCode.INVALID, "Part " + wanted.getNumber() + " is missing, or was replaced");
       }
       Checksums.append(part, joined);
+      joined.getFactsBuilder().addPartSizes(part.getSize());
       if (request.getPartsCount() == 1) {
         joined.setLaterMd5(part.getMd5());
       }

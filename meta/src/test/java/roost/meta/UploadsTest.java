@@ -1,0 +1,97 @@
+package roost.meta;
+
+import roost.wire.proto.ChangeObject;
+import roost.wire.proto.CompleteUpload;
+import java.time.Duration;
+import roost.wire.proto.Extent;
+import roost.wire.Frames;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.ObjectFacts;
+import roost.meta.objects.OpenUploads;
+import roost.wire.proto.Reply;
+import roost.wire.RoostException;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.meta.Refusals.assertRefused;
+import static roost.meta.TestLog.by;
+import static roost.meta.TestLog.createFiles;
+import static roost.wire.proto.ErrorCode.ALREADY_EXISTS;
+import static roost.wire.proto.ErrorCode.INVALID;
+import static roost.wire.proto.ErrorCode.NOT_FOUND;
+
+import roost.meta.tables.Table;
+import roost.wire.proto.Command;
+
+class UploadsTest {
+  private static final String PATH = "/ann/big";
+
+  private final TestLog log = TestLog.withBlock();
+  private final long upload;
+
+  UploadsTest() throws IOException {
+    log.countAll();
+    upload =
+        change(ChangeObject.newBuilder().setBeginUpload(ObjectFacts.getDefaultInstance()))
+            .getUpload();
+    addPart(2, 20);
+    addPart(1, 1000);
+    addPart(1, 10);
+    addPart(3, 30);
+  }
+
+  @Test
+  void onlyTheChosenPartsStayAndTheyAppearAtOnce() throws IOException {
+    assertThat(log.paths()).isEmpty();
+
+    complete(1, 2);
+
+    assertThat(log.link(PATH).getFile().getExtentsList())
+        .map(Extent::getLength)
+        .containsExactly(10L, 20L);
+    assertThat(log.liveBytes()).isEqualTo(Frames.storedLength(10) + Frames.storedLength(20));
+    assertRefused(NOT_FOUND, "no upload", () -> addPart(4, 1));
+    assertThat(log.rows(Table.UPLOADS) + log.rows(Table.PARTS)).isZero();
+  }
+
+  @Test
+  void aRefusalKeepsTheUpload() throws IOException {
+    assertRefused(INVALID, "Part 1", () -> complete(1, 1));
+    log.put(PATH);
+    assertRefused(ALREADY_EXISTS, PATH, () -> complete(1, 2));
+
+    assertThat(log.rows(Table.PARTS)).isEqualTo(3);
+  }
+
+  @Test
+  void theSpaceOfAnAbandonedUploadComesBack() throws IOException {
+    log.timeMillis += Duration.ofHours(23).toMillis();
+    addPart(4, 40);
+    long due = log.timeMillis + Duration.ofDays(1).toMillis() + 1;
+    assertThat(OpenUploads.abandoned(log.store, due - 1)).isEmpty();
+
+    for (ChangeObject abort : OpenUploads.abandoned(log.store, due)) {
+      log.run(Command.newBuilder().setChangeObject(abort));
+    }
+
+    assertThat(log.liveBytes()).isZero();
+    assertThat(log.rows(Table.UPLOADS) + log.rows(Table.PARTS)).isZero();
+  }
+
+  private void addPart(int number, long size) throws RoostException {
+    NamedFile.Builder part = log.file(PATH, size).toBuilder();
+    part.getPartBuilder().setUpload(upload).setNumber(number);
+    log.run(by("ann", createFiles(part.build())));
+  }
+
+  private void complete(int... numbers) throws RoostException {
+    CompleteUpload.Builder complete = CompleteUpload.newBuilder().setUpload(upload);
+    IntStream.of(numbers).forEach(number -> complete.addPartsBuilder().setNumber(number));
+    change(ChangeObject.newBuilder().setCompleteUpload(complete));
+  }
+
+  private Reply change(ChangeObject.Builder change) throws RoostException {
+    return log.run(by("ann", Command.newBuilder().setChangeObject(change.setPath(PATH))));
+  }
+}

@@ -1,0 +1,69 @@
+package roost.s3;
+
+import roost.wire.proto.ChangeObject;
+import org.eclipse.jetty.http.HttpFields;
+import java.io.IOException;
+import roost.wire.proto.Reply;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import roost.client.RoostClient;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNullElse;
+
+import roost.client.cluster.Namespace;
+import roost.s3.Refusal.Code;
+import roost.wire.proto.Command;
+import org.eclipse.jetty.http.HttpField;
+
+/** A request whose signature is good, with the client of whoever signed it. */
+record Call(
+    Request request,
+    Response response,
+    Target target,
+    HttpFields headers,
+    RoostClient client,
+    boolean mayWrite,
+    Signer signer) {
+
+  /** Empty if it is absent. */
+  String header(String name) {
+    return requireNonNullElse(headers.get(name), "");
+  }
+
+  void answer(String header, String value) {
+    response.getHeaders().put(header, value);
+  }
+
+  Namespace namespace() {
+    return new Namespace(client.meta());
+  }
+
+  /** The path of the file that the request would write. */
+  String newPath() throws Refusal {
+    return pathOf(target.key());
+  }
+
+  static String pathOf(String key) throws Refusal {
+    if (!Stored.isPath(key)) {
+      throw new Refusal(
+          Code.InvalidArgument,
+          "'%s' is no path in Roost. Names between slashes can't be empty, '.' or '..'"
+              .formatted(key));
+    }
+    return "/" + key;
+  }
+
+  Reply change(String path, ChangeObject.Builder change) throws IOException {
+    return client.meta().mutate(Command.newBuilder().setChangeObject(change.setPath(path)));
+  }
+
+  /** For headers that ask for something which Roost would otherwise silently not do. */
+  void refuseHeaders(String... starts) throws Refusal {
+    for (HttpField header : headers) {
+      if (Stream.of(starts).anyMatch(header.getLowerCaseName()::startsWith)) {
+        throw new Refusal(
+            Code.NotImplemented, "Roost's S3 endpoint does not offer " + header.getName());
+      }
+    }
+  }
+}

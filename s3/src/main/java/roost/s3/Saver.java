@@ -1,0 +1,147 @@
+package roost.s3;
+
+import roost.wire.proto.ChangeObject;
+import roost.wire.proto.Describe;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
+import java.io.IOException;
+import java.util.Map;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.ObjectFacts;
+import java.io.OutputStream;
+import roost.wire.proto.Replaces;
+import roost.wire.RoostException;
+import roost.client.RoostOutputStream;
+import java.util.Set;
+import roost.wire.proto.StatReply;
+import java.util.function.Supplier;
+import roost.client.write.Description;
+import roost.s3.Refusal.Code;
+import roost.wire.proto.Entry;
+
+/**
+ * Saves bytes, and decides what happens at a key that is taken. Files are written once, so only a
+ * repeat of the same bytes succeeds there, unless the endpoint may overwrite. Thread-safe.
+ */
+record Saver(boolean overwrites, Turns turns, Md5s md5s) {
+  /** Whether a stored file of the right size has the bytes that a client sent. */
+  interface Sameness {
+    boolean of(StatReply stored) throws IOException;
+  }
+
+  Replaces replaces(Call call) throws Refusal {
+    call.refuseHeaders("if-match");
+    if (!Set.of("", "*").contains(call.header("if-none-match"))) {
+      call.refuseHeaders("if-none-match");
+    }
+    return overwrites && !onlyIfNew(call) ? Replaces.ANY_FILE : Replaces.NO_FILE;
+  }
+
+  /** Returns the object that is at the request's key afterwards, or at least its ETag's makings. */
+  Entry saveObject(Call call, Incoming bytes, ObjectFacts.Builder facts) throws IOException {
+    NamedFile.Builder name = NamedFile.newBuilder().setPath(call.newPath()).setImpliesFolders(true);
+    Supplier<ObjectFacts> described =
+        () -> {
+          facts.putAllChecksums(bytes.checksum());
+          if (facts.getChecksumsCount() > 0) {
+            facts.putChecksums(Algorithm.TYPE_HEADER, Algorithm.FULL_OBJECT);
+          }
+          return facts.build();
+        };
+    try {
+      return write(call, name.setReplaces(replaces(call)).build(), bytes, described);
+    } catch (RoostException e) {
+      StatReply stored = occupant(call, e, bytes.statedSize);
+      bytes.transferTo(OutputStream.nullOutputStream());
+      return acceptRepeat(
+          call,
+          stored,
+          bytes.size(),
+          described.get(),
+          file -> md5s.of(file, call.client()).equals(bytes.md5()));
+    }
+  }
+
+  /** Saves nothing unless all the bytes came, and passed their checks. */
+  static Entry write(Call call, NamedFile name, Incoming bytes, Supplier<ObjectFacts> facts)
+      throws IOException {
+    Description description =
+        () -> {
+          FileData.Builder data = FileData.newBuilder().setMd5(bytes.md5());
+          ObjectFacts all = facts.get();
+          return (all.getSerializedSize() == 0 ? data : data.setFacts(all)).build();
+        };
+    RoostOutputStream out = call.client().create(name, description);
+    try {
+      bytes.transferTo(out);
+      out.close();
+    } finally {
+      out.abort();
+    }
+    return Entry.newBuilder()
+        .setData(description.finish())
+        .setSavedMillis(System.currentTimeMillis())
+        .build();
+  }
+
+  /**
+   * The file that refused a write, if it may be the same. Otherwise throws the refusal.
+   *
+   * @param size of the write, or -1 if that is not known yet
+   */
+  StatReply occupant(Call call, RoostException refusal, long size) throws IOException {
+    if (refusal.code() != ErrorCode.ALREADY_EXISTS) {
+      throw refusal;
+    }
+    String path = call.newPath();
+    Entry obstacle = call.namespace().obstacle(path, Replaces.NO_FILE);
+    if (obstacle != null && (obstacle.getFolder() || !obstacle.getPath().equals(path))) {
+      throw new Refusal(
+          Code.KeyAlreadyExists,
+          "%s is a %s, and in Roost no name is both a file and a folder. Choose another key"
+              .formatted(obstacle.getPath(), obstacle.getFolder() ? "folder" : "file"));
+    }
+    if (onlyIfNew(call)) {
+      throw new Refusal(Code.PreconditionFailed, path + " already exists");
+    }
+    if (obstacle == null) {
+      throw new Refusal(Code.ServiceUnavailable, path + " changed meanwhile. Try again");
+    }
+    if (size >= 0 && size != obstacle.getData().getSize()) {
+      throw otherBytes(path);
+    }
+    return call.namespace().statFile(path);
+  }
+
+  /** The stored file takes the repeat's headers, and keeps its ETag. */
+  Entry acceptRepeat(Call call, StatReply stored, long size, ObjectFacts facts, Sameness same)
+      throws IOException {
+    Entry file = stored.getEntry();
+    if (file.getData().getSize() != size || !same.of(stored)) {
+      throw otherBytes(file.getPath());
+    }
+    return withHeaders(call, file, facts.getHeadersMap());
+  }
+
+  static Entry withHeaders(Call call, Entry file, Map<String, String> headers) throws IOException {
+    if (!file.getData().getFacts().getHeadersMap().equals(headers)) {
+      Describe.Builder describe = Describe.newBuilder();
+      describe.getFactsBuilder().putAllHeaders(headers);
+      file.getData().getExtentsList().stream().findFirst().ifPresent(describe::setFirst);
+      call.change(file.getPath(), ChangeObject.newBuilder().setDescribe(describe));
+    }
+    return file;
+  }
+
+  private static boolean onlyIfNew(Call call) {
+    return call.header("if-none-match").equals("*");
+  }
+
+  private static Refusal otherBytes(String path) {
+    return new Refusal(
+        Code.KeyAlreadyExists,
+        path
+            + " already exists with other bytes, and Roost's files are written once. Delete it"
+            + " first, or use an endpoint that was started with --overwrite");
+  }
+}

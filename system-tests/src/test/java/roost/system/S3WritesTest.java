@@ -1,0 +1,109 @@
+package roost.system;
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import java.nio.ByteBuffer;
+import roost.wire.Checksums;
+import java.util.stream.Collectors;
+import java.util.HexFormat;
+import java.io.InputStream;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import roost.client.RoostClient;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** The real boto3 and rclone write through the S3 endpoint, and copies are checked. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class S3WritesTest {
+  @TempDir static Path scratch;
+  private static TestCluster cluster;
+  private static Shell shell;
+  private static String asAnn;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.start(scratch, "--racks=2", "--workers-per-rack=2", "--block-size=8m");
+    shell = new Shell(scratch, cluster);
+    cluster.ok("credential", "ann", scratch.resolve("ann.conf"));
+    cluster.ok("credential", "bob", scratch.resolve("bob.conf"));
+    shell.run("roost s3 env --write --conf bob.conf > bob.env");
+    asAnn = shell.run("roost s3 env --write --conf ann.conf " + shell.serve("s3"));
+  }
+
+  @AfterAll
+  static void stop() {
+    shell.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"objects", "bad_bodies", "parts", "folders", "presigned", "owners"})
+  void boto3(String check) throws Exception {
+    shell.run(asAnn + Shell.python("writes.py", check));
+  }
+
+  @Test
+  void anEndpointThatOverwritesKeepsTheOldFileInTheTrash() throws Exception {
+    String url = shell.serve("s3 --conf ann.conf --overwrite");
+    shell.run(
+        asAnn
+            + """
+            export RCLONE_CONFIG_ROOST_ENDPOINT=%s
+            for text in old newer; do echo $text | rclone rcat roost:roost/ann/replaced; done
+            roost restore /ann/replaced --to /ann/restored
+            cmp <(roost cat /ann/restored /ann/replaced) <(printf 'old\\nnewer\\n')
+            """
+                .formatted(url));
+  }
+
+  @Test
+  void aCorruptedCopyIsCaughtHoweverTheFileWasSaved() throws Exception {
+    shell.run(
+        asAnn
+            + """
+            mkdir local && seq 1000 > local/small && seq 2000000 > local/large
+            roost put local/small /ann/all/put --conf ann.conf
+            roost put local/large /ann/all/in-pieces --conf ann.conf
+            rclone copy --s3-upload-cutoff 5M local roost:roost/ann/all/rclone
+            touch -d 2020-01-01 local/small
+            rclone copy local roost:roost/ann/all/rclone
+            roost stream --input /ann/all/put --output /ann/all/job --mapper cat --reduces 0 --conf ann.conf
+
+            rclone copy roost:roost/ann/all offsite
+            diff -r local offsite/rclone
+            test "$(date -r offsite/rclone/small +%F)" = 2020-01-01
+            rclone check roost:roost/ann/all offsite
+            roost md5sum /ann/all > sums
+            (cd offsite && md5sum -c ../sums)
+            find offsite -type f -exec sed -i 1s/1/2/ {} +
+            if rclone check roost:roost/ann/all offsite --differ differing; then exit 1; fi
+            test "$(wc -l < differing)" = "$(find offsite -type f | wc -l)"
+            """);
+    try (RoostClient client = cluster.client()) {
+      for (String name : List.of("put", "in-pieces", "rclone/large", "job/part-00000")) {
+        try (InputStream in = client.open("/ann/all/" + name)) {
+          int crc = Checksums.of(ByteBuffer.wrap(in.readAllBytes()));
+          assertThat(client.stat("/ann/all/" + name).checksums().crc32c())
+              .isEqualTo(HexFormat.of().toHexDigits(crc));
+        }
+      }
+    }
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void writesGoOnWhileAWorkerAndTheLeaderDie() throws Exception {
+    String victims =
+        cluster.processes(List.of("r1w1", cluster.leader())).stream()
+            .map(victim -> Long.toString(victim.pid()))
+            .collect(Collectors.joining(" "));
+    shell.run(asAnn + Shell.python("writes.py", "through_deaths " + victims));
+  }
+}

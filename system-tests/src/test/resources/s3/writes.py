@@ -1,0 +1,214 @@
+"""What boto3 must see when it writes. Usage: writes.py CHECK [ARG...], with ann's keys that write."""
+
+import base64
+import concurrent.futures
+import hashlib
+import io
+import os
+import pathlib
+import random
+import re
+import signal
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+import zlib
+
+from boto3.s3.transfer import TransferConfig
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
+
+from checks import connect, listed, refusal
+
+s3 = connect()
+PART = 5 << 20
+IN_PARTS = TransferConfig(multipart_threshold=PART, multipart_chunksize=PART)
+
+
+def at(name):
+    return {"Bucket": "roost", "Key": "ann/" + name}
+
+
+def noise(size, seed=0):
+    return random.Random(seed).randbytes(size)
+
+
+def read(name, **arguments):
+    return s3.get_object(**at(name), **arguments)["Body"].read()
+
+
+def b64(digest):
+    return base64.b64encode(digest).decode()
+
+
+def crc32(data):
+    return b64(zlib.crc32(data).to_bytes(4, "big"))
+
+
+def roost(*arguments):
+    return subprocess.run(["roost", *arguments], check=True, capture_output=True, text=True).stdout
+
+
+def http(url, method="GET", body=None, headers=None):
+    try:
+        with urllib.request.urlopen(urllib.request.Request(url, body, headers or {}, method=method)) as answer:
+            return answer.read()
+    except urllib.error.HTTPError as error:
+        return re.search("<Code>(.*)</Code>", error.read().decode())[1]
+
+
+def objects():
+    for size in 0, 1, 300_000, 9_000_000:
+        name, data = f"objects/é +%{size}", noise(size)
+        headers = {"Metadata": {"batch": "7"}, "ContentType": "text/x-vcf"}
+        for _ in "first", "a retry":
+            etag = s3.put_object(**at(name), Body=data, **headers)["ETag"]
+        head = s3.head_object(**at(name))
+        assert etag == head["ETag"] == f'"{hashlib.md5(data).hexdigest()}"'
+        assert {key: head[key] for key in headers} == headers
+        for other in noise(max(size, 1), 1), data + b"x":
+            assert "--overwrite" in refusal(s3.put_object, **at(name), Body=other)
+        s3.copy_object(**at(name + "-copy"), CopySource=at(name))
+        s3.copy_object(**at(name), CopySource=at(name), MetadataDirective="REPLACE", Metadata={"new": "1"})
+        assert s3.head_object(**at(name))["Metadata"] == {"new": "1"}
+        assert s3.head_object(**at(name + "-copy"))["Metadata"] == {"batch": "7"}
+        assert read(name) == read(name + "-copy") == data
+    for key, arguments, code in (
+        ("objects", {}, "KeyAlreadyExists"),
+        ("objects/é +%1/below", {}, "KeyAlreadyExists"),
+        ("a//b", {}, "InvalidArgument"),
+        ("new", {"Metadata": {"long": "x" * 3000}}, "MetadataTooLarge"),
+        ("new", {"ServerSideEncryption": "AES256"}, "NotImplemented"),
+        ("new", {"ACL": "public-read"}, "NotImplemented"),
+    ):
+        assert refusal(s3.put_object, **at(key), Body=noise(3 << 20), **arguments).startswith(code), key
+    keys = [{"Key": key} for key in listed(Prefix="ann/objects/") + ["ann/never"]]
+    assert len(s3.delete_objects(Bucket="roost", Delete={"Objects": keys})["Deleted"]) == 9
+    assert listed(Prefix="ann/objects") == []
+    roost("restore", "/ann/objects/é +%1")
+    assert read("objects/é +%1") == noise(1)
+
+
+def bad_bodies():
+    def put(name, body, form, **headers):
+        """In forms that this boto3 can't send."""
+
+        class Stated(S3SigV4Auth):
+            def payload(self, request):
+                return form
+
+        request = AWSRequest("PUT", f"{os.environ['AWS_ENDPOINT_URL']}/roost/ann/bad/{name}", headers)
+        keys = Credentials(os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"])
+        Stated(keys, "s3", "roost").add_auth(request)
+        return http(request.url, "PUT", body, dict(request.headers))
+
+    def chunked(name, data, checksum, cut=0):
+        body = b"%x\r\n%s\r\n0\r\nx-amz-checksum-crc32:%s\r\n\r\n" % (len(data), data, checksum.encode())
+        headers = {"x-amz-trailer": "x-amz-checksum-crc32", "content-encoding": "aws-chunked"}
+        return put(name, body[: len(body) - cut], "STREAMING-UNSIGNED-PAYLOAD-TRAILER", **headers)
+
+    for data in noise(1000), noise(2_000_000):
+        assert refusal(s3.put_object, **at("bad/1"), Body=data, ChecksumCRC32=crc32(b"x")).startswith("BadDigest")
+        assert refusal(s3.put_object, **at("bad/2"), Body=data, ContentMD5=b64(bytes(16))).startswith("BadDigest")
+        assert put("3", data, "0" * 64) == "XAmzContentSHA256Mismatch"
+        assert put("4", data, "STREAMING-SOMETHING-NEW") == "InvalidArgument"
+        assert chunked("5", data, crc32(b"x")) == "BadDigest"
+        assert chunked("6", data, crc32(data), cut=100) == "IncompleteBody"
+        assert listed(Prefix="ann/bad/") == []
+    assert chunked("good", data, crc32(data)) == b""
+    assert put("good", data, "UNSIGNED-PAYLOAD", **{"if-none-match": "*"}) == "PreconditionFailed"
+    got = s3.get_object(**at("bad/good"), ChecksumMode="ENABLED")
+    assert (got["Body"].read(), got["ChecksumCRC32"], got.get("ContentEncoding")) == (data, crc32(data), None)
+
+
+def parts():
+    data = noise(2 * PART + 3)
+    upload = {**at("parts/a"), "UploadId": s3.create_multipart_upload(**at("parts/a"))["UploadId"]}
+    etags = {}
+    for number, body in (3, data[2 * PART :]), (1, b"replaced"), (9, b"unused"), (2, data[PART:-3]), (1, data[:PART]):
+        etags[number] = s3.upload_part(**upload, PartNumber=number, Body=body)["ETag"]
+    assert listed(Prefix="ann/parts") == []
+    assert [part["PartNumber"] for part in s3.list_parts(**upload, PartNumberMarker=1)["Parts"]] == [2, 3, 9]
+    (open_upload,) = s3.list_multipart_uploads(Bucket="roost", Prefix="ann/parts/")["Uploads"]
+    assert open_upload["UploadId"] == upload["UploadId"]
+
+    def chosen(*numbers):
+        named = [{"PartNumber": number, "ETag": etags.get(number, etags[1])} for number in numbers]
+        return {**upload, "MultipartUpload": {"Parts": named}}
+
+    for numbers, code in ((1, 4), "InvalidPart:"), ((2, 1), "InvalidPartOrder"), ((3, 9), "EntityTooSmall"):
+        assert refusal(s3.complete_multipart_upload, **chosen(*numbers)).startswith(code)
+    for _ in "first", "a retry":
+        etag = s3.complete_multipart_upload(**chosen(1, 2, 3))["ETag"]
+    assert etag == s3.head_object(**at("parts/a"))["ETag"] and etag.endswith('-3"')
+    assert read("parts/a") == data and read("parts/a", PartNumber=2) == data[PART:-3]
+    assert refusal(s3.upload_part, **upload, PartNumber=1, Body=b"late").startswith("NoSuchUpload")
+
+    s3.copy(at("parts/a"), "roost", "ann/parts/copy", Config=IN_PARTS)
+    s3.put_object(**at("parts/whole"), Body=data)
+    for name in "parts/a", "parts/copy", "parts/whole":
+        s3.upload_fileobj(io.BytesIO(data), "roost", "ann/" + name, Config=IN_PARTS)
+        other = {**at(name), "Fileobj": io.BytesIO(data[:-1] + b"?"), "Config": IN_PARTS}
+        assert "--overwrite" in refusal(s3.upload_fileobj, **other)
+        assert read(name) == data
+    assert "Uploads" not in s3.list_multipart_uploads(Bucket="roost", Prefix="ann/parts/")
+
+
+def folders():
+    for name in "folders/marked/", "folders/marked/a", "folders/implied/deep/b":
+        s3.put_object(**at(name))
+    assert listed(Prefix="ann/folders/") == [
+        "ann/folders/" + name for name in ("implied/deep/b", "marked/", "marked/a")
+    ]
+    s3.delete_object(**at("folders/implied/deep/b"))
+    s3.delete_object(**at("folders/marked/a"))
+    assert listed(Prefix="ann/folders/") == ["ann/folders/marked/"]
+    s3.put_object(**at("folders/marked/c"))
+    s3.delete_object(**at("folders/marked/"))
+    assert listed(Prefix="ann/folders/") == ["ann/folders/marked/c"]
+    s3.delete_object(**at("folders/marked/c"))
+    assert listed(Prefix="ann/folders") == []
+
+
+def presigned():
+    def url(operation, name, seconds=600):
+        return connect(signature_version="s3v4").generate_presigned_url(operation, at(name), seconds)
+
+    assert http(url("put_object", "link"), "PUT", b"text") == b""
+    assert http(url("get_object", "link")) == b"text"
+    assert http(url("get_object", "link", 0)) == "AccessDenied"
+    assert http(url("get_object", "link"), "DELETE") == "SignatureDoesNotMatch"
+    assert http(url("put_object", "other"), "PUT", b"", {"x-amz-copy-source": "roost/ann/link"}) == "AccessDenied"
+
+
+def owners():
+    keys = dict(re.findall(r"export (\w+)='(.*)'", pathlib.Path("bob.env").read_text()))
+    bob = connect(aws_access_key_id=keys["AWS_ACCESS_KEY_ID"], aws_secret_access_key=keys["AWS_SECRET_ACCESS_KEY"])
+    s3.put_object(**at("mine"), Body=b"1")
+    assert " ann " in roost("ls", "-l", "/ann/mine")
+    assert refusal(bob.delete_object, **at("mine")).startswith("AccessDenied")
+    upload = {**at("open"), "UploadId": s3.create_multipart_upload(**at("open"))["UploadId"]}
+    assert refusal(bob.upload_part, **upload, PartNumber=1, Body=b"x").startswith("NoSuchUpload")
+    assert "Uploads" not in bob.list_multipart_uploads(Bucket="roost")
+    s3.abort_multipart_upload(**upload)
+
+
+def through_deaths(*victims):
+    """The client never retries, so the endpoint must ride through by itself."""
+    sizes = [(100, 300_000, 2 * PART + 1)[i % 3] for i in range(24)]
+
+    def save(i):
+        if i == 10:
+            for victim in victims:
+                os.kill(int(victim), signal.SIGKILL)
+        s3.upload_fileobj(io.BytesIO(noise(sizes[i], i)), "roost", f"ann/deaths/{i}", Config=IN_PARTS)
+
+    with concurrent.futures.ThreadPoolExecutor(6) as pool:
+        list(pool.map(save, range(len(sizes))))
+    for i, size in enumerate(sizes):
+        assert read(f"deaths/{i}") == noise(size, i), i
+
+
+globals()[sys.argv[1]](*sys.argv[2:])
