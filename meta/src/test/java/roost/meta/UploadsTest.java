@@ -1,18 +1,5 @@
 package roost.meta;
 
-import roost.wire.proto.ChangeObject;
-import roost.wire.proto.CompleteUpload;
-import java.time.Duration;
-import roost.wire.proto.Extent;
-import roost.wire.Frames;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import roost.wire.proto.NamedFile;
-import roost.wire.proto.ObjectFacts;
-import roost.meta.objects.OpenUploads;
-import roost.wire.proto.Reply;
-import roost.wire.RoostException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.Refusals.assertRefused;
 import static roost.meta.TestLog.by;
@@ -21,8 +8,21 @@ import static roost.wire.proto.ErrorCode.ALREADY_EXISTS;
 import static roost.wire.proto.ErrorCode.INVALID;
 import static roost.wire.proto.ErrorCode.NOT_FOUND;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import roost.meta.objects.OpenUploads;
 import roost.meta.tables.Table;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
+import roost.wire.proto.CompleteUpload;
+import roost.wire.proto.Extent;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.ObjectFacts;
+import roost.wire.proto.Reply;
 
 class UploadsTest {
   private static final String PATH = "/ann/big";

@@ -1,22 +1,22 @@
 package roost.s3;
 
-import java.util.Arrays;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
+import org.jspecify.annotations.Nullable;
 import roost.s3.Refusal.Code;
 import roost.wire.Crc;
-import java.math.BigInteger;
 
 /** The checksums that S3 clients may choose. */
 enum Algorithm {
@@ -97,7 +97,10 @@ enum Algorithm {
   byte[] join(byte[] first, byte[] second, long secondBytes) {
     long joined =
         Objects.requireNonNull(crc)
-            .join(new BigInteger(1, first).longValue(), new BigInteger(1, second).longValue(), secondBytes);
+            .join(
+                new BigInteger(1, first).longValue(),
+                new BigInteger(1, second).longValue(),
+                secondBytes);
     return bytesOf(joined, first.length);
   }
 

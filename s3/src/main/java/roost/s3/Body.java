@@ -1,22 +1,22 @@
 package roost.s3;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
-import java.time.Duration;
-import java.util.HexFormat;
-import org.eclipse.jetty.http.HttpHeader;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import org.eclipse.jetty.server.Request;
-import java.util.Set;
 import static java.util.Objects.requireNonNullElse;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.jspecify.annotations.Nullable;
 import roost.s3.Refusal.Code;
 
 /** A request's body in any of S3's forms, checked against all that the client says about it. */
@@ -24,8 +24,7 @@ final class Body {
   private static final Pattern SHA256 = Pattern.compile("\\p{XDigit}{64}");
   private static final String UNSIGNED_CHUNKS = "STREAMING-UNSIGNED-PAYLOAD-TRAILER";
   private static final Set<String> SIGNED_CHUNKS =
-      Set.of(
-          "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER");
+      Set.of("STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER");
 
   /** A silent sender holds a turn that others may be waiting for. */
   private static final Duration LONGEST_SILENCE = Duration.ofMinutes(1);
@@ -53,7 +52,11 @@ final class Body {
       throw new Refusal(Code.InvalidDigest, "Content-MD5 is not 16 bytes in base64");
     }
     Request request = call.request();
-    request.getConnectionMetaData().getConnection().getEndPoint().setIdleTimeout(LONGEST_SILENCE.toMillis());
+    request
+        .getConnectionMetaData()
+        .getConnection()
+        .getEndPoint()
+        .setIdleTimeout(LONGEST_SILENCE.toMillis());
     InputStream raw = Content.Source.asInputStream(request);
     boolean hashed = SHA256.matcher(form).matches();
     boolean plain = hashed || form.equals(Signature.UNSIGNED);

@@ -1,19 +1,19 @@
 package roost.s3;
 
-import roost.wire.proto.ChangeObject;
-import org.eclipse.jetty.http.HttpFields;
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
-import roost.wire.proto.Reply;
+import java.util.stream.Stream;
+import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import roost.client.RoostClient;
-import java.util.stream.Stream;
-import static java.util.Objects.requireNonNullElse;
-
 import roost.client.cluster.Namespace;
 import roost.s3.Refusal.Code;
+import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
-import org.eclipse.jetty.http.HttpField;
+import roost.wire.proto.Reply;
 
 /** A request whose signature is good, with the client of whoever signed it. */
 record Call(

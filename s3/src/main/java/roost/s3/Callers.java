@@ -1,17 +1,17 @@
 package roost.s3;
 
-import roost.client.ClientConfig;
-import java.util.concurrent.ConcurrentHashMap;
-import roost.wire.access.Credential;
-import org.eclipse.jetty.http.HttpFields;
 import java.time.Instant;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
-import roost.wire.access.Role;
+import org.jspecify.annotations.Nullable;
+import roost.client.ClientConfig;
 import roost.client.RoostClient;
 import roost.s3.Refusal.Code;
+import roost.wire.access.Credential;
+import roost.wire.access.Role;
 
 /**
  * Serves the endpoint's own credential, and those that it could issue. Each caller reaches the

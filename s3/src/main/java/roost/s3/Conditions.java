@@ -1,10 +1,10 @@
 package roost.s3;
 
-import org.eclipse.jetty.http.HttpFields;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpDateTime;
+import org.eclipse.jetty.http.HttpFields;
+import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Entry;
 
 /**

@@ -1,19 +1,19 @@
 package roost.s3;
 
-import roost.wire.proto.FileData;
-import roost.client.FileRange;
-import roost.client.FileReader;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import roost.client.FileRange;
+import roost.client.FileReader;
 import roost.client.RangeScan;
 import roost.client.ReadMeter;
-import java.util.Set;
-import roost.wire.proto.StatReply;
 import roost.s3.Refusal.Code;
 import roost.wire.proto.Entry;
+import roost.wire.proto.FileData;
+import roost.wire.proto.StatReply;
 
 /** The object that a copy reads. A stored byte belongs to one file, so the bytes are copied. */
 record CopySource(Call call, StatReply found) {
@@ -50,7 +50,8 @@ record CopySource(Call call, StatReply found) {
     return read(range(), checksum, turns, use);
   }
 
-  <T> T read(FileRange range, @Nullable Algorithm checksum, Turns turns, Use<T> use) throws IOException {
+  <T> T read(FileRange range, @Nullable Algorithm checksum, Turns turns, Use<T> use)
+      throws IOException {
     long size = range.end() - range.start();
     try (var _ = turns.take(size);
         RangeScan scan =

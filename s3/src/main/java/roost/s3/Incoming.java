@@ -1,17 +1,20 @@
 package roost.s3;
-import java.util.Base64;
+
 import com.google.protobuf.ByteString;
-import java.util.EnumMap;
 import java.io.IOException;
-import java.util.Map;
-import java.security.MessageDigest;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.io.OutputStream;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Bytes on their way into an object, from a request's body or another object, and their digests. */
+/**
+ * Bytes on their way into an object, from a request's body or another object, and their digests.
+ */
 final class Incoming {
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -57,7 +60,8 @@ final class Incoming {
   /** Reads all that is left, and fails unless the whole passes its check. */
   void transferTo(OutputStream out) throws IOException {
     if (digests.isEmpty()) {
-      byte[] buffer = new byte[statedSize < 0 ? BUFFER_BYTES : Math.clamp(statedSize, 1, BUFFER_BYTES)];
+      byte[] buffer =
+          new byte[statedSize < 0 ? BUFFER_BYTES : Math.clamp(statedSize, 1, BUFFER_BYTES)];
       for (int count; (count = source.read(buffer, 0, buffer.length)) >= 0; ) {
         for (MessageDigest digest : running.values()) {
           digest.update(buffer, 0, count);

@@ -1,6 +1,5 @@
 package roost.s3;
 
-import roost.wire.proto.FolderKind;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Entry;
+import roost.wire.proto.FolderKind;
 
 /**
  * One page of a listing, in S3's order, at a cost that does not grow with the pages before it.
@@ -49,7 +49,8 @@ final class KeyWalk {
     int slash = prefix.lastIndexOf('/');
     if (slash < 0 || Stored.isPath(prefix.substring(0, slash))) {
       String folder = prefix.substring(0, slash + 1);
-      Entry top = folder.equals(prefix) && Stored.compare(folder, after) > 0 ? walk.folderAt(folder) : null;
+      Entry top =
+          folder.equals(prefix) && Stored.compare(folder, after) > 0 ? walk.folderAt(folder) : null;
       walk.walk(folder, prefix.substring(slash + 1), top);
     }
     return walk.items;
@@ -113,7 +114,9 @@ final class KeyWalk {
     for (int end = 1; end < reached.length(); end++) {
       String name = reached.substring(0, end);
       Entry entry =
-          reached.charAt(end) <= '/' && name.startsWith(stem) ? folderAt(folder + name + "/") : null;
+          reached.charAt(end) <= '/' && name.startsWith(stem)
+              ? folderAt(folder + name + "/")
+              : null;
       if (entry != null) {
         waiting.push(entry);
       }
@@ -129,7 +132,9 @@ final class KeyWalk {
     return folders
         .page("/" + key.substring(0, name), key.substring(name, key.length() - 1), 1)
         .stream()
-        .filter(entry -> entry.getFolder() && key.equals(keyOf(entry) + "/")).findAny().orElse(null);
+        .filter(entry -> entry.getFolder() && key.equals(keyOf(entry) + "/"))
+        .findAny()
+        .orElse(null);
   }
 
   private void visit(Entry entry) throws IOException {

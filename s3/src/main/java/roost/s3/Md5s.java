@@ -1,18 +1,18 @@
 package roost.s3;
 
 import com.google.protobuf.ByteString;
-import roost.wire.Checksums;
 import java.io.IOException;
-import roost.client.LaterMd5;
 import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.client.LaterMd5;
 import roost.client.RoostClient;
-import java.util.concurrent.Semaphore;
-import java.util.SequencedMap;
-import roost.wire.proto.StatReply;
+import roost.wire.Checksums;
 import roost.wire.Threads;
 import roost.wire.proto.Entry;
+import roost.wire.proto.StatReply;
 
 /** Finds the MD5 of a file whose writer made none, and reads each such file once. Thread-safe. */
 final class Md5s {

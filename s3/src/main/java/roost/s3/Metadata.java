@@ -2,13 +2,13 @@ package roost.s3;
 
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import roost.wire.proto.ObjectFacts;
-import java.util.regex.Pattern;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpField;
+import org.jspecify.annotations.Nullable;
 import roost.s3.Refusal.Code;
+import roost.wire.proto.ObjectFacts;
 
 /** The headers that a client stores with an object. */
 final class Metadata {

@@ -1,29 +1,29 @@
 package roost.s3;
 
 import com.google.protobuf.ByteString;
-import roost.wire.proto.ChangeObject;
-import roost.wire.proto.CompleteUpload;
-import roost.wire.proto.ErrorCode;
-import roost.wire.proto.FileData;
-import roost.client.FileRange;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
-import roost.wire.methods.MetaMethods;
-import roost.wire.proto.NamedFile;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import roost.client.FileRange;
+import roost.s3.Refusal.Code;
+import roost.wire.RoostException;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.ChangeObject;
+import roost.wire.proto.CompleteUpload;
+import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.ObjectFacts;
 import roost.wire.proto.OpenUpload;
-import java.io.OutputStream;
 import roost.wire.proto.PartList;
 import roost.wire.proto.PartSummary;
 import roost.wire.proto.PartsRequest;
 import roost.wire.proto.Reply;
-import roost.wire.RoostException;
-import java.util.Set;
 import roost.wire.proto.StatReply;
-import roost.s3.Refusal.Code;
-import roost.wire.proto.Entry;
 
 /**
  * Answers the requests of an upload in parts. The metadata service keeps the upload, so it outlasts
@@ -42,12 +42,14 @@ record Multipart(Saver saver) {
     Algorithm algorithm = Algorithm.named(call.header(Algorithm.NAME_HEADER));
     if (algorithm != null) {
       String type = call.header(Algorithm.TYPE_HEADER);
-      boolean whole = type.isEmpty() ? algorithm == Algorithm.CRC64NVME : type.equals(Algorithm.FULL_OBJECT);
+      boolean whole =
+          type.isEmpty() ? algorithm == Algorithm.CRC64NVME : type.equals(Algorithm.FULL_OBJECT);
       if (whole && !algorithm.joins()) {
         throw new Refusal(Code.InvalidRequest, "Only a CRC can cover a whole upload in parts");
       }
       facts.putChecksums(Algorithm.NAME_HEADER, algorithm.name());
-      facts.putChecksums(Algorithm.TYPE_HEADER, whole ? Algorithm.FULL_OBJECT : Algorithm.COMPOSITE);
+      facts.putChecksums(
+          Algorithm.TYPE_HEADER, whole ? Algorithm.FULL_OBJECT : Algorithm.COMPOSITE);
     }
     Reply begun = call.change(call.newPath(), ChangeObject.newBuilder().setBeginUpload(facts));
     facts.getChecksumsMap().forEach(call::answer);
@@ -72,7 +74,9 @@ record Multipart(Saver saver) {
     call.target().allowOnly(Set.of(ID, PART_NUMBER));
     call.refuseHeaders("x-amz-server-side-encryption");
     NamedFile.Builder name = NamedFile.newBuilder().setPath(call.newPath());
-    name.getPartBuilder().setUpload(id(call)).setNumber(number(call.target().parameter(PART_NUMBER)));
+    name.getPartBuilder()
+        .setUpload(id(call))
+        .setNumber(number(call.target().parameter(PART_NUMBER)));
     try {
       return Saver.write(
           call,
@@ -120,7 +124,9 @@ record Multipart(Saver saver) {
     }
     try {
       change(call, ChangeObject.newBuilder().setCompleteUpload(complete));
-      return Entry.newBuilder().setData(FileData.newBuilder().setSize(size).setFacts(facts)).build();
+      return Entry.newBuilder()
+          .setData(FileData.newBuilder().setSize(size).setFacts(facts))
+          .build();
     } catch (RoostException e) {
       Entry file =
           saver.acceptRepeat(

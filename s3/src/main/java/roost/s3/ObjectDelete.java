@@ -1,16 +1,16 @@
 package roost.s3;
 
-import roost.wire.proto.ChangeObject;
-import roost.wire.proto.Empty;
-import roost.wire.proto.ErrorCode;
-import java.util.stream.Gatherers;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import roost.wire.RoostException;
 import java.util.Set;
+import java.util.stream.Gatherers;
 import roost.s3.Refusal.Code;
+import roost.wire.RoostException;
+import roost.wire.proto.ChangeObject;
+import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
 
 /** Answers DeleteObject and DeleteObjects. What is deleted goes to the trash. */
 final class ObjectDelete {
@@ -53,7 +53,8 @@ final class ObjectDelete {
     try {
       if (!Set.of("Object", "Key", "VersionId").containsAll(object.keySet())
           || !object.getOrDefault("VersionId", "null").equals("null")) {
-        throw new Refusal(Code.NotImplemented, "Roost deletes by key, with no version or condition");
+        throw new Refusal(
+            Code.NotImplemented, "Roost deletes by key, with no version or condition");
       }
       delete(call, object.getOrDefault("Key", ""));
       return Optional.empty();
@@ -72,7 +73,8 @@ final class ObjectDelete {
     ChangeObject.Builder change = ChangeObject.newBuilder();
     try {
       call.change(
-          "/" + path, key.endsWith("/") ? change.setUnmarkFolder(empty) : change.setDeleteFile(empty));
+          "/" + path,
+          key.endsWith("/") ? change.setUnmarkFolder(empty) : change.setDeleteFile(empty));
     } catch (RoostException e) {
       if (e.code() != ErrorCode.NOT_FOUND) {
         throw e;

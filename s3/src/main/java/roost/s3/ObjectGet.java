@@ -1,29 +1,25 @@
 package roost.s3;
 
-import java.util.Base64;
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
-import java.util.stream.Collectors;
-import roost.wire.proto.FileData;
-import java.util.Map;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.ByteRange;
-import org.eclipse.jetty.http.HttpDateTime;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 import roost.client.FileRange;
-import roost.client.RoostClient;
-import roost.client.cluster.Namespace;
 import roost.s3.Refusal.Code;
 import roost.wire.proto.Entry;
+import roost.wire.proto.FileData;
 import roost.wire.proto.StatReply;
 
 /** Answers GetObject and HeadObject, with HTTP's ranges and conditions. */

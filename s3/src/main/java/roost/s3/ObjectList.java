@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import roost.client.cluster.Namespace;
 import roost.s3.KeyWalk.Item;
-import roost.s3.Refusal.Code;
 import roost.wire.proto.Entry;
 
 /** Answers ListObjectsV2, and the first version, which rclone uses for servers it doesn't know. */

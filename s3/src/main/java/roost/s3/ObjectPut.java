@@ -1,13 +1,13 @@
 package roost.s3;
 
-import roost.wire.proto.ChangeObject;
-import roost.wire.proto.Empty;
 import java.io.IOException;
-import roost.wire.proto.ObjectFacts;
 import java.io.OutputStream;
 import java.util.Set;
 import roost.s3.Refusal.Code;
+import roost.wire.proto.ChangeObject;
+import roost.wire.proto.Empty;
 import roost.wire.proto.Entry;
+import roost.wire.proto.ObjectFacts;
 
 /** Answers PutObject and CopyObject. A key that ends with a slash is a folder. */
 record ObjectPut(Saver saver) {
@@ -34,7 +34,8 @@ record ObjectPut(Saver saver) {
     Entry copy;
     if (!source.file().getPath().equals("/" + call.target().key())) {
       Algorithm asked = Algorithm.named(call.header(Algorithm.NAME_HEADER));
-      Algorithm checksum = asked != null ? asked : Algorithm.among(before.getChecksumsMap().keySet());
+      Algorithm checksum =
+          asked != null ? asked : Algorithm.among(before.getChecksumsMap().keySet());
       copy = source.read(checksum, saver.turns(), bytes -> save(call, bytes, facts));
     } else if (replaces) {
       copy = Saver.withHeaders(call, source.file(), facts.getHeadersMap());

@@ -1,19 +1,19 @@
 package roost.s3;
 
+import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Base64;
-import com.google.protobuf.ByteString;
-import roost.wire.Checksums;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.security.MessageDigest;
-import roost.wire.proto.OpenUpload;
-import roost.wire.proto.PartSummary;
-import java.util.regex.Pattern;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import roost.s3.Refusal.Code;
+import roost.wire.Checksums;
+import roost.wire.proto.OpenUpload;
+import roost.wire.proto.PartSummary;
 
 /** The parts that a client names to complete an upload, by their numbers. */
 record PartChoice(SortedMap<Integer, Map<String, String>> named) {
@@ -56,13 +56,17 @@ record PartChoice(SortedMap<Integer, Map<String, String>> named) {
     if (chosen.size() < named.size()) {
       throw invalidPart();
     }
-    if (chosen.stream().limit(chosen.size() - 1L).anyMatch(part -> part.getSize() < SMALLEST_PART)) {
+    if (chosen.stream()
+        .limit(chosen.size() - 1L)
+        .anyMatch(part -> part.getSize() < SMALLEST_PART)) {
       throw new Refusal(Code.EntityTooSmall, "Every part but the last needs 5 MiB at least");
     }
     return chosen;
   }
 
-  /** The object's checksum as headers, if the upload has one. Fails if the client expects another. */
+  /**
+   * The object's checksum as headers, if the upload has one. Fails if the client expects another.
+   */
   static Map<String, String> checksums(Call call, OpenUpload upload, List<PartSummary> parts)
       throws Refusal {
     Algorithm expected = Algorithm.among(call.headers().getFieldNamesCollection());
@@ -71,7 +75,8 @@ record PartChoice(SortedMap<Integer, Map<String, String>> named) {
     if (algorithm == null) {
       return Map.of();
     }
-    String type = upload.getFacts().getChecksumsOrDefault(Algorithm.TYPE_HEADER, Algorithm.FULL_OBJECT);
+    String type =
+        upload.getFacts().getChecksumsOrDefault(Algorithm.TYPE_HEADER, Algorithm.FULL_OBJECT);
     boolean whole = type.equals(Algorithm.FULL_OBJECT);
     MessageDigest composite = algorithm.start();
     byte[] joined = composite.digest();
@@ -81,12 +86,14 @@ record PartChoice(SortedMap<Integer, Map<String, String>> named) {
         throw new Refusal(Code.InvalidRequest, "Choose " + algorithm + " when the upload begins");
       }
       composite.update(Base64.getDecoder().decode(own));
-      joined = whole ? algorithm.join(joined, Base64.getDecoder().decode(own), part.getSize()) : joined;
+      joined =
+          whole ? algorithm.join(joined, Base64.getDecoder().decode(own), part.getSize()) : joined;
     }
     String bare = Base64.getEncoder().encodeToString(whole ? joined : composite.digest());
     String value = whole ? bare : bare + "-" + parts.size();
     if (expected != null
-        && (expected != algorithm || !List.of(bare, value).contains(call.header(expected.header())))) {
+        && (expected != algorithm
+            || !List.of(bare, value).contains(call.header(expected.header())))) {
       throw new Refusal(Code.BadDigest, "The parts do not match the " + expected.header());
     }
     return Map.of(algorithm.header(), value, Algorithm.TYPE_HEADER, type);
@@ -112,6 +119,7 @@ record PartChoice(SortedMap<Integer, Map<String, String>> named) {
   }
 
   private static Refusal invalidPart() {
-    return new Refusal(Code.InvalidPart, "A part was not uploaded, or has another ETag or checksum");
+    return new Refusal(
+        Code.InvalidPart, "A part was not uploaded, or has another ETag or checksum");
   }
 }

@@ -67,7 +67,8 @@ final class Refusal extends IOException {
       case DENIED -> Code.AccessDenied;
       case ALREADY_EXISTS -> Code.KeyAlreadyExists;
       // Clients repeat the request, and every write is safe to repeat.
-      case UNAVAILABLE, OUTCOME_UNKNOWN, UNREACHABLE, NOT_LEADER, CONNECTION_LOST -> Code.ServiceUnavailable;
+      case UNAVAILABLE, OUTCOME_UNKNOWN, UNREACHABLE, NOT_LEADER, CONNECTION_LOST ->
+          Code.ServiceUnavailable;
       default -> Code.InternalError;
     };
   }

@@ -1,21 +1,21 @@
 package roost.s3;
 
-import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.http.HttpStatus;
 import java.io.IOException;
 import java.time.Instant;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.server.Response;
-import roost.wire.RoostException;
 import java.util.Set;
+import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import roost.s3.Refusal.Code;
+import roost.wire.RoostException;
 
 /** Admits a request and picks its operation, on a virtual thread of its own. */
 final class Router extends Handler.Abstract {
@@ -85,7 +85,8 @@ final class Router extends Handler.Abstract {
     }
     if (reads && call.target().path().equals("/")) {
       Xml xml = Xml.of("ListAllMyBucketsResult").begin("Buckets").begin("Bucket");
-      return xml.add("Name", Target.BUCKET).add("CreationDate", ObjectList.TIME.format(Instant.EPOCH));
+      return xml.add("Name", Target.BUCKET)
+          .add("CreationDate", ObjectList.TIME.format(Instant.EPOCH));
     }
     call.target().requireBucket();
     if (call.target().key().isEmpty()) {

@@ -40,7 +40,8 @@ public final class S3Endpoint implements AutoCloseable {
    * @param tls null for plain HTTP
    * @param overwrites whether a write may put the file at its key in the trash
    */
-  public S3Endpoint(ClientConfig config, @Nullable String node, @Nullable SSLContext tls, boolean overwrites) {
+  public S3Endpoint(
+      ClientConfig config, @Nullable String node, @Nullable SSLContext tls, boolean overwrites) {
     QueuedThreadPool threads = new QueuedThreadPool();
     threads.setVirtualThreadsExecutor(VirtualThreads.getDefaultVirtualThreadsExecutor());
     server = new Server(threads);

@@ -1,6 +1,7 @@
 package roost.s3;
-import roost.wire.access.Credential;
+
 import java.util.HexFormat;
+import roost.wire.access.Credential;
 
 /**
  * What an S3 client signs with. Neither the credential nor the keys that write can be worked out

@@ -1,23 +1,23 @@
 package roost.s3;
 
-import roost.wire.proto.ChangeObject;
-import roost.wire.proto.Describe;
-import roost.wire.proto.ErrorCode;
-import roost.wire.proto.FileData;
 import java.io.IOException;
-import java.util.Map;
-import roost.wire.proto.NamedFile;
-import roost.wire.proto.ObjectFacts;
 import java.io.OutputStream;
-import roost.wire.proto.Replaces;
-import roost.wire.RoostException;
-import roost.client.RoostOutputStream;
+import java.util.Map;
 import java.util.Set;
-import roost.wire.proto.StatReply;
 import java.util.function.Supplier;
+import roost.client.RoostOutputStream;
 import roost.client.write.Description;
 import roost.s3.Refusal.Code;
+import roost.wire.RoostException;
+import roost.wire.proto.ChangeObject;
+import roost.wire.proto.Describe;
 import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.ObjectFacts;
+import roost.wire.proto.Replaces;
+import roost.wire.proto.StatReply;
 
 /**
  * Saves bytes, and decides what happens at a key that is taken. Files are written once, so only a

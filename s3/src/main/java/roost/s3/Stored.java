@@ -1,18 +1,18 @@
 package roost.s3;
 
-import com.google.protobuf.ByteString;
-import roost.wire.Checksums;
-import roost.wire.proto.FolderKind;
-import java.util.HexFormat;
-import java.io.IOException;
-import roost.wire.proto.StatReply;
-import roost.client.cluster.Namespace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HexFormat;
+import roost.client.cluster.Namespace;
+import roost.wire.Checksums;
 import roost.wire.proto.Entry;
 import roost.wire.proto.FileData;
+import roost.wire.proto.FolderKind;
+import roost.wire.proto.StatReply;
 
 /** How files and empty folders appear as objects: a key is a path without its first slash. */
 final class Stored {
@@ -26,8 +26,8 @@ final class Stored {
   }
 
   /**
-   * The empty object {@code dir/} that stands for an empty or MARKED folder. Clients expect some key below
-   * every common prefix.
+   * The empty object {@code dir/} that stands for an empty or MARKED folder. Clients expect some
+   * key below every common prefix.
    */
   static Entry emptyFolder(String key) {
     return Entry.newBuilder().setPath("/" + key).build();

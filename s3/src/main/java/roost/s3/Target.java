@@ -1,6 +1,5 @@
 package roost.s3;
 
-import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -8,6 +7,7 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,8 @@ record Target(String path, Map<String, String> query) {
   void requireBucket() throws Refusal {
     if (!bucket().equals(BUCKET)) {
       throw new Refusal(
-          Code.NoSuchBucket, "The only bucket is '%1$s'. Try s3://%1$s%2$s".formatted(BUCKET, path));
+          Code.NoSuchBucket,
+          "The only bucket is '%1$s'. Try s3://%1$s%2$s".formatted(BUCKET, path));
     }
   }
 
@@ -122,9 +123,7 @@ record Target(String path, Map<String, String> query) {
               || isAmazons(name)
               || (name.equals("versionId") && parameter(name).equals("null"));
       if (!known.contains(name) && !harmless) {
-        throw new Refusal(
-            Code.NotImplemented,
-            "Roost's S3 endpoint does not offer '" + name + "'");
+        throw new Refusal(Code.NotImplemented, "Roost's S3 endpoint does not offer '" + name + "'");
       }
     }
   }

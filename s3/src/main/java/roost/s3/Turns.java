@@ -1,9 +1,9 @@
 package roost.s3;
 
 import java.io.IOException;
-import roost.client.cluster.Pause;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import roost.client.cluster.Pause;
 import roost.s3.Refusal.Code;
 
 /**

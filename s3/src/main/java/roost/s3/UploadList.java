@@ -1,10 +1,11 @@
 package roost.s3;
+
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.OpenUpload;
-import java.util.Set;
 import roost.wire.proto.UploadPage;
 import roost.wire.proto.UploadsRequest;
 
@@ -12,7 +13,14 @@ import roost.wire.proto.UploadsRequest;
 final class UploadList {
   private static final int MOST_UPLOADS = 1000;
   private static final Set<String> PARAMETERS =
-      Set.of("uploads", "prefix", "delimiter", "key-marker", "upload-id-marker", "max-uploads", "encoding-type");
+      Set.of(
+          "uploads",
+          "prefix",
+          "delimiter",
+          "key-marker",
+          "upload-id-marker",
+          "max-uploads",
+          "encoding-type");
 
   private UploadList() {}
 

@@ -1,7 +1,7 @@
 package roost.s3;
 
-import java.util.ArrayList;
 import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,14 @@
 package roost.system;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
-import static org.assertj.core.api.Assertions.assertThat;
 import roost.cli.nodes.Foreground;
 
 /** Runs bash scripts and S3 endpoints beside a cluster, in its scratch folder. */
