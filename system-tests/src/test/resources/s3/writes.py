@@ -188,11 +188,18 @@ def owners():
     bob = connect(aws_access_key_id=keys["AWS_ACCESS_KEY_ID"], aws_secret_access_key=keys["AWS_SECRET_ACCESS_KEY"])
     s3.put_object(**at("mine"), Body=b"1")
     assert " ann " in roost("ls", "-l", "/ann/mine")
-    assert refusal(bob.delete_object, **at("mine")).startswith("AccessDenied")
-    upload = {**at("open"), "UploadId": s3.create_multipart_upload(**at("open"))["UploadId"]}
+    for call in bob.delete_object, bob.put_object, bob.get_object, bob.create_multipart_upload:
+        assert refusal(call, **at("mine")).startswith("AccessDenied")
+    assert refusal(bob.copy_object, Bucket="roost", Key="bob/copy", CopySource=at("mine")).startswith("AccessDenied")
+    s3.put_object(**at("shared/"))
+    roost("share", "/ann/shared", "--write", "bob")
+    bob.put_object(**at("shared/his"), Body=b"2")
+    upload = {**at("shared/open"), "UploadId": s3.create_multipart_upload(**at("shared/open"))["UploadId"]}
     assert refusal(bob.upload_part, **upload, PartNumber=1, Body=b"x").startswith("NoSuchUpload")
     assert "Uploads" not in bob.list_multipart_uploads(Bucket="roost")
     s3.abort_multipart_upload(**upload)
+    roost("withdraw", "bob")
+    assert refusal(bob.put_object, **at("shared/late")).startswith("AccessDenied")
 
 
 def through_deaths(*victims):

@@ -58,7 +58,7 @@ class UploadsTest {
   @Test
   void aRefusalKeepsTheUpload() throws IOException {
     assertRefused(INVALID, "Part 1", () -> complete(1, 1));
-    log.put(PATH);
+    log.run(by("ann", createFiles(log.file(PATH, 1))));
     assertRefused(ALREADY_EXISTS, PATH, () -> complete(1, 2));
 
     assertThat(log.rows(Table.PARTS)).isEqualTo(3);

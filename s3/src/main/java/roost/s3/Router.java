@@ -3,6 +3,7 @@ package roost.s3;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpStatus;
@@ -20,6 +21,7 @@ import roost.wire.RoostException;
 /** Admits a request and picks its operation, on a virtual thread of its own. */
 final class Router extends Handler.Abstract {
   private static final Logger LOGGER = LoggerFactory.getLogger(Router.class);
+  private static final String REQUEST_ID = "x-amz-request-id";
 
   private final Callers callers;
   private final Sender sender = new Sender();
@@ -32,6 +34,8 @@ final class Router extends Handler.Abstract {
 
   @Override
   public boolean handle(Request request, Response response, Callback done) {
+    String id = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    response.getHeaders().put(REQUEST_ID, id);
     boolean admitted = false;
     try {
       Call call = callers.admit(request, response);
@@ -50,7 +54,11 @@ final class Router extends Handler.Abstract {
         Refusal refusal = Refusal.of(e);
         response.reset();
         response.setStatus(refusal.code.status);
-        refusal.addTo(Xml.bare("Error")).send(response, done);
+        response.getHeaders().put(REQUEST_ID, id);
+        if (refusal.code.status == HttpStatus.INTERNAL_SERVER_ERROR_500) {
+          LOGGER.warn("Request {} failed: {}", id, refusal.getMessage());
+        }
+        refusal.addTo(Xml.bare("Error")).add("RequestId", id).send(response, done);
       } else {
         // The connection breaks short of its Content-Length, which is all that the client learns.
         if (e instanceof RoostException) {

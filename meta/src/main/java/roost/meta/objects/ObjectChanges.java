@@ -82,9 +82,11 @@ public final class ObjectChanges {
         .remove(remove.setToTrash(true).setUnlistedIfNoFiles(true).build());
   }
 
+  /** A top folder stays, and so does a shared one, since they carry rights. */
   private boolean goesWithItsLastEntry(FilePath folder) throws RoostException {
     Link link = names.get(folder);
     if (link.getKind() != FolderKind.IMPLIED
+        || folder.parent().isRoot()
         || FolderShares.isShared(store, link.getFolder())
         || Tree.current(store).countUpTo(2, link.getFolder()) > 1) {
       return false;

@@ -10,6 +10,7 @@ import roost.meta.jobs.Pins;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
+import roost.meta.namespace.Rights;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
 import roost.meta.tables.Table;
@@ -68,7 +69,9 @@ public final class Uploads {
   }
 
   private void add(NamedFile part) throws RoostException {
-    OpenUpload upload = find(FilePath.parseNew(part.getPath()), part.getPart().getUpload());
+    FilePath path = FilePath.parseNew(part.getPath());
+    OpenUpload upload = find(path, part.getPart().getUpload());
+    Rights.of(store, actor).requireWritable(path);
     int number = part.getPart().getNumber();
     if (number < 1 || number > MOST_PARTS) {
       throw new RoostException(ErrorCode.INVALID, "Parts are numbered from 1 to " + MOST_PARTS);
