@@ -60,6 +60,7 @@ class OtherToolsTest {
             + """
             touch tree/odd/empty
             for i in {1000..2099}; do echo $i > tree/many/$i; done
+            roost share / --read ann
             roost put tree /tree
             roost put /dev/null /hollow/empty/gone
             roost rm /hollow/empty/gone
