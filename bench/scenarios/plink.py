@@ -1,6 +1,7 @@
 """Times programs on PGEN, with a cohort's table and made-up genotypes of that cohort's frequencies and missing shares."""
 
 import os
+import re
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -95,8 +96,9 @@ class Study:
 
 
 def timed(*command: object) -> Spent:
+    """On one thread, which is a peer's best for each core: idle threads of OpenBLAS spin."""
     start, cpu = time.monotonic(), sum(os.times()[2:4])
-    run(*command, "--threads", len(os.sched_getaffinity(0)))
+    run(*command, "--threads", 1, env=os.environ | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"})
     return time.monotonic() - start, sum(os.times()[2:4]) - cpu
 
 
@@ -106,24 +108,28 @@ def plink2(study: Study) -> Spent:
 
 
 def regenie(study: Study) -> Spent:
-    """Its second step, with approximate Firth, and without its usual floor of five copies."""
+    """Its second step, with approximate Firth, and without its usual floor of five copies. Only its blocks count, by its log."""
     model = ["--bt", "--cc12", "--firth", "--approx"] if study.phenotypes[0].startswith("CASE") else ["--qt"]
-    return timed("regenie", "--step", 2, "--pgen", study.prefix, "--phenoFile", study.table, "--phenoColList", ",".join(study.phenotypes),
+    timed("regenie", "--step", 2, "--pgen", study.prefix, "--phenoFile", study.table, "--phenoColList", ",".join(study.phenotypes),
                  "--covarFile", study.table, "--covarColList", ",".join(study.covariates), *model, "--minMAC", 0.5, "--ignore-pred",
                  "--bsize", 400, "--out", study.prefix)
+    seconds = sum(map(int, re.findall(r"block \[.*done \((\d+)ms", study.prefix.with_suffix(".log").read_text()))) / 1000
+    return seconds, seconds
 
 
 def measure(program: Callable[[Study], Spent], cohort: Path, phenotypes: list[str], variants: int, dense: bool) -> dict[str, object]:
-    """Runs it on so many variants and on three times as many, which tells a variant's cost from the start's."""
+    """Runs it on so many variants and on three times as many, which tells a variant's cost from the start's. REGENIE tells them itself."""
     table, prefix = cohort / "peer.tsv", cohort / "calls"
     shape = dict(line.split("=") for line in (cohort / "cohort.properties").read_text().split())["shape"]
     header, *rows = (cohort / "pheno.tsv").read_text().splitlines()
     covariates = [name for name in header.split() if name.startswith("COV")]
     table.write_text("".join([f"FID\t{header[1:]}\n", *(f"F\t{row}\n" for row in rows)]))
     distinct, spent = genotypes(shape, len(rows), min(variants, DISTINCT_VARIANTS), dense), []
-    for count in variants, 3 * variants:
-        write_pgen(prefix, [row.split("\t", 1)[0] for row in rows], distinct, count, dense)
-        spent.append(program(Study(prefix, table, phenotypes, covariates, count, distinct[0])))
+    counts = (0, variants) if program is regenie else (variants, 3 * variants)
+    for count in counts:
+        if count:
+            write_pgen(prefix, [row.split("\t", 1)[0] for row in rows], distinct, count, dense)
+        spent.append(program(Study(prefix, table, phenotypes, covariates, count, distinct[0])) if count else (0, 0))
     seconds, cpu = ([round(each, 2) for each in pair] for pair in zip(*spent))
-    return {"variants": [variants, 3 * variants], "seconds": seconds, "cpu_seconds": cpu,
-            "row_microseconds": round(5e5 * (cpu[1] - cpu[0]) / variants / len(phenotypes), 1)}
+    return {"variants": counts, "seconds": seconds, "cpu_seconds": cpu,
+            "row_microseconds": round(1e6 * (cpu[1] - cpu[0]) / (counts[1] - counts[0]) / len(phenotypes), 1)}
