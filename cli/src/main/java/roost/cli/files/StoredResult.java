@@ -31,6 +31,7 @@ public final class StoredResult {
   /** Of several tables of text, it opens only those that are named, if any is. */
   public static ScanResult open(RoostClient client, String path, List<String> named)
       throws IOException {
+    ResultFile.prepareToRead();
     String top = RoostPaths.normalize(path);
     String summary = top + "/" + SummaryFile.NAME;
     Set<String> wanted = Set.copyOf(named);

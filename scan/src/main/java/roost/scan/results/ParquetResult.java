@@ -27,7 +27,6 @@ public final class ParquetResult implements ScanResult {
   /** Takes the parts in order. */
   public ParquetResult(List<StoredFile> parts) throws IOException {
     this.parts = parts;
-    ResultFile.prepareToRead();
     ResultFile.phenotypes(parts.getFirst()).forEach(each -> tested.put(each.name(), each));
     if (tested.isEmpty()) {
       throw new IOException("A scan's first part is missing before " + parts.getFirst().path());
