@@ -17,6 +17,7 @@ from scenarios import plink
 
 KINDS = {"linear": "PHENO", "case-control": "CASE"}
 GIB_PER_CORE = 3
+DEATH_AT = 0.8
 TABLE, ROWS = "/later/pheno.tsv", "/later/rows"
 Result = dict[str, Any]
 
@@ -110,7 +111,13 @@ class Nights:
         return {"seconds": time.monotonic(), "runner_cpu_seconds": cpu_seconds(runners), "worker_cpu_seconds": cpu_seconds(self.workers),
                 "cpu_seconds": sum(os.times()[2:4]) + cpu_seconds([*self.metas, *self.workers, *runners])}
 
-    def timed_scan(self, *arguments: Any, death_at: float | None = None) -> Result:
+    def reduce_share(self) -> float:
+        """Asks at most once a second, since the command takes CPU."""
+        time.sleep(1)
+        jobs = map(json.loads, self.roost("job", "list", "--json").splitlines())
+        return next((job["reduce_share"] for job in jobs if job["state"] == "running"), 0)
+
+    def timed_scan(self, *arguments: Any, death: bool = False) -> Result:
         """Also says when each worker had its models, and what that took of the CPU, if the tests are long enough to be seen."""
         before, at_start = self.clocks(), {worker: cpu_seconds(family(worker)) for worker in self.workers}
         ready: dict[int, tuple[float, float]] = {}
@@ -122,9 +129,9 @@ class Nights:
                     seconds = round(time.monotonic() - before["seconds"], 1)
                     for worker in filter(is_testing, set(self.workers) - set(ready)):
                         ready[worker] = seconds, cpu_seconds(family(worker)) - at_start[worker]
-                    if death_at and seconds >= death_at and not result:
+                    if death and not result and len(ready) == len(self.workers) and self.reduce_share() >= DEATH_AT:
                         signal_family(self.workers[-1], signal.SIGSTOP)
-                        result["death_at"] = seconds
+                        result["death_at"] = round(time.monotonic() - before["seconds"], 1)
             finally:
                 signal_family(self.workers[-1], signal.SIGCONT)
         done, after = job.result()
@@ -133,8 +140,8 @@ class Nights:
             result |= {"ready_seconds": sorted(seconds for seconds, _ in ready.values()), "ready_cpu_seconds": round(sum(cpu for _, cpu in ready.values()), 1)}
         return result | {"variants": done["counters"]["variants"], "pieces": done["pieces"]}
 
-    def later_night(self, size: str, phenotypes: list[str], form: str, death_at: float | None = None) -> Result:
-        result = self.timed_scan(f"/cohort{size}/vcf", TABLE, phenotypes, ROWS, f"--format={form}", *self.options.filters, death_at=death_at)
+    def later_night(self, size: str, phenotypes: list[str], form: str, death: bool = False) -> Result:
+        result = self.timed_scan(f"/cohort{size}/vcf", TABLE, phenotypes, ROWS, f"--format={form}", *self.options.filters, death=death)
         summary = self.roost("cat", f"{ROWS}/_summary.txt").splitlines()
         too_rare = sum(int(line.split()[-1]) for line in summary if "left out by --min-mac" in line)
         rows = result["rows"] = result["variants"] * len(phenotypes) - too_rare
