@@ -131,10 +131,11 @@ final class Conditioning {
   }
 
   private String handOn(TaskContext context, Finisher.Results results) throws IOException {
-    InputSummary input =
-        new InputSummary(context, options, MatchedTable.of(context, options), results);
+    List<ByteReader> notes = new ArrayList<>();
+    var _ =
+        new InputSummary(context, options, MatchedTable.of(context, options), results, notes::add);
     List<List<String>> matches = given.stream().<List<String>>map(_ -> new ArrayList<>()).toList();
-    for (ByteReader note : input.notes()) {
+    for (ByteReader note : notes) {
       for (int name = note.getCount(); name > 0; name = note.getCount()) {
         byte[] place = note.getSized(new Bytes()).copy();
         matches.get(name - 1).add(Names.raw(place, 0, place.length));

@@ -2,7 +2,9 @@ package roost.scan;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Locale;
 import roost.api.Bytes;
 import roost.api.Finisher;
@@ -13,6 +15,7 @@ import roost.scan.fit.Fit;
 import roost.scan.fit.FitPlan;
 import roost.scan.fit.FitReport;
 import roost.scan.table.Phenotype;
+import roost.scan.text.ByteReader;
 
 /** Ends each stage of a fit, and says what was used and how much the model explains. */
 final class FitSummary {
@@ -21,8 +24,9 @@ final class FitSummary {
   static String handOn(TaskContext context, ScanOptions options, Finisher.Results results)
       throws IOException {
     MatchedTable matched = MatchedTable.of(context, options);
-    InputSummary input = new InputSummary(context, options, matched, results);
-    CallFiles calls = CallFiles.of(input.notes());
+    List<ByteReader> notes = new ArrayList<>();
+    InputSummary input = new InputSummary(context, options, matched, results, notes::add);
+    CallFiles calls = CallFiles.of(notes);
     SummaryText text = new SummaryText(context);
     input.describe(text);
     for (String counter : new String[] {ChosenCalls.TOO_RARE, ChosenCalls.TOO_MISSING}) {

@@ -118,7 +118,7 @@ final class GeneStages {
 
   private String handOn(TaskContext context, Finisher.Results results) throws IOException {
     MatchedTable matched = MatchedTable.of(context, options);
-    InputSummary input = new InputSummary(context, options, matched, results);
+    InputSummary input = new InputSummary(context, options, matched, results, _ -> {});
     Definitions definitions = definitions(context);
     long members = input.counter(GeneCount.MEMBERS.counter());
     if (members == 0) {

@@ -1,11 +1,11 @@
 package roost.scan;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import roost.api.Finisher;
 import roost.api.TaskContext;
@@ -26,11 +26,18 @@ final class InputSummary {
   private final SampleLists lists;
   private final Map<String, Long> counters;
   private final @Nullable ListedVariants extracted;
-  private final List<ByteReader> notes = new ArrayList<>();
 
-  /** Takes the results of a stage of {@link ScanReducer}s. */
+  /**
+   * Takes the results of a stage of {@link ScanReducer}s.
+   *
+   * @param sinkNotes takes what each one's {@link roost.scan.rows.VariantSink} added to its note
+   */
   InputSummary(
-      TaskContext context, ScanOptions options, MatchedTable matched, Finisher.Results results)
+      TaskContext context,
+      ScanOptions options,
+      MatchedTable matched,
+      Finisher.Results results,
+      Consumer<ByteReader> sinkNotes)
       throws IOException {
     this.options = options;
     table = matched.table();
@@ -39,16 +46,12 @@ final class InputSummary {
     counters = new TreeMap<>(results.counters());
     Conflicts conflicts = new Conflicts();
     for (byte[] note : results.notes()) {
-      notes.add(new ByteReader().open(note, 0));
-      conflicts.addWritten(notes.getLast());
+      ByteReader in = new ByteReader().open(note, 0);
+      conflicts.addWritten(in);
+      sinkNotes.accept(in);
     }
     conflicts.refuseAny(context);
     VariantSitesOnly.refuse(this::counter);
-  }
-
-  /** What each reducer's {@link roost.scan.rows.VariantSink} added to its note. */
-  List<ByteReader> notes() {
-    return notes;
   }
 
   void describe(SummaryText text) {

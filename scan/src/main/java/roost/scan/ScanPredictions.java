@@ -1,6 +1,7 @@
 package roost.scan;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import roost.scan.fit.NewSamples;
 import roost.scan.fit.PredictionMapper;
 import roost.scan.table.PredictionList;
 import roost.scan.table.Table;
+import roost.scan.text.ByteReader;
 
 /** The stages that --loco and --model put before a scan's own. */
 final class ScanPredictions {
@@ -109,10 +111,11 @@ final class ScanPredictions {
   }
 
   private String handOn(TaskContext context, Finisher.Results results) throws IOException {
+    List<ByteReader> notes = new ArrayList<>();
     InputSummary input =
-        new InputSummary(context, options, MatchedTable.of(context, options), results);
+        new InputSummary(context, options, MatchedTable.of(context, options), results, notes::add);
     NewSamples samples = samples(context);
-    samples.handOn(CallFiles.of(input.notes()), results);
+    samples.handOn(CallFiles.of(notes), results);
     forget(context, results);
     context.count(NEW, samples.count());
     context.count(KNOWN, samples.known());

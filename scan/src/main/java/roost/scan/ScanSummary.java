@@ -21,9 +21,8 @@ final class ScanSummary {
       throws IOException {
     this.options = options;
     matched = MatchedTable.of(context, options);
-    input = new InputSummary(context, options, matched, results);
     tally = new RowTally(matched.table().phenotypes().size());
-    input.notes().forEach(tally::add);
+    input = new InputSummary(context, options, matched, results, tally::add);
   }
 
   static String write(TaskContext context, ScanOptions options, Finisher.Results results)

@@ -92,8 +92,18 @@ public final class Piece {
   private void readDosages(ByteReader in, char[] units, int first) {
     int step = in.getCount();
     int width = in.get();
-    for (int i = 0, at = 0; i < count; i++, at += width) {
-      units[first + i] = (char) (step * ((in.peek(at >>> 3) >>> (at & 7)) & ((1 << width) - 1)));
+    int mask = (1 << width) - 1;
+    int i = 0;
+    // Four fields start at a byte or halfway through one, and so lie within eight bytes.
+    for (int at = 0; i + 4 <= count; i += 4, at += 4 * width) {
+      long four = in.peek(at >>> 3) >>> (at & 7);
+      units[first + i] = (char) (step * (four & mask));
+      units[first + i + 1] = (char) (step * ((four >>> width) & mask));
+      units[first + i + 2] = (char) (step * ((four >>> (2 * width)) & mask));
+      units[first + i + 3] = (char) (step * ((four >>> (3 * width)) & mask));
+    }
+    for (int at = i * width; i < count; i++, at += width) {
+      units[first + i] = (char) (step * ((in.peek(at >>> 3) >>> (at & 7)) & mask));
     }
     in.skip(BitString.bytesFor(count * width));
   }

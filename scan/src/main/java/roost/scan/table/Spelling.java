@@ -9,6 +9,7 @@ import roost.scan.text.Decimals;
 
 /** What the text of a cell means, where it is not a plain number. */
 final class Spelling {
+  private static final Pattern CONTROL = Pattern.compile("\\p{Cntrl}");
   private static final int SHOWN_CHARS = 80;
   private static final Pattern OUTER_SPACES =
       Pattern.compile("\\A[\\p{Cc}\\p{Z}\\p{Cf}]+|[\\p{Cc}\\p{Z}\\p{Cf}]+\\z");
@@ -99,6 +100,6 @@ final class Spelling {
   /** For a message: on one line, and shortened if long. */
   static String shown(String text) {
     String start = text.length() <= SHOWN_CHARS ? text : text.substring(0, SHOWN_CHARS) + "...";
-    return start.replaceAll("\\p{Cntrl}", " ");
+    return CONTROL.matcher(start).replaceAll(" ");
   }
 }

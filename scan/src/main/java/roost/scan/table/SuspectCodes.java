@@ -54,7 +54,7 @@ final class SuspectCodes {
 
   private static boolean isNines(double value) {
     double size = Math.abs(value);
-    return (long) size % 10 == 9 && Arrays.binarySearch(NINES, size) >= 0;
+    return size >= 9 && (long) size % 10 == 9 && Arrays.binarySearch(NINES, size) >= 0;
   }
 
   private static boolean isCompanion(double value) {
