@@ -49,6 +49,7 @@ public final class Rehearsal {
       roost(scan);
     }
     rehearseParquet(conf);
+    rehearseDiseases(dir, conf);
     // Enough plain text for the parser's profile to be complete.
     String plain = dir.resolve("small").toString();
     roost(List.of("generate", plain, "--shape=small", "--bytes=200m", "--files=1000"));
@@ -69,6 +70,25 @@ public final class Rehearsal {
     roost(List.of("cat", conf, table));
     roost(List.of("mv", conf, table, "/table"));
     roost(List.of("rm", "--purge", conf, "/table"));
+  }
+
+  /** Large enough for the quick tiers, whose classes and profiles a night needs most. */
+  private static void rehearseDiseases(Path dir, String conf) throws IOException {
+    String cohort = dir.resolve("diseases").toString();
+    roost(
+        List.of(
+            "generate",
+            cohort,
+            "--shape=genomes",
+            "--samples=20000",
+            "--bytes=30m",
+            "--case-control=4",
+            "--case-rate=0.1"));
+    roost(List.of("put", conf, cohort, "/diseases"));
+    List<String> scan = new ArrayList<>(List.of("scan", conf, "--input=/diseases/vcf"));
+    scan.addAll(List.of("--pheno=/diseases/pheno.tsv", "--output=/diseases/scan", "--reduces=8"));
+    scan.addAll(List.of("--all-phenotypes", Shape.named("genomes").scanArguments().getLast()));
+    roost(scan);
   }
 
   /** Reads in a process of its own, so that other commands needn't load Parquet's classes. */
