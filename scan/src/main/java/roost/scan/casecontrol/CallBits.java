@@ -5,54 +5,73 @@ import java.util.BitSet;
 import java.util.List;
 import roost.scan.sums.Listed;
 
-/** Who is called at each of a few variants, as a bit for each, so that one look-up serves all. */
+/**
+ * Whose batch has each of a few variants, who has no call there, and who carries a rare one. Each
+ * variant has a bit, so that one look-up serves all.
+ */
 final class CallBits {
   static final int VARIANTS = Integer.SIZE;
 
+  private static final int UNCALLED = 0;
+  private static final int CARRYING = 1;
+
   private final Samples samples;
-  private final int[] uncalled;
+
+  /** Two for each slot. */
+  private final int[] marks;
+
   private int[] presentByKind = {};
   private long version;
 
   CallBits(Samples samples) {
     this.samples = samples;
-    uncalled = new int[samples.slots];
+    marks = new int[2 * samples.slots];
   }
 
   void set(List<Genotype> variants) {
     version++;
-    Arrays.fill(uncalled, 0);
+    Arrays.fill(marks, 0);
     BitSet[] lists = new BitSet[variants.size()];
     for (int variant = 0; variant < lists.length; variant++) {
-      lists[variant] = variants.get(variant).calls.lists();
-      Listed missing = variants.get(variant).calls.missing();
-      int[] slots = missing.slots();
-      for (int i = missing.from(); i < missing.to(); i++) {
-        uncalled[slots[i]] |= 1 << variant;
+      Genotype genotype = variants.get(variant);
+      lists[variant] = genotype.calls.lists();
+      add(genotype.calls.missing(), UNCALLED, 1 << variant);
+      if (hasCarriersOf(genotype)) {
+        add((Listed) genotype.calls.carriers(), CARRYING, 1 << variant);
       }
     }
     presentByKind = samples.presence(lists);
   }
 
-  boolean isPresent(int slot, int bit) {
-    return (presentByKind[samples.kindOfSlot[slot]] & bit) != 0;
+  /** Whether it marks a variant's carriers. */
+  static boolean hasCarriersOf(Genotype genotype) {
+    return !genotype.common && genotype.calls.carriers() instanceof Listed;
+  }
+
+  private void add(Listed list, int kind, int bit) {
+    int[] slots = list.slots();
+    for (int i = list.from(); i < list.to(); i++) {
+      marks[2 * slots[i] + kind] |= bit;
+    }
   }
 
   boolean isCalled(int slot, int bit) {
-    return isPresent(slot, bit) && (uncalled[slot] & bit) == 0;
+    return (presentByKind[samples.kindOfSlot[slot]] & ~marks[2 * slot + UNCALLED] & bit) != 0;
   }
 
   void mark(Members members) {
+    People people = members.people;
     if (members.markedFor < 0) {
-      for (int i = 0; i < members.count; i++) {
-        members.kinds[i] = samples.kindOfSlot[members.slots[i]];
+      for (int i = 0; i < people.count; i++) {
+        members.kinds[i] = samples.kindOfSlot[people.slots[i]];
       }
     }
     if (members.markedFor != version) {
       members.markedFor = version;
-      for (int i = 0; i < members.count; i++) {
+      for (int i = 0; i < people.count; i++) {
         members.present[i] = presentByKind[members.kinds[i]];
-        members.uncalled[i] = uncalled[members.slots[i]];
+        members.uncalled[i] = marks[2 * people.slots[i] + UNCALLED];
+        members.carrying[i] = marks[2 * people.slots[i] + CARRYING];
       }
     }
   }

@@ -54,7 +54,9 @@ final class CalledColumns {
     information.set(sums.present);
     byChance.clear();
     for (Terms terms : draw.terms) {
-      terms.removeUncalled(information, byChance, sample);
+      if (sums.silentLevels > 0 || (sums.holdsUncalled && terms.role == Terms.Role.OTHER)) {
+        terms.removeUncalled(information, byChance, sample);
+      }
     }
     double margin = Math.min(1, STANDARD_ERRORS * Math.sqrt(information.size / draw.size()));
     setLeast(row, 1 + margin);
@@ -75,7 +77,7 @@ final class CalledColumns {
     }
     hearWitnesses(row, 1 + margin);
     information.add(1, byChance);
-    return !draw.isByChance() || sums.fitsCounts(information);
+    return !sums.holdsUncalled || sums.fitsCounts(information);
   }
 
   /**
@@ -109,7 +111,7 @@ final class CalledColumns {
   private void setLeast(Row row, double timesUncalled) {
     solver.matrix.set(information);
     solver.matrix.add(timesUncalled, byChance);
-    row.model().overall().removeRounding(sums.present, solver.matrix);
+    row.model().overall().removeRounding(i -> sums.diagonals[i], solver.matrix);
   }
 
   /** Only those without copies count, so that they also show the genotype to be no covariate. */

@@ -50,7 +50,7 @@ public final class DiseaseTester {
     models = diseases.models;
     this.progress = progress;
     long each = models.stream().mapToLong(model -> model.stored().bytes()).max().orElse(0) + 1;
-    width = Math.clamp(Math.min(models.size(), panelBytes * 3 / 4 / each), 1, Floats.STRIP);
+    width = Math.clamp(Math.min(models.size(), panelBytes * 3 / 4 / each), 1, TileSummer.WIDEST);
     drawBytes = panelBytes / width - each;
     buffers = Stream.generate(DoubleStore.Buffer::new).limit(3L * width).toList();
     panelSums = new PanelSums(samples, width);
@@ -71,7 +71,7 @@ public final class DiseaseTester {
 
   /** Tests only the diseases in this range of {@link Diseases#traits}. */
   public void test(List<Calls> block, int from, int to, Rows rows) throws IOException {
-    List<Genotype> variants = block.stream().map(Genotype::new).toList();
+    List<Genotype> variants = block.stream().map(calls -> new Genotype(samples, calls)).toList();
     ListRoutes routes = new ListRoutes(samples, block);
     for (int first = from; first < to; first += width) {
       List<Lane> panel = new ArrayList<>();
@@ -98,6 +98,7 @@ public final class DiseaseTester {
         }
         lane.trim(drawBytes);
       }
+      variants.subList(from, to).forEach(Genotype::forget);
     }
   }
 

@@ -17,10 +17,13 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
   private final double stride;
   private final double strideError;
 
-  /** The most weight that a member stands for by chance, and the largest g̃ that it could have. */
-  private double heaviest;
+  /**
+   * For each role: the most weight that a member stands for by chance, and the largest g̃ that it
+   * could have.
+   */
+  private final double[] heaviest = new double[Terms.Role.values().length];
 
-  private double furthest;
+  private final double[] furthest = new double[heaviest.length];
 
   /** Is false if the fit has turned a chance so near to 1 that a float has lost the other. */
   private boolean hasDigits = true;
@@ -38,19 +41,21 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
           terms.largest(terms.chance, Floats.ONES) < 0.999
               || IntStream.range(0, terms.length)
                   .allMatch(i -> terms.chance[i] < 0.999 || terms.called[i] == 0);
-      heaviest = Math.max(heaviest, terms.largest(terms.chancy, terms.weight));
-      furthest = Math.max(furthest, terms.largest(terms.isChancy, terms.third));
+      int role = terms.role.ordinal();
+      heaviest[role] = Math.max(heaviest[role], terms.largest(terms.chancy, terms.weight));
+      furthest[role] =
+          Math.max(furthest[role], terms.largest(terms.isChancy, terms.third) + terms.copies);
     }
-    furthest += draw.unlistedCopies();
     double ratio = fourths / cubes;
     Doubt doubt = new Doubt();
     for (Terms terms : draw.terms) {
       float[] off = terms.times(terms.first, terms.second, terms.second);
       Floats.addScaled(off, (float) -ratio, terms.first, terms.length);
       terms.times(off, terms.isChancy, off);
+      double far = furthest[terms.role.ordinal()];
       doubt.add(
           terms.dot(off, off),
-          heaviest * furthest * furthest * furthest * Math.max(ratio, furthest));
+          heaviest[terms.role.ordinal()] * far * far * far * Math.max(ratio, far));
     }
     stride = Math.min(1, ratio);
     strideError = Math.min(1, doubt.figure() / cubes);
@@ -111,12 +116,16 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
 
   @Override
   public double errorAt(double t) {
-    double reach = Math.abs(t) * furthest;
-    double unseen = heaviest * (Exponential.of(reach) - 1 - reach - reach * reach / 2);
     Doubt doubt = new Doubt();
+    for (int role = 0; role < heaviest.length; role++) {
+      double reach = Math.abs(t) * furthest[role];
+      doubt.add(0, heaviest[role] * (Exponential.of(reach) - 1 - reach - reach * reach / 2));
+    }
     for (Terms terms : draw.terms) {
-      cumulants(terms, t);
-      doubt.add(terms.dot(terms.third, terms.third), unseen);
+      if (terms.role != Terms.Role.LISTED) {
+        cumulants(terms, t);
+        doubt.add(terms.dot(terms.third, terms.third), 0);
+      }
     }
     // The factor before the exponential errs by less than the exponent does.
     return 2 * doubt.figure()

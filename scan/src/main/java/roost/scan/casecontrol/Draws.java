@@ -65,11 +65,12 @@ record Draws(int[] ends, float[] members) {
    */
   BitSet sound(Samples samples, float[] odds) {
     Information all = new Information(samples);
-    double[] row = all.newRow();
+    SampleSquares squares = new SampleSquares(samples);
+    squares.start(all, 0);
     for (int slot = 0; slot < samples.slots && ends.length > 0; slot++) {
-      samples.copyCovariates(slot, row);
-      all.addSample(row, samples.design.level(slot), Odds.weight(odds[slot]));
+      squares.add(slot, Odds.weight(odds[slot]));
     }
+    squares.finish();
     BitSet sound = new BitSet();
     boolean[] wanted = new boolean[all.size];
     for (int draw = 0; draw < ends.length; draw++) {
@@ -79,13 +80,14 @@ record Draws(int[] ends, float[] members) {
         wanted[i] = all.diagonal(i) > 0;
         surplus.matrix.addToDiagonal(i, SlotSums.ROUNDING / 10 * all.diagonal(i));
       }
+      squares.start(surplus.matrix, 0);
       for (int i = 0; i < ends[draw]; i++) {
         int slot = Float.floatToRawIntBits(members[2 * i]);
-        samples.copyCovariates(slot, row);
         double chance = (SMALLEST << draw) * members[2 * i + 1];
         double weight = Odds.weight(odds[slot]) / (chance < 1 ? FAIR_SHARE * chance : 1);
-        surplus.matrix.addSample(row, samples.design.level(slot), weight);
+        squares.add(slot, weight);
       }
+      squares.finish();
       surplus.factor(wanted);
       sound.set(draw, surplus.keepsAll(wanted, 0));
     }

@@ -73,7 +73,7 @@ final class Estimate {
     for (Terms terms : draw.terms) {
       terms.predict(direction, terms.adjusted);
       addVariance(terms);
-      if (terms.listed) {
+      if (terms.role == Terms.Role.LISTED) {
         listedVariance = drawnVariance;
       } else {
         doubt(terms, ofScore, ofVariance);
@@ -96,15 +96,14 @@ final class Estimate {
 
   /** Also adds how V changes with each coefficient. */
   private void addVariance(Terms terms) {
+    float known = terms.hasGenotypeChanges ? -1 : 0;
     for (int i = 0; i < terms.length; i += LANES) {
       FloatVector adjusted = fromArray(FLOATS, terms.adjusted, i);
-      FloatVector own =
-          adjusted
-              .mul(adjusted)
-              .mul(fromArray(FLOATS, terms.weight, i))
-              .mul(fromArray(FLOATS, terms.called, i));
+      FloatVector weight = fromArray(FLOATS, terms.weight, i).mul(fromArray(FLOATS, terms.called, i));
+      FloatVector own = adjusted.mul(adjusted).mul(weight);
       own.intoArray(terms.first, i);
-      own.mul(fromArray(FLOATS, terms.slight, i)).intoArray(terms.second, i);
+      FloatVector left = fromArray(FLOATS, terms.genotype, i).mul(known).add(adjusted);
+      left.mul(left).mul(weight).mul(fromArray(FLOATS, terms.slight, i)).intoArray(terms.second, i);
       fromArray(FLOATS, terms.chance, i)
           .fma(-2, 1)
           .mul(fromArray(FLOATS, terms.members.sign, i))
@@ -119,7 +118,7 @@ final class Estimate {
   }
 
   private void doubt(Terms terms, Doubt ofScore, Doubt ofVariance) {
-    float copies = draw.unlistedCopies();
+    float copies = terms.copies;
     float reach = Math.min(Floats.LIMIT, (float) Math.abs(fit.coefficients[genotype]) * copies);
     float growth = (float) (Exponential.of(reach) - 1);
     if (reach > 0) {
@@ -177,11 +176,11 @@ final class Estimate {
   private double errorAlong(double[] vector) {
     fit.solver.solve(vector, fit.penalised, direction);
     Doubt doubt = new Doubt();
-    float copies = (float) Math.abs(2 * direction[genotype]) * draw.unlistedCopies();
+    float byCopy = (float) Math.abs(2 * direction[genotype]);
     for (Terms terms : draw.terms) {
-      if (!terms.listed) {
+      if (terms.role != Terms.Role.LISTED) {
         terms.predict(direction, terms.second);
-        terms.doubtRemainders(terms.second, terms.second, copies, doubt);
+        terms.doubtRemainders(terms.second, terms.second, byCopy * terms.copies, doubt);
       }
     }
     unfinished = STEPS_LEFT * fit.stepLength * Math.sqrt(Math.abs(dot(vector, direction)));

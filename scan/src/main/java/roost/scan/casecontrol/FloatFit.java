@@ -1,6 +1,6 @@
 package roost.scan.casecontrol;
 
-import static roost.scan.casecontrol.Members.MOST;
+import static roost.scan.casecontrol.People.MOST;
 
 import java.util.Arrays;
 import java.util.BitSet;

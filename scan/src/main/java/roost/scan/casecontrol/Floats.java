@@ -41,7 +41,7 @@ final class Floats {
   private static final float LN_2 = 0.6931472f;
   private static final int ROOT_HALF_BITS = 0x3f3504f3;
 
-  static final float[] ONES = new float[Members.MOST];
+  static final float[] ONES = new float[People.MOST];
 
   static {
     Arrays.fill(ONES, 1);
@@ -127,15 +127,16 @@ final class Floats {
     }
   }
 
+  static DoubleVector widened(float[] values, int at) {
+    return (DoubleVector) fromArray(HALF, values, at).convertShape(VectorOperators.F2D, DOUBLES, 0);
+  }
+
   /** Adds multiples of floats to doubles. */
   static void addWidened(double[] into, int to, double times, float[] values, int from, int count) {
     int i = 0;
     DoubleVector factor = DoubleVector.broadcast(DOUBLES, times);
     for (; i + HALF.length() <= count; i += DOUBLES.length()) {
-      DoubleVector widened =
-          (DoubleVector)
-              fromArray(HALF, values, from + i).convertShape(VectorOperators.F2D, DOUBLES, 0);
-      widened.fma(factor, DoubleVector.fromArray(DOUBLES, into, to + i)).intoArray(into, to + i);
+      widened(values, from + i).fma(factor, DoubleVector.fromArray(DOUBLES, into, to + i)).intoArray(into, to + i);
     }
     for (; i < count; i++) {
       into[to + i] = Math.fma(times, values[from + i], into[to + i]);

@@ -2,68 +2,143 @@ package roost.scan.casecontrol;
 
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierBits;
 import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Listed;
 
-/** One variant's carriers, for looking up slots and for listing those with the largest amounts. */
+/** One variant's calls, and what all diseases' rows need of them. Each is made on first use. */
 final class Genotype {
+  /** Some carriers, and the copies that each has. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Carrying(People people, float[] copies) {}
+
+  /** A variant is common if one slot in so many carries it. That decides only the speed. */
+  private static final int COMMON = 32;
+
   private static final Listed NONE = Listed.of(new int[0]);
 
   final Calls calls;
   final int carriers;
+  final boolean common;
 
-  /**
-   * How many carriers have at least 1, 2, 4 and so on units. Made on first use, as are the rest.
-   */
+  private final Samples samples;
+
+  /** How many carriers have at least 1, 2, 4 and so on units. */
   private int[] atLeast = {};
 
-  /** Where each stretch of slots starts in a list of carriers. */
-  private int[] stretchStarts = {};
+  /** For a list of carriers: a word of their bits, and then the place of its first, and so on. */
+  private long[] index = {};
 
   private Listed large = NONE;
+  private List<Carrying> gathered = List.of();
+  private int gatheredCut;
+  private @Nullable BitSet called;
 
-  Genotype(Calls calls) {
+  Genotype(Samples samples, Calls calls) {
+    this.samples = samples;
     this.calls = calls;
     carriers =
         switch (calls.carriers()) {
           case Listed list -> list.size();
           case CarrierBits bits -> bits.size();
         };
+    common = carriers > samples.slots / COMMON;
   }
 
-  /** The least power of two, in units, that at most so many carriers reach. */
-  int cutFor(int most, CarrierLister lister) {
-    if (carriers <= most) {
-      return 1;
+  /** Lets go of all that takes much heap. */
+  void forget() {
+    index = new long[0];
+    large = NONE;
+    gathered = List.of();
+    gatheredCut = 0;
+    called = null;
+  }
+
+  /** Not to be changed. */
+  BitSet calledSlots() {
+    if (called == null) {
+      called = calls.calledSlots(samples.lists);
     }
-    if (atLeast.length == 0) {
+    return called;
+  }
+
+  /** The carriers that reach a cut, which is a power of two in units. */
+  int count(int cut) {
+    if (cut > 1 && atLeast.length == 0) {
       atLeast = new int[Character.SIZE + 1];
-      Listed all = lister.of(calls.carriers());
-      for (int i = all.from(); i < all.to(); i++) {
-        atLeast[31 - Integer.numberOfLeadingZeros(all.units()[i] | 1)]++;
+      switch (calls.carriers()) {
+        case Listed list -> {
+          for (int i = list.from(); i < list.to(); i++) {
+            atLeast[log2(list.units()[i] | 1)]++;
+          }
+        }
+        case CarrierBits bits -> {
+          int twos = bits.twos().size();
+          atLeast[log2(2 * UNITS_PER_COPY)] = twos;
+          atLeast[log2(UNITS_PER_COPY)] = carriers - twos;
+        }
       }
       for (int bit = Character.SIZE - 1; bit >= 0; bit--) {
         atLeast[bit] += atLeast[bit + 1];
       }
     }
-    int bit = 0;
-    while (atLeast[bit] > most) {
-      bit++;
+    return cut == 1 ? carriers : atLeast[log2(cut)];
+  }
+
+  private static int log2(int value) {
+    return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(value);
+  }
+
+  /** The least cut that at most so many carriers reach. */
+  int cutFor(int most) {
+    int cut = 1;
+    while (count(cut) > most) {
+      cut *= 2;
     }
-    return 1 << bit;
+    return cut;
+  }
+
+  /** The carriers that reach a cut. */
+  List<Carrying> reaching(int cut, CarrierLister lister) {
+    if (cut == gatheredCut) {
+      return gathered;
+    }
+    List<Carrying> found = new ArrayList<>();
+    Listed list = including(cut, lister);
+    for (int left = count(cut), at = list.from(); left > 0; left -= People.MOST) {
+      int size = Math.min(left, People.MOST);
+      Carrying some = new Carrying(new People(samples, size), new float[size]);
+      for (int i = 0; i < size; at++) {
+        some.people().slots[i] = list.slots()[at];
+        some.copies()[i] = list.units()[at] / (float) UNITS_PER_COPY;
+        i += list.units()[at] >= cut ? 1 : 0;
+      }
+      some.people().gather(samples, size);
+      found.add(some);
+    }
+    if (count(cut) <= samples.usualList) {
+      gathered = found;
+      gatheredCut = cut;
+    }
+    return found;
   }
 
   /** Has all carriers that reach a cut, and maybe others. Valid until the lister's next use. */
-  Listed reaching(int cut, CarrierLister lister) {
-    if (cut == 1) {
+  private Listed including(int cut, CarrierLister lister) {
+    int count = count(cut);
+    if (count == carriers) {
       return lister.of(calls.carriers());
     }
-    int count = atLeast[Integer.numberOfTrailingZeros(cut)];
     if (large.size() < count) {
-      Listed all = lister.of(calls.carriers());
+      Listed all =
+          calls.carriers() instanceof CarrierBits bits
+              ? lister.of(bits.twos())
+              : lister.of(calls.carriers());
       large = new Listed(new int[count], new char[count], 0, count);
       for (int i = all.from(), at = 0; at < count; i++) {
         large.slots()[at] = all.slots()[i];
@@ -74,52 +149,34 @@ final class Genotype {
     return large;
   }
 
-  /**
-   * Sets the units of those among some ascending slots that are carriers. Returns whether any is.
-   */
-  boolean find(int[] slots, int count, float[] units) {
-    boolean any = false;
-    if (calls.carriers() instanceof Listed list && carriers < count) {
-      for (int i = list.from(); i < list.to(); i++) {
-        int place = Arrays.binarySearch(slots, 0, count, list.slots()[i]);
-        if (place >= 0) {
-          units[place] = list.units()[i];
-          any = true;
+  /** Gives the units of the first slots. */
+  void find(int[] slots, int count, float[] units) {
+    switch (calls.carriers()) {
+      case Listed list -> find(list, slots, count, units);
+      case CarrierBits bits -> {
+        for (int i = 0; i < count; i++) {
+          units[i] = bits.copies(slots[i]) * UNITS_PER_COPY;
         }
       }
-      return any;
     }
-    for (int i = 0; i < count; i++) {
-      units[i] =
-          switch (calls.carriers()) {
-            case Listed list -> unitsOf(slots[i], list);
-            case CarrierBits bits -> bits.copies(slots[i]) * UNITS_PER_COPY;
-          };
-      any |= units[i] > 0;
-    }
-    return any;
   }
 
-  private int unitsOf(int slot, Listed list) {
-    // The index is no longer than the list.
-    int shift =
-        Math.max(4, 32 - Integer.numberOfLeadingZeros(list.slots()[list.to() - 1] / carriers));
-    if (stretchStarts.length == 0) {
-      stretchStarts = new int[(list.slots()[list.to() - 1] >>> shift) + 2];
-      for (int i = list.from(); i < list.to(); i++) {
-        stretchStarts[(list.slots()[i] >>> shift) + 1]++;
-      }
-      stretchStarts[0] = list.from();
-      for (int stretch = 1; stretch < stretchStarts.length; stretch++) {
-        stretchStarts[stretch] += stretchStarts[stretch - 1];
+  private void find(Listed list, int[] slots, int count, float[] units) {
+    if (index.length == 0) {
+      index = new long[2 * Math.ceilDiv(samples.slots, Long.SIZE)];
+      for (int i = list.to() - 1; i >= list.from(); i--) {
+        int slot = list.slots()[i];
+        index[2 * (slot >>> 6)] |= 1L << slot;
+        index[2 * (slot >>> 6) + 1] = i;
       }
     }
-    int stretch = slot >>> shift;
-    if (stretch + 1 >= stretchStarts.length) {
-      return 0;
+    for (int i = 0; i < count; i++) {
+      int slot = slots[i];
+      long word = index[2 * (slot >>> 6)];
+      units[i] =
+          (word >>> slot & 1) == 0
+              ? 0
+              : list.units()[(int) index[2 * (slot >>> 6) + 1] + Long.bitCount(word & ~(-1L << slot))];
     }
-    int place =
-        Arrays.binarySearch(list.slots(), stretchStarts[stretch], stretchStarts[stretch + 1], slot);
-    return place < 0 ? 0 : list.units()[place];
   }
 }

@@ -68,16 +68,29 @@ final class Lane implements FittedDisease {
   private List<Members> gather(int start, int end) {
     List<Members> all = new ArrayList<>();
     for (int from = start, count; from < end; from += count) {
-      count = Math.min(Members.MOST, end - from);
-      Members some = new Members(samples, count);
+      count = Math.min(People.MOST, end - from);
+      People people = new People(samples, count);
+      copyMembers(from, count, people.slots);
+      Members some = new Members(people);
       for (int i = 0; i < count; i++) {
-        some.slots[i] = Float.floatToRawIntBits(members[2 * (from + i)]);
-        some.drawChance[i] = members[2 * (from + i) + 1];
+        some.drawChance[i] = drawChance(from + i);
       }
-      some.load(samples, model, odds, count);
+      some.load(people.gather(samples, count), model, odds);
       all.add(some);
     }
     return all;
+  }
+
+  /** Gives the slots of some members. A draw has those of all smaller ones first. */
+  void copyMembers(int from, int count, int[] slots) {
+    for (int i = 0; i < count; i++) {
+      slots[i] = Float.floatToRawIntBits(members[2 * (from + i)]);
+    }
+  }
+
+  /** In a draw of size 1. */
+  float drawChance(int member) {
+    return members[2 * member + 1];
   }
 
   /** Forgets the draws that take more heap than this. */

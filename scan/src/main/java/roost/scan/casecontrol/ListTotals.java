@@ -1,5 +1,8 @@
 package roost.scan.casecontrol;
 
+import static roost.scan.casecontrol.Floats.DOUBLES;
+import jdk.incubator.vector.DoubleVector;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import roost.scan.sums.Grid;
@@ -19,6 +22,9 @@ final class ListTotals {
   private static final int CASES = 3;
   private static final int BESIDE_SLOPES = 4;
 
+  private static final int LANES = DOUBLES.length();
+  private static final int AT_ONCE = 4 * LANES;
+
   /** A list that would take more for each of its samples is summed whenever it is needed. */
   private static final int MOST_KEPT_EACH = 16;
 
@@ -29,14 +35,25 @@ final class ListTotals {
   private final Samples samples;
   private final int slopes;
   private final int shared;
+
+  /** So many sums lie at the same places in every list's. */
+  private final int alike;
+
   private final double[] sums;
   private final int[] starts;
+  private final double[] part = new double[AT_ONCE];
+
+  /** Where the sums start that are being added, and their signs. */
+  private int[] firsts = {};
+
+  private double[] signs = {};
 
   ListTotals(Samples samples) {
     this.samples = samples;
     slopes = samples.slopes;
     shared = length(slopes, 0);
     sums = new double[levelAt(samples.levels)];
+    alike = samples.levels == 1 ? sums.length : shared;
     starts = samples.listStarts;
   }
 
@@ -61,7 +78,7 @@ final class ListTotals {
 
   /** Makes the kept sums, on a grid that must hold all totals. */
   Source sumEachList(float[] odds, Grid grid) {
-    float[] kept = new float[starts[starts.length - 1]];
+    float[] kept = new float[starts[starts.length - 1] + AT_ONCE + Floats.STRIP];
     for (int list = 0; list < samples.cells.length; list++) {
       if (starts[list + 1] > starts[list]) {
         sumList(list, odds, grid, kept, starts[list]);
@@ -87,22 +104,21 @@ final class ListTotals {
   private void sumSamples(int[] slots, float[] odds) {
     Arrays.fill(sums, 0);
     Information products = new Information(samples);
-    double[] row = products.newRow();
+    SampleSquares squares = new SampleSquares(samples);
+    squares.start(products, 0);
     for (int slot : slots) {
       if (slot < samples.slots && odds[slot] != 0) {
         int level = samples.design.level(slot);
         double residual = Odds.residual(odds[slot]);
-        samples.copyCovariates(slot, row);
-        products.addSample(row, level, Odds.weight(odds[slot]));
-        for (int j = 0; j < slopes; j++) {
-          sums[shared - slopes + j] += residual * row[j];
-        }
+        squares.add(slot, Odds.weight(odds[slot]));
+        Floats.addWidened(sums, shared - slopes, residual, samples.covariates, slot * slopes, slopes);
         int at = levelAt(level) + slopes;
         sums[at + RESIDUAL] += residual;
         sums[at + COUNT]++;
         sums[at + CASES] += odds[slot] > 0 ? 1 : 0;
       }
     }
+    squares.finish();
     for (int j = 0, at = 0; j < slopes; at += slopes - j++) {
       System.arraycopy(products.values, j * products.stride + j, sums, at, slopes - j);
     }
@@ -118,22 +134,54 @@ final class ListTotals {
 
   /** Adds those of some lists that are wanted, and takes away the others. */
   void change(int[] lists, BitSet wanted, Source source) {
+    if (firsts.length < lists.length) {
+      firsts = new int[samples.cells.length];
+      signs = new double[firsts.length];
+    }
+    int kept = 0;
     for (int list : lists) {
       double sign = wanted.get(list) ? 1 : -1;
       if (starts[list + 1] > starts[list]) {
-        add(list, sign, source.kept(), starts[list]);
+        firsts[kept] = starts[list];
+        signs[kept++] = sign;
+        addCells(list, sign, source.kept(), starts[list]);
       } else {
         float[] own = new float[levelAt(samples.cells[list].length)];
         new ListTotals(samples).sumList(list, source.odds(), source.grid(), own, 0);
-        add(list, sign, own, 0);
+        Floats.addWidened(sums, 0, sign, own, 0, Math.min(own.length, alike));
+        addCells(list, sign, own, 0);
       }
+    }
+    for (int from = 0; kept > 0 && from < alike; from += AT_ONCE) {
+      addAlike(source.kept(), kept, from);
     }
   }
 
-  private void add(int list, double sign, float[] values, int first) {
-    Floats.addWidened(sums, 0, sign, values, first, shared);
+  private void addAlike(float[] values, int lists, int from) {
+    DoubleVector a = DoubleVector.zero(DOUBLES);
+    DoubleVector b = a;
+    DoubleVector c = a;
+    DoubleVector d = a;
+    for (int i = 0; i < lists; i++) {
+      DoubleVector sign = DoubleVector.broadcast(DOUBLES, signs[i]);
+      int at = firsts[i] + from;
+      a = Floats.widened(values, at).fma(sign, a);
+      b = Floats.widened(values, at + LANES).fma(sign, b);
+      c = Floats.widened(values, at + 2 * LANES).fma(sign, c);
+      d = Floats.widened(values, at + 3 * LANES).fma(sign, d);
+    }
+    a.intoArray(part, 0);
+    b.intoArray(part, LANES);
+    c.intoArray(part, 2 * LANES);
+    d.intoArray(part, 3 * LANES);
+    for (int i = 0; i < Math.min(AT_ONCE, alike - from); i++) {
+      sums[from + i] += part[i];
+    }
+  }
+
+  private void addCells(int list, double sign, float[] values, int first) {
     int[] cells = samples.cells[list];
-    for (int cell = 0; cell < cells.length; cell++) {
+    for (int cell = 0; samples.levels > 1 && cell < cells.length; cell++) {
       Floats.addWidened(
           sums, levelAt(cells[cell]), sign, values, first + levelAt(cell), slopes + BESIDE_SLOPES);
     }

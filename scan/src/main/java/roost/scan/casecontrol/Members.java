@@ -1,17 +1,23 @@
 package roost.scan.casecontrol;
 
+import static jdk.incubator.vector.FloatVector.broadcast;
+import static jdk.incubator.vector.FloatVector.fromArray;
+import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static roost.scan.casecontrol.Floats.FLOATS;
+import static roost.scan.casecontrol.Floats.LANES;
+
 import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorMask;
 
-/** Some samples of one disease, as its null model has them, with an array for each quantity. */
+/** Some {@link People} as one disease's null model has them, with an array for each quantity. */
 final class Members {
-  /** With more, a row's arrays leave the first cache between one pass and the next. */
-  static final int MOST = 512;
+  /** Or-ed into a small whole number, this makes it a float that is 2²³ larger. */
+  private static final int TWO_TO_THE_23 = 0x4b000000;
 
-  final int[] slots;
-  final int[] levels;
-  final int[] kinds;
-  final float[][] covariates;
+  People people;
+
   final float[] odds;
 
   /** 1 if a case is the less likely outcome, or else −1. */
@@ -30,26 +36,19 @@ final class Members {
   /** The chance of being in a draw of size 1. */
   final float[] drawChance;
 
-  /**
-   * A bit for each variant of {@link #markedFor} that its batch has, and that it has no call for.
-   */
+  /** For each variant of {@link #markedFor}, the bits of {@link CallBits}. */
   final int[] present;
 
   final int[] uncalled;
-  private final int[] starts;
+  final int[] carrying;
+  final int[] kinds;
   long markedFor = -1;
-  int count;
 
-  /** The count, and then samples without weight up to a whole strip. */
-  int length;
-
-  Members(Samples samples, int capacity) {
-    int room = Floats.roundUp(capacity, Floats.STRIP);
-    slots = new int[room];
-    levels = new int[room];
-    starts = new int[room];
+  /** Takes people whose room is enough for all later ones. */
+  Members(People people) {
+    this.people = people;
+    int room = people.slots.length;
     kinds = new int[room];
-    covariates = new float[samples.slopes][room];
     odds = new float[room];
     sign = new float[room];
     chance = new float[room];
@@ -59,41 +58,48 @@ final class Members {
     drawChance = new float[room];
     present = new int[room];
     uncalled = new int[room];
+    carrying = new int[room];
     Arrays.fill(drawChance, 1);
   }
 
+  /** With their people. */
   static long bytesEach(Samples samples) {
     return Float.BYTES * (samples.slopes + 13L);
   }
 
-  /** Fills in all else for the first slots. */
-  void load(Samples samples, NullModel model, float[] oddsBySlot, int size) {
-    count = size;
-    length = Floats.roundUp(size, Floats.STRIP);
+  /** Sets all but the chances of being drawn, and the marks. */
+  void load(People chosen, NullModel model, float[] oddsBySlot) {
+    people = chosen;
     markedFor = -1;
-    // Short loops keep many fetches under way at once.
-    for (int i = 0; i < size; i++) {
-      odds[i] = oddsBySlot[slots[i]];
-      starts[i] = slots[i] * samples.slopes;
-      levels[i] = samples.design.level(slots[i]);
+    for (int i = 0; i < chosen.count; i++) {
+      odds[i] = oddsBySlot[chosen.slots[i]];
     }
-    Arrays.fill(starts, size, length, 0);
-    for (int i = 0; i < length; i += Floats.LANES) {
-      for (int j = 0; j < covariates.length; j++) {
-        FloatVector.fromArray(Floats.FLOATS, samples.covariates, j, starts, i)
-            .intoArray(covariates[j], i);
-      }
+    Arrays.fill(odds, chosen.count, chosen.length, 0);
+    Arrays.fill(present, chosen.count, chosen.length, 0);
+    Arrays.fill(excess, 0, chosen.length, 0);
+    for (int i = 0; model.hasDeep() && i < chosen.count; i++) {
+      excess[i] = model.excess(chosen.slots[i]);
     }
-    for (int i = 0; i < size; i++) {
-      float against = Math.abs(odds[i]);
-      sign[i] = (odds[i] > 0) == (against > 1) ? 1 : -1;
-      chance[i] = Odds.varies(against) ? (against > 1 ? 1 : against) / (1 + against) : 0;
-      weight[i] = chance[i] * (1 - chance[i]);
-      excess[i] = model.excess(slots[i]);
-      depth[i] = chance[i] > 0 ? 0.69f * Math.abs(Math.getExponent(against)) + excess[i] : 1e9f;
+    setChances(chosen.length);
+  }
+
+  private void setChances(int length) {
+    FloatVector one = broadcast(FLOATS, 1f);
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector signed = fromArray(FLOATS, odds, i);
+      FloatVector against = signed.abs();
+      VectorMask<Float> unlikely = against.compare(GT, 1);
+      VectorMask<Float> varies = against.compare(GT, Odds.CERTAIN);
+      one.blend(-1, signed.compare(GT, 0)).mul(one.blend(-1, unlikely)).intoArray(sign, i);
+      FloatVector less =
+          FloatVector.zero(FLOATS).blend(against.blend(1, unlikely).div(against.add(1)), varies);
+      less.intoArray(chance, i);
+      less.mul(one.sub(less)).intoArray(weight, i);
+      FloatVector exponent =
+          against.reinterpretAsInts().lanewise(LSHR, 23).or(TWO_TO_THE_23).reinterpretAsFloats();
+      broadcast(FLOATS, 1e9f)
+          .blend(exponent.sub(0x1p23f + 127).abs().mul(0.69f).add(fromArray(FLOATS, excess, i)), varies)
+          .intoArray(depth, i);
     }
-    Arrays.fill(present, size, length, 0);
-    Arrays.fill(chance, size, length, 0);
-    Arrays.fill(weight, size, length, 0);
   }
 }

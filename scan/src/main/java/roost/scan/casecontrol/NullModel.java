@@ -33,6 +33,10 @@ record NullModel(
   /** The slots whose log odds pass {@link Odds#DEPTH}, and by how much. */
   record Deep(int[] slots, double[] excesses) {}
 
+  boolean hasDeep() {
+    return deep.slots().length > 0;
+  }
+
   /** How far a slot's log odds lie beyond those that its {@link Odds} hold. */
   float excess(int slot) {
     int place = Arrays.binarySearch(deep.slots(), slot);

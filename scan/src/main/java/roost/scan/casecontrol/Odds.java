@@ -12,7 +12,7 @@ final class Odds {
   static final float DEPTH = 46;
 
   /** Less stands for a sample whose outcome is certain, and gives its leverage in its group. */
-  private static final float CERTAIN = 1e-24f;
+  static final float CERTAIN = 1e-24f;
 
   private Odds() {}
 

@@ -1,5 +1,7 @@
 package roost.scan.casecontrol;
 
+import java.util.function.IntToDoubleFunction;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -68,7 +70,7 @@ final class Overall {
     boolean[] wanted = new boolean[spread.size];
     Arrays.fill(wanted, true);
     solver.matrix.set(spread);
-    removeRounding(spread, solver.matrix);
+    removeRounding(spread::diagonal, solver.matrix);
     solver.factor(wanted);
     int clear = solver.keptSlopes();
     hasFarCertain = anyCertainIsFar(solver, listSums.odds());
@@ -108,10 +110,14 @@ final class Overall {
     return Arrays.stream(spreads).anyMatch(own -> own > FAR_SPREAD);
   }
 
-  /** Takes from a matrix the most that rounding can have added to some totals, in any direction. */
-  void removeRounding(Information totals, Information from) {
-    for (int i = 0; i < totals.size; i++) {
-      from.addToDiagonal(i, -(totals.columns + 1) * (0x1p-21 * totals.diagonal(i) + gridError));
+  /**
+   * Takes from a matrix the most that rounding can have added to some totals, in any direction.
+   *
+   * @param diagonals those of the totals
+   */
+  void removeRounding(IntToDoubleFunction diagonals, Information from) {
+    for (int i = 0; i < from.size; i++) {
+      from.addToDiagonal(i, -(from.columns + 1) * (0x1p-21 * diagonals.applyAsDouble(i) + gridError));
     }
   }
 }

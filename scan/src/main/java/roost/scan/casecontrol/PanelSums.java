@@ -1,5 +1,7 @@
 package roost.scan.casecontrol;
 
+import roost.scan.sums.Carriers;
+
 import java.util.ArrayList;
 import java.util.List;
 import roost.scan.sums.Calls;
@@ -9,8 +11,8 @@ import roost.scan.sums.Listed;
 
 /** The sums of a block of variants against a panel of diseases, made tile by tile. */
 final class PanelSums {
-  /** A variant is common if one slot in so many carries it. That decides only the speed. */
-  private static final int COMMON = 32;
+  /** A list with fewer than one slot in so many goes through a whole stretch at each visit. */
+  private static final int SPARSE = 128;
 
   /** One variant's. */
   static final class OfVariant {
@@ -43,7 +45,7 @@ final class PanelSums {
   PanelSums(Samples samples, int width) {
     this.samples = samples;
     this.width = width;
-    tile = new TileSummer(samples);
+    tile = new TileSummer(samples, width);
   }
 
   long bytesPerVariant() {
@@ -62,13 +64,14 @@ final class PanelSums {
       }
       start(block.get(i), sums.get(i));
     }
-    for (int from = 0; from < samples.slots; from += tile.size) {
+    for (int first = 0; first < samples.slots; first += tile.stretch) {
       progress.run();
-      int to = Math.min(samples.slots, from + tile.size);
-      tile.load(panel, from, to);
-      for (int i = 0; i < block.size(); i++) {
-        add(block.get(i).calls, from, to, sums.get(i));
+      int end = Math.min(samples.slots, first + tile.stretch);
+      tile.load(panel, first, end);
+      for (int from = first; from < end; from += tile.size) {
+        add(block, true, from, Math.min(end, from + tile.size));
       }
+      add(block, false, first, end);
     }
   }
 
@@ -78,20 +81,40 @@ final class PanelSums {
     if (own.common) {
       own.uncalledWeights.clear();
     }
-    own.common = genotype.carriers > samples.slots / COMMON;
+    own.common = genotype.common;
     own.nextUncalled = genotype.calls.missing().from();
     own.nextCarrier = genotype.calls.carriers() instanceof Listed list ? list.from() : 0;
   }
 
-  private void add(Calls calls, int from, int to, OfVariant own) {
-    if (own.common) {
-      tile.add(calls.missing(), own.nextUncalled, false, false, own.uncalledWeights);
+  /** Adds some slots of the dense lists, or of the others. */
+  private void add(List<Genotype> block, boolean dense, int from, int to) {
+    for (int i = 0; i < block.size(); i++) {
+      Genotype genotype = block.get(i);
+      if (isDense(genotype.calls.missing().size()) == dense) {
+        addUncalled(genotype.calls.missing(), to, sums.get(i));
+      }
+      if (isDense(genotype.carriers) == dense) {
+        addCarriers(genotype.calls.carriers(), from, to, sums.get(i));
+      }
     }
-    own.nextUncalled = tile.add(calls.missing(), own.nextUncalled, false, true, own.uncalled);
-    switch (calls.carriers()) {
+  }
+
+  private boolean isDense(int size) {
+    return size > samples.slots / SPARSE;
+  }
+
+  private void addUncalled(Listed missing, int to, OfVariant own) {
+    if (own.common) {
+      tile.add(missing, own.nextUncalled, to, false, false, own.uncalledWeights);
+    }
+    own.nextUncalled = tile.add(missing, own.nextUncalled, to, false, true, own.uncalled);
+  }
+
+  private void addCarriers(Carriers carriers, int from, int to, OfVariant own) {
+    switch (carriers) {
       case Listed list ->
-          own.nextCarrier = tile.add(list, own.nextCarrier, true, false, own.carriers);
-      case CarrierBits bits -> tile.add(lister.of(bits, from, to), 0, true, false, own.carriers);
+          own.nextCarrier = tile.add(list, own.nextCarrier, to, true, false, own.carriers);
+      case CarrierBits bits -> tile.add(lister.of(bits, from, to), 0, to, true, false, own.carriers);
     }
   }
 }

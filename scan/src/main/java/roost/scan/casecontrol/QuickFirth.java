@@ -76,10 +76,10 @@ record QuickFirth(
   }
 
   private double shareOfGroup(Members members, int i) {
-    int level = members.levels[i];
+    int level = members.people.levels[i];
     double share =
         Odds.varies(members.odds[i])
-            ? members.weight[i] / sums.present.diagonal(samples.slopes + 1 + level)
+            ? members.weight[i] / sums.diagonals[samples.slopes + 1 + level]
             : Odds.leverageOfCertain(members.odds[i]);
     return share / Math.min(called.witnessedShare, sums.calledShare(level));
   }

@@ -37,7 +37,7 @@ record QuickTails(RowSums sums, RowDraw draw, Estimate estimate) {
   private static float[] listedResiduals(Terms terms) {
     Members members = terms.members;
     Arrays.fill(terms.first, 0);
-    for (int i = 0; terms.listed && i < members.count; i++) {
+    for (int i = 0; terms.role == Terms.Role.LISTED && i < members.people.count; i++) {
       float seen = members.odds[i] * members.sign[i] > 0 ? 1 : 0;
       terms.first[i] = terms.called[i] * members.sign[i] * (seen - terms.chance[i]);
     }

@@ -25,6 +25,9 @@ final class QuickTest {
    */
   private static final double LIKELY_MEMBERS = 30_000;
 
+  /** Taking out so many uncalled samples costs about as much as the tries up to one more member. */
+  private static final int UNCALLED_PER_MEMBER = 3;
+
   /** Figures are not worth computing while a step moves log odds further. */
   private static final double NEAR = 0.1;
 
@@ -53,6 +56,7 @@ final class QuickTest {
   private final double[] reached;
 
   private boolean warm;
+  private boolean seeksCarriers;
   private Tier tier = Tier.DRAWN;
   private int slopes;
   private double score;
@@ -75,6 +79,7 @@ final class QuickTest {
   boolean test(Row row, Result result) {
     tier = Tier.DRAWN;
     warm = false;
+    seeksCarriers = false;
     draw.clear();
     if (!climb(row, this::tryScore)) {
       return false;
@@ -83,6 +88,7 @@ final class QuickTest {
     if (!Reporting.isNormal(result.statistic())) {
       result.setLog10P(log10P);
       if (Reporting.needsEffect(log10P, maxLog10P)) {
+        seeksCarriers = true;
         nudge();
         double nullWeight = fit.weight;
         if (row.model().overall().hasFarCertain
@@ -97,19 +103,37 @@ final class QuickTest {
     return true;
   }
 
+  /**
+   * A try that fails first seeks more carriers, and then takes larger draws. Once those cost as much
+   * as taking the uncalled samples out one by one, it does that and starts small again.
+   */
   private boolean climb(Row row, ToDoubleFunction<Row> attempt) {
     BitSet sound = row.model().soundDraws();
-    int size = sound.nextSetBit(firstSize(row));
-    while (size >= 0 && isWorthDrawing(row, size)) {
-      draw.take(row, size);
+    int first = sound.nextSetBit(firstSize(row));
+    for (int size = first; ; ) {
+      boolean hasDraw = size >= 0 && isWorthDrawing(row, size);
+      if (sums.holdsUncalled
+          && (!hasDraw
+              || UNCALLED_PER_MEMBER * (Draws.SMALLEST << size) >= row.genotype().calls.missing().size())) {
+        sums.removeUncalled(row);
+        size = first;
+        continue;
+      }
+      if (!hasDraw) {
+        break;
+      }
+      draw.take(row, size, seeksCarriers);
       double excess = called.set(row, draw) ? attempt.applyAsDouble(row) : FAILED;
       if (excess <= 1) {
         return hasRank(row);
       }
-      // Figures fall about as the size to the power of 2/3.
-      int doublings =
-          excess > 1 ? Math.min(4, Math.getExponent(2.5 * excess * Math.sqrt(excess))) : 2;
-      size = sound.nextSetBit(Math.max(size + 1, Math.min(size + doublings, sound.length() - 1)));
+      if (seeksCarriers || !draw.canSeekCarriers(row, size)) {
+        // Figures fall about as the size to the power of 2/3.
+        int doublings =
+            excess > 1 ? Math.min(4, Math.getExponent(2.5 * excess * Math.sqrt(excess))) : 2;
+        size = sound.nextSetBit(Math.max(size + 1, Math.min(size + doublings, sound.length() - 1)));
+      }
+      seeksCarriers = true;
     }
     tier = Tier.EVERYONE;
     return samples.raw.withRoom(draw.bytesOfEveryone(), progress, () -> tryEveryone(row, attempt))
@@ -151,14 +175,14 @@ final class QuickTest {
         || model
             .redundancies()
             .confirm(
-                row.genotype().calls.calledSlots(samples.lists),
+                row.genotype().calledSlots(),
                 slopes,
                 () -> called.outsiders(row),
                 set -> samples.raw.slopesAmong(row.lane().usable(set), progress));
   }
 
   private double tryScore(Row row) {
-    if (draw.listsAllCarriers() && draw.sumOverListed((terms, i) -> terms.called[i]) == 0) {
+    if (draw.listsAllCarriers() && !draw.listsInformation()) {
       return tryWithoutInformation(row);
     }
     if (!(warm ? fit.startFrom(row, reached, false) : fit.start(row))) {

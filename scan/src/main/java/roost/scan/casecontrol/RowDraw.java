@@ -6,17 +6,30 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import roost.scan.casecontrol.Terms.Role;
 import roost.scan.stats.FewCarriers;
 import roost.scan.sums.CarrierLister;
-import roost.scan.sums.Listed;
 
 /**
  * The samples at which one try at a row looks: its carriers, or those with the most copies, and a
- * draw that stands for everyone else. It is reused.
+ * draw that stands for everyone else. Carriers who are too many to list, and too few to show in
+ * that draw, may come from a wider one. It is reused.
  */
 final class RowDraw {
-  /** So many {@link Terms} and {@link Members} are kept from one row to the next. */
+  /** So many {@link Terms} are kept from one row to the next. */
   private static final int KEPT = 48;
+
+  /** In units. Smaller dosages are not worth a wider draw. */
+  private static final int NOTABLE = 1 << 12;
+
+  /** A wider draw needs to be so many doublings larger to be worth its search. */
+  private static final int LEAST_WIDENING = 2;
+
+  /** With fewer carriers drawn by chance, their terms say too little of those that were not. */
+  private static final int LEAST_CARRIERS = 32;
+
+  /** Room for one stretch of members. */
+  private record Spare(Terms terms, Members members, People people) {}
 
   /** The listed carriers come first. */
   final List<Terms> terms = new ArrayList<>();
@@ -25,11 +38,15 @@ final class RowDraw {
   private final CallBits bits;
   private final RowSums sums;
   private final CarrierLister lister = new CarrierLister();
-  private final List<Terms> spareTerms = new ArrayList<>();
-  private final List<Members> spareMembers = new ArrayList<>();
+  private final List<Spare> spares = new ArrayList<>();
+  private final int[] candidates = new int[People.MOST];
+  private final float[] units = new float[People.MOST];
 
   /** Carriers are listed from so many units on. */
   private int cut;
+
+  /** The same for those who are listed, or come from a wider draw. */
+  private int widerCut;
 
   private double size;
 
@@ -44,34 +61,69 @@ final class RowDraw {
     return samples.slots * (Members.bytesEach(samples) + Float.BYTES * Terms.ARRAYS);
   }
 
-  void take(Row row, int draw) {
+  /** Whether {@link #take} would look at far more carriers if it were asked to. */
+  boolean canSeekCarriers(Row row, int draw) {
+    int notable = row.genotype().count(notableCut(row));
+    return notable > mostListed(draw) && notable << LEAST_WIDENING <= samples.slots;
+  }
+
+  private int mostListed(int draw) {
+    return Math.max(2 * (Draws.SMALLEST << draw), samples.usualList);
+  }
+
+  private static int notableCut(Row row) {
+    Genotype genotype = row.genotype();
+    return genotype.count(NOTABLE) == genotype.carriers ? 1 : NOTABLE;
+  }
+
+  void take(Row row, int draw, boolean seeksCarriers) {
     size = Draws.SMALLEST << draw;
-    // Up to here, listing the carriers costs less than a draw that has enough of them.
-    int most = (int) Math.max(2 * size, Math.sqrt(32.0 * samples.slots));
-    listCarriers(row, row.genotype().carriers <= most ? most : (int) size);
+    Genotype genotype = row.genotype();
+    int wanted = genotype.carriers <= mostListed(draw) ? 1 : genotype.cutFor((int) size);
+    int wider = -1;
+    if (wanted > NOTABLE) {
+      int notable = genotype.count(notableCut(row));
+      wider = seeksCarriers && canSeekCarriers(row, draw) ? widerDraw(row, draw, notable) : -1;
+      boolean tooFew =
+          seeksCarriers
+              && notable <= samples.slots / 8
+              && (wider < 0 || (double) notable / samples.slots * (2 * Draws.SMALLEST << wider) < size);
+      wanted = notable <= mostListed(draw) || tooFew ? notableCut(row) : wanted;
+    }
+    listCarriers(row, wanted);
+    if (wider >= 0 && cut > NOTABLE) {
+      drawCarriers(row, wider);
+    }
     for (int smaller = 0; smaller <= draw; smaller++) {
       for (Members members : row.lane().addedBy(smaller)) {
-        addDrawn(row, members);
+        addDrawn(row, members, nextSpare().terms());
       }
     }
+  }
+
+  /** One that has about as many carriers as this has members, or the largest, or −1. */
+  private int widerDraw(Row row, int draw, int carriers) {
+    int doublings = Math.getExponent(0.75 * samples.slots / carriers);
+    int wider = row.model().soundDraws().previousSetBit(draw + doublings);
+    return wider >= draw + LEAST_WIDENING ? wider : -1;
   }
 
   /** Leaves nothing to chance. */
   void takeEveryone(Row row) {
     size = Double.POSITIVE_INFINITY;
-    listCarriers(row, samples.slots / 8);
+    listCarriers(row, row.genotype().cutFor(samples.slots / 8));
     float[] odds = row.lane().odds;
-    BitSet present = samples.lists.slotsOf(row.genotype().calls.lists());
-    for (int slot = present.nextSetBit(0); slot >= 0; ) {
-      Members members = nextMembers();
+    BitSet called = row.genotype().calledSlots();
+    for (int slot = called.nextSetBit(0); slot >= 0; ) {
+      Spare spare = nextSpare();
       int count = 0;
-      for (; slot >= 0 && count < Members.MOST; slot = present.nextSetBit(slot + 1)) {
-        if (Odds.varies(odds[slot])) {
-          members.slots[count++] = slot;
-        }
+      for (; slot >= 0 && count < People.MOST; slot = called.nextSetBit(slot + 1)) {
+        spare.people().slots[count] = slot;
+        count += Odds.varies(odds[slot]) ? 1 : 0;
       }
-      members.load(samples, row.model(), odds, count);
-      addDrawn(row, members);
+      Arrays.fill(spare.members().drawChance, 1);
+      spare.members().load(spare.people().gather(samples, count), row.model(), odds);
+      addDrawn(row, spare.members(), spare.terms());
     }
   }
 
@@ -81,94 +133,118 @@ final class RowDraw {
     cut = 0;
   }
 
-  private void listCarriers(Row row, int most) {
-    int wanted = sums.copies() <= 2 * FewCarriers.MOST ? 1 : row.genotype().cutFor(most, lister);
+  private void listCarriers(Row row, int suggested) {
+    int wanted = sums.copies() <= 2 * FewCarriers.MOST ? 1 : suggested;
+    widerCut = wanted;
     if (wanted == cut) {
-      terms.removeIf(some -> !some.listed);
-      terms.forEach(some -> some.start(some.members, true));
+      terms.removeIf(some -> some.role != Role.LISTED);
+      terms.forEach(some -> some.start(some.members, Role.LISTED, 0));
       return;
     }
     terms.clear();
     cut = wanted;
-    Listed list = row.genotype().reaching(cut, lister);
-    for (int at = list.from(); at < list.to(); ) {
-      Members members = nextMembers();
-      Terms added = nextTerms(members);
-      int count = 0;
-      for (; at < list.to() && count < Members.MOST; at++) {
-        if (list.units()[at] >= cut) {
-          members.slots[count] = list.slots()[at];
-          added.genotype[count++] = list.units()[at] / (float) UNITS_PER_COPY;
-        }
-      }
-      members.load(samples, row.model(), row.lane().odds, count);
-      added.start(members, true);
-      for (int i = 0; i < added.length; i++) {
-        added.present[i] = i < count && members.odds[i] != 0 ? 1 : 0;
-        added.called[i] = isSilent(members, i) || members.weight[i] == 0 ? 0 : 1;
-      }
-      Arrays.fill(members.uncalled, 0, added.length, 0);
-      Arrays.fill(added.chancy, 0, added.length, 0);
-      Arrays.fill(added.isChancy, 0, added.length, 0);
+    for (Genotype.Carrying carrying : row.genotype().reaching(cut, lister)) {
+      Spare spare = nextSpare();
+      spare.members().load(carrying.people(), row.model(), row.lane().odds);
+      spare.terms().start(spare.members(), Role.LISTED, 0);
+      spare.terms().markListed(carrying.copies());
+      silence(spare.terms());
     }
   }
 
-  private Members nextMembers() {
-    int place = terms.size();
-    Members next =
-        place < spareMembers.size() ? spareMembers.get(place) : new Members(samples, Members.MOST);
-    keep(spareMembers, place, next);
-    return next;
-  }
-
-  private Terms nextTerms(Members members) {
-    int place = terms.size();
-    Terms next = place < spareTerms.size() ? spareTerms.get(place) : new Terms(samples, members);
-    keep(spareTerms, place, next);
-    terms.add(next);
-    return next;
-  }
-
-  private static <T> void keep(List<T> spare, int place, T made) {
-    if (place == spare.size() && place < KEPT) {
-      spare.add(made);
-    }
-  }
-
-  private void addDrawn(Row row, Members members) {
-    bits.mark(members);
-    Terms added = nextTerms(members);
-    added.start(members, false);
-    added.mark(row.bit(), (float) size, (float) sums.filler);
-    float[] units = added.first;
-    Arrays.fill(units, 0, members.count, 0);
-    if (row.genotype().find(members.slots, members.count, units)) {
-      for (int i = 0; i < members.count; i++) {
-        if (units[i] >= cut) {
-          added.present[i] = 0;
-          added.called[i] = 0;
-        } else {
-          added.genotype[i] += units[i] / UNITS_PER_COPY;
+  /** Adds the unlisted carriers of a draw, unless they are too few. */
+  private void drawCarriers(Row row, int wider) {
+    int listed = terms.size();
+    int least = notableCut(row);
+    float widerSize = Draws.SMALLEST << wider;
+    Lane lane = row.lane();
+    int byChance = 0;
+    int count = 0;
+    Spare spare = nextSpare();
+    for (int from = 0, end = row.model().drawEnds()[wider]; from < end; from += People.MOST) {
+      int searched = Math.min(People.MOST, end - from);
+      lane.copyMembers(from, searched, candidates);
+      row.genotype().find(candidates, searched, units);
+      for (int i = 0; i < searched; i++) {
+        if (units[i] >= least && units[i] < cut) {
+          if (count == People.MOST) {
+            addCarriers(row, spare, count, widerSize);
+            spare = nextSpare();
+            count = 0;
+          }
+          spare.people().slots[count] = candidates[i];
+          spare.members().drawChance[count++] = lane.drawChance(from + i);
+          byChance += lane.drawChance(from + i) * widerSize < 1 ? 1 : 0;
         }
       }
     }
-    for (int i = 0; sums.silentLevels > 0 && i < members.count; i++) {
-      added.called[i] = isSilent(members, i) ? 0 : added.called[i];
+    addCarriers(row, spare, count, widerSize);
+    if (byChance >= LEAST_CARRIERS) {
+      widerCut = least;
+    } else {
+      terms.subList(listed, terms.size()).clear();
+    }
+  }
+
+  private void addCarriers(Row row, Spare spare, int count, float drawSize) {
+    spare.members().load(spare.people().gather(samples, count), row.model(), row.lane().odds);
+    spare.terms().start(spare.members(), Role.CARRIER, copiesUnder(cut));
+    mark(row, spare.terms(), drawSize, cut);
+  }
+
+  /** Its terms join the row's. */
+  private Spare nextSpare() {
+    int place = terms.size();
+    if (place < spares.size()) {
+      terms.add(spares.get(place).terms());
+      return spares.get(place);
+    }
+    People people = new People(samples, People.MOST);
+    Members members = new Members(people);
+    Spare made = new Spare(new Terms(samples, members), members, people);
+    if (place < KEPT) {
+      spares.add(made);
+    }
+    terms.add(made.terms());
+    return made;
+  }
+
+  private void addDrawn(Row row, Members members, Terms added) {
+    added.start(members, Role.OTHER, copiesUnder(widerCut));
+    mark(row, added, (float) size, widerCut);
+  }
+
+  /** Leaves out the members who have so many units, since other terms stand for them. */
+  private void mark(Row row, Terms added, float drawSize, int leftOut) {
+    bits.mark(added.members);
+    boolean byBits = leftOut == 1 && CallBits.hasCarriersOf(row.genotype());
+    added.mark(row.bit(), drawSize, (float) sums.filler, !sums.holdsUncalled, byBits);
+    if (!byBits) {
+      People people = added.members.people;
+      row.genotype().find(people.slots, people.count, units);
+      Arrays.fill(units, people.count, people.length, 0);
+      added.addUnits(units, leftOut);
+    }
+    silence(added);
+  }
+
+  private void silence(Terms some) {
+    for (int i = 0; sums.silentLevels > 0 && i < some.members.people.count; i++) {
+      some.called[i] = isSilent(some.members, i) ? 0 : some.called[i];
     }
   }
 
   private boolean isSilent(Members members, int i) {
-    return !sums.informative[samples.slopes + 1 + members.levels[i]];
+    return !sums.informative[samples.slopes + 1 + members.people.levels[i]];
   }
 
   /** A silent level counts as uncalled, but the gradient still has its residuals. */
-  void removeSilentResiduals(Row row, Terms some, float known) {
+  void removeSilentResiduals(Row row, Terms some) {
     Members members = some.members;
-    for (int i = 0; sums.silentLevels > 0 && i < members.count; i++) {
-      if (isSilent(members, i) && (members.uncalled[i] & row.bit()) == 0) {
-        some.remainder[i] +=
-            (float)
-                (some.present[i] * (Odds.residual(members.odds[i]) - known * members.weight[i]));
+    for (int i = 0; sums.silentLevels > 0 && i < members.people.count; i++) {
+      if (isSilent(members, i)
+          && (some.role == Role.LISTED || (members.uncalled[i] & row.bit()) == 0)) {
+        some.remainder[i] += (float) (some.present[i] * Odds.residual(members.odds[i]));
       }
     }
   }
@@ -188,7 +264,21 @@ final class RowDraw {
 
   /** How far from the filler the genotype of a sample may be that is not listed. */
   float unlistedCopies() {
-    return (float) Math.max(sums.filler, Math.min(2, (cut - 1.0) / UNITS_PER_COPY) - sums.filler);
+    return copiesUnder(cut);
+  }
+
+  private float copiesUnder(int limit) {
+    return (float) Math.max(sums.filler, Math.min(2, (limit - 1.0) / UNITS_PER_COPY) - sums.filler);
+  }
+
+  /** Whether any listed carrier could have had another outcome. */
+  boolean listsInformation() {
+    for (Terms some : terms) {
+      if (some.role == Role.LISTED && some.sum(some.called) > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** One usable carrier. */
@@ -200,7 +290,7 @@ final class RowDraw {
   double sumOverListed(CarrierTerm term) {
     double sum = 0;
     for (Terms some : terms) {
-      for (int i = 0; some.listed && i < some.members.count; i++) {
+      for (int i = 0; some.role == Role.LISTED && i < some.members.people.count; i++) {
         sum += some.present[i] > 0 ? term.of(some, i) : 0;
       }
     }

@@ -19,8 +19,8 @@ final class RowFit {
   /** With less, the covariates may tell all cases from all controls. */
   private static final double LEAST_WEIGHT = 0.05;
 
-  /** If all log odds move further, it pays to sum what that does to the uncalled exactly. */
-  private static final double LARGE_SHIFT = 0.6;
+  /** Where the covariates leave less of Σwg², listed carriers always enter the matrix whole. */
+  private static final double APART = 0.8;
 
   /** The share of its spread that the smallest draw needs a row to keep, in every direction. */
   private static final double LEAST_COVER = 0.4;
@@ -65,6 +65,8 @@ final class RowFit {
    */
   private float band;
 
+  private float bandOfListed;
+
   RowFit(Samples samples, RowSums sums, RowDraw draw, CalledColumns called) {
     genotype = samples.slopes;
     this.sums = sums;
@@ -87,6 +89,8 @@ final class RowFit {
     solver.factor(called.free);
     solver.solve(sums.gradient, false, step);
     stepLength = Math.sqrt(dot(step, sums.gradient));
+    double left = 1 / (solver.inversePivot(genotype) * called.information.diagonal(genotype));
+    bandOfListed = solver.keeps(genotype) && left > APART ? band : 0;
     for (int i = genotype + 1; i < step.length; i++) {
       // With this intercept, the quadratic part nearly takes out a silent level by itself.
       if (!called.free[i] && sums.present.diagonal(i) > 0) {
@@ -113,12 +117,14 @@ final class RowFit {
     travelled = 0;
     // Firth's leverages come from the matrix, so there it must be exact.
     band = withPenalty ? 0 : 0.2f;
+    bandOfListed = 0;
     Arrays.fill(coefficients, 0);
   }
 
   /** From the next step on, the matrix has every change of weight. */
   void weighExactly() {
     band = 0;
+    bandOfListed = 0;
   }
 
   /** Takes the next step, or as much of it as doesn't go far past the top. */
@@ -146,17 +152,15 @@ final class RowFit {
       coefficients[i] += share * step[i];
     }
     travelled += Math.abs(share) * sums.grossLength(step);
-    double shift = meanShift();
-    tangent = Tangent.at(row.model().overall().typicalChance, shift);
-    boolean shifted = sums.hasGaps && Math.abs(shift) > LARGE_SHIFT && draw.isByChance();
-    float known = shifted ? (float) (tangent.constant() + tangent.slope() * shift) : 0;
+    tangent = Tangent.at(row.model().overall().typicalChance, meanShift());
     Information matrix = solver.matrix;
     matrix.clear();
     matrix.add(tangent.slope(), called.information);
     for (Terms terms : draw.terms) {
-      terms.advance((float) share, tangent, sums.hasGaps ? 1 : 0, known);
-      draw.removeSilentResiduals(row, terms, known);
-      terms.addChanges((float) tangent.slope(), terms.listed ? 0 : band, matrix, sample);
+      terms.advance((float) share, tangent, sums.hasGaps ? 1 : 0);
+      draw.removeSilentResiduals(row, terms);
+      float slight = terms.role == Terms.Role.LISTED ? bandOfListed : band;
+      terms.addChanges((float) tangent.slope(), slight, matrix, sample);
     }
     coverage.matrix.set(matrix);
     solver.factor(called.free);
@@ -168,9 +172,6 @@ final class RowFit {
       penalty.apply(solver, called.free);
     }
     setGradient();
-    if (shifted) {
-      Vectors.addScaled(gradient, known, sums.uncalledWeights(row));
-    }
     return true;
   }
 

@@ -7,7 +7,7 @@ import roost.scan.sums.Listed;
 
 /** A row's counts, and the quadratic part of its likelihood around the null model. It is reused. */
 final class RowSums {
-  /** Over the samples of the variant's batches, called or not. */
+  /** Over the called samples, and those uncalled ones that it {@link #holdsUncalled holds}. */
   final Information present;
 
   /** Σrx over the called samples. */
@@ -26,6 +26,12 @@ final class RowSums {
   /** The genotype that {@link #present} gives the uncalled. Near the mean, they matter least. */
   double filler;
 
+  /** Whether {@link #present} has samples of the variant's batches that have no call. */
+  boolean holdsUncalled;
+
+  /** Its diagonal with all of those, with which rounding goes. */
+  final double[] diagonals;
+
   /** Whether any sample of {@link #present} is to be taken out of it. */
   boolean hasGaps;
 
@@ -37,7 +43,7 @@ final class RowSums {
   private final double[] lengths;
   private final int[] presentByLevel;
   private final int[] calledByLevel;
-  private double[] uncalledWeights = {};
+  private final SampleSquares squares;
   private double scoreRounding;
   private double slopeRounding;
   private double levelRounding;
@@ -48,6 +54,8 @@ final class RowSums {
     present = new Information(samples);
     gradient = samples.newVector();
     lengths = samples.newVector();
+    diagonals = samples.newVector();
+    squares = new SampleSquares(samples);
     presentByLevel = new int[samples.levels];
     calledByLevel = new int[samples.levels];
     informative = new boolean[gradient.length];
@@ -59,7 +67,7 @@ final class RowSums {
     cases = 0;
     calledLevels = 0;
     silentLevels = 0;
-    hasGaps = false;
+    holdsUncalled = false;
     levelsHaveOthers = true;
     for (int level = 0; level < samples.levels; level++) {
       int called = totals.count(level) - (int) sums.uncalled.ofLevel(SlotSums.COUNT, level, lane);
@@ -70,25 +78,24 @@ final class RowSums {
       calledByLevel[level] = called;
       count += called;
       cases += ill;
-      hasGaps |= called < totals.count(level);
+      holdsUncalled |= called < totals.count(level);
       if (called > 0) {
         calledLevels++;
         silentLevels += mixed ? 0 : 1;
         levelsHaveOthers &= sums.carriers.ofLevel(SlotSums.COUNT, level, lane) < called;
       }
     }
-    hasGaps |= silentLevels > 0;
+    hasGaps = holdsUncalled || silentLevels > 0;
     units = (long) sums.carriers.total(SlotSums.AMOUNT, lane);
     caseUnits = (long) sums.carriers.total(SlotSums.CASE_AMOUNT, lane);
   }
 
   void setProducts(ListTotals totals, PanelSums.OfVariant sums, int lane, NullModel model) {
     totals.copyTo(present, gradient);
-    uncalledWeights = new double[0];
     SlotSums carriers = sums.carriers;
     filler = sums.common ? (float) (copies() / count) : 0;
     double perUnit = 1.0 / UNITS_PER_COPY;
-    double squares = carriers.total(SlotSums.SQUARES, lane) * perUnit * perUnit;
+    double ofGenotype = carriers.total(SlotSums.SQUARES, lane) * perUnit * perUnit;
     for (int j = 0; j < slopes; j++) {
       gradient[j] -= sums.uncalled.product(j, lane);
       double filled = sums.common ? filler * sums.uncalledWeights.product(j, lane) : 0;
@@ -99,13 +106,14 @@ final class RowSums {
       double filled =
           sums.common ? filler * sums.uncalledWeights.ofLevel(SlotSums.FACTORS, level, lane) : 0;
       setGenotypeProduct(i, carriers.ofLevel(SlotSums.FACTORS, level, lane) * perUnit + filled);
-      squares += filler * filled;
+      ofGenotype += filler * filled;
     }
-    setGenotypeProduct(slopes, squares);
+    setGenotypeProduct(slopes, ofGenotype);
     gradient[slopes] = carriers.total(SlotSums.SCORE, lane) * perUnit;
     for (int i = 0; i < lengths.length; i++) {
       double byGrid = i == slopes ? 0 : model.overall().gridError / SlotSums.ROUNDING;
-      lengths[i] = Math.sqrt(present.diagonal(i) + byGrid);
+      diagonals[i] = present.diagonal(i);
+      lengths[i] = Math.sqrt(diagonals[i] + byGrid);
     }
 
     scoreRounding = SlotSums.ROUNDING * carriers.total(SlotSums.SCORE_SIZE, lane) * perUnit;
@@ -117,24 +125,22 @@ final class RowSums {
     levelRounding = SlotSums.ROUNDING * uncalled + ofLists;
   }
 
-  /** Σwx over the uncalled samples, made on first use. */
-  double[] uncalledWeights(Row row) {
-    if (uncalledWeights.length == 0) {
-      uncalledWeights = samples.newVector();
-      Listed missing = row.genotype().calls.missing();
-      float[] odds = new float[missing.size()];
-      for (int i = 0; i < odds.length; i++) {
-        odds[i] = row.lane().odds[missing.slots()[missing.from() + i]];
-      }
-      for (int i = 0; i < odds.length; i++) {
-        int slot = missing.slots()[missing.from() + i];
-        double weight = Odds.weight(odds[i]);
-        Floats.addWidened(uncalledWeights, 0, weight, samples.covariates, slot * slopes, slopes);
-        uncalledWeights[slopes] += weight * filler;
-        uncalledWeights[slopes + 1 + samples.design.level(slot)] += weight;
+  /** Takes the uncalled samples out one by one, so that no draw need stand for them. */
+  void removeUncalled(Row row) {
+    Listed missing = row.genotype().calls.missing();
+    float[] odds = row.lane().odds;
+    squares.start(present, filler);
+    for (int i = missing.from(); i < missing.to(); i++) {
+      squares.add(missing.slots()[i], -Odds.weight(odds[missing.slots()[i]]));
+    }
+    squares.finish();
+    for (int level = 0, i = slopes + 1; level < samples.levels; level++, i++) {
+      if (calledByLevel[level] == 0) {
+        Arrays.fill(present.values, i * present.stride, (i + 1) * present.stride, 0);
       }
     }
-    return uncalledWeights;
+    holdsUncalled = false;
+    hasGaps = silentLevels > 0;
   }
 
   private void setGenotypeProduct(int row, double value) {
@@ -146,7 +152,7 @@ final class RowSums {
     for (int level = 0, i = slopes + 1; level < samples.levels; level++, i++) {
       if (informative[i]
           && estimated.diagonal(i) * presentByLevel[level]
-              > 1.5 * present.diagonal(i) * calledByLevel[level]) {
+              > 1.5 * diagonals[i] * calledByLevel[level]) {
         return false;
       }
     }

@@ -19,6 +19,9 @@ public final class Samples {
   final int levels;
   final int[] levelSizes;
 
+  /** Up to here, listing a variant's carriers costs less than finding enough of them in a draw. */
+  final int usualList;
+
   /** Slot after slot, with room to read vectors past the end. */
   final float[] covariates;
 
@@ -48,6 +51,7 @@ public final class Samples {
     slots = design.slots();
     slopes = design.layout().slopes();
     levels = design.layout().levels();
+    usualList = (int) Math.sqrt(32.0 * slots);
     covariates = new float[Math.multiplyExact(slots, slopes) + 2 * Floats.STRIP];
     levelSizes = new int[levels];
     squaredLengths = new float[slots];

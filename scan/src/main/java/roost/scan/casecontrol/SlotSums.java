@@ -27,12 +27,11 @@ final class SlotSums {
   private static final int OF_LEVEL = KINDS - COUNT;
 
   /** Floats take so many terms before their sum moves to a double. */
-  static final int RUN = 64;
+  static final int RUN = 128;
 
   /** The most that rounding does to such a sum, as a share of the sum of its terms' sizes. */
   static final double ROUNDING = (RUN + 8) * 0x1p-24;
 
-  /** A whole strip, unless the panels are so narrow that most of it would be waste. */
   private final int lanes;
 
   /** The lanes of each kind and then of each covariate, over all levels. */
@@ -41,7 +40,7 @@ final class SlotSums {
   private final double[] byLevel;
 
   SlotSums(Samples samples, int width) {
-    lanes = width <= TileSummer.NARROW ? width : STRIP;
+    lanes = TileSummer.lanesFor(width);
     totals = new double[(KINDS + samples.slopes) * lanes];
     byLevel = new double[samples.levels == 1 ? 0 : samples.levels * OF_LEVEL * lanes];
   }
@@ -55,23 +54,11 @@ final class SlotSums {
     Arrays.fill(byLevel, 0);
   }
 
-  /** Takes the strips of a run of slots. */
-  void addRun(float[] strips, int level) {
-    add(totals, 0, strips, 0, totals.length);
+  /** Takes the sums of a run of slots, which lie as its own do. */
+  void addRun(float[] run, int level) {
+    Floats.addWidened(totals, 0, 1, run, 0, totals.length);
     if (byLevel.length > 0) {
-      add(byLevel, level * OF_LEVEL * lanes, strips, COUNT * STRIP, OF_LEVEL * lanes);
-    }
-  }
-
-  private void add(double[] into, int to, float[] strips, int from, int count) {
-    if (lanes == STRIP) {
-      Floats.addWidened(into, to, 1, strips, from, count);
-      return;
-    }
-    for (int lane = 0; lane < lanes; lane++) {
-      for (int i = lane, at = from + lane; i < count; i += lanes, at += STRIP) {
-        into[to + i] += strips[at];
-      }
+      Floats.addWidened(byLevel, level * OF_LEVEL * lanes, 1, run, COUNT * lanes, OF_LEVEL * lanes);
     }
   }
 

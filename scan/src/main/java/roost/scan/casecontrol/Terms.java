@@ -1,5 +1,8 @@
 package roost.scan.casecontrol;
 
+import static jdk.incubator.vector.VectorOperators.GE;
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
+
 import static jdk.incubator.vector.FloatVector.broadcast;
 import static jdk.incubator.vector.FloatVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.ASHR;
@@ -30,11 +33,25 @@ final class Terms {
   /** A chance falls no further from the null model's, so that a float holds it. */
   private static final float MAX_FALL = 20;
 
+  /** For whom the members stand. */
+  enum Role {
+    /** Carriers, each for itself alone. */
+    LISTED,
+    /** The carriers who are not listed. */
+    CARRIER,
+    /** Everyone else. */
+    OTHER
+  }
+
   Members members;
   int length;
+  Role role = Role.OTHER;
 
-  /** Whether these are listed carriers, who stand for themselves alone. */
-  boolean listed;
+  /** How far from the filler the genotypes of those may be for whom they stand. */
+  float copies;
+
+  /** Whether the matrix has the slight changes of weight in the genotype's entries. */
+  boolean hasGenotypeChanges;
 
   /** How many samples each stands for, if its batch has the variant, and if it has a call. */
   final float[] present;
@@ -82,12 +99,13 @@ final class Terms {
 
   private final Samples samples;
   private final float[][] columns;
+  private final double[] products;
   private final float[] partial = new float[4 * Floats.STRIP];
 
   Terms(Samples samples, Members members) {
     this.samples = samples;
     this.members = members;
-    float[][] arrays = new float[ARRAYS][Members.MOST];
+    float[][] arrays = new float[ARRAYS][People.MOST];
     present = arrays[0];
     called = arrays[1];
     chancy = arrays[2];
@@ -106,38 +124,71 @@ final class Terms {
     second = arrays[15];
     third = arrays[16];
     excess = arrays[17];
+    products = samples.newVector();
     columns = new float[samples.slopes + 1][];
     columns[samples.slopes] = genotype;
   }
 
   /** Starts at the null model. */
-  void start(Members chosen, boolean areListed) {
+  void start(Members chosen, Role part, float mostCopies) {
     members = chosen;
-    listed = areListed;
-    length = chosen.length;
-    System.arraycopy(chosen.covariates, 0, columns, 0, samples.slopes);
+    role = part;
+    copies = mostCopies;
+    length = chosen.people.length;
+    System.arraycopy(chosen.people.covariates, 0, columns, 0, samples.slopes);
     Arrays.fill(shift, 0, length, 0);
   }
 
-  /** Reads the variant's bit of each member of a draw of some size. */
-  void mark(int bit, float size, float filler) {
+  /** Sets what {@link #mark} would, for listed carriers. */
+  void markListed(float[] own) {
+    System.arraycopy(own, 0, genotype, 0, own.length);
+    Arrays.fill(genotype, own.length, length, 0);
+    FloatVector zero = FloatVector.zero(FLOATS);
+    for (int i = 0; i < length; i += LANES) {
+      zero.blend(1, fromArray(FLOATS, members.odds, i).compare(NE, 0)).intoArray(present, i);
+      zero.blend(1, fromArray(FLOATS, members.weight, i).compare(NE, 0)).intoArray(called, i);
+      zero.intoArray(chancy, i);
+      zero.intoArray(isChancy, i);
+    }
+  }
+
+  /**
+   * Reads the variant's bit of each member of a draw of some size. The uncalled, and the carriers,
+   * may count as absent.
+   */
+  void mark(int bit, float size, float filler, boolean withoutUncalled, boolean withoutCarriers) {
     int toSign = Integer.numberOfLeadingZeros(bit);
+    int ofUncalled = withoutUncalled ? -1 : 0;
+    int ofCarriers = withoutCarriers ? -1 : 0;
     FloatVector zero = FloatVector.zero(FLOATS);
     FloatVector one = broadcast(FLOATS, 1f);
     for (int i = 0; i < length; i += LANES) {
       FloatVector drawn = fromArray(FLOATS, members.drawChance, i).mul(size);
       VectorMask<Float> byChance = drawn.compare(LT, 1);
       FloatVector share = one.blend(one.div(drawn), byChance);
+      IntVector uncalled = IntVector.fromArray(INTS, members.uncalled, i);
+      IntVector gone =
+          IntVector.fromArray(INTS, members.carrying, i).and(ofCarriers).or(uncalled.and(ofUncalled));
       IntVector has =
-          IntVector.fromArray(INTS, members.present, i).lanewise(LSHL, toSign).lanewise(ASHR, 31);
-      IntVector lacks =
-          IntVector.fromArray(INTS, members.uncalled, i).lanewise(LSHL, toSign).lanewise(ASHR, 31);
+          IntVector.fromArray(INTS, members.present, i).and(gone.not()).lanewise(LSHL, toSign).lanewise(ASHR, 31);
+      IntVector lacks = uncalled.lanewise(LSHL, toSign).lanewise(ASHR, 31);
       IntVector there = share.reinterpretAsInts().and(has);
       there.reinterpretAsFloats().intoArray(present, i);
       there.and(lacks.not()).reinterpretAsFloats().intoArray(called, i);
       lacks.and(Float.floatToRawIntBits(filler)).reinterpretAsFloats().intoArray(genotype, i);
       zero.blend(share, byChance).intoArray(chancy, i);
       zero.blend(one, byChance).intoArray(isChancy, i);
+    }
+  }
+
+  /** Gives the members their genotypes. Those who reach a cut count as absent. */
+  void addUnits(float[] units, float cut) {
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector own = fromArray(FLOATS, units, i);
+      VectorMask<Float> gone = own.compare(GE, cut);
+      fromArray(FLOATS, present, i).blend(0, gone).intoArray(present, i);
+      fromArray(FLOATS, called, i).blend(0, gone).intoArray(called, i);
+      own.div(UNITS_PER_COPY).blend(0, gone).add(fromArray(FLOATS, genotype, i)).intoArray(genotype, i);
     }
   }
 
@@ -162,7 +213,7 @@ final class Terms {
     for (int j = 0; j < columns.length; j++) {
       row[j] = columns[j][i];
     }
-    into.addSample(row, members.levels[i], amount);
+    into.addSample(row, members.people.levels[i], amount);
   }
 
   /** Gives each member's product with a vector, of whose columns only the first aren't 0. */
@@ -171,7 +222,7 @@ final class Terms {
       Arrays.fill(into, 0, length, (float) vector[columns.length]);
     } else {
       for (int i = 0; i < length; i++) {
-        into[i] = (float) vector[columns.length + members.levels[i]];
+        into[i] = (float) vector[columns.length + members.people.levels[i]];
       }
     }
     Floats.combine(columns, vector, columnsUsed, into, length);
@@ -182,9 +233,9 @@ final class Terms {
   }
 
   /** Adds each member's columns and level, times its factor, to a vector. */
-  void addProducts(float[] factors, double[] into) {
-    Floats.addDots(columns, 0, factors, length, partial, into, 0);
-    addByLevel(factors, into, columns.length, 1);
+  void addProducts(float[] values, double[] into) {
+    Floats.addDots(columns, 0, values, length, partial, into, 0);
+    addByLevel(values, into, columns.length, 1);
   }
 
   private void addByLevel(float[] values, double[] into, int at, int stride) {
@@ -193,9 +244,9 @@ final class Terms {
       return;
     }
     for (int i = 0; i < length; ) {
-      int level = members.levels[i];
+      int level = members.people.levels[i];
       double sum = 0;
-      for (; i < length && members.levels[i] == level; i++) {
+      for (; i < length && members.people.levels[i] == level; i++) {
         sum += values[i];
       }
       into[at + level * stride] += sum;
@@ -240,9 +291,8 @@ final class Terms {
    *
    * @param line how the quadratic part takes μ to follow them
    * @param gaps 1 if the row has uncalled samples, or else 0
-   * @param known the part of an uncalled sample's change, over its weight, that is summed exactly
    */
-  void advance(float share, Tangent line, float gaps, float known) {
+  void advance(float share, Tangent line, float gaps) {
     for (int i = 0; i < length; i += LANES) {
       FloatVector moved =
           fromArray(FLOATS, step, i).fma(broadcast(FLOATS, share), fromArray(FLOATS, shift, i));
@@ -254,7 +304,7 @@ final class Terms {
       held.sub(x).intoArray(excess, i);
     }
     tilt(members.chance, members.weight, first, chance, weight);
-    setRemainders(first, (float) line.constant(), (float) line.slope(), gaps, known);
+    setRemainders(first, (float) line.constant(), (float) line.slope(), gaps);
   }
 
   /**
@@ -279,7 +329,7 @@ final class Terms {
   }
 
   private void setRemainders(
-      float[] changes, float constant, float slope, float gaps, float known) {
+      float[] changes, float constant, float slope, float gaps) {
     for (int i = 0; i < length; i += LANES) {
       FloatVector change = fromArray(FLOATS, changes, i);
       FloatVector assumed =
@@ -287,7 +337,7 @@ final class Terms {
               .fma(slope, constant)
               .mul(fromArray(FLOATS, members.weight, i));
       FloatVector own = change.sub(assumed);
-      FloatVector gap = fromArray(FLOATS, members.weight, i).mul(known).sub(assumed);
+      FloatVector gap = assumed.neg();
       FloatVector has = fromArray(FLOATS, called, i);
       own.fma(has, gap.mul(fromArray(FLOATS, present, i).sub(has))).intoArray(remainder, i);
       FloatVector share = fromArray(FLOATS, chancy, i);
@@ -303,6 +353,7 @@ final class Terms {
    * @param band those under this share of the old and new weights together are left as slight
    */
   void addChanges(float slope, float band, Information into, double[] row) {
+    hasGenotypeChanges = role == Role.LISTED && band > 0;
     for (int i = 0; i < length; i += LANES) {
       FloatVector before = fromArray(FLOATS, members.weight, i).mul(slope);
       FloatVector after = fromArray(FLOATS, weight, i);
@@ -312,6 +363,18 @@ final class Terms {
       change.mul(fromArray(FLOATS, called, i)).blend(0, isSlight).intoArray(first, i);
     }
     addMembers(first, into, row);
+    if (hasGenotypeChanges) {
+      addGenotypeChanges(into);
+    }
+  }
+
+  private void addGenotypeChanges(Information into) {
+    times(times(times(slight, weight, first), called, first), genotype, first);
+    Arrays.fill(products, 0);
+    addProducts(first, products);
+    for (int i = 0; i < products.length; i++) {
+      into.values[i * into.stride + samples.slopes] += products[i];
+    }
   }
 
   /** Adds the members to a matrix, one by one if few of their weights aren't 0. */
@@ -348,11 +411,11 @@ final class Terms {
   }
 
   /** Adds what the draw leaves open of the remainders' product with some values. */
-  void doubtRemainders(float[] values, float[] withoutCopies, float copies, Doubt doubt) {
+  void doubtRemainders(float[] values, float[] withoutCopies, float byCopies, Doubt doubt) {
     times(times(remainder, values, first), isChancy, first);
     doubt.add(
         dot(first, first),
         largest(ifAny, withoutCopies)
-            + (copies == 0 ? 0 : copies * largest(ifCalled, Floats.ONES)));
+            + (byCopies == 0 ? 0 : byCopies * largest(ifCalled, Floats.ONES)));
   }
 }

@@ -1,5 +1,9 @@
 package roost.scan.casecontrol;
 
+import jdk.incubator.vector.VectorMask;
+
+import java.util.Arrays;
+
 import static jdk.incubator.vector.FloatVector.broadcast;
 import static jdk.incubator.vector.FloatVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.GT;
@@ -14,75 +18,125 @@ import roost.scan.sums.Listed;
 
 /** Sums over slots of one tile, whose covariates and odds stay near for a whole block. */
 final class TileSummer {
+  /** The most diseases in a panel. */
+  static final int WIDEST = 2 * STRIP;
+
   /**
    * Up to this width, vectors run across covariates and not across lanes. The bits are the same.
    */
-  static final int NARROW = 3;
+  private static final int NARROW = Math.min(3, LANES);
 
   /** Enough sums to keep the multipliers busy, and few enough for AVX2's registers. */
-  private static final int COLUMNS_AT_ONCE = 10;
+  private static final int COLUMNS_AT_ONCE = 5;
 
-  private static final int TILE_FLOATS = 600_000;
+  /** With less, moving each variant's sums costs more than the second cache saves. */
+  private static final int TILE_FLOATS = 400_000;
 
-  /** The slots of a tile. It decides where sums are rounded, so only the design may change it. */
+  private static final int TILES_IN_STRETCH = 3;
+
+  /**
+   * The slots of a tile, and of the tiles that are loaded together. They decide where sums are
+   * rounded, so only the design may change them.
+   */
   final int size;
 
+  final int stretch;
+
   private final Samples samples;
+  private final int lanes;
   private final float[] odds;
   private final float[] amounts = new float[RUN];
-  private final float[] factors = new float[RUN * STRIP];
+  private final float[] factors = new float[RUN * WIDEST];
+
+  /** A run's sums, as {@link SlotSums} has them. */
   private final float[] strips;
+
   private final float[] ofOneLane = new float[2 * LANES];
   private final int[] oddsAt = new int[RUN];
   private final int[] covariatesAt = new int[RUN];
   private int first;
   private int width;
 
-  TileSummer(Samples samples) {
+  /** Takes the width of the widest panel. */
+  TileSummer(Samples samples, int widest) {
     this.samples = samples;
-    size = Floats.roundUp(TILE_FLOATS / (samples.slopes + STRIP) + 1, Long.SIZE);
-    strips = new float[(SlotSums.KINDS + Floats.roundUp(samples.slopes, COLUMNS_AT_ONCE)) * STRIP];
-    odds = new float[(Math.min(size, samples.slots) + 1) * STRIP];
+    lanes = lanesFor(widest);
+    size = Floats.roundUp(TILE_FLOATS / (samples.slopes + WIDEST) + 1, Long.SIZE);
+    stretch = TILES_IN_STRETCH * size;
+    strips =
+        new float[(SlotSums.KINDS + Floats.roundUp(samples.slopes, COLUMNS_AT_ONCE)) * lanes + STRIP];
+    odds = new float[Math.min(stretch, samples.slots) * widest + STRIP];
   }
 
-  /** Lays a tile of each disease's odds side by side. */
+  /** The room that each sum takes, for a panel of some width. */
+  static int lanesFor(int width) {
+    return width <= NARROW ? width : WIDEST;
+  }
+
+  /** Lays a stretch of each disease's odds side by side. */
   void load(List<float[]> panel, int from, int to) {
     first = from;
     width = panel.size();
     for (int start = from; start < to; start += Long.SIZE) {
       int end = Math.min(to, start + Long.SIZE);
       for (int lane = 0; lane < width; lane++) {
-        float[] own = panel.get(lane);
-        for (int slot = start; slot < end; slot++) {
-          odds[(slot - from) * width + lane] = own[slot];
-        }
+        load(panel.get(lane), lane, start, end);
       }
     }
   }
 
+  private void load(float[] own, int lane, int from, int to) {
+    for (int slot = from, at = (from - first) * width + lane; slot < to; slot++, at += width) {
+      odds[at] = own[slot];
+    }
+  }
+
   /**
-   * Adds the slots of a list that lie in the tile. Without units, each has an amount of 1.
+   * Adds the slots of a list that come before an end. Without units, each has an amount of 1.
    *
    * @param from where they start in the list
    * @param byResidual whether a slot's factor is r, and not wg
    * @return where they end
    */
-  int add(Listed list, int from, boolean hasUnits, boolean byResidual, SlotSums sums) {
+  int add(Listed list, int from, int end, boolean hasUnits, boolean byResidual, SlotSums sums) {
     int[] slots = list.slots();
     int at = from;
-    while (at < list.to() && slots[at] < first + size) {
+    while (at < list.to() && slots[at] < end) {
       int level = samples.design.level(slots[at]);
-      int end = Math.min(first + size, samples.design.endOfLevel(slots[at]));
-      int count = 0;
-      for (; count < RUN && at < list.to() && slots[at] < end; count++, at++) {
-        oddsAt[count] = (slots[at] - first) * width;
-        covariatesAt[count] = slots[at] * samples.slopes;
-        amounts[count] = hasUnits ? list.units()[at] : 1;
+      int most = Math.min(RUN, list.to() - at);
+      int count = locate(slots, at, most, Math.min(end, samples.design.endOfLevel(slots[at])));
+      if (hasUnits) {
+        takeUnits(list.units(), at, count);
+      } else if (!byResidual) {
+        Arrays.fill(amounts, 1);
       }
       addRun(count, byResidual);
       sums.addRun(strips, level);
+      at += count;
     }
     return at;
+  }
+
+  /** Finds the rows of the slots before an end, and counts them. */
+  private int locate(int[] slots, int from, int most, int end) {
+    int count = most;
+    while (slots[from + count - 1] >= end) {
+      count--;
+    }
+    int first = this.first;
+    int width = this.width;
+    int slopes = samples.slopes;
+    for (int i = 0; i < count; i++) {
+      oddsAt[i] = (slots[from + i] - first) * width;
+      covariatesAt[i] = slots[from + i] * slopes;
+    }
+    return count;
+  }
+
+  private void takeUnits(char[] units, int from, int count) {
+    for (int i = 0; i < count; i++) {
+      amounts[i] = units[from + i];
+    }
   }
 
   private void addRun(int count, boolean byResidual) {
@@ -93,13 +147,15 @@ final class TileSummer {
         weigh(lane, count);
       }
     }
-    for (int lane = 0; lane < width; lane += width <= NARROW ? 1 : LANES) {
-      if (width <= NARROW) {
+    if (width <= NARROW) {
+      for (int lane = 0; lane < width; lane++) {
         multiplyOne(lane, count);
-      } else {
-        for (int column = 0; column < samples.slopes; column += COLUMNS_AT_ONCE) {
-          multiply(lane, column, count);
-        }
+      }
+      return;
+    }
+    for (int lane = 0; lane < width; lane += 2 * LANES) {
+      for (int column = 0; column < samples.slopes; column += COLUMNS_AT_ONCE) {
+        multiply(lane, column, count);
       }
     }
   }
@@ -114,19 +170,22 @@ final class TileSummer {
       FloatVector signed = fromArray(FLOATS, odds, oddsAt[i] + lane);
       FloatVector size = signed.abs();
       FloatVector residual = signed.div(size.add(1));
-      residual.intoArray(factors, i * STRIP + lane);
+      residual.intoArray(factors, i * WIDEST + lane);
       total = total.add(residual);
       scoreSize = scoreSize.add(residual.abs());
       usable = usable.add(1, size.compare(GT, 0));
       cases = cases.add(1, signed.compare(GT, 0));
     }
-    scoreSize.intoArray(strips, SlotSums.SCORE_SIZE * STRIP + lane);
-    usable.intoArray(strips, SlotSums.COUNT * STRIP + lane);
-    cases.intoArray(strips, SlotSums.CASES * STRIP + lane);
-    total.intoArray(strips, SlotSums.FACTORS * STRIP + lane);
+    scoreSize.intoArray(strips, SlotSums.SCORE_SIZE * lanes + lane);
+    usable.intoArray(strips, SlotSums.COUNT * lanes + lane);
+    cases.intoArray(strips, SlotSums.CASES * lanes + lane);
+    total.intoArray(strips, SlotSums.FACTORS * lanes + lane);
   }
 
-  /** Sets the factors to wg, and the strips of all sums that need no covariates. */
+  /**
+   * Sets the factors to wg, and the strips of all sums that need no covariates. In a narrow panel
+   * each strip runs over the next, so they are written in order.
+   */
   private void weigh(int lane, int count) {
     FloatVector zero = FloatVector.zero(FLOATS);
     FloatVector amount = zero;
@@ -135,35 +194,32 @@ final class TileSummer {
     FloatVector scoreSize = zero;
     FloatVector squares = zero;
     FloatVector usable = zero;
-    FloatVector cases = zero;
     FloatVector total = zero;
     for (int i = 0; i < count; i++) {
       FloatVector signed = fromArray(FLOATS, odds, oddsAt[i] + lane);
       FloatVector g = broadcast(FLOATS, amounts[i]);
       FloatVector size = signed.abs();
-      FloatVector has = zero.blend(1, size.compare(GT, 0));
-      FloatVector isCase = zero.blend(1, signed.compare(GT, 0));
+      VectorMask<Float> has = size.compare(GT, 0);
       FloatVector inverse = broadcast(FLOATS, 1f).div(size.add(1));
       FloatVector scored = signed.mul(inverse).mul(g);
-      FloatVector weighted = scored.abs().mul(inverse);
-      weighted.intoArray(factors, i * STRIP + lane);
-      amount = has.fma(g, amount);
-      caseAmount = isCase.fma(g, caseAmount);
+      FloatVector missed = scored.abs();
+      FloatVector weighted = missed.mul(inverse);
+      weighted.intoArray(factors, i * WIDEST + lane);
+      amount = amount.add(g, has);
+      caseAmount = caseAmount.add(g, signed.compare(GT, 0));
       score = score.add(scored);
-      scoreSize = scoreSize.add(scored.abs());
+      scoreSize = scoreSize.add(missed);
       squares = weighted.fma(g, squares);
-      usable = usable.add(has);
-      cases = cases.add(isCase);
+      usable = usable.add(1, has);
       total = total.add(weighted);
     }
-    amount.intoArray(strips, SlotSums.AMOUNT * STRIP + lane);
-    caseAmount.intoArray(strips, SlotSums.CASE_AMOUNT * STRIP + lane);
-    score.intoArray(strips, SlotSums.SCORE * STRIP + lane);
-    scoreSize.intoArray(strips, SlotSums.SCORE_SIZE * STRIP + lane);
-    squares.intoArray(strips, SlotSums.SQUARES * STRIP + lane);
-    usable.intoArray(strips, SlotSums.COUNT * STRIP + lane);
-    cases.intoArray(strips, SlotSums.CASES * STRIP + lane);
-    total.intoArray(strips, SlotSums.FACTORS * STRIP + lane);
+    amount.intoArray(strips, SlotSums.AMOUNT * lanes + lane);
+    caseAmount.intoArray(strips, SlotSums.CASE_AMOUNT * lanes + lane);
+    score.intoArray(strips, SlotSums.SCORE * lanes + lane);
+    scoreSize.intoArray(strips, SlotSums.SCORE_SIZE * lanes + lane);
+    squares.intoArray(strips, SlotSums.SQUARES * lanes + lane);
+    usable.intoArray(strips, SlotSums.COUNT * lanes + lane);
+    total.intoArray(strips, SlotSums.FACTORS * lanes + lane);
   }
 
   /** Sets one lane of all covariates' strips. */
@@ -173,55 +229,61 @@ final class TileSummer {
       FloatVector low = FloatVector.zero(FLOATS);
       FloatVector high = low;
       for (int i = 0; i < count; i++) {
-        FloatVector factor = broadcast(FLOATS, factors[i * STRIP + lane]);
+        FloatVector factor = broadcast(FLOATS, factors[i * WIDEST + lane]);
         low = fromArray(FLOATS, covariates, covariatesAt[i] + column).fma(factor, low);
         high = fromArray(FLOATS, covariates, covariatesAt[i] + column + LANES).fma(factor, high);
       }
       low.intoArray(ofOneLane, 0);
       high.intoArray(ofOneLane, LANES);
       for (int j = 0; j < Math.min(2 * LANES, samples.slopes - column); j++) {
-        strips[(SlotSums.KINDS + column + j) * STRIP + lane] = ofOneLane[j];
+        strips[(SlotSums.KINDS + column + j) * lanes + lane] = ofOneLane[j];
       }
     }
   }
 
-  /** Sets the strips of ten covariates. */
+  /** Sets two vectors of the strips of five covariates. */
   private void multiply(int lane, int column, int count) {
-    FloatVector s0 = FloatVector.zero(FLOATS);
-    FloatVector s1 = s0;
-    FloatVector s2 = s0;
-    FloatVector s3 = s0;
-    FloatVector s4 = s0;
-    FloatVector s5 = s0;
-    FloatVector s6 = s0;
-    FloatVector s7 = s0;
-    FloatVector s8 = s0;
-    FloatVector s9 = s0;
+    FloatVector low0 = FloatVector.zero(FLOATS);
+    FloatVector high0 = low0;
+    FloatVector low1 = low0;
+    FloatVector high1 = low0;
+    FloatVector low2 = low0;
+    FloatVector high2 = low0;
+    FloatVector low3 = low0;
+    FloatVector high3 = low0;
+    FloatVector low4 = low0;
+    FloatVector high4 = low0;
     float[] covariates = samples.covariates;
     for (int i = 0; i < count; i++) {
-      FloatVector factor = fromArray(FLOATS, factors, i * STRIP + lane);
+      FloatVector low = fromArray(FLOATS, factors, i * WIDEST + lane);
+      FloatVector high = fromArray(FLOATS, factors, i * WIDEST + lane + LANES);
       int at = covariatesAt[i] + column;
-      s0 = factor.fma(broadcast(FLOATS, covariates[at]), s0);
-      s1 = factor.fma(broadcast(FLOATS, covariates[at + 1]), s1);
-      s2 = factor.fma(broadcast(FLOATS, covariates[at + 2]), s2);
-      s3 = factor.fma(broadcast(FLOATS, covariates[at + 3]), s3);
-      s4 = factor.fma(broadcast(FLOATS, covariates[at + 4]), s4);
-      s5 = factor.fma(broadcast(FLOATS, covariates[at + 5]), s5);
-      s6 = factor.fma(broadcast(FLOATS, covariates[at + 6]), s6);
-      s7 = factor.fma(broadcast(FLOATS, covariates[at + 7]), s7);
-      s8 = factor.fma(broadcast(FLOATS, covariates[at + 8]), s8);
-      s9 = factor.fma(broadcast(FLOATS, covariates[at + 9]), s9);
+      FloatVector x = broadcast(FLOATS, covariates[at]);
+      low0 = low.fma(x, low0);
+      high0 = high.fma(x, high0);
+      x = broadcast(FLOATS, covariates[at + 4]);
+      low4 = low.fma(x, low4);
+      high4 = high.fma(x, high4);
+      x = broadcast(FLOATS, covariates[at + 1]);
+      low1 = low.fma(x, low1);
+      high1 = high.fma(x, high1);
+      x = broadcast(FLOATS, covariates[at + 2]);
+      low2 = low.fma(x, low2);
+      high2 = high.fma(x, high2);
+      x = broadcast(FLOATS, covariates[at + 3]);
+      low3 = low.fma(x, low3);
+      high3 = high.fma(x, high3);
     }
-    int to = (SlotSums.KINDS + column) * STRIP + lane;
-    s0.intoArray(strips, to);
-    s1.intoArray(strips, to + STRIP);
-    s2.intoArray(strips, to + 2 * STRIP);
-    s3.intoArray(strips, to + 3 * STRIP);
-    s4.intoArray(strips, to + 4 * STRIP);
-    s5.intoArray(strips, to + 5 * STRIP);
-    s6.intoArray(strips, to + 6 * STRIP);
-    s7.intoArray(strips, to + 7 * STRIP);
-    s8.intoArray(strips, to + 8 * STRIP);
-    s9.intoArray(strips, to + 9 * STRIP);
+    int to = (SlotSums.KINDS + column) * WIDEST + lane;
+    low0.intoArray(strips, to);
+    high0.intoArray(strips, to + LANES);
+    low1.intoArray(strips, to + WIDEST);
+    high1.intoArray(strips, to + WIDEST + LANES);
+    low2.intoArray(strips, to + 2 * WIDEST);
+    high2.intoArray(strips, to + 2 * WIDEST + LANES);
+    low3.intoArray(strips, to + 3 * WIDEST);
+    high3.intoArray(strips, to + 3 * WIDEST + LANES);
+    low4.intoArray(strips, to + 4 * WIDEST);
+    high4.intoArray(strips, to + 4 * WIDEST + LANES);
   }
 }

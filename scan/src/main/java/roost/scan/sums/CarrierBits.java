@@ -25,6 +25,15 @@ public record CarrierBits(long[] words) implements Carriers {
     return countAround(0, slots());
   }
 
+  /** Only those who have two copies. */
+  public CarrierBits twos() {
+    long[] both = words.clone();
+    for (int at = 0; at < both.length; at += 2) {
+      both[at] = both[at + 1];
+    }
+    return new CarrierBits(both);
+  }
+
   public int copies(int slot) {
     return (int) ((carrying(slot >>> 6) >>> slot & 1) + (homozygous(slot >>> 6) >>> slot & 1));
   }

@@ -28,7 +28,7 @@ final class LogisticOracle {
     this.data = data;
     logOdds = level();
     for (double gain = 1; gain > 1e-12; ) {
-      double[] weights = weights(logOdds);
+      double[] weights = stepWeights();
       double[] step = projection(each(this::miss), orthonormal(data.x, weights));
       gain = dot(step, times(weights, step));
       move(logOdds, step);
@@ -38,6 +38,12 @@ final class LogisticOracle {
     adjusted = rest(data.g, orthonormal(data.x, weights), weights);
     score = dot(adjusted, each(this::miss));
     variance = dot(adjusted, times(weights, adjusted));
+  }
+
+  /** A sample far on the wrong side has a residual and no weight, which would stall the steps. */
+  private double[] stepWeights() {
+    double[] weights = weights(logOdds);
+    return each(i -> Math.abs(miss(i)) > 0.5 ? Math.max(weights[i], 1e-4) : weights[i]);
   }
 
   private double[] level() {

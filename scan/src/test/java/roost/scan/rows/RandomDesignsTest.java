@@ -54,13 +54,15 @@ class RandomDesignsTest {
     assertRowsMatch(604_329, 400);
   }
 
-  /** Each Z is from Newton's method with 60 digits. The oracle stops short of these fits. */
+  /** Each Z is from Newton's method with 60 digits. The oracle once stopped short here. */
   @ParameterizedTest
   @CsvSource({"20913, 22, -10.160489", "21135, 3, -5.425555"})
   void farOutliersOfAStrongCovariate(long seed, int variant, double z) throws IOException {
     Cohort cohort = new RandomDesign(seed, 8000, variant + 1).cohort;
     assertThat(new Reduction(cohort, folder).run().rows("CASE").getLast().statistic())
         .isCloseTo(z, withinPercentage(1));
+    assertThat(new LogisticOracle(new Regression(cohort, "CASE", cohort.variants.getLast())).z())
+        .isCloseTo(z, withinPercentage(0.01));
   }
 
   private void assertRowsMatch(long seed, int samples) throws IOException {
