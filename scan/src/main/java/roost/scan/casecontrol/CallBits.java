@@ -1,5 +1,9 @@
 package roost.scan.casecontrol;
 
+import java.util.HashMap;
+import java.util.Map;
+import roost.scan.casecontrol.Sides.Side;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -20,6 +24,9 @@ final class CallBits {
   /** Two for each slot. */
   private final int[] marks;
 
+  /** The variants at which each side is absent. */
+  private final Map<Side, Integer> absences = new HashMap<>();
+
   private int[] presentByKind = {};
   private long version;
 
@@ -31,11 +38,15 @@ final class CallBits {
   void set(List<Genotype> variants) {
     version++;
     Arrays.fill(marks, 0);
+    absences.clear();
     BitSet[] lists = new BitSet[variants.size()];
     for (int variant = 0; variant < lists.length; variant++) {
       Genotype genotype = variants.get(variant);
       lists[variant] = genotype.calls.lists();
-      add(genotype.calls.missing(), UNCALLED, 1 << variant);
+      add(genotype.missing, UNCALLED, 1 << variant);
+      if (genotype.absent != null) {
+        absences.merge(genotype.absent, 1 << variant, Integer::sum);
+      }
       if (hasCarriersOf(genotype)) {
         add((Listed) genotype.calls.carriers(), CARRYING, 1 << variant);
       }
@@ -55,8 +66,10 @@ final class CallBits {
     }
   }
 
-  boolean isCalled(int slot, int bit) {
-    return (presentByKind[samples.kindOfSlot[slot]] & ~marks[2 * slot + UNCALLED] & bit) != 0;
+  boolean isCalled(int slot, Row row) {
+    Side absent = row.genotype().absent;
+    return (presentByKind[samples.kindOfSlot[slot]] & ~marks[2 * slot + UNCALLED] & row.bit()) != 0
+        && (absent == null || absent.has(slot) == 0);
   }
 
   void mark(Members members) {
@@ -73,6 +86,12 @@ final class CallBits {
         members.uncalled[i] = marks[2 * people.slots[i] + UNCALLED];
         members.carrying[i] = marks[2 * people.slots[i] + CARRYING];
       }
+      absences.forEach(
+          (side, variants) -> {
+            for (int i = 0; i < people.count; i++) {
+              members.present[i] &= ~(variants * side.has(people.slots[i]));
+            }
+          });
     }
   }
 }

@@ -127,7 +127,7 @@ final class CalledColumns {
     row.genotype().find(witnesses, witnesses.length, units);
     int heard = 0;
     for (int i = 0; i < witnesses.length; i++) {
-      if (units[i] == 0 && bits.isCalled(witnesses[i], row.bit())) {
+      if (units[i] == 0 && bits.isCalled(witnesses[i], row)) {
         samples.copyCovariates(witnesses[i], sample);
         solver.matrix.addSample(
             sample, samples.design.level(witnesses[i]), (double) sums.cases / witnesses.length);

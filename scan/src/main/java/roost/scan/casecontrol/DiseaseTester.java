@@ -5,7 +5,6 @@ import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import roost.scan.stats.CaseControlTest;
 import roost.scan.stats.FewCarriers;
@@ -76,17 +75,15 @@ public final class DiseaseTester {
     for (int first = from; first < to; first += width) {
       List<Lane> panel = new ArrayList<>();
       for (int i = 0; i < Math.min(width, to - first); i++) {
-        panel.add(new Lane(samples, models.get(first + i), buffers.subList(3 * i, 3 * i + 3)));
+        panel.add(new Lane(samples, models.get(first + i), routes, buffers.subList(3 * i, 3 * i + 3)));
       }
-      testPanel(variants, routes, panel, rows);
+      testPanel(variants, panel, rows);
     }
   }
 
-  private void testPanel(List<Genotype> variants, ListRoutes routes, List<Lane> panel, Rows rows)
+  private void testPanel(List<Genotype> variants, List<Lane> panel, Rows rows)
       throws IOException {
     panelSums.sum(variants, panel.stream().map(lane -> lane.odds).toList(), progress);
-    List<IntFunction<ListTotals>> totals =
-        panel.stream().map(lane -> routes.of(lane.listSums)).toList();
     for (int from = 0; from < variants.size(); from += CallBits.VARIANTS) {
       int to = Math.min(variants.size(), from + CallBits.VARIANTS);
       bits.set(variants.subList(from, to));
@@ -94,7 +91,7 @@ public final class DiseaseTester {
         Lane lane = panel.get(place);
         for (int variant = from; variant < to; variant++) {
           Row row = new Row(lane, variants.get(variant), 1 << (variant - from));
-          offer(row, variant, place, totals.get(place).apply(variant), rows);
+          offer(row, variant, place, lane.totals(variant, row.genotype().absent), rows);
         }
         lane.trim(drawBytes);
       }

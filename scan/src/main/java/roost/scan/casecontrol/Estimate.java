@@ -84,7 +84,7 @@ final class Estimate {
     unfinishedScore = left * (Math.sqrt(inexactWeights) + fit.stepMove * Math.sqrt(variance) / 2);
     scoreError = ofScore.figure() + rounding(direction) + unfinishedScore;
     double bent = fit.stepMove * fit.stepMove * variance + inexactWeights;
-    double rounded = SlotSums.ROUNDING * (1.5 * fit.tangent.slope() * gross * gross + variance);
+    double rounded = SlotSums.ROUNDING * (1.5 * fit.tangent.slope * gross * gross + variance);
     varianceError = ofVariance.figure() + rounded + errorAlong(exposure) + bent;
     double unlistedShare = Math.abs(1 - listedVariance / variance);
     unlistedError = ofVariance.figure() + rounded + inexactWeights + unlistedShare * varianceError;
@@ -122,11 +122,11 @@ final class Estimate {
     float reach = Math.min(Floats.LIMIT, (float) Math.abs(fit.coefficients[genotype]) * copies);
     float growth = (float) (Exponential.of(reach) - 1);
     if (reach > 0) {
-      addEffect(terms, (float) fit.tangent.slope(), reach, growth);
+      addEffect(terms, (float) fit.tangent.slope, reach, growth);
     }
     setChancyVariance(
         terms,
-        (float) fit.tangent.slope(),
+        (float) fit.tangent.slope,
         (float) sums.filler,
         copies,
         growth,
@@ -189,7 +189,7 @@ final class Estimate {
 
   /** The remainder's sums have half as many terms in a float as those of the quadratic part. */
   private double rounding(double[] along) {
-    double moved = fit.tangent.slope() * fit.travelled;
+    double moved = fit.tangent.slope * fit.travelled;
     return sums.gradientRounding(along) + 1.5 * SlotSums.ROUNDING * sums.grossLength(along) * moved;
   }
 

@@ -1,5 +1,8 @@
 package roost.scan.casecontrol;
 
+import java.util.Arrays;
+import roost.scan.casecontrol.Sides.Side;
+
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.ArrayList;
@@ -23,6 +26,11 @@ final class Genotype {
   private static final Listed NONE = Listed.of(new int[0]);
 
   final Calls calls;
+
+  /** A group that counts as absent, and the uncalled samples outside it. */
+  final @Nullable Side absent;
+
+  final Listed missing;
   final int carriers;
   final boolean common;
 
@@ -42,12 +50,24 @@ final class Genotype {
   Genotype(Samples samples, Calls calls) {
     this.samples = samples;
     this.calls = calls;
+    absent = samples.sides.uncalledAt(calls);
+    missing = absent == null ? calls.missing() : outside(absent, calls.missing());
     carriers =
         switch (calls.carriers()) {
           case Listed list -> list.size();
           case CarrierBits bits -> bits.size();
         };
     common = carriers > samples.slots / COMMON;
+  }
+
+  private static Listed outside(Side side, Listed list) {
+    int[] kept = new int[list.size()];
+    int count = 0;
+    for (int i = list.from(); i < list.to(); i++) {
+      kept[count] = list.slots()[i];
+      count += 1 - side.has(list.slots()[i]);
+    }
+    return Listed.of(Arrays.copyOf(kept, count));
   }
 
   /** Lets go of all that takes much heap. */
@@ -72,11 +92,7 @@ final class Genotype {
     if (cut > 1 && atLeast.length == 0) {
       atLeast = new int[Character.SIZE + 1];
       switch (calls.carriers()) {
-        case Listed list -> {
-          for (int i = list.from(); i < list.to(); i++) {
-            atLeast[log2(list.units()[i] | 1)]++;
-          }
-        }
+        case Listed list -> countSizes(list);
         case CarrierBits bits -> {
           int twos = bits.twos().size();
           atLeast[log2(2 * UNITS_PER_COPY)] = twos;
@@ -88,6 +104,18 @@ final class Genotype {
       }
     }
     return cut == 1 ? carriers : atLeast[log2(cut)];
+  }
+
+  /** Neighbours have their own counts, so that one addition need not wait for the last. */
+  private void countSizes(Listed list) {
+    int[] counts = new int[8 * Character.SIZE];
+    char[] units = list.units();
+    for (int i = list.from(); i < list.to(); i++) {
+      counts[8 * log2(units[i] | 1) + (i & 7)]++;
+    }
+    for (int i = 0; i < counts.length; i++) {
+      atLeast[i / 8] += counts[i];
+    }
   }
 
   private static int log2(int value) {
@@ -141,9 +169,10 @@ final class Genotype {
               : lister.of(calls.carriers());
       large = new Listed(new int[count], new char[count], 0, count);
       for (int i = all.from(), at = 0; at < count; i++) {
-        large.slots()[at] = all.slots()[i];
-        large.units()[at] = all.units()[i];
-        at += all.units()[i] >= cut ? 1 : 0;
+        if (all.units()[i] >= cut) {
+          large.slots()[at] = all.slots()[i];
+          large.units()[at++] = all.units()[i];
+        }
       }
     }
     return large;
@@ -164,10 +193,14 @@ final class Genotype {
   private void find(Listed list, int[] slots, int count, float[] units) {
     if (index.length == 0) {
       index = new long[2 * Math.ceilDiv(samples.slots, Long.SIZE)];
-      for (int i = list.to() - 1; i >= list.from(); i--) {
-        int slot = list.slots()[i];
-        index[2 * (slot >>> 6)] |= 1L << slot;
-        index[2 * (slot >>> 6) + 1] = i;
+      for (int i = list.from(); i < list.to(); ) {
+        int word = list.slots()[i] >>> 6;
+        index[2 * word + 1] = i;
+        long bits = 0;
+        for (; i < list.to() && list.slots()[i] >>> 6 == word; i++) {
+          bits |= 1L << list.slots()[i];
+        }
+        index[2 * word] = bits;
       }
     }
     for (int i = 0; i < count; i++) {

@@ -1,5 +1,9 @@
 package roost.scan.casecontrol;
 
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import roost.scan.casecontrol.Sides.Side;
+
 import java.util.ArrayList;
 import java.util.List;
 import roost.scan.stats.FittedDisease;
@@ -12,21 +16,46 @@ import roost.scan.text.DoubleStore;
 final class Lane implements FittedDisease {
   final NullModel model;
   final float[] odds;
-  final ListTotals.Source listSums;
 
   private final Samples samples;
+  private final ListRoutes routes;
+  private final IntFunction<ListTotals> totals;
+
+  /** The same without the side that was last absent. */
+  private IntFunction<ListTotals> withoutSide;
+
+  private @Nullable Side side;
   private final float[] members;
   private final List<List<Members>> added = new ArrayList<>();
 
   /** Takes three buffers, which are its own while it is in use. */
-  Lane(Samples samples, NullModel model, List<DoubleStore.Buffer> buffers) {
+  Lane(Samples samples, NullModel model, ListRoutes routes, List<DoubleStore.Buffer> buffers) {
+    this.routes = routes;
     this.samples = samples;
     this.model = model;
     odds = model.stored().odds().fetch(buffers.get(0));
-    listSums =
-        new ListTotals.Source(
-            model.stored().listSums().fetch(buffers.get(1)), odds, model.overall().grid);
+    totals =
+        routes.of(
+            new ListTotals.Source(
+                model.stored().listSums().fetch(buffers.get(1)), odds, model.overall().grid));
+    withoutSide = totals;
     members = model.stored().members().fetch(buffers.get(2));
+  }
+
+  /** Over the samples that a variant of the block has. Valid until the next, of any disease. */
+  ListTotals totals(int variant, @Nullable Side absent) {
+    if (absent == null) {
+      return totals.apply(variant);
+    }
+    if (!absent.equals(side)) {
+      side = absent;
+      float[] left = new float[samples.slots];
+      for (int slot = 0; slot < left.length; slot++) {
+        left[slot] = odds[slot] * (1 - absent.has(slot));
+      }
+      withoutSide = routes.of(new ListTotals(samples).sumEachList(left, model.overall().grid));
+    }
+    return withoutSide.apply(variant);
   }
 
   @Override

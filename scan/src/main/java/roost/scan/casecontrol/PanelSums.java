@@ -82,7 +82,7 @@ final class PanelSums {
       own.uncalledWeights.clear();
     }
     own.common = genotype.common;
-    own.nextUncalled = genotype.calls.missing().from();
+    own.nextUncalled = genotype.missing.from();
     own.nextCarrier = genotype.calls.carriers() instanceof Listed list ? list.from() : 0;
   }
 
@@ -90,8 +90,8 @@ final class PanelSums {
   private void add(List<Genotype> block, boolean dense, int from, int to) {
     for (int i = 0; i < block.size(); i++) {
       Genotype genotype = block.get(i);
-      if (isDense(genotype.calls.missing().size()) == dense) {
-        addUncalled(genotype.calls.missing(), to, sums.get(i));
+      if (isDense(genotype.missing.size()) == dense) {
+        addUncalled(genotype.missing, to, sums.get(i));
       }
       if (isDense(genotype.carriers) == dense) {
         addCarriers(genotype.calls.carriers(), from, to, sums.get(i));

@@ -114,7 +114,7 @@ final class QuickTest {
       boolean hasDraw = size >= 0 && isWorthDrawing(row, size);
       if (sums.holdsUncalled
           && (!hasDraw
-              || UNCALLED_PER_MEMBER * (Draws.SMALLEST << size) >= row.genotype().calls.missing().size())) {
+              || UNCALLED_PER_MEMBER * (Draws.SMALLEST << size) >= row.genotype().missing.size())) {
         sums.removeUncalled(row);
         size = first;
         continue;
@@ -154,7 +154,7 @@ final class QuickTest {
 
   /** A draw is from all of a disease's samples, and few of them may be the row's. */
   private boolean isWorthDrawing(Row row, int size) {
-    return 2 * (Draws.SMALLEST << size) < sums.count + row.genotype().calls.missing().size();
+    return 2 * (Draws.SMALLEST << size) < sums.count + row.genotype().missing.size();
   }
 
   private boolean tryEveryone(Row row, ToDoubleFunction<Row> attempt) {

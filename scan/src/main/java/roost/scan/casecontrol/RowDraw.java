@@ -28,6 +28,8 @@ final class RowDraw {
   /** With fewer carriers drawn by chance, their terms say too little of those that were not. */
   private static final int LEAST_CARRIERS = 32;
 
+  private static final double MOST_SCALING = 4;
+
   /** Room for one stretch of members. */
   private record Spare(Terms terms, Members members, People people) {}
 
@@ -99,6 +101,24 @@ final class RowDraw {
         addDrawn(row, members, nextSpare().terms());
       }
     }
+    if (samples.levels > 1 && !sums.holdsUncalled) {
+      matchLevels();
+    }
+  }
+
+  /**
+   * Makes each level's members stand for just its weight. A small level has few of them, and if they
+   * stood for more, a fall in its log odds could leave it less than none.
+   */
+  private void matchLevels() {
+    double[] sure = samples.newVector();
+    double[] factors = samples.newVector();
+    terms.forEach(some -> some.addWeights(sure, factors));
+    for (int i = samples.slopes + 1; i < factors.length; i++) {
+      double factor = (sums.present.diagonal(i) - sure[i]) / factors[i];
+      factors[i] = factors[i] > 0 ? Math.clamp(factor, 1 / MOST_SCALING, MOST_SCALING) : 1;
+    }
+    terms.forEach(some -> some.scale(factors));
   }
 
   /** One that has about as many carriers as this has members, or the largest, or −1. */

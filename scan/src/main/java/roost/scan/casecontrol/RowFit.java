@@ -42,7 +42,7 @@ final class RowFit {
   /** The gross length of all steps so far, with which rounding goes. */
   double travelled;
 
-  Tangent tangent = new Tangent(0, 1);
+  final Tangent tangent;
   boolean penalised;
 
   /** Σw, as of the last {@link #isCovered}. */
@@ -72,6 +72,7 @@ final class RowFit {
     this.sums = sums;
     this.draw = draw;
     this.called = called;
+    tangent = new Tangent(samples, sums);
     solver = new Solver(samples);
     coverage = new Solver(samples);
     penalty = new Penalty(samples, draw);
@@ -91,12 +92,6 @@ final class RowFit {
     stepLength = Math.sqrt(dot(step, sums.gradient));
     double left = 1 / (solver.inversePivot(genotype) * called.information.diagonal(genotype));
     bandOfListed = solver.keeps(genotype) && left > APART ? band : 0;
-    for (int i = genotype + 1; i < step.length; i++) {
-      // With this intercept, the quadratic part nearly takes out a silent level by itself.
-      if (!called.free[i] && sums.present.diagonal(i) > 0) {
-        step[i] = Math.clamp(sums.gradient[i] / sums.present.diagonal(i), -2, 2);
-      }
-    }
     plan();
     return takeStep(row);
   }
@@ -152,15 +147,15 @@ final class RowFit {
       coefficients[i] += share * step[i];
     }
     travelled += Math.abs(share) * sums.grossLength(step);
-    tangent = Tangent.at(row.model().overall().typicalChance, meanShift());
+    tangent.set(row.model().overall().typicalChance, coefficients, called.free);
     Information matrix = solver.matrix;
     matrix.clear();
-    matrix.add(tangent.slope(), called.information);
+    matrix.add(tangent.slope, called.information);
     for (Terms terms : draw.terms) {
       terms.advance((float) share, tangent, sums.hasGaps ? 1 : 0);
       draw.removeSilentResiduals(row, terms);
       float slight = terms.role == Terms.Role.LISTED ? bandOfListed : band;
-      terms.addChanges((float) tangent.slope(), slight, matrix, sample);
+      terms.addChanges((float) tangent.slope, slight, matrix, sample);
     }
     coverage.matrix.set(matrix);
     solver.factor(called.free);
@@ -175,25 +170,9 @@ final class RowFit {
     return true;
   }
 
-  private double meanShift() {
-    Information present = sums.present;
-    double shift = 0;
-    double total = 0;
-    for (int i = genotype + 1; i < step.length; i++) {
-      if (called.free[i]) {
-        total += present.diagonal(i);
-        shift += present.diagonal(i) * coefficients[i];
-        for (int j = 0; j <= genotype; j++) {
-          shift += present.values[i * present.stride + j] * coefficients[j];
-        }
-      }
-    }
-    return shift / total;
-  }
-
   private void setGradient() {
     for (int i = 0; i < step.length; i++) {
-      scratch[i] = tangent.slope() * coefficients[i] + (i > genotype ? tangent.constant() : 0);
+      scratch[i] = tangent.slope * coefficients[i] + tangent.constants[i];
     }
     sums.present.multiply(scratch, gradient);
     for (Terms terms : draw.terms) {

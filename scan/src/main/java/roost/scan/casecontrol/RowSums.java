@@ -127,7 +127,7 @@ final class RowSums {
 
   /** Takes the uncalled samples out one by one, so that no draw need stand for them. */
   void removeUncalled(Row row) {
-    Listed missing = row.genotype().calls.missing();
+    Listed missing = row.genotype().missing;
     float[] odds = row.lane().odds;
     squares.start(present, filler);
     for (int i = missing.from(); i < missing.to(); i++) {

@@ -14,6 +14,7 @@ public final class Samples {
   final RawCovariates raw;
   final Design design;
   final SampleLists lists;
+  final Sides sides;
   final int slots;
   final int slopes;
   final int levels;
@@ -48,6 +49,7 @@ public final class Samples {
     this.raw = raw;
     design = raw.design();
     lists = raw.lists();
+    sides = new Sides(raw);
     slots = design.slots();
     slopes = design.layout().slopes();
     levels = design.layout().levels();

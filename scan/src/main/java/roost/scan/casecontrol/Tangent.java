@@ -4,14 +4,56 @@ import roost.scan.stats.Exponential;
 
 /**
  * A row's quadratic part takes μ to change by w(constant + slope·Δ) when the log odds move by Δ.
- * Any line gives the right answer, and the nearest leaves the least to chance.
+ * Any line gives the right answer, and the nearest leaves the least to chance. Each level has its
+ * own constant, since a small one can move far. It is reused.
  */
-record Tangent(double constant, double slope) {
-  /** For a sample with some chance, at some Δ. */
-  static Tangent at(double chance, double shift) {
-    double growth = Exponential.of(shift);
+final class Tangent {
+  /** A level that is left out loses its residuals, which are seldom larger shares of its weight. */
+  private static final double MOST_LOST = 2;
+
+  double slope = 1;
+
+  /** At the levels' places. */
+  final double[] constants;
+
+  private final RowSums sums;
+  private final int firstLevel;
+
+  Tangent(Samples samples, RowSums sums) {
+    this.sums = sums;
+    constants = samples.newVector();
+    firstLevel = samples.slopes + 1;
+  }
+
+  /** Fits it to samples with some chance, at the mean Δ of some coefficients. */
+  void set(double chance, double[] coefficients, boolean[] free) {
+    Information present = sums.present;
+    double shift = 0;
+    double total = 0;
+    for (int i = firstLevel; i < constants.length; i++) {
+      double weighted = present.diagonal(i) * coefficients[i];
+      for (int j = 0; j < firstLevel; j++) {
+        weighted += present.values[i * present.stride + j] * coefficients[j];
+      }
+      constants[i] = weighted;
+      shift += free[i] ? weighted : 0;
+      total += free[i] ? present.diagonal(i) : 0;
+    }
+    double growth = Exponential.of(shift / total);
     double inverse = 1 / (1 + chance * (growth - 1));
-    double slope = growth * inverse * inverse;
-    return new Tangent((growth - 1) * inverse - slope * shift, slope);
+    slope = growth * inverse * inverse;
+    for (int i = firstLevel; i < constants.length; i++) {
+      double weight = present.diagonal(i);
+      double own = constants[i] / weight;
+      double change =
+          free[i] ? change(chance, own) : Math.clamp(sums.gradient[i] / weight, -MOST_LOST, MOST_LOST);
+      constants[i] = weight > 0 ? change - slope * own : 0;
+    }
+  }
+
+  /** Of μ, over w. */
+  private static double change(double chance, double shift) {
+    double gain = Exponential.of(shift) - 1;
+    return gain / (1 + chance * gain);
   }
 }

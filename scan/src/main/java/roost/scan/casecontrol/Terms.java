@@ -181,6 +181,25 @@ final class Terms {
     }
   }
 
+  /** Adds the weight for which the members stand, by level, if they were sure to be drawn or not. */
+  void addWeights(double[] sure, double[] byChance) {
+    times(times(present, members.weight, first), isChancy, second);
+    addByLevel(second, byChance, columns.length, 1);
+    Floats.addScaled(first, -1, second, length);
+    addByLevel(first, sure, columns.length, 1);
+  }
+
+  /** Makes those who were drawn by chance stand for more or fewer, by a factor for each level. */
+  void scale(double[] factors) {
+    predict(factors, 0, first);
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector factor = fromArray(FLOATS, first, i).blend(1, fromArray(FLOATS, isChancy, i).eq(0));
+      fromArray(FLOATS, present, i).mul(factor).intoArray(present, i);
+      fromArray(FLOATS, called, i).mul(factor).intoArray(called, i);
+      fromArray(FLOATS, chancy, i).mul(factor.blend(1, factor.compare(LT, 1))).intoArray(chancy, i);
+    }
+  }
+
   /** Gives the members their genotypes. Those who reach a cut count as absent. */
   void addUnits(float[] units, float cut) {
     for (int i = 0; i < length; i += LANES) {
@@ -304,7 +323,8 @@ final class Terms {
       held.sub(x).intoArray(excess, i);
     }
     tilt(members.chance, members.weight, first, chance, weight);
-    setRemainders(first, (float) line.constant(), (float) line.slope(), gaps);
+    predict(line.constants, 0, second);
+    setRemainders(first, second, (float) line.slope, gaps);
   }
 
   /**
@@ -329,12 +349,12 @@ final class Terms {
   }
 
   private void setRemainders(
-      float[] changes, float constant, float slope, float gaps) {
+      float[] changes, float[] constants, float slope, float gaps) {
     for (int i = 0; i < length; i += LANES) {
       FloatVector change = fromArray(FLOATS, changes, i);
       FloatVector assumed =
           fromArray(FLOATS, shift, i)
-              .fma(slope, constant)
+              .fma(broadcast(FLOATS, slope), fromArray(FLOATS, constants, i))
               .mul(fromArray(FLOATS, members.weight, i));
       FloatVector own = change.sub(assumed);
       FloatVector gap = assumed.neg();

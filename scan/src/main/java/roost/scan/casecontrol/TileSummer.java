@@ -120,8 +120,9 @@ final class TileSummer {
   /** Finds the rows of the slots before an end, and counts them. */
   private int locate(int[] slots, int from, int most, int end) {
     int count = most;
-    while (slots[from + count - 1] >= end) {
-      count--;
+    if (slots[from + most - 1] >= end) {
+      int place = Arrays.binarySearch(slots, from, from + most, end);
+      count = (place < 0 ? ~place : place) - from;
     }
     int first = this.first;
     int width = this.width;

@@ -65,6 +65,10 @@ public final class RawCovariates {
     return columns.size();
   }
 
+  public Column column(int index) {
+    return columns.get(index);
+  }
+
   /** Lends a regression that is made from some slots' values alone, once there is room for it. */
   <T> T onSlots(int[] slots, Runnable progress, Function<RawRegression, T> work) {
     long bytes = (long) Double.BYTES * slots.length * columns.size();

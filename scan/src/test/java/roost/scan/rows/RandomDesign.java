@@ -16,7 +16,15 @@ final class RandomDesign {
   private final double[] ancestry;
   private final double[] y;
 
+  /** 1 for the samples of a group that some variants don't call, if there is one. */
+  private double[] sex = {};
+
   RandomDesign(long seed, int mostSamples, int variants) {
+    this(seed, mostSamples, variants, false);
+  }
+
+  /** Groups are the sexes, and often many small levels that cut across the batches. */
+  RandomDesign(long seed, int mostSamples, int variants, boolean hasGroups) {
     random = new Random(new Random(seed).nextLong());
     int samples =
         (int) (mostSamples * Math.pow(40.0 / mostSamples, Math.pow(random.nextDouble(), 3)));
@@ -33,6 +41,9 @@ final class RandomDesign {
     risk = new double[samples];
     ancestry = cohort.draw(i -> Math.clamp(random.nextGaussian(), -3, 3) + batchOf[i] % 2);
     addCovariates();
+    if (hasGroups) {
+      addGroups();
+    }
     y = addPhenotypes();
     for (int variant = 0; variant < variants; variant++) {
       addVariant();
@@ -54,6 +65,22 @@ final class RandomDesign {
     if (batches > 1 && oneIn(2)) {
       cohort.category("SITE", i -> batchOf[i]);
     }
+  }
+
+  private void addGroups() {
+    double share = random.nextDouble(0.2, 0.8);
+    sex = cohort.covariate("SEX", _ -> random.nextDouble() < share ? 1 : 0);
+    double[] effects =
+        random.doubles((long) cohort.logUniform(5, 6 + Math.min(60, cohort.samples / 100))).toArray();
+    double unevenness = random.nextDouble(1, 2);
+    double[] plate =
+        oneIn(3)
+            ? cohort.draw(_ -> 0)
+            : cohort.category(
+                "PLATE", _ -> (int) (effects.length * Math.pow(random.nextDouble(), unevenness)));
+    double spread = cohort.logUniform(0.1, 5);
+    double ofSex = 2 * random.nextGaussian();
+    Arrays.setAll(risk, i -> risk[i] + ofSex * (sex[i] - 0.5) - spread * effects[(int) plate[i]]);
   }
 
   private IntToDoubleFunction anyCovariate() {
@@ -122,6 +149,10 @@ final class RandomDesign {
   private IntToDoubleFunction anyMissingness() {
     double share = cohort.logUniform(0.005, 0.8);
     int unlisted = random.nextInt();
+    if (sex.length > 0 && oneIn(4)) {
+      double strays = oneIn(4) ? 5.0 / cohort.samples : 0;
+      return i -> sex[i] == 1 ? 1 - strays : share / 10;
+    }
     return switch (random.nextInt(7)) {
       case 0 -> i -> y[i] == 1 ? share : 0.01;
       case 1 -> i -> y[i] == 0 ? share : 0.01;

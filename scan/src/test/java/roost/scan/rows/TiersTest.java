@@ -40,7 +40,9 @@ class TiersTest {
     A_CLINIC,
     AN_OUTLIER,
     A_SITE_THAT_MAY_BE_ABSENT,
-    MOST_CASES_UNCALLED
+    MOST_CASES_UNCALLED,
+    ONLY_MEN_CALLED,
+    MANY_SMALL_SITES
   }
 
   @TempDir Path folder;
@@ -56,7 +58,7 @@ class TiersTest {
     try {
       check(
           new RandomDesign(
-                  seed, Integer.getInteger("samples", 12_000), Integer.getInteger("variants", 30))
+                  seed, Integer.getInteger("samples", 12_000), Integer.getInteger("variants", 30), seed % 2 == 1)
               .cohort,
           folder);
     } catch (BadInputException e) {
@@ -183,6 +185,9 @@ class TiersTest {
     if (hardship == Hardship.SITES_WITHOUT_CASES) {
       cohort.category("SITE", i -> site[i]);
     }
+    if (hardship == Hardship.MANY_SMALL_SITES) {
+      cohort.category("SITE", _ -> cohort.random.nextInt(80));
+    }
     if (hardship == Hardship.A_SITE_THAT_MAY_BE_ABSENT) {
       cohort.category("SITE", i -> i < 500 ? 1 : 0);
     }
@@ -192,7 +197,8 @@ class TiersTest {
           case MEN_AS_CONTROLS -> i -> -100 * male[i];
           case SITES_WITHOUT_CASES -> i -> site[i] < 2 ? -100 : 0;
           case A_CLINIC -> i -> i < 500 ? 2 : 0;
-          case NONE, ONLY_WOMEN_ASKED, AN_OUTLIER, A_SITE_THAT_MAY_BE_ABSENT, MOST_CASES_UNCALLED ->
+          case MANY_SMALL_SITES -> _ -> -1.5;
+          case NONE, ONLY_MEN_CALLED, ONLY_WOMEN_ASKED, AN_OUTLIER, A_SITE_THAT_MAY_BE_ABSENT, MOST_CASES_UNCALLED ->
               _ -> 0;
         };
     double[] y =
@@ -210,7 +216,7 @@ class TiersTest {
       cohort.variant(
           i ->
               cohort.sometimesMissing(
-                  (absent >> (i / 500) & 1) + (y[i] == 1 ? ofCases : 0.02),
+                  (absent >> (i / 500) & 1) + (y[i] == 1 ? ofCases : 0.02) + (hardship == Hardship.ONLY_MEN_CALLED ? 1 - male[i] : 0),
                   cohort.call(frequency * (y[i] == 1 ? enrichment : 1))));
     }
     return cohort;
