@@ -1,12 +1,11 @@
 package roost.scan.casecontrol;
 
-import java.util.HashMap;
-import java.util.Map;
-import roost.scan.casecontrol.Sides.Side;
-
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import roost.scan.casecontrol.Sides.Side;
 import roost.scan.sums.Listed;
 
 /**

@@ -75,14 +75,14 @@ public final class DiseaseTester {
     for (int first = from; first < to; first += width) {
       List<Lane> panel = new ArrayList<>();
       for (int i = 0; i < Math.min(width, to - first); i++) {
-        panel.add(new Lane(samples, models.get(first + i), routes, buffers.subList(3 * i, 3 * i + 3)));
+        panel.add(
+            new Lane(samples, models.get(first + i), routes, buffers.subList(3 * i, 3 * i + 3)));
       }
       testPanel(variants, panel, rows);
     }
   }
 
-  private void testPanel(List<Genotype> variants, List<Lane> panel, Rows rows)
-      throws IOException {
+  private void testPanel(List<Genotype> variants, List<Lane> panel, Rows rows) throws IOException {
     panelSums.sum(variants, panel.stream().map(lane -> lane.odds).toList(), progress);
     for (int from = 0; from < variants.size(); from += CallBits.VARIANTS) {
       int to = Math.min(variants.size(), from + CallBits.VARIANTS);

@@ -99,7 +99,8 @@ final class Estimate {
     float known = terms.hasGenotypeChanges ? -1 : 0;
     for (int i = 0; i < terms.length; i += LANES) {
       FloatVector adjusted = fromArray(FLOATS, terms.adjusted, i);
-      FloatVector weight = fromArray(FLOATS, terms.weight, i).mul(fromArray(FLOATS, terms.called, i));
+      FloatVector weight =
+          fromArray(FLOATS, terms.weight, i).mul(fromArray(FLOATS, terms.called, i));
       FloatVector own = adjusted.mul(adjusted).mul(weight);
       own.intoArray(terms.first, i);
       FloatVector left = fromArray(FLOATS, terms.genotype, i).mul(known).add(adjusted);

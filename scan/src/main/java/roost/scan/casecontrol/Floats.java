@@ -136,7 +136,9 @@ final class Floats {
     int i = 0;
     DoubleVector factor = DoubleVector.broadcast(DOUBLES, times);
     for (; i + HALF.length() <= count; i += DOUBLES.length()) {
-      widened(values, from + i).fma(factor, DoubleVector.fromArray(DOUBLES, into, to + i)).intoArray(into, to + i);
+      widened(values, from + i)
+          .fma(factor, DoubleVector.fromArray(DOUBLES, into, to + i))
+          .intoArray(into, to + i);
     }
     for (; i < count; i++) {
       into[to + i] = Math.fma(times, values[from + i], into[to + i]);

@@ -1,14 +1,13 @@
 package roost.scan.casecontrol;
 
-import java.util.Arrays;
-import roost.scan.casecontrol.Sides.Side;
-
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import roost.scan.casecontrol.Sides.Side;
 import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierBits;
 import roost.scan.sums.CarrierLister;
@@ -209,7 +208,8 @@ final class Genotype {
       units[i] =
           (word >>> slot & 1) == 0
               ? 0
-              : list.units()[(int) index[2 * (slot >>> 6) + 1] + Long.bitCount(word & ~(-1L << slot))];
+              : list.units()[
+                  (int) index[2 * (slot >>> 6) + 1] + Long.bitCount(word & ~(-1L << slot))];
     }
   }
 }

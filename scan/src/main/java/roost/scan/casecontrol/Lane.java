@@ -1,11 +1,10 @@
 package roost.scan.casecontrol;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import roost.scan.casecontrol.Sides.Side;
-
-import java.util.ArrayList;
-import java.util.List;
 import roost.scan.stats.FittedDisease;
 import roost.scan.stats.Trait;
 import roost.scan.text.DoubleStore;

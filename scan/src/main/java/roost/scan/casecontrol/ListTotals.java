@@ -1,10 +1,10 @@
 package roost.scan.casecontrol;
 
 import static roost.scan.casecontrol.Floats.DOUBLES;
-import jdk.incubator.vector.DoubleVector;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import jdk.incubator.vector.DoubleVector;
 import roost.scan.sums.Grid;
 import roost.scan.sums.SampleLists;
 
@@ -111,7 +111,8 @@ final class ListTotals {
         int level = samples.design.level(slot);
         double residual = Odds.residual(odds[slot]);
         squares.add(slot, Odds.weight(odds[slot]));
-        Floats.addWidened(sums, shared - slopes, residual, samples.covariates, slot * slopes, slopes);
+        Floats.addWidened(
+            sums, shared - slopes, residual, samples.covariates, slot * slopes, slopes);
         int at = levelAt(level) + slopes;
         sums[at + RESIDUAL] += residual;
         sums[at + COUNT]++;

@@ -98,7 +98,9 @@ final class Members {
       FloatVector exponent =
           against.reinterpretAsInts().lanewise(LSHR, 23).or(TWO_TO_THE_23).reinterpretAsFloats();
       broadcast(FLOATS, 1e9f)
-          .blend(exponent.sub(0x1p23f + 127).abs().mul(0.69f).add(fromArray(FLOATS, excess, i)), varies)
+          .blend(
+              exponent.sub(0x1p23f + 127).abs().mul(0.69f).add(fromArray(FLOATS, excess, i)),
+              varies)
           .intoArray(depth, i);
     }
   }

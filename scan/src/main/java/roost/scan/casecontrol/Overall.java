@@ -1,9 +1,8 @@
 package roost.scan.casecontrol;
 
-import java.util.function.IntToDoubleFunction;
-
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import roost.scan.stats.Vectors;
 import roost.scan.sums.Grid;
@@ -117,7 +116,8 @@ final class Overall {
    */
   void removeRounding(IntToDoubleFunction diagonals, Information from) {
     for (int i = 0; i < from.size; i++) {
-      from.addToDiagonal(i, -(from.columns + 1) * (0x1p-21 * diagonals.applyAsDouble(i) + gridError));
+      from.addToDiagonal(
+          i, -(from.columns + 1) * (0x1p-21 * diagonals.applyAsDouble(i) + gridError));
     }
   }
 }

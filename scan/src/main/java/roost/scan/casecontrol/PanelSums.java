@@ -1,12 +1,10 @@
 package roost.scan.casecontrol;
 
-import roost.scan.sums.Carriers;
-
 import java.util.ArrayList;
 import java.util.List;
-import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierBits;
 import roost.scan.sums.CarrierLister;
+import roost.scan.sums.Carriers;
 import roost.scan.sums.Listed;
 
 /** The sums of a block of variants against a panel of diseases, made tile by tile. */
@@ -114,7 +112,8 @@ final class PanelSums {
     switch (carriers) {
       case Listed list ->
           own.nextCarrier = tile.add(list, own.nextCarrier, to, true, false, own.carriers);
-      case CarrierBits bits -> tile.add(lister.of(bits, from, to), 0, to, true, false, own.carriers);
+      case CarrierBits bits ->
+          tile.add(lister.of(bits, from, to), 0, to, true, false, own.carriers);
     }
   }
 }

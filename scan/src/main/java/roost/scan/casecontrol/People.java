@@ -2,7 +2,9 @@ package roost.scan.casecontrol;
 
 import java.util.Arrays;
 
-/** Some slots, with an array for each covariate. No disease plays a part, so several may share it. */
+/**
+ * Some slots, with an array for each covariate. No disease plays a part, so several may share it.
+ */
 final class People {
   /** With more, a row's arrays leave the first cache between one pass and the next. */
   static final int MOST = 512;

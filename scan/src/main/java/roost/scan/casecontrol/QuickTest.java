@@ -104,8 +104,8 @@ final class QuickTest {
   }
 
   /**
-   * A try that fails first seeks more carriers, and then takes larger draws. Once those cost as much
-   * as taking the uncalled samples out one by one, it does that and starts small again.
+   * A try that fails first seeks more carriers, and then takes larger draws. Once those cost as
+   * much as taking the uncalled samples out one by one, it does that and starts small again.
    */
   private boolean climb(Row row, ToDoubleFunction<Row> attempt) {
     BitSet sound = row.model().soundDraws();

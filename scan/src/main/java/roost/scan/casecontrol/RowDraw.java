@@ -22,6 +22,9 @@ final class RowDraw {
   /** In units. Smaller dosages are not worth a wider draw. */
   private static final int NOTABLE = 1 << 12;
 
+  /** Carriers who are more than one slot in so many show well in any draw. */
+  private static final int SPARSE = 8;
+
   /** A wider draw needs to be so many doublings larger to be worth its search. */
   private static final int LEAST_WIDENING = 2;
 
@@ -65,8 +68,11 @@ final class RowDraw {
 
   /** Whether {@link #take} would look at far more carriers if it were asked to. */
   boolean canSeekCarriers(Row row, int draw) {
-    int notable = row.genotype().count(notableCut(row));
-    return notable > mostListed(draw) && notable << LEAST_WIDENING <= samples.slots;
+    return notable(row) > mostListed(draw) && notable(row) <= samples.slots / SPARSE;
+  }
+
+  private static int notable(Row row) {
+    return row.genotype().count(NOTABLE);
   }
 
   private int mostListed(int draw) {
@@ -80,19 +86,8 @@ final class RowDraw {
 
   void take(Row row, int draw, boolean seeksCarriers) {
     size = Draws.SMALLEST << draw;
-    Genotype genotype = row.genotype();
-    int wanted = genotype.carriers <= mostListed(draw) ? 1 : genotype.cutFor((int) size);
-    int wider = -1;
-    if (wanted > NOTABLE) {
-      int notable = genotype.count(notableCut(row));
-      wider = seeksCarriers && canSeekCarriers(row, draw) ? widerDraw(row, draw, notable) : -1;
-      boolean tooFew =
-          seeksCarriers
-              && notable <= samples.slots / 8
-              && (wider < 0 || (double) notable / samples.slots * (2 * Draws.SMALLEST << wider) < size);
-      wanted = notable <= mostListed(draw) || tooFew ? notableCut(row) : wanted;
-    }
-    listCarriers(row, wanted);
+    int wider = seeksCarriers && canSeekCarriers(row, draw) ? widerDraw(row, draw) : -1;
+    listCarriers(row, cutFor(row, draw, seeksCarriers && !hasEnoughCarriers(row, wider)));
     if (wider >= 0 && cut > NOTABLE) {
       drawCarriers(row, wider);
     }
@@ -107,8 +102,8 @@ final class RowDraw {
   }
 
   /**
-   * Makes each level's members stand for just its weight. A small level has few of them, and if they
-   * stood for more, a fall in its log odds could leave it less than none.
+   * Makes each level's members stand for just its weight. A small level has few of them, and if
+   * they stood for more, a fall in its log odds could leave it less than none.
    */
   private void matchLevels() {
     double[] sure = samples.newVector();
@@ -121,17 +116,32 @@ final class RowDraw {
     terms.forEach(some -> some.scale(factors));
   }
 
-  /** One that has about as many carriers as this has members, or the largest, or −1. */
-  private int widerDraw(Row row, int draw, int carriers) {
-    int doublings = Math.getExponent(0.75 * samples.slots / carriers);
+  /** Takes whether it is worth listing far more carriers than usual. */
+  private int cutFor(Row row, int draw, boolean atLength) {
+    Genotype genotype = row.genotype();
+    if (genotype.carriers <= mostListed(draw)) {
+      return 1;
+    }
+    int most = atLength ? Math.max(mostListed(draw), samples.slots / SPARSE) : mostListed(draw);
+    int ofLargest = genotype.cutFor((int) size);
+    return notable(row) <= most ? Math.min(ofLargest, notableCut(row)) : ofLargest;
+  }
+
+  /** One that has nearly as many carriers as this has members, or the largest, or −1. */
+  private int widerDraw(Row row, int draw) {
+    int doublings = Math.getExponent(0.75 * samples.slots / notable(row));
     int wider = row.model().soundDraws().previousSetBit(draw + doublings);
     return wider >= draw + LEAST_WIDENING ? wider : -1;
+  }
+
+  private boolean hasEnoughCarriers(Row row, int wider) {
+    return wider >= 0 && 3.0 * notable(row) * (Draws.SMALLEST << wider) >= size * samples.slots;
   }
 
   /** Leaves nothing to chance. */
   void takeEveryone(Row row) {
     size = Double.POSITIVE_INFINITY;
-    listCarriers(row, row.genotype().cutFor(samples.slots / 8));
+    listCarriers(row, row.genotype().cutFor(samples.slots / SPARSE));
     float[] odds = row.lane().odds;
     BitSet called = row.genotype().calledSlots();
     for (int slot = called.nextSetBit(0); slot >= 0; ) {

@@ -3,7 +3,6 @@ package roost.scan.casecontrol;
 import static roost.scan.stats.Vectors.dot;
 
 import java.util.Arrays;
-import roost.scan.stats.Vectors;
 
 /**
  * Newton's method on a row's likelihood: its exact quadratic part, and the remainder that a draw

@@ -1,7 +1,5 @@
 package roost.scan.casecontrol;
 
-import static roost.scan.casecontrol.Floats.STRIP;
-
 import java.util.Arrays;
 
 /**

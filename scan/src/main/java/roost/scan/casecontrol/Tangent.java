@@ -46,7 +46,9 @@ final class Tangent {
       double weight = present.diagonal(i);
       double own = constants[i] / weight;
       double change =
-          free[i] ? change(chance, own) : Math.clamp(sums.gradient[i] / weight, -MOST_LOST, MOST_LOST);
+          free[i]
+              ? change(chance, own)
+              : Math.clamp(sums.gradient[i] / weight, -MOST_LOST, MOST_LOST);
       constants[i] = weight > 0 ? change - slope * own : 0;
     }
   }

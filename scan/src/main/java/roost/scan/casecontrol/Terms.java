@@ -1,11 +1,9 @@
 package roost.scan.casecontrol;
 
-import static jdk.incubator.vector.VectorOperators.GE;
-import static roost.scan.genotype.Piece.UNITS_PER_COPY;
-
 import static jdk.incubator.vector.FloatVector.broadcast;
 import static jdk.incubator.vector.FloatVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LT;
@@ -13,6 +11,7 @@ import static jdk.incubator.vector.VectorOperators.NE;
 import static roost.scan.casecontrol.Floats.FLOATS;
 import static roost.scan.casecontrol.Floats.INTS;
 import static roost.scan.casecontrol.Floats.LANES;
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
@@ -168,9 +167,14 @@ final class Terms {
       FloatVector share = one.blend(one.div(drawn), byChance);
       IntVector uncalled = IntVector.fromArray(INTS, members.uncalled, i);
       IntVector gone =
-          IntVector.fromArray(INTS, members.carrying, i).and(ofCarriers).or(uncalled.and(ofUncalled));
+          IntVector.fromArray(INTS, members.carrying, i)
+              .and(ofCarriers)
+              .or(uncalled.and(ofUncalled));
       IntVector has =
-          IntVector.fromArray(INTS, members.present, i).and(gone.not()).lanewise(LSHL, toSign).lanewise(ASHR, 31);
+          IntVector.fromArray(INTS, members.present, i)
+              .and(gone.not())
+              .lanewise(LSHL, toSign)
+              .lanewise(ASHR, 31);
       IntVector lacks = uncalled.lanewise(LSHL, toSign).lanewise(ASHR, 31);
       IntVector there = share.reinterpretAsInts().and(has);
       there.reinterpretAsFloats().intoArray(present, i);
@@ -181,7 +185,9 @@ final class Terms {
     }
   }
 
-  /** Adds the weight for which the members stand, by level, if they were sure to be drawn or not. */
+  /**
+   * Adds the weight for which the members stand, by level, if they were sure to be drawn or not.
+   */
   void addWeights(double[] sure, double[] byChance) {
     times(times(present, members.weight, first), isChancy, second);
     addByLevel(second, byChance, columns.length, 1);
@@ -193,7 +199,8 @@ final class Terms {
   void scale(double[] factors) {
     predict(factors, 0, first);
     for (int i = 0; i < length; i += LANES) {
-      FloatVector factor = fromArray(FLOATS, first, i).blend(1, fromArray(FLOATS, isChancy, i).eq(0));
+      FloatVector factor =
+          fromArray(FLOATS, first, i).blend(1, fromArray(FLOATS, isChancy, i).eq(0));
       fromArray(FLOATS, present, i).mul(factor).intoArray(present, i);
       fromArray(FLOATS, called, i).mul(factor).intoArray(called, i);
       fromArray(FLOATS, chancy, i).mul(factor.blend(1, factor.compare(LT, 1))).intoArray(chancy, i);
@@ -207,7 +214,10 @@ final class Terms {
       VectorMask<Float> gone = own.compare(GE, cut);
       fromArray(FLOATS, present, i).blend(0, gone).intoArray(present, i);
       fromArray(FLOATS, called, i).blend(0, gone).intoArray(called, i);
-      own.div(UNITS_PER_COPY).blend(0, gone).add(fromArray(FLOATS, genotype, i)).intoArray(genotype, i);
+      own.div(UNITS_PER_COPY)
+          .blend(0, gone)
+          .add(fromArray(FLOATS, genotype, i))
+          .intoArray(genotype, i);
     }
   }
 
@@ -348,8 +358,7 @@ final class Terms {
     }
   }
 
-  private void setRemainders(
-      float[] changes, float[] constants, float slope, float gaps) {
+  private void setRemainders(float[] changes, float[] constants, float slope, float gaps) {
     for (int i = 0; i < length; i += LANES) {
       FloatVector change = fromArray(FLOATS, changes, i);
       FloatVector assumed =

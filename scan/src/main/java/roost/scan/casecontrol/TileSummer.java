@@ -1,9 +1,5 @@
 package roost.scan.casecontrol;
 
-import jdk.incubator.vector.VectorMask;
-
-import java.util.Arrays;
-
 import static jdk.incubator.vector.FloatVector.broadcast;
 import static jdk.incubator.vector.FloatVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.GT;
@@ -12,8 +8,10 @@ import static roost.scan.casecontrol.Floats.LANES;
 import static roost.scan.casecontrol.Floats.STRIP;
 import static roost.scan.casecontrol.SlotSums.RUN;
 
+import java.util.Arrays;
 import java.util.List;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorMask;
 import roost.scan.sums.Listed;
 
 /** Sums over slots of one tile, whose covariates and odds stay near for a whole block. */
@@ -64,7 +62,8 @@ final class TileSummer {
     size = Floats.roundUp(TILE_FLOATS / (samples.slopes + WIDEST) + 1, Long.SIZE);
     stretch = TILES_IN_STRETCH * size;
     strips =
-        new float[(SlotSums.KINDS + Floats.roundUp(samples.slopes, COLUMNS_AT_ONCE)) * lanes + STRIP];
+        new float
+            [(SlotSums.KINDS + Floats.roundUp(samples.slopes, COLUMNS_AT_ONCE)) * lanes + STRIP];
     odds = new float[Math.min(stretch, samples.slots) * widest + STRIP];
   }
 

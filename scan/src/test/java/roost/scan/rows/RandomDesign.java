@@ -71,7 +71,9 @@ final class RandomDesign {
     double share = random.nextDouble(0.2, 0.8);
     sex = cohort.covariate("SEX", _ -> random.nextDouble() < share ? 1 : 0);
     double[] effects =
-        random.doubles((long) cohort.logUniform(5, 6 + Math.min(60, cohort.samples / 100))).toArray();
+        random
+            .doubles((long) cohort.logUniform(5, 6 + Math.min(60, cohort.samples / 100)))
+            .toArray();
     double unevenness = random.nextDouble(1, 2);
     double[] plate =
         oneIn(3)

@@ -58,7 +58,10 @@ class TiersTest {
     try {
       check(
           new RandomDesign(
-                  seed, Integer.getInteger("samples", 12_000), Integer.getInteger("variants", 30), seed % 2 == 1)
+                  seed,
+                  Integer.getInteger("samples", 12_000),
+                  Integer.getInteger("variants", 30),
+                  seed % 2 == 1)
               .cohort,
           folder);
     } catch (BadInputException e) {
@@ -198,7 +201,12 @@ class TiersTest {
           case SITES_WITHOUT_CASES -> i -> site[i] < 2 ? -100 : 0;
           case A_CLINIC -> i -> i < 500 ? 2 : 0;
           case MANY_SMALL_SITES -> _ -> -1.5;
-          case NONE, ONLY_MEN_CALLED, ONLY_WOMEN_ASKED, AN_OUTLIER, A_SITE_THAT_MAY_BE_ABSENT, MOST_CASES_UNCALLED ->
+          case NONE,
+              ONLY_MEN_CALLED,
+              ONLY_WOMEN_ASKED,
+              AN_OUTLIER,
+              A_SITE_THAT_MAY_BE_ABSENT,
+              MOST_CASES_UNCALLED ->
               _ -> 0;
         };
     double[] y =
@@ -216,7 +224,9 @@ class TiersTest {
       cohort.variant(
           i ->
               cohort.sometimesMissing(
-                  (absent >> (i / 500) & 1) + (y[i] == 1 ? ofCases : 0.02) + (hardship == Hardship.ONLY_MEN_CALLED ? 1 - male[i] : 0),
+                  (absent >> (i / 500) & 1)
+                      + (y[i] == 1 ? ofCases : 0.02)
+                      + (hardship == Hardship.ONLY_MEN_CALLED ? 1 - male[i] : 0),
                   cohort.call(frequency * (y[i] == 1 ? enrichment : 1))));
     }
     return cohort;
