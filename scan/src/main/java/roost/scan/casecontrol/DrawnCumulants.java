@@ -18,10 +18,10 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
   private final double strideError;
 
   /**
-   * For each role: the most weight that a member stands for by chance, and the largest g̃ that it
-   * could have.
+   * For the carriers of a wider draw, and for all others: the most weight that a member stands for
+   * by chance, and the largest g̃ that it could have.
    */
-  private final double[] heaviest = new double[Terms.Role.values().length];
+  private final double[] heaviest = new double[2];
 
   private final double[] furthest = new double[heaviest.length];
 
@@ -41,10 +41,10 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
           terms.largest(terms.chance, Floats.ONES) < 0.999
               || IntStream.range(0, terms.length)
                   .allMatch(i -> terms.chance[i] < 0.999 || terms.called[i] == 0);
-      int role = terms.role.ordinal();
-      heaviest[role] = Math.max(heaviest[role], terms.largest(terms.chancy, terms.weight));
-      furthest[role] =
-          Math.max(furthest[role], terms.largest(terms.isChancy, terms.third) + terms.copies);
+      int group = groupOf(terms);
+      heaviest[group] = Math.max(heaviest[group], terms.largest(terms.chancy, terms.weight));
+      furthest[group] =
+          Math.max(furthest[group], terms.largest(terms.isChancy, terms.third) + terms.copies);
     }
     double ratio = fourths / cubes;
     Doubt doubt = new Doubt();
@@ -52,13 +52,16 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
       float[] off = terms.times(terms.first, terms.second, terms.second);
       Floats.addScaled(off, (float) -ratio, terms.first, terms.length);
       terms.times(off, terms.isChancy, off);
-      double far = furthest[terms.role.ordinal()];
+      double far = furthest[groupOf(terms)];
       doubt.add(
-          terms.dot(off, off),
-          heaviest[terms.role.ordinal()] * far * far * far * Math.max(ratio, far));
+          terms.dot(off, off), heaviest[groupOf(terms)] * far * far * far * Math.max(ratio, far));
     }
     stride = Math.min(1, ratio);
     strideError = Math.min(1, doubt.figure() / cubes);
+  }
+
+  private static int groupOf(Terms terms) {
+    return terms.role == Terms.Role.CARRIER ? 0 : 1;
   }
 
   /** Gives w|g̃|³, |g̃|, and g̃ as if the sample were uncalled. */
@@ -117,9 +120,9 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
   @Override
   public double errorAt(double t) {
     Doubt doubt = new Doubt();
-    for (int role = 0; role < heaviest.length; role++) {
-      double reach = Math.abs(t) * furthest[role];
-      doubt.add(0, heaviest[role] * (Exponential.of(reach) - 1 - reach - reach * reach / 2));
+    for (int group = 0; group < heaviest.length; group++) {
+      double reach = Math.abs(t) * furthest[group];
+      doubt.add(0, heaviest[group] * (Exponential.of(reach) - 1 - reach - reach * reach / 2));
     }
     for (Terms terms : draw.terms) {
       if (terms.role != Terms.Role.LISTED) {
