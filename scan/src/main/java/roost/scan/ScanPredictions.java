@@ -112,7 +112,7 @@ final class ScanPredictions {
 
   private String handOn(TaskContext context, Finisher.Results results) throws IOException {
     List<ByteReader> notes = new ArrayList<>();
-    InputSummary input =
+    var _ =
         new InputSummary(context, options, MatchedTable.of(context, options), results, notes::add);
     NewSamples samples = samples(context);
     samples.handOn(CallFiles.of(notes), results);
