@@ -35,6 +35,7 @@ import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Priority;
 import roost.wire.proto.RemovedPart;
 import roost.wire.proto.RemovedRequest;
 import roost.wire.proto.SubmitJob;
@@ -213,6 +214,22 @@ class RightsTest {
 
     old.run(by("admin", share("/", it -> it.addRevoke("@everyone"))));
     assertRefused(DENIED, "lack that right", () -> old.run(by("bob", makeFolder("/ann/more"))));
+  }
+
+  @Test
+  void onlyAdminsAndOneGroupUseHighPriority() throws RoostException {
+    Command.Builder high = job("/ann/cohort", "");
+    high.getSubmitJobBuilder().getSpecBuilder().setPriority(Priority.HIGH);
+    group(lab -> lab.addAdd("ann"));
+    assertRefused(
+        DENIED, "roost group high-priority --add ann", () -> log.run(by("ann", high.clone())));
+
+    group(other -> other.setName("high-priority").addAdd("ann"));
+
+    for (String who : List.of("ann", "admin")) {
+      assertThat(log.run(by(who, high.clone())).getJob().getSpec().getPriority())
+          .isEqualTo(Priority.HIGH);
+    }
   }
 
   private void put(String who, String... paths) throws RoostException {

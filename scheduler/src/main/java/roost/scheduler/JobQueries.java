@@ -94,6 +94,7 @@ final class JobQueries {
         JobSpec.newBuilder()
             .setName(head(spec.getName()))
             .setOutput(head(spec.getOutput()))
+            .setPriority(spec.getPriority())
             .addAllStages(
                 Collections.nCopies(spec.getStagesCount(), JobSpec.getDefaultInstance())));
     figures

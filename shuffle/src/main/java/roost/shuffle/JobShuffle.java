@@ -35,6 +35,7 @@ import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.OutputsMissing;
 import roost.wire.proto.PartitionHome;
+import roost.wire.proto.Priority;
 import roost.wire.proto.ReadNotes;
 import roost.wire.proto.ReadPartition;
 import roost.wire.proto.SectionPiece;
@@ -195,6 +196,10 @@ public final class JobShuffle implements AutoCloseable {
   /** What has come from other racks since the last call. */
   public long takeCrossRackBytes() {
     return uplink.takeReceived();
+  }
+
+  Priority priority() {
+    return setup.getJob().getSpec().getPriority();
   }
 
   boolean hasKeyRanges() {

@@ -24,6 +24,7 @@ import roost.shuffle.source.PullAnswer;
 import roost.shuffle.streams.Uplink;
 import roost.throttle.Throttle;
 import roost.wire.MetaClient;
+import roost.wire.Priorities;
 import roost.wire.RoostException;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.methods.ShuffleMethods;
@@ -33,6 +34,7 @@ import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.KeptQuestion;
 import roost.wire.proto.LiveOutputs;
 import roost.wire.proto.OutputEnd;
+import roost.wire.proto.Priority;
 import roost.wire.proto.Pull;
 import roost.wire.proto.PutMapOutput;
 import roost.wire.proto.ReadNotes;
@@ -173,13 +175,19 @@ public final class Shuffle implements Closeable {
 
   private void put(PutMapOutput request, Exchange runner) throws IOException, InterruptedException {
     runner.timeout(TASK_TIMEOUT);
-    job(request.getJob()).put(request.getOutput(), runner);
+    JobShuffle job = job(request.getJob());
+    try (var _ = Priorities.assume(job.priority())) {
+      job.put(request.getOutput(), runner);
+    }
   }
 
   private void read(ReadPartition request, Exchange reader, boolean fromRunner)
       throws IOException, InterruptedException {
     reader.timeout(TASK_TIMEOUT);
-    job(request.getJob()).read(request, reader, fromRunner);
+    JobShuffle job = job(request.getJob());
+    try (var _ = Priorities.assume(job.priority())) {
+      job.read(request, reader, fromRunner);
+    }
   }
 
   private void readNotes(ReadNotes request, Exchange runner) throws IOException {
@@ -194,7 +202,9 @@ public final class Shuffle implements Closeable {
       // A job over a few keys would read far more for the check than for its answer.
       prepareToAdopt(pull, job == null || !job.hasKeyRanges());
     }
-    new PullAnswer(services.outputs(), pull, job == null ? null : job.log(), home, uplink).send();
+    try (var _ = Priorities.assume(job == null ? Priority.NORMAL : job.priority())) {
+      new PullAnswer(services.outputs(), pull, job == null ? null : job.log(), home, uplink).send();
+    }
   }
 
   private void prepareToAdopt(Pull pull, boolean verify) throws RoostException {

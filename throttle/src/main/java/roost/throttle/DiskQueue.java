@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import roost.wire.Priorities;
 import roost.wire.proto.Traffic;
 
 /**
@@ -21,7 +22,7 @@ final class DiskQueue {
   private final class Request {
     final Traffic traffic;
     final long bytes;
-    final long arrival = System.nanoTime();
+    final long arrival = System.nanoTime() - DiskTurns.headStartNanos(Priorities.ofThisThread());
     final Condition news = lock.newCondition();
     long lease = DiskTurns.FREE;
 

@@ -1,6 +1,8 @@
 package roost.throttle;
 
 import java.nio.ByteBuffer;
+import roost.wire.Priorities;
+import roost.wire.proto.Priority;
 import roost.wire.proto.Traffic;
 
 /**
@@ -32,6 +34,8 @@ final class DiskTurns {
 
   /** A request may be overtaken by shorter ones for so many times its own length. */
   private static final int PATIENCE_FACTOR = 8;
+
+  private static final long HEAD_START_NANOS = 1000 * MILLI;
 
   private static final long LEAST_LEASE_NANOS = 1000 * MILLI;
   private static final int LEASE_FACTOR = 4;
@@ -84,7 +88,7 @@ final class DiskTurns {
     shares.setDouble(NANOS_PER_BYTE, nanosPerByte);
   }
 
-  /** The lowest rank goes next. */
+  /** The lowest rank goes next. {@code arrival} may be shifted by {@link #headStartNanos}. */
   long rank(Traffic traffic, long bytes, long arrival, long now) {
     if (traffic == Traffic.FOREGROUND) {
       return arrival + PATIENCE_FACTOR * expectedNanos(bytes);
@@ -93,6 +97,11 @@ final class DiskTurns {
       return FIRST;
     }
     return isWanted(now) ? NOT_YET : LAST;
+  }
+
+  /** How long a job's request may overtake those of normal priority. So none waits for ever. */
+  static long headStartNanos(Priority priority) {
+    return Priorities.rank(priority) * HEAD_START_NANOS;
   }
 
   /** Returns the lease for {@link #finish}, or else {@link #FREE} and claims the next turn. */

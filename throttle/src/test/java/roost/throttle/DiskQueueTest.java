@@ -11,9 +11,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import roost.wire.Priorities;
+import roost.wire.proto.Priority;
 import roost.wire.proto.Traffic;
 
 /** Two queues on one memory stand for a worker and its runner. */
@@ -55,6 +60,38 @@ class DiskQueueTest {
     }
     CompletableFuture.allOf(streams.toArray(CompletableFuture[]::new)).get(2, MINUTES);
     assertThat(overlaps).hasValue(0);
+  }
+
+  @Test
+  void requestsAreServedByTheirJobsPriority() throws Exception {
+    long lease = worker.enter(FOREGROUND, MIB);
+    List<Priority> served = new CopyOnWriteArrayList<>();
+    List<Thread> threads = new ArrayList<>();
+    for (Priority priority : List.of(Priority.LOW, Priority.NORMAL, Priority.HIGH)) {
+      FileWork request =
+          () -> {
+            long own = worker.enter(FOREGROUND, MIB);
+            served.add(priority);
+            worker.leave(own, FOREGROUND, 0, 1);
+          };
+      try (var _ = Priorities.assume(priority)) {
+        var _ =
+            request.startOn(
+                Priorities.carriedTo(work -> threads.add(Thread.ofPlatform().start(work))));
+      }
+    }
+    while (threads.stream()
+        .map(LockSupport::getBlocker)
+        .anyMatch(on -> !(on instanceof Condition))) {
+      LockSupport.parkNanos(100_000);
+    }
+
+    worker.leave(lease, FOREGROUND, 0, 1);
+    for (Thread thread : threads) {
+      thread.join();
+    }
+
+    assertThat(served).containsExactly(Priority.HIGH, Priority.NORMAL, Priority.LOW);
   }
 
   @Test

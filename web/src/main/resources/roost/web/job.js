@@ -19,6 +19,7 @@ export async function jobView(id) {
     quiet(
       `Submitted ${moment(job.submittedMillis)}`,
       job.owner !== "" && [" by ", name(job.owner)],
+      spec.priority !== "NORMAL" && ` with ${spec.priority.toLowerCase()} priority`,
       ...[spec.input, ...spec.moreInputs].map((input) => path("Input", input)),
       path("Output", spec.output),
     ),

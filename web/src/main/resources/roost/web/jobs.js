@@ -71,7 +71,7 @@ function jobRow(job) {
   const reason = error.split("\n")[0] || waiting[0] || job.spec.output;
   return [
     link("jobs", { id: job.id }, `${job.id} `, name(job.spec.name)),
-    badge(STATES[job.state]),
+    [badge(STATES[job.state]), job.spec.priority !== "NORMAL" && ` ${job.spec.priority.toLowerCase()} priority`],
     moment(job.submittedMillis),
     duration(elapsed(job)),
     [

@@ -86,6 +86,7 @@ export type Job = {
     moreInputs: string[];
     output: string;
     command: string;
+    priority: "HIGH" | "NORMAL" | "LOW";
     stages: { name: string }[];
   };
   stage: number;

@@ -3,6 +3,7 @@ package roost.cli.jobs;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import roost.wire.JobInputs;
+import roost.wire.Priorities;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.Usage;
@@ -19,6 +20,7 @@ final class JobJson {
     json.addProperty("name", job.getSpec().getName());
     json.addProperty("state", JobText.state(job));
     json.addProperty("owner", job.getOwner());
+    json.addProperty("priority", Priorities.name(job.getSpec().getPriority()));
     json.addProperty("command", job.getSpec().getCommand());
     json.addProperty("input", job.getSpec().getInput());
     JsonArray inputs = new JsonArray();
@@ -40,6 +42,7 @@ final class JobJson {
     json.addProperty(
         "phase_seconds_left", report.hasSecondsLeft() ? report.getSecondsLeft() : null);
     json.addProperty("maps_rerun", report.getMapsRerun());
+    json.addProperty("attempts_running", report.getAttemptsRunning());
     json.addProperty("attempts_failed", report.getAttemptsFailed());
     json.addProperty("metadata_calls", usage.getMetadataCalls());
     json.addProperty("shuffle_bytes", usage.getShuffleBytes());

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import roost.wire.Priorities;
 import roost.wire.Runs;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Counter;
@@ -12,6 +13,7 @@ import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.Locality;
+import roost.wire.proto.Priority;
 import roost.wire.proto.StageReport;
 
 /** A job's state in words. */
@@ -126,6 +128,9 @@ final class JobText {
     String command = spec.getCommand().isEmpty() ? "." : ": " + spec.getCommand();
     return "Submitted"
         + by
+        + (spec.getPriority() == Priority.NORMAL
+            ? ""
+            : " with " + Priorities.name(spec.getPriority()) + " priority")
         + " at "
         + Instant.ofEpochSecond(job.getSubmittedMillis() / 1000)
         + command;

@@ -13,6 +13,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
+import roost.wire.proto.Priority;
 
 /** Submits a job, and waits for it unless told not to. */
 final class Submission {
@@ -24,10 +25,20 @@ final class Submission {
   @Option(names = "--json", description = "Print the job's report as JSON.")
   boolean json;
 
+  @Option(
+      names = "--priority",
+      paramLabel = "high|normal|low",
+      converter = PriorityName.class,
+      description =
+          "A job takes slots from those of lower priority. High is for admins and the group high-priority.")
+  Priority priority = Priority.NORMAL;
+
   /** Returns the exit code. */
   int run(RoostClient client, JobSpec spec, List<Path> attachments) throws IOException {
     JobClient jobs = new JobClient(client);
-    JobRecord record = jobs.submit(spec.toBuilder().setCommand(commandLine()).build(), attachments);
+    JobRecord record =
+        jobs.submit(
+            spec.toBuilder().setCommand(commandLine()).setPriority(priority).build(), attachments);
     if (detach) {
       System.out.println(json ? JobJson.of(record) : Long.toString(record.getId()));
       return 0;

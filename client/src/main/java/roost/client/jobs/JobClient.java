@@ -32,7 +32,10 @@ public final class JobClient {
     this.client = client;
   }
 
-  /** Starts a job. Tasks find the local {@code attachments} under their base names. */
+  /**
+   * Starts a job, with its spec's {@link JobSpec#getPriority priority}. Tasks find the local {@code
+   * attachments} under their base names.
+   */
   public JobRecord submit(JobSpec spec, List<Path> attachments) throws IOException {
     if (attachments.isEmpty()) {
       return client.meta().mutate(submission(spec, List.of())).getJob();

@@ -12,6 +12,7 @@ import roost.client.FileRange;
 import roost.client.FileReader;
 import roost.client.RangeScan;
 import roost.client.cluster.Pause;
+import roost.wire.Priorities;
 import roost.wire.Threads;
 
 /**
@@ -130,10 +131,11 @@ final class ReadAhead implements RangeScan {
         scope.hasSeveralDisks()
             && first > 0
             && pages.get(first - 1).block != pages.get(first).block;
+    Executor threads = Priorities.carriedTo(loader);
     lastLoad =
         scope.shared() || isStreaming() || mayBeOnAnotherDisk
-            ? CompletableFuture.supplyAsync(() -> load(sweep), loader)
-            : lastLoad.handleAsync((loaded, failure) -> load(sweep), loader);
+            ? CompletableFuture.supplyAsync(() -> load(sweep), threads)
+            : lastLoad.handleAsync((loaded, failure) -> load(sweep), threads);
     while (loads.size() < end) {
       loads.add(lastLoad);
     }

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import roost.consensus.Transaction;
+import roost.meta.access.Members;
 import roost.meta.blocks.Blocks;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
@@ -31,6 +32,7 @@ import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Priority;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.SetBoundaries;
 import roost.wire.proto.SubmitJob;
@@ -39,6 +41,11 @@ import roost.wire.proto.SubmitJob;
 public final class Jobs {
   public static final int MOST_RUNNING = 1000;
   public static final int KEPT_ENDED = 1000;
+
+  private static final String HIGH_PRIORITY_GROUP = "high-priority";
+
+  /** So that other jobs can't keep the night out by their number. */
+  private static final int FURTHER_HIGH = 100;
 
   /** The leader and each worker hold the running jobs' records. Small ones pass this bound. */
   private static final long MOST_RECORD_BYTES = 64 << 20;
@@ -70,7 +77,11 @@ public final class Jobs {
   public JobRecord submit(SubmitJob request, long timeMillis) throws RoostException {
     JobSpec spec = request.getSpec();
     JobIndex jobs = records.index();
-    if (jobs.getRunningCount() >= MOST_RUNNING) {
+    boolean high = spec.getPriority() == Priority.HIGH;
+    if (high) {
+      requireHighPriority();
+    }
+    if (jobs.getRunningCount() >= MOST_RUNNING + (high ? FURTHER_HIGH : 0)) {
       throw new RoostException(
           ErrorCode.UNAVAILABLE,
           MOST_RUNNING + " jobs are running, which is the limit. Submit this one when one ends");
@@ -108,6 +119,15 @@ public final class Jobs {
                             || spec.getPinnedCount() > 0)
                     .addAllPaths(actor.format() == 1 ? List.of() : Pins.pathsOf(spec))));
     return save(job);
+  }
+
+  private void requireHighPriority() throws RoostException {
+    if (!actor.admin() && !Members.has(store, HIGH_PRIORITY_GROUP, actor.owner())) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "You may not use high priority. Leave --priority out, or ask an admin to run `roost group %s --add %s`"
+              .formatted(HIGH_PRIORITY_GROUP, actor.owner()));
+    }
   }
 
   private static long heapBytes(JobRecord job) {

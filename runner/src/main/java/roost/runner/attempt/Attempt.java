@@ -23,6 +23,7 @@ import roost.folders.Trees;
 import roost.shuffle.records.KeyGroups;
 import roost.wire.FileRuns;
 import roost.wire.JobInputs;
+import roost.wire.Priorities;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -93,7 +94,8 @@ public final class Attempt {
     log.captureThisThread();
     AttemptEnded.Builder ended = AttemptEnded.newBuilder().setAttempt(id());
     DiskWatch disk = new DiskWatch(folder);
-    try (disk) {
+    try (disk;
+        var _ = Priorities.assume(job.setup().getJob().getSpec().getPriority())) {
       interruptOnKill(Thread.currentThread());
       progress.step();
       Pipeline<?, ?, ?> pipeline = job.enter(faults);

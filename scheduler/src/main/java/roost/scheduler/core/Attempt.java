@@ -9,7 +9,7 @@ final class Attempt {
   final Stage stage;
   final Task task;
   final Worker worker;
-  final Lane lane;
+  Lane lane;
 
   /** Whether the chronicle has its start, and not yet its end. */
   boolean onTimeline;

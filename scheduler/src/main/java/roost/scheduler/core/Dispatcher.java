@@ -3,14 +3,18 @@ package roost.scheduler.core;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import roost.wire.proto.Priority;
 
 /**
- * Gives local tasks to the workers that have room. The least loaded worker chooses first, and from
- * the job that has the fewest attempts running.
+ * Gives local tasks to the workers that have room. The least loaded worker chooses first. It goes
+ * by priority, then takes the owner with the fewest attempts running, and of her jobs a small one,
+ * or else the one with the fewest attempts running.
  */
 final class Dispatcher {
   /** For tasks shorter than this, a round trip between two of them is worth saving. */
@@ -24,11 +28,49 @@ final class Dispatcher {
   private final Roster roster;
   private final Jobs jobs;
   private final Launcher launcher;
+  private final Preemption preemption;
 
-  Dispatcher(Roster roster, Jobs jobs, Launcher launcher) {
+  // Of the dispatch that is under way.
+  private final Map<String, Integer> attemptsByOwner = new HashMap<>();
+  private boolean smallJobRuns;
+
+  private final Comparator<Job> neediestFirst =
+      Comparator.comparingInt((Job job) -> -job.entitlement.rank)
+          .thenComparingInt(job -> attemptsByOwner.getOrDefault(job.entitlement.owner, 0))
+          .thenComparingLong(job -> job.entitlement.usedNanos())
+          .thenComparingInt(job -> job.tasks.attemptsRunning())
+          .thenComparingLong(job -> job.id);
+
+  Dispatcher(Roster roster, Jobs jobs, Launcher launcher, Preemption preemption) {
     this.roster = roster;
     this.jobs = jobs;
     this.launcher = launcher;
+    this.preemption = preemption;
+  }
+
+  /** What workers passed up before may be theirs by now, as attempts have progressed and aged. */
+  void tick() {
+    int highestOverdue = Integer.MIN_VALUE;
+    boolean smallJobWaits = false;
+    for (Job job : jobs.planned()) {
+      boolean waits = job.tasks.anyWaiting();
+      job.entitlement.tick(job.tasks.attemptsRunning(), waits);
+      smallJobWaits |= waits && job.entitlement.isSmall();
+      if (job.entitlement.isOverdue()) {
+        highestOverdue = Math.max(highestOverdue, job.entitlement.rank);
+      }
+    }
+    for (Job job : jobs.planned()) {
+      if (job.entitlement.rank < highestOverdue) {
+        job.tasks.stages.forEach(
+            stage -> stage.running().forEach(each -> roster.wake(each.worker)));
+      }
+    }
+    for (Worker worker : roster.live()) {
+      if (worker.hasRoom(Lane.SLOT) || (smallJobWaits && !worker.hasRoom(Lane.EXPRESS))) {
+        roster.wake(worker);
+      }
+    }
   }
 
   void dispatch() {
@@ -36,8 +78,16 @@ final class Dispatcher {
     if (woken.isEmpty()) {
       return;
     }
-    List<Job> waiting = new ArrayList<>(jobs.planned());
-    waiting.removeIf(job -> job.tasks.stages.stream().allMatch(stage -> stage.backlog.isEmpty()));
+    List<Job> waiting = new ArrayList<>();
+    attemptsByOwner.clear();
+    smallJobRuns = false;
+    for (Job job : jobs.planned()) {
+      attemptsByOwner.merge(job.entitlement.owner, job.tasks.attemptsRunning(), Integer::sum);
+      smallJobRuns |= job.entitlement.isSmall();
+      if (job.tasks.anyWaiting()) {
+        waiting.add(job);
+      }
+    }
     Queue<Worker> hungry = new PriorityQueue<>(LEAST_LOADED_FIRST);
     woken.stream().filter(Worker::attached).forEach(hungry::add);
     while (!hungry.isEmpty()) {
@@ -50,9 +100,7 @@ final class Dispatcher {
 
   /** Launches one task, if it can. */
   private boolean feed(Worker worker, List<Job> waiting) {
-    waiting.sort(
-        Comparator.comparingInt((Job job) -> job.tasks.attemptsRunning())
-            .thenComparingLong(job -> job.id));
+    waiting.sort(neediestFirst);
     for (Job job : waiting) {
       for (Stage stage : job.tasks.stages) {
         boolean worthAsking = !stage.backlog.isEmpty() && mayHaveRoom(job, stage, worker);
@@ -60,6 +108,7 @@ final class Dispatcher {
         Lane lane = task == null ? null : laneFor(job, task, worker);
         if (task != null && lane != null) {
           launcher.launch(job, task, worker, lane);
+          attemptsByOwner.merge(job.entitlement.owner, 1, Integer::sum);
           return true;
         }
       }
@@ -69,17 +118,23 @@ final class Dispatcher {
 
   /** False only if no task would get a lane. Choosing one is most of the scheduler's work. */
   private boolean mayHaveRoom(Job job, Stage stage, Worker worker) {
-    return worker.hasRoom(Lane.SLOT)
+    return hasSlot(job, worker)
         || job.isUrgent(stage)
         || (stage.nanosPerCost() > 0 && worker.hasRoomInQueue())
         || crowdedOut(job, worker);
+  }
+
+  private boolean hasSlot(Job job, Worker worker) {
+    return job.entitlement.isOverdue()
+        ? preemption.offers(worker, Lane.SLOT, job)
+        : worker.hasRoom(Lane.SLOT);
   }
 
   private @Nullable Lane laneFor(Job job, Task task, Worker worker) {
     if (roster.isWithdrawn(worker.name()) && !job.placeOf(task).contains(worker.name())) {
       return null;
     }
-    if (worker.hasRoom(Lane.SLOT)) {
+    if (hasSlot(job, worker)) {
       return Lane.SLOT;
     }
     if (job.isUrgent(job.tasks.of(task)) && worker.hasRoom(Lane.EXPRESS)) {
@@ -88,7 +143,8 @@ final class Dispatcher {
     if (worthQueueing(job, task, worker)) {
       return Lane.SLOT;
     }
-    return task.cost <= MOST_EXPRESS_COST && crowdedOut(job, worker) ? Lane.EXPRESS : null;
+    boolean mayBeShort = task.cost <= MOST_EXPRESS_COST && !task.gaveWay;
+    return mayBeShort && crowdedOut(job, worker) ? Lane.EXPRESS : null;
   }
 
   /** Not at the tail, where the task is better left for whichever holder is free first. */
@@ -102,14 +158,22 @@ final class Dispatcher {
         && !worker.runsAny(attempt -> !attempt.stage.equals(stage));
   }
 
-  /**
-   * Whether a job with a far larger share has the worker's slots, and there is room beside them.
-   */
+  /** Whether a job with a larger share has the worker's slots, and there is room beside them. */
   private boolean crowdedOut(Job job, Worker worker) {
-    return worker.hasRoom(Lane.EXPRESS)
-        && worker.runsAny(
-            attempt ->
-                attempt.lane == Lane.SLOT
-                    && jobs.of(attempt).tasks.attemptsRunning() > 2 * job.tasks.attemptsRunning());
+    // The last place is kept for a small job, which needs one again for each of its phases.
+    boolean hasRoom =
+        job.entitlement.isSmall()
+            ? preemption.offers(worker, Lane.EXPRESS, job)
+            : worker.room(Lane.EXPRESS) > (smallJobRuns ? 1 : 0);
+    return hasRoom
+        && worker.runsAny(attempt -> attempt.lane == Lane.SLOT && crowds(jobs.of(attempt), job));
+  }
+
+  private static boolean crowds(Job other, Job job) {
+    if (job.entitlement.priority == Priority.LOW && other.entitlement.rank > job.entitlement.rank) {
+      return false;
+    }
+    return other.entitlement.usedNanos() > job.entitlement.usedNanos()
+        || other.tasks.attemptsRunning() > 2 * job.tasks.attemptsRunning();
   }
 }

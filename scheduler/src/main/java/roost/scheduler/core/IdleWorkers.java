@@ -5,23 +5,26 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The workers that have a slot free after dispatch, and so no local work, for one tick. */
+/** The workers that have a slot for a job after dispatch, and so no local work, for one tick. */
 final class IdleWorkers {
   // What a reduce can count on if many stream at once. See journal/ready-reduces.md.
   private static final double NANOS_PER_BYTE_IN_RACK = 1e9 / (50 << 20);
   private static final double NANOS_PER_BYTE_REMOTE = 1e9 / (2 << 20);
 
   private final Roster roster;
+  private final Predicate<Worker> hasSlot;
   private final List<Worker> all = new ArrayList<>();
   private final Map<String, List<Worker>> byRack = new HashMap<>();
 
-  IdleWorkers(Roster roster) {
+  IdleWorkers(Roster roster, Predicate<Worker> hasSlot) {
+    this.hasSlot = hasSlot;
     this.roster = roster;
     for (Worker worker : roster.inService()) {
-      if (worker.hasRoom(Lane.SLOT)) {
+      if (hasSlot.test(worker)) {
         all.add(worker);
         byRack.computeIfAbsent(worker.rack(), _ -> new ArrayList<>()).add(worker);
       }
@@ -49,14 +52,16 @@ final class IdleWorkers {
   }
 
   @Nullable Worker anywhere(Task task) {
-    all.removeIf(worker -> !worker.hasRoom(Lane.SLOT));
+    all.removeIf(hasSlot.negate());
     return leastLoaded(all.stream(), task);
   }
 
-  private static @Nullable Worker leastLoaded(Stream<Worker> workers, Task task) {
+  private @Nullable Worker leastLoaded(Stream<Worker> workers, Task task) {
     return workers
-        .filter(worker -> worker.hasRoom(Lane.SLOT) && task.suits(worker))
-        .min(Comparator.comparingLong(Worker::load))
+        .filter(worker -> hasSlot.test(worker) && task.suits(worker))
+        .min(
+            Comparator.comparing((Worker worker) -> !worker.hasRoom(Lane.SLOT))
+                .thenComparingLong(Worker::load))
         .orElse(null);
   }
 }

@@ -34,6 +34,7 @@ final class Job {
 
   final long id;
   final Plan plan;
+  final Entitlement entitlement;
   final Crew crew;
   final TaskTable tasks;
   final Parts parts;
@@ -67,6 +68,7 @@ final class Job {
     this.plan = plan;
     this.tally = tally;
     id = record.getId();
+    entitlement = new Entitlement(record, plan);
     unhinderedAt = context.now();
     crew = new Crew(context, roster, record.getSpec().getJobCode());
     failedStarts = new FailedStarts(roster);

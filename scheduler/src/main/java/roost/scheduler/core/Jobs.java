@@ -18,6 +18,7 @@ import roost.wire.proto.Failure;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
+import roost.wire.proto.Priority;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.TaskResult;
 
@@ -111,10 +112,14 @@ final class Jobs {
     }
   }
 
-  /** A job that is alone always gets it. One that doesn't is planned again when it does. */
+  /**
+   * A job that is alone or of high priority always gets it. Another is planned again when it does.
+   */
   private boolean giveMemory(long id, long bytes) {
     long taken = given.values().stream().mapToLong(Long::longValue).sum();
-    if (!given.isEmpty() && taken + bytes > Footprint.MOST_FOR_TASKS) {
+    boolean high =
+        Objects.requireNonNull(unplanned.get(id)).record.getSpec().getPriority() == Priority.HIGH;
+    if (!high && !given.isEmpty() && taken + bytes > Footprint.MOST_FOR_TASKS) {
       wanted.put(id, bytes);
       return false;
     }
@@ -199,7 +204,7 @@ final class Jobs {
   @Nullable JobReport report(long id) {
     Job job = planned.get(id);
     if (job != null) {
-      return Reports.ofRunning(job, roster);
+      return Reports.ofRunning(job, roster, planned.values());
     }
     Unplanned early = unplanned.get(id);
     return early == null

@@ -7,5 +7,7 @@ enum Lane {
   /**
    * Beside the slots: for lost maps, and short tasks that another job's long ones would hold up.
    */
-  EXPRESS
+  EXPRESS,
+  /** Beside the slots: for an attempt that has given up its slot, but goes on. */
+  SPARED
 }

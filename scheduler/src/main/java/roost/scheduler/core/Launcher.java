@@ -10,9 +10,11 @@ import roost.wire.proto.WorkerInfo;
 /** Starts attempts, each under a new id and after all that its worker needs to know. */
 final class Launcher {
   private final Context context;
+  private final Preemption preemption;
   private int nextNumber;
 
-  Launcher(Context context, int firstNumber) {
+  Launcher(Context context, Preemption preemption, int firstNumber) {
+    this.preemption = preemption;
     this.context = context;
     this.nextNumber = firstNumber;
   }
@@ -22,6 +24,8 @@ final class Launcher {
   }
 
   void launch(Job job, Task task, Worker worker, Lane lane) {
+    preemption.makeRoom(worker, lane, job);
+    job.entitlement.launched(task);
     AttemptId id =
         AttemptId.newBuilder()
             .setJob(job.id)

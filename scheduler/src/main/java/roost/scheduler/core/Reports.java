@@ -1,10 +1,12 @@
 package roost.scheduler.core;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import roost.wire.Runs;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.JobReport;
 
@@ -17,7 +19,7 @@ final class Reports {
 
   private Reports() {}
 
-  static JobReport ofRunning(Job job, Roster roster) {
+  static JobReport ofRunning(Job job, Roster roster, Collection<Job> all) {
     List<String> statuses =
         job.tasks.stages.stream()
             .flatMap(stage -> stage.running().stream())
@@ -27,10 +29,10 @@ final class Reports {
             .toList();
     JobReport.Builder report = job.figures().setReducing(job.mainStage().equals(job.tasks.reduces));
     job.forecast.secondsLeft(job.mainStage()).ifPresent(report::setSecondsLeft);
-    return report.addAllWaiting(waiting(job, roster)).addAllStatuses(statuses).build();
+    return report.addAllWaiting(waiting(job, roster, all)).addAllStatuses(statuses).build();
   }
 
-  private static List<String> waiting(Job job, Roster roster) {
+  private static List<String> waiting(Job job, Roster roster, Collection<Job> all) {
     if (roster.live().isEmpty()) {
       return List.of("No worker is attached to the scheduler");
     }
@@ -59,7 +61,9 @@ final class Reports {
               e -> reasons.add(line(e.getKey() + " will try again: " + e.getValue().reason())));
       if (forSlots > 0) {
         String phase = stage.tasks.getFirst().phase.name().toLowerCase(Locale.ROOT);
-        reasons.add("Waiting for a free slot: %d of the %s tasks".formatted(forSlots, phase));
+        reasons.add(
+            "Waiting for a free slot: %d of the %s tasks%s"
+                .formatted(forSlots, phase, ahead(job, all)));
       }
     }
     if (job.digest().isPresent() && !job.tasks.maps.complete() && !job.partsDone()) {
@@ -79,6 +83,16 @@ final class Reports {
                   + names(job.crew.excluded().stream())));
     }
     return reasons;
+  }
+
+  private static String ahead(Job job, Collection<Job> all) {
+    String ids =
+        names(
+            all.stream()
+                .filter(other -> other.entitlement.rank > job.entitlement.rank)
+                .limit(MOST_LINES)
+                .map(other -> Long.toString(Runs.jobOf(other.id))));
+    return ids.isEmpty() ? "" : ". Jobs of higher priority go first: " + ids;
   }
 
   private static String names(Stream<String> workers) {

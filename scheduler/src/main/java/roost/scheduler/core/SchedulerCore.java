@@ -1,6 +1,9 @@
 package roost.scheduler.core;
 
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Attach;
@@ -24,6 +27,7 @@ public final class SchedulerCore {
   private final Jobs jobs;
   private final Intake intake;
   private final Reconciler reconciler;
+  private final Preemption preemption;
   private final Launcher launcher;
   private final Dispatcher dispatcher;
   private final Spillover spillover;
@@ -44,8 +48,9 @@ public final class SchedulerCore {
     jobs = new Jobs(context, roster);
     intake = new Intake(context, jobs);
     reconciler = new Reconciler(context);
-    launcher = new Launcher(context, firstAttempt);
-    dispatcher = new Dispatcher(roster, jobs, launcher);
+    preemption = new Preemption(context, jobs);
+    launcher = new Launcher(context, preemption, firstAttempt);
+    dispatcher = new Dispatcher(roster, jobs, launcher, preemption);
     spillover = new Spillover(context, roster, launcher);
     stragglers = new Stragglers(context, roster, launcher);
     fullDisks = new FullDisks(context, roster, jobs);
@@ -160,15 +165,29 @@ public final class SchedulerCore {
     if (intake.isSwamped()) {
       return;
     }
-    // What these passed up before may be theirs by now, as attempts have progressed.
-    roster.live().stream().filter(worker -> worker.hasRoom(Lane.SLOT)).forEach(roster::wake);
+    dispatcher.tick();
     dispatcher.dispatch();
     useIdleSlots();
   }
 
   private void useIdleSlots() {
-    IdleWorkers idle = new IdleWorkers(roster);
-    for (Job job : jobs.planned()) {
+    IdleWorkers free = new IdleWorkers(roster, worker -> worker.hasRoom(Lane.SLOT));
+    List<Job> ranked =
+        jobs.planned().stream()
+            .sorted(Comparator.comparingInt(job -> -job.entitlement.rank))
+            .toList();
+    Map<Integer, IdleWorkers> byRank = new HashMap<>();
+    for (Job job : ranked) {
+      // With nothing waiting, it can only want a backup, of an attempt that is late already.
+      boolean takesSlots =
+          job.entitlement.rank > ranked.getLast().entitlement.rank
+              && (job.entitlement.isOverdue() || !job.tasks.anyWaiting());
+      IdleWorkers idle =
+          takesSlots
+              ? byRank.computeIfAbsent(
+                  job.entitlement.rank,
+                  _ -> new IdleWorkers(roster, each -> preemption.offers(each, Lane.SLOT, job)))
+              : free;
       boolean heldUp = intake.holdsUp(job);
       for (Stage stage : job.tasks.stages) {
         if (!idle.isEmpty() && !heldUp) {

@@ -40,6 +40,9 @@ final class Task {
   /** A mirror that it adopted from lacked what a home needed. */
   boolean barsMirrors;
 
+  /** An attempt was stopped for another job's sake. */
+  boolean gaveWay;
+
   private final Crew crew;
 
   /** As planned. Its phase's share done counts by this. */

@@ -71,6 +71,11 @@ final class TaskTable {
     return stage.equals(parts()) || !(stage.equals(samples) || stage.equals(maps));
   }
 
+  /** Whether any task lacks only a slot. */
+  boolean anyWaiting() {
+    return stages.stream().anyMatch(stage -> !stage.backlog.isEmpty());
+  }
+
   int attemptsRunning() {
     int running = 0;
     for (Stage stage : stages) {

@@ -105,8 +105,18 @@ final class Worker {
   }
 
   boolean hasRoom(Lane lane) {
-    return attached()
-        && countByLane.getOrDefault(lane, 0) < (lane == Lane.EXPRESS ? EXPRESS_ROOM : slots);
+    return room(lane) > 0;
+  }
+
+  /** How many more attempts can start in a lane. */
+  int room(Lane lane) {
+    int size =
+        switch (lane) {
+          case SLOT -> slots;
+          case EXPRESS -> EXPRESS_ROOM;
+          case SPARED -> 1;
+        };
+    return attached() ? size - countByLane.getOrDefault(lane, 0) : 0;
   }
 
   /** Whether it can take an attempt that waits there for a slot. */
@@ -136,6 +146,12 @@ final class Worker {
     if (countByLane.merge(attempt.lane, 1, Integer::sum) > slots && attempt.lane == Lane.SLOT) {
       queued.add(attempt);
     }
+  }
+
+  void move(Attempt attempt, Lane lane, long now) {
+    remove(attempt, now);
+    attempt.lane = lane;
+    add(attempt);
   }
 
   void remove(Attempt attempt, long now) {

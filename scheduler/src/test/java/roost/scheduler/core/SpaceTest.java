@@ -134,6 +134,7 @@ class SpaceTest extends SpaceScenario {
   @Test
   @KnownBug("no job can be made to give its bytes back and wait for another")
   void twoJobsThatFitOnlyOneAtATimeBothGoOn() {
+    List.of("a1", "a2", "b1").forEach(name -> script.attach(Script.hello(name).setSlots(2)));
     script.submit(spec().setMaps(1).setReduces(0));
     submitSecondJob();
 

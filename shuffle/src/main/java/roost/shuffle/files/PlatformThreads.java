@@ -6,8 +6,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.IOSupplier;
+import roost.wire.Priorities;
 
 /**
  * Runs work that waits for a disk, or computes for long, off the few threads that carry all of a
@@ -20,7 +22,12 @@ public final class PlatformThreads {
   private PlatformThreads() {}
 
   public static <T> T call(IOSupplier<T> work) throws IOException {
-    return Thread.currentThread().isVirtual() ? await(POOL.submit(work::get)) : work.get();
+    if (!Thread.currentThread().isVirtual()) {
+      return work.get();
+    }
+    FutureTask<T> task = new FutureTask<>(work::get);
+    start(task);
+    return await(task);
   }
 
   public static <T> T await(Future<T> work) throws IOException {
@@ -44,6 +51,6 @@ public final class PlatformThreads {
 
   /** Doesn't wait for it. */
   public static void start(Runnable work) {
-    POOL.execute(work);
+    Priorities.carriedTo(POOL).execute(work);
   }
 }

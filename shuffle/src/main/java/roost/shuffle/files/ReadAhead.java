@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
+import roost.wire.Priorities;
 
 /**
  * Reads a range of a file through one buffer. It asks for more while a quarter of that is still
@@ -60,7 +61,7 @@ public final class ReadAhead extends InputStream {
               });
       requestedTo += length;
       request = task;
-      Thread.startVirtualThread(task);
+      Priorities.carriedTo(Thread::startVirtualThread).execute(task);
     }
   }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.records.Batch;
 import roost.shuffle.streams.Payloads;
+import roost.wire.Priorities;
 import roost.wire.RoostException;
 import roost.wire.proto.BatchIndex;
 import roost.wire.proto.Empty;
@@ -124,7 +125,7 @@ public final class LogReader implements AutoCloseable {
       visits.add(new FutureTask<>(() -> gather(read, source, mostBytes)));
       left -= expected;
     }
-    visits.stream().skip(1).forEach(Thread::startVirtualThread);
+    visits.stream().skip(1).forEach(Priorities.carriedTo(Thread::startVirtualThread)::execute);
     visits.stream().limit(1).forEach(FutureTask::run);
     for (FutureTask<Map<Long, Slices>> visit : visits) {
       ready.putAll(PlatformThreads.await(visit));

@@ -1,5 +1,6 @@
 package roost.worker.runners;
 
+import roost.wire.Priorities;
 import roost.wire.TaskTimeout;
 import roost.wire.proto.RunnerJob;
 
@@ -13,6 +14,10 @@ public record RunnableJob(RunnerJob description, String code) {
 
   long id() {
     return description.getJob().getId();
+  }
+
+  int rank() {
+    return Priorities.rank(description.getJob().getSpec().getPriority());
   }
 
   int timeoutSeconds() {

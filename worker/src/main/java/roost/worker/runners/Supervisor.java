@@ -49,6 +49,7 @@ public final class Supervisor {
     @Nullable Runner runner;
     boolean alone;
     int starts;
+    int rank;
     int timeoutSeconds;
     int quietSeconds;
 
@@ -217,13 +218,15 @@ public final class Supervisor {
 
   /**
    * Stops the youngest attempt while they all take too much, first outside the oldest one's runner.
-   * The oldest goes on, and a job that gives way keeps its turn, so each gets on. See
-   * journal/memory.md.
+   * Higher priority counts as older. The oldest goes on, and a job that gives way keeps its turn,
+   * so each gets on. See journal/memory.md.
    */
   private void keepWithinMemory() {
     List<Attempt> running =
         select(attempt -> attempt.runner != null).stream()
-            .sorted(Comparator.comparingLong(attempt -> attempt.turn))
+            .sorted(
+                Comparator.<Attempt>comparingInt(attempt -> -attempt.rank)
+                    .thenComparingLong(attempt -> attempt.turn))
             .toList();
     boolean wasOver = overMemory;
     overMemory =
@@ -288,9 +291,10 @@ public final class Supervisor {
   private void startWhatFits() {
     for (Attempt attempt : select(candidate -> candidate.runner == null)) {
       RunnableJob job = runnable.get(attempt.job());
-      if (job != null && hasItsFiles(attempt) && fits(attempt)) {
+      if (job != null && hasItsFiles(attempt) && fits(attempt, job.rank())) {
         Runner runner = pool.take(job, attempt.alone);
         attempt.runner = runner;
+        attempt.rank = job.rank();
         attempt.starts++;
         attempt.quietSeconds = 0;
         attempt.timeoutSeconds = job.timeoutSeconds();
@@ -310,12 +314,13 @@ public final class Supervisor {
         || (id.getPhase() == Phase.SAMPLE && id.getTask() > 0);
   }
 
-  private boolean fits(Attempt candidate) {
+  /** An attempt of lower priority is one that is slow to stop, or that the scheduler has spared. */
+  private boolean fits(Attempt candidate, int rank) {
     int slotsTaken = 0;
     int alone = 0;
     for (Attempt other : attempts.values()) {
       if (other.runner != null) {
-        slotsTaken += other.launch.getAtOnce() ? 0 : 1;
+        slotsTaken += other.launch.getAtOnce() || other.rank < rank ? 0 : 1;
         alone += other.alone ? 1 : 0;
       }
     }

@@ -12,6 +12,7 @@ import roost.wire.proto.AttemptId;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
+import roost.wire.proto.Priority;
 import roost.wire.proto.RunnerJob;
 import roost.wire.proto.RunnerOrder;
 import roost.wire.proto.TaskResult;
@@ -282,6 +283,20 @@ class SupervisorTest {
     tick(1);
     assertThat(ends).singleElement().matches(AttemptEnded::hasResult);
     assertThat(runner(0).tasksRun()).containsExactly(0, 1);
+  }
+
+  @Test
+  void aHigherJobDoesNotWaitForAttemptsThatAreSlowToStop() {
+    admit(1, "");
+    launch(map(0), map(1));
+    supervisor.kill(map(1));
+    RunnerJob.Builder high = RunnerJob.newBuilder();
+    high.getJobBuilder().setId(2).getSpecBuilder().setPriority(Priority.HIGH);
+    supervisor.admit(new RunnableJob(high.build(), ""));
+
+    launch(map(2), map(7).toBuilder().setJob(2).build());
+
+    assertThat(runner(0).tasksRun()).containsExactly(0, 1, 7);
   }
 
   private Runner startRunner() {
