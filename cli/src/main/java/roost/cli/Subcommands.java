@@ -1,5 +1,6 @@
 package roost.cli;
 
+import roost.cli.access.AuditCommand;
 import java.util.ArrayList;
 import java.util.List;
 import roost.cli.access.CredentialCommand;
@@ -54,8 +55,7 @@ final class Subcommands {
           "credential",
           "withdraw",
           "group",
-          "share",
-          "meta",
+          "share", "audit", "meta",
           "worker",
           "status",
           "drain",
@@ -109,7 +109,8 @@ final class Subcommands {
       case "withdraw" -> WithdrawCommand.class;
       case "group" -> GroupCommand.class;
       case "share" -> ShareCommand.class;
-      case "meta" -> MetaCommand.class;
+      case "audit" -> AuditCommand.class;
+case "meta" -> MetaCommand.class;
       case "worker" -> WorkerCommand.class;
       case "status" -> StatusCommand.class;
       case "token" -> TokenCommand.class;

@@ -94,9 +94,9 @@ public final class RoostClient implements AutoCloseable {
     return new RoostClient(meta, Workers.near(meta, node), null);
   }
 
-  /** Makes a client for a worker or its runner, which reads the worker's block files directly. */
+  /** Makes a client for a worker or its runner. Given the worker's folder, it reads the block files there. */
   public static RoostClient onWorker(
-      MetaClient meta, WorkerInfo worker, WorkerFolder folder, Throttle throttle) {
+      MetaClient meta, WorkerInfo worker, @Nullable WorkerFolder folder, Throttle throttle) {
     LocalBlocks local = new LocalBlocks(meta.rpc(), worker, folder, throttle);
     return new RoostClient(meta, Workers.on(meta, worker), local);
   }
@@ -198,7 +198,7 @@ public final class RoostClient implements AutoCloseable {
   }
 
   public FileStatus stat(String path) throws IOException {
-    return status(namespace.stat(RoostPaths.normalize(path)).getEntry());
+    return status(namespace.look(RoostPaths.normalize(path)).getEntry());
   }
 
   /**
@@ -216,7 +216,7 @@ public final class RoostClient implements AutoCloseable {
   }
 
   public boolean exists(String path) throws IOException {
-    return namespace.find(RoostPaths.normalize(path)) != null;
+    return namespace.exists(RoostPaths.normalize(path));
   }
 
   /** Lists what is in a folder. A file lists itself. */
@@ -245,7 +245,7 @@ public final class RoostClient implements AutoCloseable {
   public List<ListedFile> snapshot(String path, boolean recursive, Predicate<FileStatus> wanted)
       throws IOException {
     List<ListedFile> files = new ArrayList<>();
-    try (EntryStream entries = namespace.list(RoostPaths.normalize(path), recursive, true)) {
+    try (EntryStream entries = namespace.listToRead(RoostPaths.normalize(path), recursive)) {
       List<GroupLocation> locations = entries.locations();
       for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
         if (wanted.test(status(entry)) && !entry.getFolder()) {
@@ -275,7 +275,7 @@ public final class RoostClient implements AutoCloseable {
     trash().purge(path, recursive);
   }
 
-  /** Shares, groups and withdrawals. */
+  /** Shares, groups, withdrawals and the audit trail. */
   public Access access() {
     return new Access(meta);
   }
@@ -292,7 +292,7 @@ public final class RoostClient implements AutoCloseable {
 
   /** What lies below a folder, at the cost of one look-up. A file counts itself. */
   public Totals totals(String path) throws IOException {
-    return Namespace.totals(namespace.stat(RoostPaths.normalize(path)).getEntry());
+    return Namespace.totals(namespace.look(RoostPaths.normalize(path)).getEntry());
   }
 
   /** Renames a file or a tree in one step. Never overwrites. */

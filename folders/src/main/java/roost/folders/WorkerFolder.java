@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import roost.wire.Frames;
 
 /**
- * Where a worker keeps what. Its runners open block files directly.
+ * Where a worker keeps what. The runners of Roost's own jobs open block files directly.
  *
  * <p>Any block may lie on any disk, and no index says which: the file system is asked. So no disk
  * is special, and none knows anything that the others need.
@@ -54,7 +54,10 @@ public record WorkerFolder(List<Path> disks) {
     return scratch(disk).resolve("tasks");
   }
 
-  /** All that a runner may write to, on each disk. */
+  /** Holds the staged files of one owner's jobs, within a scratch folder. */
+public static Path stagedFor(String owner) { return Path.of("jobs", "of-" + owner); }
+
+/** All that a runner may write to, on each disk. */
   public List<Path> ofRunner(long runner) {
     return disks.stream().map(disk -> tasks(disk).resolve(Long.toString(runner))).toList();
   }

@@ -261,7 +261,7 @@ public final class RoostFileSystem extends FileSystem {
 
   @Override
   public ContentSummary getContentSummary(Path top) throws IOException {
-    Entry entry = call(top, path -> namespace().stat(path).getEntry());
+    Entry entry = call(top, path -> namespace().look(path).getEntry());
     Totals totals = Namespace.totals(entry);
     return new ContentSummary.Builder()
         .length(totals.getBytes())

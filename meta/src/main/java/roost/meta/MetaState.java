@@ -1,5 +1,7 @@
 package roost.meta;
 
+import roost.meta.audit.AuditTrail;
+import roost.meta.audit.Deeds;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -140,14 +142,14 @@ public final class MetaState implements StateMachine {
     }
     lastTerm = term;
     cluster = advance(cluster(store), command, term, index);
-    try {
-      Restoration.admit(command, cluster);
-      reply = execute(command, epoch(term), lastIndex(), store).toByteArray();
+    Reply outcome;
+try { Restoration.admit(command, cluster); outcome = execute(command, epoch(term), lastIndex(), store);
       cluster = Restoration.after(command, cluster);
     } catch (RoostException refusal) {
       store.rollBack();
-      reply = Reply.newBuilder().setFailure(refusal.failure()).build().toByteArray();
-    }
+      outcome = Reply.newBuilder().setFailure(refusal.failure()).build(); }
+if (command.getFormat() >= Rights.SINCE_FORMAT) { AuditTrail.append(store, lastIndex(), Deeds.of(command, outcome), AuditTrail.MOST_BYTES); }
+reply = outcome.toByteArray();
     store.put(Table.CLUSTER.key(), cluster.toByteArray());
     if (repeatable) {
       Replies.remember(store, command.getId(), reply, cluster.getLogMillis());
@@ -209,7 +211,8 @@ public final class MetaState implements StateMachine {
           reply.setRegistration(
               Registrations.apply(command.getRegisterWorker(), cluster, topology, groups, index));
       case SHARE -> FolderShares.apply(store, actor, command.getShare());
-      case CHANGE_GROUP -> Members.change(store, command.getChangeGroup());
+      case RECORD_AUDIT -> {}
+case CHANGE_GROUP -> Members.change(store, command.getChangeGroup());
       case WITHDRAW -> Withdrawals.apply(store, command.getWithdraw());
       case SUBMIT_JOB -> {
         JobRights.requireAllowed(store, actor, command.getSubmitJob().getSpec());

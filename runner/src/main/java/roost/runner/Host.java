@@ -1,5 +1,6 @@
 package roost.runner;
 
+import roost.wire.JobTrust;
 import java.io.IOException;
 import java.nio.file.Path;
 import roost.client.RoostClient;
@@ -41,7 +42,7 @@ record Host(RunnerConfig config, WorkerFolder folder, Throttle throttle) {
 
   Machine machineFor(RunnerJob job) {
     MetaClient meta = new MetaClient(rpc(job.getSecret()), job.getMetaAddressesList());
-    RoostClient client = RoostClient.onWorker(meta, config.getWorker(), folder, throttle);
+    RoostClient client = RoostClient.onWorker(meta, config.getWorker(), JobTrust.readsBlockFiles(job.getJob()) ? folder : null, throttle);
     return new Machine(client, meta, address(), folder);
   }
 

@@ -1,5 +1,6 @@
 package roost.store;
 
+import roost.store.read.ReadGuard;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -59,7 +60,8 @@ public final class BlockStore implements AutoCloseable {
   private final Heartbeats heartbeats;
   private final Reconciler reconciler;
   private final WriteService writes;
-  private final ReadService reads;
+  private final ReadGuard guard;
+private final ReadService reads;
   private final FetchService fetches;
   private final ThreadFactory loops =
       Thread.ofVirtual().uncaughtExceptionHandler(this::onDeathOfLoop).factory();
@@ -76,7 +78,7 @@ public final class BlockStore implements AutoCloseable {
   private volatile long scatteredBytes;
   private volatile OptionalLong garbageBytes = OptionalLong.empty();
   private volatile HeartbeatReply lastReply = HeartbeatReply.getDefaultInstance();
-  private volatile Revocations revocations = Revocations.getDefaultInstance();
+  
   private volatile long measuredAt;
   private volatile long capacityBytes;
   private final AwakeClock awake =
@@ -104,7 +106,8 @@ public final class BlockStore implements AutoCloseable {
             heartbeats::hurry,
             loops);
     writes = new WriteService(localWorker, meta, incarnation, ids, reconciler::written);
-    reads = new ReadService(localWorker, reconciler::suspect);
+    guard = new ReadGuard(meta);
+reads = new ReadService(localWorker, reconciler::suspect);
     fetches = new FetchService(localWorker, meta, reads, holders);
     heartbeatThread =
         Thread.ofPlatform()
@@ -194,10 +197,9 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private void serveOn(RpcServer server) {
-    server.security().followWithdrawals(() -> revocations.getWithdrawnList());
+    server.security().followWithdrawals(() -> guard.revocations().getWithdrawnList());
     writes.serveOn(server);
-    reads.serveOn(server);
-    fetches.serveOn(server);
+    reads.serveOn(server, guard); fetches.serveOn(server, guard);
     reconciler.serveOn(server);
     server.handle(StoreMethods.WITNESS, this::witness);
   }
@@ -251,7 +253,7 @@ public final class BlockStore implements AutoCloseable {
             // A hung disk offers no room, so that new blocks go elsewhere.
             .setFreeBytes(hung ? 0 : freeBytes)
             .setHung(hung)
-            .setRevokedIndex(revocations.getIndex())
+            .setRevokedIndex(guard.revocations().getIndex())
             .setKeptInUseBytes(keptInUseBytes)
             .setScatteredBytes(scatteredBytes)
             .setCapacityBytes(capacityBytes)
@@ -278,9 +280,7 @@ public final class BlockStore implements AutoCloseable {
       return;
     }
     lastReply = reply;
-    if (reply.hasRevocations()) {
-      revocations = reply.getRevocations();
-    }
+    guard.hear(reply);
     reconciler.assign(reply.getAssignmentsList(), reply.getRepairReserveBytes());
     writes.retireSealed(reply.getSealedBlocksList());
   }

@@ -257,7 +257,7 @@ class SecurityTest {
           ReadRequest.newBuilder()
               .setBlock(extent.getBlock())
               .setOffset(extent.getOffset())
-              .setStoredLength(Frames.HEADER_BYTES + TEXT.length())
+              .setStoredLength(Frames.HEADER_BYTES + TEXT.length()).addAllTickets(file.getData().getTicketsList())
               .build();
       for (String worker : cluster.workers) {
         assertThat(read(rpc, worker, read)).endsWith(TEXT);

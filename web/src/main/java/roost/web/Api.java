@@ -50,12 +50,12 @@ final class Api {
   }
 
   /** An overview waits for the workers' next heartbeats, and holds no turn meanwhile. */
-  Response get(URI uri) throws IOException {
+  Response get(URI uri, Observer visitor) throws IOException {
     return switch (uri.getPath()) {
       case "/health" -> health(observer.overview());
       case "/metrics" -> inTurn(observer.overview(), this::metrics);
       case "/api/overview" -> inTurn(observer.overview(), Response::json);
-      default -> inTurn(uri, this::lookUp);
+      default -> inTurn(uri, _ -> lookUp(uri, visitor));
     };
   }
 
@@ -68,13 +68,13 @@ final class Api {
     }
   }
 
-  private Response lookUp(URI uri) throws IOException {
+  private static Response lookUp(URI uri, Observer visitor) throws IOException {
     return switch (uri.getPath()) {
-      case "/api/jobs" -> Response.json(observer.jobs());
-      case "/api/job" -> Response.json(observer.job(number(uri, "id")));
+      case "/api/jobs" -> Response.json(visitor.jobs());
+      case "/api/job" -> Response.json(visitor.job(number(uri, "id")));
       case "/api/timeline" ->
           Response.json(
-              observer.ask(
+              visitor.ask(
                   WatchMethods.TIMELINE,
                   TimelineRequest.newBuilder()
                       .setJob(number(uri, "id"))
@@ -82,11 +82,11 @@ final class Api {
                       .build()));
       case "/api/stat" ->
           Response.json(
-              observer.ask(
-                  MetaMethods.STAT, StatRequest.newBuilder().setPath(text(uri, "path")).build()));
+              visitor.ask(
+                  MetaMethods.STAT, StatRequest.newBuilder().setOnlyLooking(true).setPath(text(uri, "path")).build()));
       case "/api/folder" ->
           Response.json(
-              observer.ask(
+              visitor.ask(
                   WatchMethods.FOLDER,
                   FolderRequest.newBuilder()
                       .setPath(text(uri, "path"))

@@ -104,4 +104,6 @@ final class Observer {
         ? member.setStatus(census.members().get(name))
         : member;
   }
+
+void close() { meta.rpc().close(); }
 }

@@ -1,5 +1,7 @@
 package roost.web;
 
+import java.util.concurrent.ConcurrentHashMap;
+import roost.wire.access.Credential;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -50,6 +52,8 @@ public final class WebServer implements AutoCloseable {
   private final HttpServer server;
   private final Rpc rpc;
   private final Api api;
+private final SortedMap<String, String> members;
+private final Map<String, Observer> visitors = new ConcurrentHashMap<>();
 
   /** Not virtual threads, whose carriers also serve the workers' sessions. */
   private final ExecutorService threads =
@@ -64,6 +68,7 @@ public final class WebServer implements AutoCloseable {
   public WebServer(String listen, SortedMap<String, String> members, Security security, Path folder)
       throws IOException {
     this.security = security;
+this.members = members;
     server = bind(Addresses.resolve(listen));
     rpc = new Rpc(security);
     api = new Api(new Observer(members, rpc, security.tls().on()), folder);
@@ -102,11 +107,10 @@ public final class WebServer implements AutoCloseable {
     if (asset.matches()) {
       return asset(asset.group(1), asset.group(2));
     }
-    Optional<Tokens.Scope> scope =
-        Optional.ofNullable(exchange.getRequestHeaders().getFirst("Authorization"))
+    String token = Optional.ofNullable(exchange.getRequestHeaders().getFirst("Authorization"))
             .filter(header -> header.regionMatches(true, 0, BEARER, 0, BEARER.length()))
-            .flatMap(
-                header -> Tokens.check(header.substring(BEARER.length()), security, Instant.now()));
+            .map(header -> header.substring(BEARER.length())).orElse("");
+Optional<Tokens.Scope> scope = Tokens.check(token, security, Instant.now());
     if (scope.isEmpty()) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
       return Response.text(
@@ -117,17 +121,20 @@ public final class WebServer implements AutoCloseable {
       return Response.text(
           403, "This token is for metrics only. 'roost token' prints one for the page.");
     }
-    return answer(exchange);
-  }
+    return answer(exchange, Tokens.signer(token, security)); }
 
-  private Response answer(HttpExchange exchange) {
-    try {
-      return api.get(exchange.getRequestURI());
+/** It calls the cluster with her own credential, so the nodes check her rights as for any client. */
+private Observer observerFor(Credential visitor) {
+return visitors.computeIfAbsent(visitor.identity(), _ -> new Observer(members, new Rpc(visitor, security.tls()), security.tls().on()));
+}
+
+private Response answer(HttpExchange exchange, Credential visitor) { try { return api.get(exchange.getRequestURI(), observerFor(visitor));
     } catch (RoostException e) {
       int status =
           switch (e.code()) {
             case INVALID -> 400;
-            case NOT_FOUND -> 404;
+            case DENIED -> 403;
+case NOT_FOUND -> 404;
             default -> 503;
           };
       return Response.text(status, String.valueOf(e.getMessage()));
@@ -151,5 +158,6 @@ public final class WebServer implements AutoCloseable {
     server.stop(0);
     threads.shutdown();
     rpc.close();
+visitors.values().forEach(Observer::close);
   }
 }

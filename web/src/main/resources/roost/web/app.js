@@ -45,7 +45,7 @@ async function refreshView() {
   if (address !== location.hash || !signedIn()) return;
   const failure = outcome instanceof ApiError ? outcome : undefined;
   // A passing failure leaves the last answer up, under a notice.
-  const keep = failure && shown === address && ![400, 404].includes(failure.status);
+  const keep = failure && shown === address && ![400, 403, 404].includes(failure.status);
   troubles.view = keep ? failure : undefined;
   if (shown !== address) main.replaceChildren();
   if (!keep) update(main, outcome instanceof ApiError ? failureView(outcome) : outcome);
@@ -56,6 +56,7 @@ async function refreshView() {
 
 async function refreshOverview() {
   const outcome = await get("overview").catch(asApiError);
+  if (outcome instanceof ApiError && outcome.status === 403) leave(outcome.message);
   if (!signedIn()) return;
   troubles.overview = outcome instanceof ApiError ? outcome : undefined;
   if (!(outcome instanceof ApiError)) overview = outcome;
@@ -66,7 +67,7 @@ async function refreshOverview() {
 /** A refused token signs the user out. @param {unknown} error */
 function asApiError(error) {
   if (!(error instanceof ApiError)) throw error;
-  if (signedIn() && [401, 403].includes(error.status)) leave(error.message);
+  if (signedIn() && error.status === 401) leave(error.message);
   return error;
 }
 

@@ -1,5 +1,7 @@
 package roost.wire;
 
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.ReadTicket;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -85,7 +87,14 @@ public final class FileRuns {
         .build();
   }
 
-  /** Replaces each run by a split for each of its files. */
+  /** Where the last file's frames end in the block. */
+public static long storedEnd(FileRun run) throws IOException {
+long end = run.getOffset();
+for (Cursor file = new Cursor(run); file.next(); ) { end += Frames.storedLength(file.length()); }
+return end;
+}
+
+/** Replaces each run by a split for each of its files. */
   public static List<InputSplit> expand(List<InputSplit> packed) throws IOException {
     List<InputSplit> splits = new ArrayList<>();
     for (InputSplit split : packed) {
@@ -105,6 +114,7 @@ public final class FileRuns {
   /** Steps through a run, and makes no message of a file unless it is asked for. */
   public static final class Cursor {
     private final CodedInputStream in;
+private final @Nullable ReadTicket ticket;
     private final long block;
     private long offset;
     private long length;
@@ -112,6 +122,7 @@ public final class FileRuns {
 
     public Cursor(FileRun run) {
       in = run.getFiles().newCodedInput();
+ticket = run.hasTicket() ? run.getTicket() : null;
       block = run.getBlock();
       offset = run.getOffset();
     }
@@ -143,7 +154,8 @@ public final class FileRuns {
     }
 
     public NamedFile file() {
-      return FileRuns.file(path, block, offset, length);
+      NamedFile file = FileRuns.file(path, block, offset, length);
+return ticket == null ? file : file.toBuilder().setData(file.getData().toBuilder().addTickets(ticket)).build();
     }
   }
 }

@@ -22,7 +22,10 @@ public final class JobTrust {
     return job.getSpec().getJar().isEmpty() && ROOSTS_OWN.containsKey(job.getSpec().getJobClass());
   }
 
-  /**
+  /** An import copies any local file that it can open, so it must not see the worker's. */
+public static boolean readsBlockFiles(JobRecord job) { return runsOnlyRoostsCode(job) && !job.getSpec().getJobClass().equals(IMPORT); }
+
+/**
    * The name under which a job's map output is kept. The submitter can claim any form and shape, so
    * the name starts with who vouches for the output, and with the shape that it is laid out for.
    */

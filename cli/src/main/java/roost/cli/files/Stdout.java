@@ -18,12 +18,12 @@ import roost.cli.WatchedOutput;
  * The process's standard output. Unlike System.out it reports a full disk, and it stops a command,
  * quietly, when the reader of its pipe has left.
  */
-final class Stdout implements WritableByteChannel {
+public final class Stdout implements WritableByteChannel {
   private static final int FLUSH_CHARS = 32 << 10;
   private static final long SHORTEST_PAUSE_NANOS = 10_000;
   private static final long LONGEST_PAUSE_NANOS = 10_000_000;
 
-  interface Body<T> {
+  public interface Body<T> {
     void writeTo(T out) throws IOException;
   }
 
@@ -32,7 +32,7 @@ final class Stdout implements WritableByteChannel {
   }
 
   /** Lines in which no control character reaches a terminal raw. */
-  static final class Lines {
+  public static final class Lines {
     private final WritableByteChannel out;
     private final StringWriter line = new StringWriter();
     private final StringBuilder pending = new StringBuilder();
@@ -42,17 +42,17 @@ final class Stdout implements WritableByteChannel {
       this.out = out;
     }
 
-    void text(String text) {
+    public void text(String text) {
       json = false;
       line.write(text);
     }
 
-    JsonWriter jsonLine() {
+    public JsonWriter jsonLine() {
       json = true;
       return new JsonWriter(line);
     }
 
-    void endLine() throws IOException {
+    public void endLine() throws IOException {
       String text = line.toString();
       line.getBuffer().setLength(0);
       for (int i = 0; i < text.length(); i++) {
@@ -92,7 +92,7 @@ final class Stdout implements WritableByteChannel {
     return 0;
   }
 
-  static int lines(Body<Lines> body) throws IOException {
+  public static int lines(Body<Lines> body) throws IOException {
     return bytes(
         out -> {
           Lines lines = new Lines(out);

@@ -57,20 +57,29 @@ public record Namespace(MetaClient meta) {
     return entry.getTotals();
   }
 
-  public StatReply stat(String path) throws IOException {
+  /** For a caller who won't read the file. */
+public StatReply look(String path) throws IOException {
+return meta.call(MetaMethods.STAT, StatRequest.newBuilder().setPath(path).setOnlyLooking(true).build());
+}
+
+/** A file's data can be read, so the audit trail counts this as a read. */
+public StatReply stat(String path) throws IOException {
     return meta.call(MetaMethods.STAT, StatRequest.newBuilder().setPath(path).build());
   }
 
   public StatReply statFile(String path) throws IOException {
-    StatReply reply = stat(path);
-    if (reply.getEntry().getFolder()) {
+    return requireFile(stat(path), path);
+}
+
+private static StatReply requireFile(StatReply reply, String path) throws RoostException {
+if (reply.getEntry().getFolder()) {
       throw new RoostException(ErrorCode.INVALID, path + " is a folder. Name a file in it.");
     }
     return reply;
   }
 
   public List<FileLocation> locate(String path) throws IOException {
-    StatReply file = statFile(path);
+    StatReply file = requireFile(look(path), path);
     return locate(file.getEntry().getData(), holdersByGroup(file.getLocationsList()));
   }
 
@@ -93,9 +102,12 @@ public record Namespace(MetaClient meta) {
     return holders;
   }
 
-  public @Nullable Entry find(String path) throws IOException {
-    try {
-      return stat(path).getEntry();
+  public boolean exists(String path) throws IOException { return find(path, true) != null; }
+
+/** As {@link #stat}, but null if nothing is there. */
+public @Nullable Entry find(String path) throws IOException { return find(path, false); }
+
+private @Nullable Entry find(String path, boolean onlyLooking) throws IOException { try { return (onlyLooking ? look(path) : stat(path)).getEntry();
     } catch (RoostException e) {
       if (e.code() == ErrorCode.NOT_FOUND) {
         return null;
@@ -165,4 +177,9 @@ public record Namespace(MetaClient meta) {
     return new EntryStream(
         meta, request.setRecursive(recursive).setWithExtents(withExtents).build());
   }
+
+public EntryStream listToRead(String path, boolean recursive) throws IOException {
+ListRequest.Builder request = ListRequest.newBuilder().setPath(path).setRecursive(recursive);
+return new EntryStream(meta, request.setWithExtents(true).setToRead(true).build());
+}
 }

@@ -1,5 +1,9 @@
 package roost.client.read;
 
+import java.util.LinkedHashSet;
+import roost.wire.proto.ReadTicket;
+import java.util.Set;
+import roost.folders.WorkerFolder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -41,9 +45,7 @@ public final class BlockReader {
     holders = new HolderReader(meta.rpc(), local == null ? RackBudget.UNLIMITED : local.throttle());
   }
 
-  boolean isOnWorker() {
-    return local != null;
-  }
+  
 
   SweepSize sweepSize() {
     return sweepSize;
@@ -51,7 +53,8 @@ public final class BlockReader {
 
   /** How many disks of its own this reader has. */
   int disks() {
-    return local == null ? 0 : local.folder().disks().size();
+    WorkerFolder folder = local == null ? null : local.folder();
+return folder == null ? 0 : folder.disks().size();
   }
 
   GroupLocation locate(int group) throws IOException {
@@ -92,7 +95,8 @@ public final class BlockReader {
       } else {
         request.setExtent(extent);
       }
-      ReadRequest range = request.setOffset(run.start()).setStoredLength(run.length()).build();
+      request.clearTickets().addAllTickets(tickets(pages, run));
+ReadRequest range = request.setOffset(run.start()).setStoredLength(run.length()).build();
       holders.read(
           range,
           sources(range, location, own),
@@ -106,7 +110,17 @@ public final class BlockReader {
     }
   }
 
-  private List<Source> sources(
+  private static Set<ReadTicket> tickets(List<Page> pages, Page.Run run) {
+Set<ReadTicket> needed = new LinkedHashSet<>();
+for (Page page : pages) {
+if (page.start < run.end() && run.start() < page.end()) {
+page.tickets.stream().filter(ticket -> ticket.getStart() < run.end() && run.start() < ticket.getEnd()).forEach(needed::add);
+}
+}
+return needed;
+}
+
+private List<Source> sources(
       ReadRequest range, GroupLocation location, @Nullable WorkerInfo own) {
     List<Source> sources = new ArrayList<>(holders.nearestFirst(range, location));
     if (own != null && (local != null || !holders.doubts(own))) {

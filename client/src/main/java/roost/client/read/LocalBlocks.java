@@ -27,15 +27,18 @@ import roost.wire.rpc.Rpc;
 /**
  * Reads this worker's block files directly. Each sweep opens its own channel, so an interrupt
  * closes nobody else's, and a file that repair has replaced is never read again.
+ *
+ * @param folder null for a runner that is kept from the block files, and reads through its worker
+
  */
-public record LocalBlocks(Rpc rpc, WorkerInfo worker, WorkerFolder folder, Throttle throttle) {
+public record LocalBlocks(Rpc rpc, WorkerInfo worker, @Nullable WorkerFolder folder, Throttle throttle) {
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
 
   /** Returns false if another copy is needed, because this worker has none or a bad one. */
   boolean load(
       List<Page> pages, GroupLocation location, ReadMeter meter, @Nullable SweepSize sweeps)
       throws IOException {
-    if (!holds(location)) {
+    if (folder == null || !holds(location)) {
       return false;
     }
     long block = pages.get(0).block;

@@ -1,5 +1,9 @@
 package roost.client.read;
 
+import roost.wire.proto.FileData;
+import java.util.LinkedHashSet;
+import roost.wire.proto.ReadTicket;
+import java.util.Set;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +26,10 @@ final class Page {
   final long start;
   final List<Run> runs = new ArrayList<>(1);
 
-  /** Holds the block's byte {@link #start} at index 0. */
+  /** Those of the files in it. */
+final Set<ReadTicket> tickets = new LinkedHashSet<>();
+
+/** Holds the block's byte {@link #start} at index 0. */
   ByteBuffer buffer = UNLOADED;
 
   Page(long block, long start, long end) {
@@ -37,7 +44,9 @@ final class Page {
     runs.add(touches ? new Run(runs.remove(runs.size() - 1).start(), run.end()) : run);
   }
 
-  long end() {
+  void addTicket(FileData file, int extent) { if (extent < file.getTicketsCount()) { tickets.add(file.getTickets(extent)); } }
+
+long end() {
     return runs.get(runs.size() - 1).end();
   }
 

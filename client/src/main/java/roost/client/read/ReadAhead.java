@@ -105,14 +105,14 @@ final class ReadAhead implements RangeScan {
    * fast disk, so a long read of one file gets several.
    */
   private int sweepsAtOnce() {
-    if (scope.isOnWorker()) {
+    if (scope.hasDisks()) {
       return scope.sweepsForDisks();
     }
     return isStreaming() ? STREAMING_SWEEPS : 1;
   }
 
   private boolean isStreaming() {
-    return !scope.isOnWorker() && ranges.size() == 1 && cursor >= PAGES_OF_A_LONG_READ;
+    return !scope.hasDisks() && ranges.size() == 1 && cursor >= PAGES_OF_A_LONG_READ;
   }
 
   private void order(int mostPages, Executor loader) {

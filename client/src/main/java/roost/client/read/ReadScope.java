@@ -70,8 +70,8 @@ public final class ReadScope {
     return meter;
   }
 
-  boolean isOnWorker() {
-    return blocks.isOnWorker();
+  boolean hasDisks() {
+    return blocks.disks() > 0;
   }
 
   boolean shared() {

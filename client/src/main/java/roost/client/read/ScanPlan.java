@@ -33,7 +33,8 @@ final class ScanPlan {
   private int add(FileRange range) {
     int first = -1;
     long extentStart = 0;
-    for (Extent extent : range.data().getExtentsList()) {
+    for (int index = 0; index < range.data().getExtentsCount(); index++) {
+Extent extent = range.data().getExtents(index);
       long from = Math.max(range.start() - extentStart, 0);
       long to = Math.min(range.end() - extentStart, extent.getLength());
       if (from < to) {
@@ -41,7 +42,8 @@ final class ScanPlan {
         long lastFrame = Frames.frameOffset(extent, to - 1);
         for (long at = Frames.frameOffset(extent, from); at <= lastFrame; at += Frames.FULL_BYTES) {
           addFrame(extent.getBlock(), at, Math.min(at + Frames.FULL_BYTES, end));
-          first = first < 0 ? pages.size() - 1 : first;
+          pages.get(pages.size() - 1).addTicket(range.data(), index);
+first = first < 0 ? pages.size() - 1 : first;
         }
       }
       extentStart += extent.getLength();

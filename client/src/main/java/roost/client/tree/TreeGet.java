@@ -79,7 +79,7 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
   }
 
   private void checkAndCopy(String path, Path local) throws IOException {
-    try (EntryStream entries = namespace.list(path, true, true)) {
+    try (EntryStream entries = namespace.listToRead(path, true)) {
       Entry first = entries.next();
       if (first != null && first.getPath().equals(path)) {
         checkFree(local, false);

@@ -1,5 +1,7 @@
 package roost.client.write;
 
+import roost.wire.proto.ReadTicket;
+import roost.wire.proto.WriteReceipt;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -48,7 +50,10 @@ final class Holdings {
   /** By block and offset. */
   private final Map<Long, NavigableMap<Long, Piece>> unmoved = new HashMap<>();
 
-  private final List<Move> moves = new ArrayList<>();
+  /** By block and start. A later receipt covers an earlier one with the same start. */
+private final Map<Long, NavigableMap<Long, WriteReceipt>> receipts = new HashMap<>();
+
+private final List<Move> moves = new ArrayList<>();
   private final List<Litter> litter = new ArrayList<>();
 
   /**
@@ -70,7 +75,18 @@ final class Holdings {
     return piece;
   }
 
-  /** The blocks that have bytes of which there is no newer copy. */
+  synchronized void keep(WriteReceipt receipt) {
+receipts.computeIfAbsent(receipt.getBlock(), unused -> new TreeMap<>()).put(receipt.getStart(), receipt);
+}
+
+/** What lets the writer read a piece back. Neighbours get equal tickets. */
+synchronized ReadTicket ticket(Extent piece) {
+NavigableMap<Long, WriteReceipt> ofBlock = Objects.requireNonNull(receipts.get(piece.getBlock()));
+NavigableMap<Long, WriteReceipt> covering = ofBlock.subMap(ofBlock.floorKey(piece.getOffset()), true, Frames.storedEnd(piece), false);
+return ReadTicket.newBuilder().setBlock(piece.getBlock()).setStart(covering.firstKey()).setEnd(covering.lastEntry().getValue().getEnd()).addAllReceipts(covering.values()).build();
+}
+
+/** The blocks that have bytes of which there is no newer copy. */
   synchronized Set<Long> blocks() {
     return Set.copyOf(unmoved.keySet());
   }

@@ -46,7 +46,7 @@ final class Mover {
   }
 
   private void copy(List<Extent> pieces, Lane lane) throws IOException {
-    List<FileRange> ranges = pieces.stream().map(Mover::alone).toList();
+    List<FileRange> ranges = pieces.stream().map(this::alone).toList();
     List<Draft> copies = new ArrayList<>();
     try (RangeScan scan = new ReadScope(reader, List.of(), new ReadMeter()).scan(ranges)) {
       for (int i = 0; i < ranges.size(); i++) {
@@ -71,8 +71,8 @@ final class Mover {
     }
   }
 
-  private static FileRange alone(Extent piece) {
+  private FileRange alone(Extent piece) {
     return FileRange.whole(
-        FileData.newBuilder().setSize(piece.getLength()).addExtents(piece).build());
+        FileData.newBuilder().setSize(piece.getLength()).addExtents(piece).addTickets(batch.holdings.ticket(piece)).build());
   }
 }

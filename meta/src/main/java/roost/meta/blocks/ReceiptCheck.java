@@ -67,9 +67,9 @@ public final class ReceiptCheck {
         }
       }
       bare.add(
-          data.getReceiptsCount() == 0
+          data.getReceiptsCount() + data.getTicketsCount() == 0
               ? file
-              : file.toBuilder().setData(data.toBuilder().clearReceipts()).build());
+              : file.toBuilder().setData(data.toBuilder().clearReceipts().clearTickets()).build());
     }
     return bare;
   }

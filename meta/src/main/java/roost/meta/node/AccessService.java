@@ -1,5 +1,19 @@
 package roost.meta.node;
 
+import roost.wire.proto.AuditEntry;
+import roost.wire.proto.AuditPage;
+import roost.wire.proto.AuditRequest;
+import roost.meta.audit.AuditTrail;
+import roost.meta.namespace.Clearance;
+import roost.wire.proto.Command;
+import roost.wire.access.Credential;
+import roost.meta.audit.Deeds;
+import roost.wire.proto.Empty;
+import roost.meta.audit.ReadRecorder;
+import roost.wire.proto.ReadRight;
+import roost.wire.proto.Reply;
+import roost.wire.proto.RightHeld;
+import roost.wire.access.Tickets;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.access.Members;
@@ -29,22 +43,43 @@ import roost.wire.proto.TimelineRequest;
 import roost.wire.rpc.RpcServer;
 
 /** Tells of rights, and keeps what jobs read, write and log from other analysts. */
-record AccessService(ReplicatedLog log) {
+record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder) {
   void serveOn(RpcServer server) {
     server.handleWithCaller(AccessMethods.RIGHTS, this::rights);
     server.handle(AccessMethods.PEOPLE, _ -> people());
-    server.screen(SchedulerMethods.LIST_JOBS, (_, jobs, caller) -> screen(jobs, caller));
+    server.handle(AccessMethods.CHECK_RIGHT, this::check);
+server.handleWithCaller(AccessMethods.AUDIT, this::audit);
+server.screen(SchedulerMethods.FIND_INPUT_FILE, (_, found, caller) -> caller.needsTickets() ? new Tickets(secret, caller.identity()).forFilesIn(found) : found);
+server.screen(SchedulerMethods.LIST_JOBS, (_, jobs, caller) -> screen(jobs, caller));
     server.screen(SchedulerMethods.JOB_REPORTS, (_, jobs, caller) -> screen(jobs, caller));
     server.screen(SchedulerMethods.JOB_STATUS, (_, job, caller) -> requireVisible(job, caller));
 
     server.screen(WatchMethods.TIMELINE, this::screenTimeline);
     server.screen(
         MetaMethods.MUTATE,
-        (_, reply, caller) ->
-            reply.hasJob()
-                ? reply.toBuilder().setJob(screen(reply.getJob(), caller)).build()
-                : reply);
-  }
+        this::screenReply); }
+
+private Reply screenReply(Command command, Reply reply, Caller caller) throws RoostException {
+if (caller.role() == Role.TASK && !reply.hasFailure()) {
+for (AuditEntry.Builder deed : Deeds.describe(command)) { recorder.note(caller, deed); }
+}
+return reply.hasJob() ? reply.toBuilder().setJob(screen(reply.getJob(), caller)).build() : reply;
+}
+
+private Empty check(RightHeld question) throws RoostException {
+try (View.Snapshot snapshot = log.readLatest()) {
+ReadRight right = question.getRight();
+Clearance now = Rights.of(snapshot, question.getOwner()).ofFolder(right.getFolder(), "");
+if (!now.read() && !(right.getOwn() && now.mayAdd())) {
+throw new RoostException(ErrorCode.DENIED, question.getOwner() + " may no longer read this file. Ask the owner of its folder");
+}
+return Empty.getDefaultInstance();
+}
+}
+
+private AuditPage audit(AuditRequest request, Caller caller) throws RoostException {
+try (View.Snapshot snapshot = log.readLatest()) { return AuditTrail.page(snapshot, request, caller.owner()); }
+}
 
   private PathRights rights(RightsRequest request, Caller caller) throws RoostException {
     FilePath path = FilePath.parse(request.getPath());

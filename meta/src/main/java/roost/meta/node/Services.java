@@ -1,5 +1,8 @@
 package roost.meta.node;
 
+import java.util.List;
+import roost.wire.MetaClient;
+import roost.meta.audit.ReadRecorder;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.OptionalLong;
@@ -18,6 +21,7 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
   private final Leadership leadership;
   private final SchedulerHost scheduler;
   private final MetaState state;
+private final ReadRecorder recorder;
   private OptionalLong leadingTerm = OptionalLong.empty();
 
   public Services(MetaConfig config, ReplicatedLog log, MetaState state, RpcServer server, Rpc rpc)
@@ -34,10 +38,12 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
             rpc);
     new LeaderService(leadership, proposer, state, config.deleteDelay()).serveOn(server);
     new StatusService(leadership, log, state).serveOn(server);
-    new ReadService(log, leadership::withHints).serveOn(server);
+    recorder = new ReadRecorder(new MetaClient(rpc, List.copyOf(config.addressesByName().values())));
+recorder.start();
+new ReadService(log, leadership::withHints, config.security().credential(), recorder).serveOn(server);
     new UploadService(log).serveOn(server);
     config.security().followWithdrawals(() -> state.revocations().getWithdrawnList());
-    new AccessService(log).serveOn(server);
+    new AccessService(log, config.security().credential(), recorder).serveOn(server);
     new StandingService(log, config.security()).serveOn(server);
     new UpgradeService(leadership, proposer, config.addressesByName(), rpc).serveOn(server);
     scheduler =
@@ -74,5 +80,6 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
   public void close() {
     follow();
     scheduler.close();
+recorder.close();
   }
 }

@@ -39,7 +39,9 @@ public enum Table {
   SHARES('r'),
   /** A group's name, a zero byte and an analyst's name, to nothing. */
   MEMBERS('g'),
-  /** The one Revocations. */
+  /** Log index to AuditEntries. The letter alone leads to the AuditEnds. */
+AUDIT('a'),
+/** The one Revocations. */
   REVOCATIONS('w'),
   /** Name to WorkerRecord. */
   WORKERS('W'),

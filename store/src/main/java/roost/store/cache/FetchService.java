@@ -1,5 +1,6 @@
 package roost.store.cache;
 
+import roost.store.read.ReadGuard;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -62,8 +63,7 @@ public final class FetchService {
                     MetaMethods.MANIFEST, ManifestRequest.newBuilder().setGroup(group).build()));
   }
 
-  public void serveOn(RpcServer server) {
-    server.stream(StoreMethods.FETCH, this::fetch);
+  public void serveOn(RpcServer server, ReadGuard guard) { guard.serve(server, StoreMethods.FETCH, this::fetch);
     server.stream(StoreMethods.READ_CACHED, this::readCached);
     server.handle(
         StoreMethods.WARM_CACHE,
@@ -209,7 +209,7 @@ public final class FetchService {
   /** The request as this worker passes it on, for a range of its own choice. */
   private ReadRequest part(ReadRequest request, long start, long end) {
     return request.toBuilder()
-        .setOffset(start)
+        .clearTickets().setOffset(start)
         .setStoredLength(end - start)
         .setRack(localWorker.self().getRack())
         .setMachine(localWorker.self().getMachine())

@@ -12,4 +12,7 @@ public record Caller(Role role, String identity) {
   public Optional<TaskIdentity> task() {
     return TaskIdentity.parse(identity);
   }
+
+/** Whether a worker serves it only the bytes for which it has {@link Tickets}. */
+public boolean needsTickets() { return !role.covers(Role.ADMIN) && !task().map(TaskIdentity::trusted).orElse(false); }
 }

@@ -1,5 +1,8 @@
 package roost.wire.methods;
 
+import roost.wire.proto.AuditPage;
+import roost.wire.proto.AuditRequest;
+import roost.wire.proto.RightHeld;
 import roost.wire.access.Role;
 import roost.wire.proto.Empty;
 import roost.wire.proto.PathRights;
@@ -15,5 +18,10 @@ public final class AccessMethods {
   public static final Method<Empty, People> PEOPLE =
       new Method<>(141, Role.ANALYST, Empty::parser, People::parser);
 
-  private AccessMethods() {}
+  /** Fails with DENIED unless it holds. */
+public static final Method<RightHeld, Empty> CHECK_RIGHT = new Method<>(142, Role.NODE, RightHeld::parser, Empty::parser);
+
+public static final Method<AuditRequest, AuditPage> AUDIT = new Method<>(143, Role.ANALYST, AuditRequest::parser, AuditPage::parser);
+
+private AccessMethods() {}
 }

@@ -1,5 +1,9 @@
 package roost.worker.agent;
 
+import roost.wire.access.Credential;
+import roost.wire.proto.Launch;
+import roost.wire.access.Tickets;
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import roost.wire.JobTrust;
 import roost.wire.MetaClient;
@@ -22,13 +26,22 @@ public record JobAccess(Security security, MetaClient meta) {
     JobRecord record = job.description().getJob();
     RunnerJob description =
         job.description().toBuilder()
-            .setSecret(security.taskCredential(record.getId(), record.getOwner()).secretText())
+            .setSecret(credential(record).secretText())
             .addAllMetaAddresses(meta.members())
             .build();
     return new RunnableJob(
         description,
-        JobTrust.runsOnlyRoostsCode(record) ? job.code() : record.getOwner() + " " + job.code());
-  }
+        JobTrust.readsBlockFiles(record) ? job.code()
+ : JobTrust.runsOnlyRoostsCode(record) ? RunnableJob.IMPORTS : RunnableJob.codeOf(record.getOwner(), job.code())); }
+
+/** An analyst's code can read only the files that its task was given, and what its owner may open. */
+Launch withTickets(Launch launch, JobRecord job) {
+try {
+return JobTrust.runsOnlyRoostsCode(job) ? launch : new Tickets(security.credential(), credential(job).identity()).forFilesIn(launch);
+} catch (IOException e) { throw new UncheckedIOException("A launch has a malformed run of files", e); }
+}
+
+private Credential credential(JobRecord job) { return security.taskCredential(job.getId(), job.getOwner(), JobTrust.runsOnlyRoostsCode(job)); }
 
   /** Waits through a failover. */
   boolean runs(TaskIdentity task) throws IOException {

@@ -1,5 +1,6 @@
 package roost.worker.agent;
 
+import roost.folders.WorkerFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -144,7 +145,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     if (job == null) {
       long id = setup.getJob().getId();
       String name = id + "-" + ++jobsHosted;
-      job = new HostedJob(setup, Path.of("jobs", name), shuffle.open(id, reporter::send));
+      job = new HostedJob(setup, WorkerFolder.stagedFor(setup.getJob().getOwner()).resolve(name), shuffle.open(id, reporter::send));
       jobs.put(id, job);
     }
     job.setup = setup;
@@ -155,7 +156,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   private void launch(Launch launch) {
     HostedJob job = job(launch.getAttempt().getJob());
     LOG.debug("Launched {}", launch.getAttempt().getPhase());
-    supervisor.launch(launch);
+    supervisor.launch(access.withTickets(launch, job.setup.getJob()));
     if (job.staged == null) {
       prepare(job);
     }

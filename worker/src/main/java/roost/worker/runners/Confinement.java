@@ -25,7 +25,7 @@ import roost.throttle.Handover;
 
 /**
  * Keeps jobs' code from the node's secrets and from the worker, with Linux namespaces that need no
- * privilege. A runner can read the worker's blocks, and write only to its own folders there.
+ * privilege. Of the worker's folders, an analyst's runner sees only its own and her jobs' staged files.
  *
  * @param secrets folders that runners don't see
  * @param installation folders of Roost and its JDK
@@ -110,7 +110,11 @@ public record Confinement(
       rules.put(real(folder), "read-only");
     }
     for (Path disk : worker.disks()) {
-      rules.put(real(disk), "read-only");
+      rules.put(real(disk), code.seesWorker() ? "read-only" : "hidden");
+if (code.analyst() != null) {
+Path staged = WorkerFolder.scratch(disk).resolve(WorkerFolder.stagedFor(code.analyst()));
+if (RunnerFolders.make(staged)) { rules.put(real(staged), "read-only"); }
+}
       if (Files.isDirectory(WorkerFolder.tasks(disk))) {
         rules.put(real(WorkerFolder.tasks(disk)), NEARLY_FULL);
       }
@@ -128,7 +132,7 @@ public record Confinement(
 
   /** Not for Roost's own code, since an import's source may lie in the machine's. */
   public boolean replacesTemporaryFolders(Runner.Code code) {
-    return level == Level.FULL && code == Runner.Code.AN_ANALYSTS;
+    return level == Level.FULL && code.analyst() != null;
   }
 
   private void replaceTemporaryFolders(Map<Path, String> rules, WorkerFolder worker, List<Path> own)

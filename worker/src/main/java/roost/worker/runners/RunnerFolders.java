@@ -40,7 +40,7 @@ final class RunnerFolders {
     return own.resolve("temporary" + temporary.replace('/', '-'));
   }
 
-  private static boolean make(Path folder) {
+  static boolean make(Path folder) {
     File file = folder.toFile();
     return file.mkdirs() || file.isDirectory();
   }

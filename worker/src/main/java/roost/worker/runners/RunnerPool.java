@@ -239,7 +239,7 @@ final class RunnerPool {
 
   private Map.Entry<Runner, Use> start(String code) {
     Runner.Code whose =
-        code.equals(RunnableJob.BUILT_IN) ? Runner.Code.ROOSTS : Runner.Code.AN_ANALYSTS;
+        RunnableJob.whose(code);
     Map.Entry<Runner, Use> started = Map.entry(starter.apply(whose), new Use(code));
     runners.put(started.getKey(), started.getValue());
     return started;

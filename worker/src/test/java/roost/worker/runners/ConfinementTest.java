@@ -20,7 +20,7 @@ class ConfinementTest {
 
     List<String> line =
         new Confinement(Confinement.Level.FULL, List.of(), List.of(), null)
-            .around(List.of("true"), worker, disk, List.of(), Runner.Code.AN_ANALYSTS);
+            .around(List.of("true"), worker, disk, List.of(), new Runner.Code(false, "ann"));
 
     assertThat(line).containsSequence("link=" + disk, link.toString());
   }

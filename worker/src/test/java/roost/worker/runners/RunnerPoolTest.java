@@ -14,7 +14,7 @@ class RunnerPoolTest {
       new RunnerPool(
           code -> {
             runners.add(new FakeRunner(runners.size()));
-            runners.getLast().hasOwnTemporaryFolders = code == Runner.Code.AN_ANALYSTS;
+            runners.getLast().hasOwnTemporaryFolders = code.analyst() != null;
             return runners.getLast();
           });
 

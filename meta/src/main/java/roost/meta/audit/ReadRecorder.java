@@ -1,0 +1,115 @@
+package roost.meta.audit;
+
+import roost.wire.proto.AuditEntries;
+import roost.wire.proto.AuditEntry;
+import java.util.concurrent.BlockingQueue;
+import roost.wire.access.Caller;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import roost.wire.proto.ErrorCode;
+import java.io.IOException;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.wire.MetaClient;
+import java.util.Optional;
+import roost.wire.RoostException;
+import roost.wire.Runs;
+import java.util.Set;
+import roost.wire.access.TaskIdentity;
+import java.util.concurrent.TimeUnit;
+import roost.wire.proto.Command;
+
+/**
+ * Logs the reads that this member has answered, in batches and behind the answers, so that a read
+ * waits for no commit. It goes on through a change of leader. Thread-safe.
+ */
+public final class ReadRecorder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadRecorder.class);
+  private static final Duration BETWEEN_BATCHES = Duration.ofMillis(100);
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final int MOST_WAITING = 20_000;
+  private static final int MOST_BATCH_BYTES = 1 << 20;
+
+  /** The page lists a folder every two seconds, and each of a job's tasks may open one file. */
+  private static final Duration REPEATS_IGNORED_FOR = Duration.ofMinutes(1);
+
+  private final MetaClient meta;
+  private final BlockingQueue<AuditEntry> waiting = new LinkedBlockingQueue<>(MOST_WAITING);
+  private final Set<AuditEntry> recent = ConcurrentHashMap.newKeySet();
+  private final Thread sender = Thread.ofPlatform().daemon().name("audit").unstarted(this::send);
+  private volatile long recentSince = System.nanoTime();
+
+  public ReadRecorder(MetaClient meta) {
+    this.meta = meta;
+  }
+
+  public void start() {
+    sender.start();
+  }
+
+  /** Fails if the log has fallen far behind: nothing is read unrecorded. */
+  public void note(Caller caller, AuditEntry.Builder deed) throws RoostException {
+    Optional<TaskIdentity> task = caller.task();
+    if (task.isPresent() && task.get().trusted()) {
+      return;
+    }
+    deed.setWho(caller.owner()).setJob(task.map(each -> Runs.jobOf(each.job())).orElse(0L));
+    if ((task.isPresent() || deed.getAction().equals("list")) && isRepeat(deed.build())) {
+      return;
+    }
+    try {
+      if (!waiting.offer(deed.setMillis(System.currentTimeMillis()).build(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
+        recent.clear();
+        throw new RoostException(ErrorCode.UNAVAILABLE, "The audit trail has fallen behind. Try again");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new RoostException(ErrorCode.UNAVAILABLE, "The node is stopping", e);
+    }
+  }
+
+  private boolean isRepeat(AuditEntry deed) {
+    if (recent.size() > MOST_WAITING || System.nanoTime() - recentSince > REPEATS_IGNORED_FOR.toNanos()) {
+      recent.clear();
+      recentSince = System.nanoTime();
+    }
+    return !recent.add(deed);
+  }
+
+  private void send() {
+    try {
+      while (true) {
+        AuditEntries.Builder batch = AuditEntries.newBuilder();
+        int bytes = 0;
+        for (AuditEntry next = waiting.take(); next != null; next = bytes < MOST_BATCH_BYTES ? waiting.poll() : null) {
+          batch.addEntries(next);
+          bytes += next.getSerializedSize();
+        }
+        while (!logged(batch.build())) {
+          Thread.sleep(BETWEEN_BATCHES);
+        }
+        if (bytes < MOST_BATCH_BYTES) {
+          Thread.sleep(BETWEEN_BATCHES);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean logged(AuditEntries batch) {
+    try {
+      meta.mutate(Command.newBuilder().setRecordAudit(batch));
+      return true;
+    } catch (IOException e) {
+      LOG.debug("The audit trail waits: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    sender.interrupt();
+  }
+}

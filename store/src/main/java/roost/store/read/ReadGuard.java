@@ -1,0 +1,113 @@
+package roost.store.read;
+
+import roost.wire.methods.AccessMethods;
+import roost.wire.access.Caller;
+import java.util.concurrent.ConcurrentHashMap;
+import roost.wire.access.Credential;
+import java.time.Duration;
+import roost.wire.proto.ErrorCode;
+import roost.wire.Frames;
+import roost.wire.proto.HeartbeatReply;
+import java.io.IOException;
+import java.util.Map;
+import roost.wire.MetaClient;
+import roost.wire.rpc.Method;
+import java.util.NavigableMap;
+import roost.wire.proto.ReadChunk;
+import roost.wire.proto.ReadRequest;
+import roost.wire.proto.ReadRight;
+import roost.wire.proto.ReadTicket;
+import roost.wire.access.Receipts;
+import roost.wire.proto.Revocations;
+import roost.wire.proto.RightHeld;
+import roost.wire.RoostException;
+import roost.wire.rpc.RpcServer;
+import java.util.Set;
+import roost.wire.access.Tickets;
+import java.util.TreeMap;
+import roost.wire.proto.WriteReceipt;
+/**
+ * Lets a caller read only what her tickets cover. A ticket expires when any right is taken away, and
+ * the metadata service is then asked whether hers is left. So no clock takes part, and reads outlast
+ * a change of leader. Thread-safe.
+ */
+public final class ReadGuard {
+  /** A worker that hears no leader for this long may have missed a revocation. */
+  private static final Duration TRUSTED_SILENCE = Duration.ofMinutes(1);
+
+  private static final int MOST_REMEMBERED = 10_000;
+
+  private final Credential secret;
+  private final MetaClient meta;
+  private final Set<RightHeld> confirmed = ConcurrentHashMap.newKeySet();
+  private volatile Revocations revocations = Revocations.getDefaultInstance();
+  private volatile long heardNanos = System.nanoTime() - TRUSTED_SILENCE.toNanos();
+
+  public ReadGuard(MetaClient meta) {
+    this.meta = meta;
+    secret = meta.rpc().credential();
+  }
+
+  public Revocations revocations() {
+    return revocations;
+  }
+
+  public void hear(HeartbeatReply reply) {
+    if (reply.hasRevocations()) {
+      revocations = reply.getRevocations();
+    }
+    heardNanos = System.nanoTime();
+  }
+
+  public void serve(RpcServer server, Method<ReadRequest, ReadChunk> method, RpcServer.StreamHandler<ReadRequest> handler) {
+    server.streamWithCaller(method, caller -> (request, exchange) -> {
+      if (caller.needsTickets()) {
+        requireCovered(request, caller);
+      }
+      handler.handle(request, exchange);
+    });
+  }
+
+  private void requireCovered(ReadRequest request, Caller caller) throws IOException {
+    Tickets tickets = new Tickets(secret, caller.identity());
+    Receipts receipts = new Receipts(secret);
+    NavigableMap<Long, Long> endsByStart = new TreeMap<>();
+    for (ReadTicket ticket : request.getTicketsList()) {
+      for (WriteReceipt receipt : ticket.getReceiptsList()) {
+        if (receipt.getBlock() == request.getBlock() && receipts.isGenuine(receipt)) {
+          endsByStart.merge(receipt.getStart(), receipt.getEnd(), Math::max);
+        }
+      }
+      if (ticket.getBlock() == request.getBlock() && tickets.isGenuine(ticket)) {
+        if (ticket.hasRight()) {
+          requireHeld(ticket.getRight(), caller);
+        }
+        endsByStart.merge(ticket.getStart(), ticket.getEnd(), Math::max);
+      }
+    }
+    long covered = request.getOffset();
+    for (Map.Entry<Long, Long> range : endsByStart.entrySet()) {
+      covered = range.getKey() <= covered ? Math.max(covered, range.getValue()) : covered;
+    }
+    if (covered - request.getOffset() < request.getStoredLength()) {
+      throw new RoostException(ErrorCode.DENIED,
+          "%s has no ticket for byte %d of block %s. Open the file by its path".formatted(caller.owner(), covered, Frames.blockName(request.getBlock())));
+    }
+  }
+
+  private void requireHeld(ReadRight right, Caller caller) throws IOException {
+    boolean informed = System.nanoTime() - heardNanos < TRUSTED_SILENCE.toNanos();
+    long revoked = revocations.getIndex();
+    if (informed && right.getChecked() >= revoked) {
+      return;
+    }
+    RightHeld question = RightHeld.newBuilder().setOwner(caller.owner()).setRight(right.toBuilder().setChecked(revoked)).build();
+    if (!informed || !confirmed.contains(question)) {
+      meta.call(AccessMethods.CHECK_RIGHT, question);
+      if (confirmed.size() >= MOST_REMEMBERED) {
+        confirmed.clear();
+      }
+      confirmed.add(question);
+    }
+  }
+}
