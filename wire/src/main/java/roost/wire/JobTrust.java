@@ -7,7 +7,7 @@ import roost.wire.proto.JobSpec;
 /** Which jobs may share a runner or kept output. An analyst's code shares only with her own. */
 public final class JobTrust {
   private static final String SCAN = "roost.scan.ScanJob";
-  private static final String IMPORT = "roost.runner.imports.ImportJob";
+  public static final String IMPORT = "roost.runner.imports.ImportJob";
 
   /**
    * These run no code of their submitter's, whatever their arguments. Each has the job whose kept

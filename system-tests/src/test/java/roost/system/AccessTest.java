@@ -1,0 +1,270 @@
+package roost.system;
+
+import org.junit.jupiter.api.AfterAll;
+import java.util.ArrayList;
+import roost.wire.proto.AuditEntry;
+import org.junit.jupiter.api.BeforeAll;
+import roost.client.ClientConfig;
+import roost.wire.access.Credential;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.io.IOException;
+import java.time.Instant;
+import roost.client.jobs.JobClient;
+import java.util.List;
+import roost.client.ListedFile;
+import java.util.Map;
+import java.util.Objects;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Random;
+import roost.client.ReadMeter;
+import roost.wire.proto.ReadTicket;
+import roost.client.RoostClient;
+import roost.wire.RoostException;
+import roost.client.RoostInputStream;
+import java.util.Set;
+import roost.wire.proto.StatReply;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import java.net.URI;
+import roost.client.Upload;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static roost.system.TestCluster.await;
+import roost.web.Tokens;
+import roost.web.WebAddresses;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import roost.client.cluster.Namespace;
+import roost.system.TestCluster.Outcome;
+import org.junit.jupiter.api.Order;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpClient;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.MethodOrderer;
+import roost.wire.Frames;
+import java.time.Duration;
+import java.nio.file.Files;
+
+/** Analysts of two institutions on one new cluster. */
+@Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class AccessTest {
+  private static final String SECRET = "ann's genotypes\n";
+  private static final Map<String, RoostClient> CLIENTS = new HashMap<>();
+
+  @TempDir static Path scratch;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(scratch, "--racks=1", "--workers-per-rack=4");
+    ClientConfig node = ClientConfig.load(cluster.dir().resolve("client.conf"));
+    CLIENTS.put("admin", cluster.client());
+    for (String name : List.of("ann", "bob", "eve")) {
+      ClientConfig config = node.with(node.credential().issue(Credential.analyst(name)).orElseThrow());
+      config.save(scratch.resolve(name + ".conf"));
+      CLIENTS.put(name, RoostClient.connect(config, null));
+    }
+    put("ann", "/ann/private/a", SECRET);
+    put("ann", "/ann/shared/b", "shared\n");
+    put("bob", "/bob/in/c", "bob's\n");
+    put("eve", "/eve/in/d", "eve's\n");
+  }
+
+  @AfterAll
+  static void stop() {
+    CLIENTS.values().forEach(RoostClient::close);
+    cluster.close();
+  }
+
+  @Test
+  void aFolderIsPrivateUntilItIsShared() {
+    assertThat(cluster.roost("cat", as("bob"), "/ann/shared/b").exitCode()).isEqualTo(5);
+    cluster.ok("group", "lab", "--add=bob,carl");
+    cluster.ok("share", as("ann"), "/ann/shared", "--read=@lab");
+
+    assertThat(cluster.ok("share", as("bob"), "/ann/shared").out()).containsPattern("owner +ann +/ann\nread +@lab +/ann/shared\n");
+    assertThat(cluster.ok("ls", "-R", as("bob"), "/").out()).contains("/ann/shared/b").doesNotContain("private", "eve");
+    cluster.ok("get", as("bob"), "/ann", scratch.resolve("got"));
+    assertThat(scratch.resolve("got/shared/b")).hasContent("shared");
+    assertThat(scratch.resolve("got/private")).doesNotExist();
+    assertThat(cluster.roost("put", as("bob"), scratch.resolve("got"), "/ann/shared/stray").exitCode()).isEqualTo(5);
+  }
+
+  @Test
+  void aWorkerServesOnlyWhatTheCallersOwnTicketsCover() throws IOException {
+    StatReply anns = new Namespace(client("ann").meta()).stat("/ann/private/a");
+    FileData file = anns.getEntry().getData();
+    ReadTicket ticket = file.getTickets(0);
+    Extent longer = file.getExtents(0).toBuilder().setLength(file.getSize() + 1).build();
+    Map<FileData.Builder, String> refused = Map.of(
+        file.toBuilder(), "bob",
+        file.toBuilder().clearTickets(), "ann",
+        file.toBuilder().setExtents(0, longer), "ann",
+        file.toBuilder().setExtents(0, longer).setTickets(0, ticket.toBuilder().setEnd(ticket.getEnd() + 1)), "ann");
+
+    refused.forEach((data, who) -> assertDenied(
+        () -> client(who).openShared(data.build(), anns.getLocationsList(), new ReadMeter()).read()));
+    assertThat(client("ann").openShared(file, anns.getLocationsList(), new ReadMeter())).hasContent(SECRET);
+  }
+
+  @Test
+  void anOpenFileOutlastsOthersRevocationsButNotItsOwn() throws Exception {
+    put("ann", "/ann/lent/deep/e", "lent\n");
+    client("ann").access().share("/ann/lent", List.of("bob", "eve"), List.of());
+    ListedFile bobs = client("bob").snapshot("/ann/lent", true, _ -> true).getFirst();
+    ListedFile eves = client("eve").snapshot("/ann/lent", true, _ -> true).getFirst();
+    RoostInputStream anns = client("ann").open("/ann/lent/deep/e");
+    assertThat(bobs.open()).hasContent("lent\n");
+
+    client("ann").access().revoke("/ann/lent", List.of("bob"));
+    await(() -> isDenied(() -> bobs.open().read()));
+    assertThat(eves.open()).hasContent("lent\n");
+    assertThat(anns).hasContent("lent\n");
+  }
+
+  @Test
+  void aJobSeesNeitherBlocksNorOthersFilesAndIsOneEntryOfTheTrail() throws Exception {
+    String look = "cat - c; grep -rl genotypes " + cluster.dir() + " || true";
+    String job = cluster.ok("stream", as("bob"), "--input=/bob/in", "--ref=/bob/in/c", "--output=/bob/out", "--reduces=0", "--mapper", look, "--json")
+        .json().get("id").getAsString();
+
+    assertThat(client("bob").open("/bob/out/part-00000")).hasContent("bob's\nbob's\n");
+    assertThat(cluster.roost("job", "logs", as("eve"), job).exitCode()).isEqualTo(5);
+    assertThat(new JobClient(client("eve")).list().toString()).contains("bob").doesNotContain("/bob", "grep");
+    assertThat(trail("admin", "bob", "")).filteredOn(entry -> entry.getJob() == Long.parseLong(job)).hasSize(1);
+    assertThat(cluster.roost("import", as("bob"), cluster.blockFiles().getFirst().getParent(), "/bob/blocks").exitCode()).isNotZero();
+    assertThat(client("bob").exists("/bob/blocks")).isFalse();
+  }
+
+  @Test
+  void thePageShowsAVisitorOnlyWhatIsHers() throws Exception {
+    assertThat(page("ann", "api/folder?path=/ann/private").body()).contains("/ann/private/a");
+    assertThat(page("bob", "api/folder?path=/ann/private").statusCode()).isEqualTo(403);
+    assertThat(page("bob", "api/stat?path=/ann/private/a").statusCode()).isEqualTo(403);
+    assertThat(page("bob", "api/folder?path=/").body()).contains("/bob").doesNotContain("/eve");
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 1)
+  void aWithdrawalEndsConnectionsTokensAndJobs() throws Exception {
+    String job = cluster.ok("stream", as("eve"), "--input=/eve/in", "--output=/eve/out", "--mapper=sleep 600", "--detach").out().strip();
+    ListedFile open = client("eve").snapshot("/eve/in", true, _ -> true).getFirst();
+    cluster.ok("withdraw", "eve");
+
+    assertDenied(() -> client("eve").stat("/eve"));
+    await(() -> isDenied(() -> open.open().read()));
+    assertThat(page("eve", "metrics").statusCode()).isEqualTo(401);
+    assertThat(new JobClient(client("admin")).status(Long.parseLong(job)).getReport().getError()).contains("withdrawn");
+    await(() -> cluster.processes(names("worker")).stream().flatMap(ProcessHandle::descendants)
+        .noneMatch(process -> process.info().commandLine().orElse("").endsWith("sleep 600")));
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 2)
+  void rightsAndTheTrailOutlastAFailoverAndARestore() throws Exception {
+    client("admin").access().withdraw("eve");
+    put("ann", "/ann/lasting/f", "lasts\n");
+    client("ann").access().share("/ann/lasting", List.of("bob"), List.of());
+    assertThat(client("bob").open("/ann/lasting/f")).hasContent("lasts\n");
+    assertDenied(() -> client("bob").open("/ann/private/a"));
+    await(() -> trail("ann", "bob", "/ann/private").stream().anyMatch(AuditEntry::getRefused));
+
+    TestCluster.kill(cluster.processes(cluster.nodes().stream().filter(node -> node.get("leader").getAsBoolean())
+        .map(node -> node.get("name").getAsString()).toList()));
+    assertStillHolds();
+
+    Path backup = scratch.resolve("backup.gz");
+    cluster.ok("meta", "backup", backup);
+    cluster.stopNodes();
+    for (int i = 1; i <= 5; i++) {
+      Files.move(cluster.dir().resolve("meta" + i), scratch.resolve("lost" + i));
+    }
+    cluster.ok("meta", "restore", backup, "--dir", cluster.dir().resolve("meta1"));
+    cluster.startNodes();
+    assertStillHolds();
+    client("ann").access().revoke("/ann/lasting", List.of("bob"));
+    assertDenied(() -> client("bob").open("/ann/lasting/f"));
+  }
+
+  /** The writer reads her synced bytes back from a block that has lost a holder, and has no name for them yet. */
+  @Test
+  @Order(Order.DEFAULT + 1)
+  void anAnalystsWriteOutlastsAHoldersDeath() throws Exception {
+    byte[] bytes = new byte[1 << 20];
+    new Random(1).nextBytes(bytes);
+    try (RoostClient ann = RoostClient.connect(ClientConfig.load(scratch.resolve("ann.conf")), "r1w1"); Upload upload = ann.upload()) {
+      try (OutputStream out = upload.create("big")) {
+        out.write(bytes);
+      }
+      Set<FileData> places = new HashSet<>();
+      upload.commit(files -> {
+        if (places.isEmpty()) {
+          TestCluster.kill(cluster.processes(List.of("r1w1")));
+          cluster.startNodes();
+        }
+        places.add(files.getFirst().getData());
+        return Namespace.create(List.of(files.getFirst().toBuilder().setPath("/ann/big").build()), List.of());
+      });
+      assertThat(places).hasSizeGreaterThan(1);
+    }
+    assertThat(client("ann").open("/ann/big")).hasBinaryContent(bytes);
+  }
+
+  private static void assertStillHolds() throws IOException {
+    assertThat(cluster.ok("audit", "--who=bob", "--path=/ann/lasting/f", "--json").out()).contains("\"action\":\"read\",\"path\":\"/ann/lasting/f\"");
+    assertThat(trail("bob", "ann", "/ann/lasting")).isEmpty();
+    assertThat(client("bob").open("/ann/lasting/f")).hasContent("lasts\n");
+    assertDenied(() -> client("bob").open("/ann/private/a"));
+    assertDenied(() -> client("eve").stat("/eve"));
+  }
+
+  private static List<AuditEntry> trail(String reader, String who, String path) throws IOException {
+    List<AuditEntry> entries = new ArrayList<>();
+    client(reader).access().audit(who, path, entries::add);
+    return entries;
+  }
+
+  private static HttpResponse<String> page(String who, String path) throws Exception {
+    ClientConfig config = ClientConfig.load(scratch.resolve(who + ".conf"));
+    String token = Tokens.issue(config.credential(), Tokens.Scope.PAGE, Instant.now());
+    URI uri = URI.create(WebAddresses.url(config.metaAddresses().getFirst(), false)).resolve("/" + path);
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token).build(), HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private static List<String> names(String role) {
+    return cluster.nodes().stream().filter(node -> node.get("role").getAsString().equals(role)).map(node -> node.get("name").getAsString()).toList();
+  }
+
+  private static boolean isDenied(ThrowingCallable call) {
+    return catchThrowable(call) instanceof RoostException refusal && refusal.code() == ErrorCode.DENIED;
+  }
+
+  private static void assertDenied(ThrowingCallable call) {
+    assertThatThrownBy(call).isInstanceOfSatisfying(RoostException.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.DENIED));
+  }
+
+  private static void put(String who, String path, String text) throws IOException {
+    try (OutputStream out = client(who).create(path)) {
+      out.write(text.getBytes(UTF_8));
+    }
+  }
+
+  private static RoostClient client(String who) {
+    return Objects.requireNonNull(CLIENTS.get(who));
+  }
+
+  private static String as(String analyst) {
+    return "--conf=" + scratch.resolve(analyst + ".conf");
+  }
+}
