@@ -1,8 +1,8 @@
 package roost.cli;
 
-import roost.cli.access.AuditCommand;
 import java.util.ArrayList;
 import java.util.List;
+import roost.cli.access.AuditCommand;
 import roost.cli.access.CredentialCommand;
 import roost.cli.access.GroupCommand;
 import roost.cli.access.InitCommand;
@@ -55,7 +55,9 @@ final class Subcommands {
           "credential",
           "withdraw",
           "group",
-          "share", "audit", "meta",
+          "share",
+          "audit",
+          "meta",
           "worker",
           "status",
           "drain",
@@ -110,7 +112,7 @@ final class Subcommands {
       case "group" -> GroupCommand.class;
       case "share" -> ShareCommand.class;
       case "audit" -> AuditCommand.class;
-case "meta" -> MetaCommand.class;
+      case "meta" -> MetaCommand.class;
       case "worker" -> WorkerCommand.class;
       case "status" -> StatusCommand.class;
       case "token" -> TokenCommand.class;

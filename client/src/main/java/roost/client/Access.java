@@ -1,13 +1,13 @@
 package roost.client;
 
-import roost.wire.proto.AuditEntry;
-import roost.wire.proto.AuditPage;
-import roost.wire.proto.AuditRequest;
 import java.io.IOException;
 import java.util.List;
 import roost.client.cluster.RoostPaths;
 import roost.wire.MetaClient;
 import roost.wire.methods.AccessMethods;
+import roost.wire.proto.AuditEntry;
+import roost.wire.proto.AuditPage;
+import roost.wire.proto.AuditRequest;
 import roost.wire.proto.ChangeGroup;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
@@ -23,9 +23,11 @@ import roost.wire.proto.Withdraw;
  */
 public final class Access {
   /** Receives the audit trail. */
-public interface Visitor { void visit(AuditEntry entry) throws IOException; }
+  public interface Visitor {
+    void visit(AuditEntry entry) throws IOException;
+  }
 
-private final MetaClient meta;
+  private final MetaClient meta;
 
   public Access(MetaClient meta) {
     this.meta = meta;
@@ -82,19 +84,24 @@ private final MetaClient meta;
         Command.newBuilder().setWithdraw(Withdraw.newBuilder().setAnalyst(analyst).setUndo(true)));
   }
 
-/**
- * Lists who did what, oldest first. A read shows within a second. An admin sees all. An analyst sees her own
- * entries, and everybody's for a path that she owns.
- *
- * @param who only this owner's, unless it is empty
- * @param path only what concerned this path or lay below it, unless it is empty
- */
-public void audit(String who, String path, Visitor visitor) throws IOException {
-AuditRequest.Builder request = AuditRequest.newBuilder().setWho(who).setPath(path.isEmpty() ? "" : RoostPaths.normalize(path));
-do {
-AuditPage page = meta.call(AccessMethods.AUDIT, request.build());
-for (AuditEntry entry : page.getEntriesList()) { visitor.visit(entry); }
-request.setFrom(page.getNext());
-} while (request.getFrom() != 0);
-}
+  /**
+   * Lists who did what, oldest first. A read shows within a second. An admin sees all. An analyst
+   * sees her own entries, and everybody's for a path that she owns.
+   *
+   * @param who only this owner's, unless it is empty
+   * @param path only what concerned this path or lay below it, unless it is empty
+   */
+  public void audit(String who, String path, Visitor visitor) throws IOException {
+    AuditRequest.Builder request =
+        AuditRequest.newBuilder()
+            .setWho(who)
+            .setPath(path.isEmpty() ? "" : RoostPaths.normalize(path));
+    do {
+      AuditPage page = meta.call(AccessMethods.AUDIT, request.build());
+      for (AuditEntry entry : page.getEntriesList()) {
+        visitor.visit(entry);
+      }
+      request.setFrom(page.getNext());
+    } while (request.getFrom() != 0);
+  }
 }

@@ -94,7 +94,10 @@ public final class RoostClient implements AutoCloseable {
     return new RoostClient(meta, Workers.near(meta, node), null);
   }
 
-  /** Makes a client for a worker or its runner. Given the worker's folder, it reads the block files there. */
+  /**
+   * Makes a client for a worker or its runner. Given the worker's folder, it reads the block files
+   * there.
+   */
   public static RoostClient onWorker(
       MetaClient meta, WorkerInfo worker, @Nullable WorkerFolder folder, Throttle throttle) {
     LocalBlocks local = new LocalBlocks(meta.rpc(), worker, folder, throttle);

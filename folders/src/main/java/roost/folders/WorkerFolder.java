@@ -55,9 +55,11 @@ public record WorkerFolder(List<Path> disks) {
   }
 
   /** Holds the staged files of one owner's jobs, within a scratch folder. */
-public static Path stagedFor(String owner) { return Path.of("jobs", "of-" + owner); }
+  public static Path stagedFor(String owner) {
+    return Path.of("jobs", "of-" + owner);
+  }
 
-/** All that a runner may write to, on each disk. */
+  /** All that a runner may write to, on each disk. */
   public List<Path> ofRunner(long runner) {
     return disks.stream().map(disk -> tasks(disk).resolve(Long.toString(runner))).toList();
   }

@@ -1,7 +1,5 @@
 package roost.meta;
 
-import roost.meta.audit.AuditTrail;
-import roost.meta.audit.Deeds;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -12,6 +10,8 @@ import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.access.Members;
 import roost.meta.access.Withdrawals;
+import roost.meta.audit.AuditTrail;
+import roost.meta.audit.Deeds;
 import roost.meta.blocks.Blocks;
 import roost.meta.blocks.Drains;
 import roost.meta.blocks.Groups;
@@ -143,13 +143,18 @@ public final class MetaState implements StateMachine {
     lastTerm = term;
     cluster = advance(cluster(store), command, term, index);
     Reply outcome;
-try { Restoration.admit(command, cluster); outcome = execute(command, epoch(term), lastIndex(), store);
+    try {
+      Restoration.admit(command, cluster);
+      outcome = execute(command, epoch(term), lastIndex(), store);
       cluster = Restoration.after(command, cluster);
     } catch (RoostException refusal) {
       store.rollBack();
-      outcome = Reply.newBuilder().setFailure(refusal.failure()).build(); }
-if (command.getFormat() >= Rights.SINCE_FORMAT) { AuditTrail.append(store, lastIndex(), Deeds.of(command, outcome), AuditTrail.MOST_BYTES); }
-reply = outcome.toByteArray();
+      outcome = Reply.newBuilder().setFailure(refusal.failure()).build();
+    }
+    if (command.getFormat() >= Rights.SINCE_FORMAT) {
+      AuditTrail.append(store, lastIndex(), Deeds.of(command, outcome), AuditTrail.MOST_BYTES);
+    }
+    reply = outcome.toByteArray();
     store.put(Table.CLUSTER.key(), cluster.toByteArray());
     if (repeatable) {
       Replies.remember(store, command.getId(), reply, cluster.getLogMillis());
@@ -212,7 +217,7 @@ reply = outcome.toByteArray();
               Registrations.apply(command.getRegisterWorker(), cluster, topology, groups, index));
       case SHARE -> FolderShares.apply(store, actor, command.getShare());
       case RECORD_AUDIT -> {}
-case CHANGE_GROUP -> Members.change(store, command.getChangeGroup());
+      case CHANGE_GROUP -> Members.change(store, command.getChangeGroup());
       case WITHDRAW -> Withdrawals.apply(store, command.getWithdraw());
       case SUBMIT_JOB -> {
         JobRights.requireAllowed(store, actor, command.getSubmitJob().getSpec());

@@ -125,7 +125,11 @@ public final class Restoration {
           "This cluster has resumed already, or was not restored and has lost no changes");
     }
     // What was withdrawn since the backup must be withdrawn again before the cluster goes on.
-    boolean ofRights = command.hasShare() || command.hasChangeGroup() || command.hasWithdraw() || command.hasRecordAudit();
+    boolean ofRights =
+        command.hasShare()
+            || command.hasChangeGroup()
+            || command.hasWithdraw()
+            || command.hasRecordAudit();
     if (cluster.getFrozen()
         && !(command.hasRelocate()
             || command.hasRegisterWorker()

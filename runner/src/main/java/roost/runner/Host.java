@@ -1,6 +1,5 @@
 package roost.runner;
 
-import roost.wire.JobTrust;
 import java.io.IOException;
 import java.nio.file.Path;
 import roost.client.RoostClient;
@@ -8,6 +7,7 @@ import roost.folders.WorkerFolder;
 import roost.runner.attempt.Machine;
 import roost.throttle.Handover;
 import roost.throttle.Throttle;
+import roost.wire.JobTrust;
 import roost.wire.MetaClient;
 import roost.wire.access.Credential;
 import roost.wire.access.Tls;
@@ -42,7 +42,12 @@ record Host(RunnerConfig config, WorkerFolder folder, Throttle throttle) {
 
   Machine machineFor(RunnerJob job) {
     MetaClient meta = new MetaClient(rpc(job.getSecret()), job.getMetaAddressesList());
-    RoostClient client = RoostClient.onWorker(meta, config.getWorker(), JobTrust.readsBlockFiles(job.getJob()) ? folder : null, throttle);
+    RoostClient client =
+        RoostClient.onWorker(
+            meta,
+            config.getWorker(),
+            JobTrust.readsBlockFiles(job.getJob()) ? folder : null,
+            throttle);
     return new Machine(client, meta, address(), folder);
   }
 

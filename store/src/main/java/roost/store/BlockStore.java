@@ -1,6 +1,5 @@
 package roost.store;
 
-import roost.store.read.ReadGuard;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import roost.store.cache.FetchService;
 import roost.store.disk.Disk;
 import roost.store.disk.LocalWorker;
 import roost.store.disk.Space;
+import roost.store.read.ReadGuard;
 import roost.store.read.ReadService;
 import roost.store.reconcile.Reconciler;
 import roost.store.write.WriteService;
@@ -36,7 +36,6 @@ import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.RegisterWorker;
 import roost.wire.proto.Registration;
 import roost.wire.proto.Reply;
-import roost.wire.proto.Revocations;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Nonces;
 import roost.wire.rpc.RpcServer;
@@ -61,7 +60,7 @@ public final class BlockStore implements AutoCloseable {
   private final Reconciler reconciler;
   private final WriteService writes;
   private final ReadGuard guard;
-private final ReadService reads;
+  private final ReadService reads;
   private final FetchService fetches;
   private final ThreadFactory loops =
       Thread.ofVirtual().uncaughtExceptionHandler(this::onDeathOfLoop).factory();
@@ -78,7 +77,7 @@ private final ReadService reads;
   private volatile long scatteredBytes;
   private volatile OptionalLong garbageBytes = OptionalLong.empty();
   private volatile HeartbeatReply lastReply = HeartbeatReply.getDefaultInstance();
-  
+
   private volatile long measuredAt;
   private volatile long capacityBytes;
   private final AwakeClock awake =
@@ -107,7 +106,7 @@ private final ReadService reads;
             loops);
     writes = new WriteService(localWorker, meta, incarnation, ids, reconciler::written);
     guard = new ReadGuard(meta);
-reads = new ReadService(localWorker, reconciler::suspect);
+    reads = new ReadService(localWorker, reconciler::suspect);
     fetches = new FetchService(localWorker, meta, reads, holders);
     heartbeatThread =
         Thread.ofPlatform()
@@ -199,7 +198,8 @@ reads = new ReadService(localWorker, reconciler::suspect);
   private void serveOn(RpcServer server) {
     server.security().followWithdrawals(() -> guard.revocations().getWithdrawnList());
     writes.serveOn(server);
-    reads.serveOn(server, guard); fetches.serveOn(server, guard);
+    reads.serveOn(server, guard);
+    fetches.serveOn(server, guard);
     reconciler.serveOn(server);
     server.handle(StoreMethods.WITNESS, this::witness);
   }

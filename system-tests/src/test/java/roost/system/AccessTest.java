@@ -1,57 +1,55 @@
 package roost.system;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import roost.wire.proto.AuditEntry;
-import org.junit.jupiter.api.BeforeAll;
-import roost.client.ClientConfig;
-import roost.wire.access.Credential;
-import roost.wire.proto.ErrorCode;
-import roost.wire.proto.Extent;
-import roost.wire.proto.FileData;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import java.time.Instant;
-import roost.client.jobs.JobClient;
-import java.util.List;
-import roost.client.ListedFile;
-import java.util.Map;
-import java.util.Objects;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.util.Random;
-import roost.client.ReadMeter;
-import roost.wire.proto.ReadTicket;
-import roost.client.RoostClient;
-import roost.wire.RoostException;
-import roost.client.RoostInputStream;
-import java.util.Set;
-import roost.wire.proto.StatReply;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import java.net.URI;
-import roost.client.Upload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static roost.system.TestCluster.await;
-import roost.web.Tokens;
-import roost.web.WebAddresses;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import roost.client.cluster.Namespace;
-import roost.system.TestCluster.Outcome;
-import org.junit.jupiter.api.Order;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import static roost.system.TestCluster.await;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpClient;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.MethodOrderer;
-import roost.wire.Frames;
-import java.time.Duration;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import roost.client.ClientConfig;
+import roost.client.ListedFile;
+import roost.client.ReadMeter;
+import roost.client.RoostClient;
+import roost.client.RoostInputStream;
+import roost.client.Upload;
+import roost.client.cluster.Namespace;
+import roost.client.jobs.JobClient;
+import roost.web.Tokens;
+import roost.web.WebAddresses;
+import roost.wire.RoostException;
+import roost.wire.access.Credential;
+import roost.wire.proto.AuditEntry;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
+import roost.wire.proto.ReadTicket;
+import roost.wire.proto.StatReply;
 
 /** Analysts of two institutions on one new cluster. */
 @Timeout(300)
@@ -69,7 +67,8 @@ class AccessTest {
     ClientConfig node = ClientConfig.load(cluster.dir().resolve("client.conf"));
     CLIENTS.put("admin", cluster.client());
     for (String name : List.of("ann", "bob", "eve")) {
-      ClientConfig config = node.with(node.credential().issue(Credential.analyst(name)).orElseThrow());
+      ClientConfig config =
+          node.with(node.credential().issue(Credential.analyst(name)).orElseThrow());
       config.save(scratch.resolve(name + ".conf"));
       CLIENTS.put(name, RoostClient.connect(config, null));
     }
@@ -91,12 +90,17 @@ class AccessTest {
     cluster.ok("group", "lab", "--add=bob,carl");
     cluster.ok("share", as("ann"), "/ann/shared", "--read=@lab");
 
-    assertThat(cluster.ok("share", as("bob"), "/ann/shared").out()).containsPattern("owner +ann +/ann\nread +@lab +/ann/shared\n");
-    assertThat(cluster.ok("ls", "-R", as("bob"), "/").out()).contains("/ann/shared/b").doesNotContain("private", "eve");
+    assertThat(cluster.ok("share", as("bob"), "/ann/shared").out())
+        .containsPattern("owner +ann +/ann\nread +@lab +/ann/shared\n");
+    assertThat(cluster.ok("ls", "-R", as("bob"), "/").out())
+        .contains("/ann/shared/b")
+        .doesNotContain("private", "eve");
     cluster.ok("get", as("bob"), "/ann", scratch.resolve("got"));
     assertThat(scratch.resolve("got/shared/b")).hasContent("shared");
     assertThat(scratch.resolve("got/private")).doesNotExist();
-    assertThat(cluster.roost("put", as("bob"), scratch.resolve("got"), "/ann/shared/stray").exitCode()).isEqualTo(5);
+    assertThat(
+            cluster.roost("put", as("bob"), scratch.resolve("got"), "/ann/shared/stray").exitCode())
+        .isEqualTo(5);
   }
 
   @Test
@@ -105,15 +109,25 @@ class AccessTest {
     FileData file = anns.getEntry().getData();
     ReadTicket ticket = file.getTickets(0);
     Extent longer = file.getExtents(0).toBuilder().setLength(file.getSize() + 1).build();
-    Map<FileData.Builder, String> refused = Map.of(
-        file.toBuilder(), "bob",
-        file.toBuilder().clearTickets(), "ann",
-        file.toBuilder().setExtents(0, longer), "ann",
-        file.toBuilder().setExtents(0, longer).setTickets(0, ticket.toBuilder().setEnd(ticket.getEnd() + 1)), "ann");
+    Map<FileData.Builder, String> refused =
+        Map.of(
+            file.toBuilder(), "bob",
+            file.toBuilder().clearTickets(), "ann",
+            file.toBuilder().setExtents(0, longer), "ann",
+            file.toBuilder()
+                    .setExtents(0, longer)
+                    .setTickets(0, ticket.toBuilder().setEnd(ticket.getEnd() + 1)),
+                "ann");
 
-    refused.forEach((data, who) -> assertDenied(
-        () -> client(who).openShared(data.build(), anns.getLocationsList(), new ReadMeter()).read()));
-    assertThat(client("ann").openShared(file, anns.getLocationsList(), new ReadMeter())).hasContent(SECRET);
+    refused.forEach(
+        (data, who) ->
+            assertDenied(
+                () ->
+                    client(who)
+                        .openShared(data.build(), anns.getLocationsList(), new ReadMeter())
+                        .read()));
+    assertThat(client("ann").openShared(file, anns.getLocationsList(), new ReadMeter()))
+        .hasContent(SECRET);
   }
 
   @Test
@@ -134,14 +148,36 @@ class AccessTest {
   @Test
   void aJobSeesNeitherBlocksNorOthersFilesAndIsOneEntryOfTheTrail() throws Exception {
     String look = "cat - c; grep -rl genotypes " + cluster.dir() + " || true";
-    String job = cluster.ok("stream", as("bob"), "--input=/bob/in", "--ref=/bob/in/c", "--output=/bob/out", "--reduces=0", "--mapper", look, "--json")
-        .json().get("id").getAsString();
+    String job =
+        cluster
+            .ok(
+                "stream",
+                as("bob"),
+                "--input=/bob/in",
+                "--ref=/bob/in/c",
+                "--output=/bob/out",
+                "--reduces=0",
+                "--mapper",
+                look,
+                "--json")
+            .json()
+            .get("id")
+            .getAsString();
 
     assertThat(client("bob").open("/bob/out/part-00000")).hasContent("bob's\nbob's\n");
     assertThat(cluster.roost("job", "logs", as("eve"), job).exitCode()).isEqualTo(5);
-    assertThat(new JobClient(client("eve")).list().toString()).contains("bob").doesNotContain("/bob", "grep");
-    assertThat(trail("admin", "bob", "")).filteredOn(entry -> entry.getJob() == Long.parseLong(job)).hasSize(1);
-    assertThat(cluster.roost("import", as("bob"), cluster.blockFiles().getFirst().getParent(), "/bob/blocks").exitCode()).isNotZero();
+    assertThat(new JobClient(client("eve")).list().toString())
+        .contains("bob")
+        .doesNotContain("/bob", "grep");
+    assertThat(trail("admin", "bob", ""))
+        .filteredOn(entry -> entry.getJob() == Long.parseLong(job))
+        .hasSize(1);
+    assertThat(
+            cluster
+                .roost(
+                    "import", as("bob"), cluster.blockFiles().getFirst().getParent(), "/bob/blocks")
+                .exitCode())
+        .isNotZero();
     assertThat(client("bob").exists("/bob/blocks")).isFalse();
   }
 
@@ -156,16 +192,31 @@ class AccessTest {
   @Test
   @Order(Order.DEFAULT + 1)
   void aWithdrawalEndsConnectionsTokensAndJobs() throws Exception {
-    String job = cluster.ok("stream", as("eve"), "--input=/eve/in", "--output=/eve/out", "--mapper=sleep 600", "--detach").out().strip();
+    String job =
+        cluster
+            .ok(
+                "stream",
+                as("eve"),
+                "--input=/eve/in",
+                "--output=/eve/out",
+                "--mapper=sleep 600",
+                "--detach")
+            .out()
+            .strip();
     ListedFile open = client("eve").snapshot("/eve/in", true, _ -> true).getFirst();
     cluster.ok("withdraw", "eve");
 
     assertDenied(() -> client("eve").stat("/eve"));
     await(() -> isDenied(() -> open.open().read()));
     assertThat(page("eve", "metrics").statusCode()).isEqualTo(401);
-    assertThat(new JobClient(client("admin")).status(Long.parseLong(job)).getReport().getError()).contains("withdrawn");
-    await(() -> cluster.processes(names("worker")).stream().flatMap(ProcessHandle::descendants)
-        .noneMatch(process -> process.info().commandLine().orElse("").endsWith("sleep 600")));
+    assertThat(new JobClient(client("admin")).status(Long.parseLong(job)).getReport().getError())
+        .contains("withdrawn");
+    await(
+        () ->
+            cluster.processes(names("worker")).stream()
+                .flatMap(ProcessHandle::descendants)
+                .noneMatch(
+                    process -> process.info().commandLine().orElse("").endsWith("sleep 600")));
   }
 
   @Test
@@ -178,8 +229,12 @@ class AccessTest {
     assertDenied(() -> client("bob").open("/ann/private/a"));
     await(() -> trail("ann", "bob", "/ann/private").stream().anyMatch(AuditEntry::getRefused));
 
-    TestCluster.kill(cluster.processes(cluster.nodes().stream().filter(node -> node.get("leader").getAsBoolean())
-        .map(node -> node.get("name").getAsString()).toList()));
+    TestCluster.kill(
+        cluster.processes(
+            cluster.nodes().stream()
+                .filter(node -> node.get("leader").getAsBoolean())
+                .map(node -> node.get("name").getAsString())
+                .toList()));
     assertStillHolds();
 
     Path backup = scratch.resolve("backup.gz");
@@ -195,32 +250,40 @@ class AccessTest {
     assertDenied(() -> client("bob").open("/ann/lasting/f"));
   }
 
-  /** The writer reads her synced bytes back from a block that has lost a holder, and has no name for them yet. */
+  /**
+   * The writer reads her synced bytes back from a block that has lost a holder, and has no name for
+   * them yet.
+   */
   @Test
   @Order(Order.DEFAULT + 1)
   void anAnalystsWriteOutlastsAHoldersDeath() throws Exception {
     byte[] bytes = new byte[1 << 20];
     new Random(1).nextBytes(bytes);
-    try (RoostClient ann = RoostClient.connect(ClientConfig.load(scratch.resolve("ann.conf")), "r1w1"); Upload upload = ann.upload()) {
+    try (RoostClient ann =
+            RoostClient.connect(ClientConfig.load(scratch.resolve("ann.conf")), "r1w1");
+        Upload upload = ann.upload()) {
       try (OutputStream out = upload.create("big")) {
         out.write(bytes);
       }
       Set<FileData> places = new HashSet<>();
-      upload.commit(files -> {
-        if (places.isEmpty()) {
-          TestCluster.kill(cluster.processes(List.of("r1w1")));
-          cluster.startNodes();
-        }
-        places.add(files.getFirst().getData());
-        return Namespace.create(List.of(files.getFirst().toBuilder().setPath("/ann/big").build()), List.of());
-      });
+      upload.commit(
+          files -> {
+            if (places.isEmpty()) {
+              TestCluster.kill(cluster.processes(List.of("r1w1")));
+              cluster.startNodes();
+            }
+            places.add(files.getFirst().getData());
+            return Namespace.create(
+                List.of(files.getFirst().toBuilder().setPath("/ann/big").build()), List.of());
+          });
       assertThat(places).hasSizeGreaterThan(1);
     }
     assertThat(client("ann").open("/ann/big")).hasBinaryContent(bytes);
   }
 
   private static void assertStillHolds() throws IOException {
-    assertThat(cluster.ok("audit", "--who=bob", "--path=/ann/lasting/f", "--json").out()).contains("\"action\":\"read\",\"path\":\"/ann/lasting/f\"");
+    assertThat(cluster.ok("audit", "--who=bob", "--path=/ann/lasting/f", "--json").out())
+        .contains("\"action\":\"read\",\"path\":\"/ann/lasting/f\"");
     assertThat(trail("bob", "ann", "/ann/lasting")).isEmpty();
     assertThat(client("bob").open("/ann/lasting/f")).hasContent("lasts\n");
     assertDenied(() -> client("bob").open("/ann/private/a"));
@@ -236,22 +299,32 @@ class AccessTest {
   private static HttpResponse<String> page(String who, String path) throws Exception {
     ClientConfig config = ClientConfig.load(scratch.resolve(who + ".conf"));
     String token = Tokens.issue(config.credential(), Tokens.Scope.PAGE, Instant.now());
-    URI uri = URI.create(WebAddresses.url(config.metaAddresses().getFirst(), false)).resolve("/" + path);
+    URI uri =
+        URI.create(WebAddresses.url(config.metaAddresses().getFirst(), false)).resolve("/" + path);
     try (HttpClient http = HttpClient.newHttpClient()) {
-      return http.send(HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token).build(), HttpResponse.BodyHandlers.ofString());
+      return http.send(
+          HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token).build(),
+          HttpResponse.BodyHandlers.ofString());
     }
   }
 
   private static List<String> names(String role) {
-    return cluster.nodes().stream().filter(node -> node.get("role").getAsString().equals(role)).map(node -> node.get("name").getAsString()).toList();
+    return cluster.nodes().stream()
+        .filter(node -> node.get("role").getAsString().equals(role))
+        .map(node -> node.get("name").getAsString())
+        .toList();
   }
 
   private static boolean isDenied(ThrowingCallable call) {
-    return catchThrowable(call) instanceof RoostException refusal && refusal.code() == ErrorCode.DENIED;
+    return catchThrowable(call) instanceof RoostException refusal
+        && refusal.code() == ErrorCode.DENIED;
   }
 
   private static void assertDenied(ThrowingCallable call) {
-    assertThatThrownBy(call).isInstanceOfSatisfying(RoostException.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.DENIED));
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            RoostException.class,
+            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.DENIED));
   }
 
   private static void put(String who, String path, String text) throws IOException {

@@ -257,7 +257,8 @@ class SecurityTest {
           ReadRequest.newBuilder()
               .setBlock(extent.getBlock())
               .setOffset(extent.getOffset())
-              .setStoredLength(Frames.HEADER_BYTES + TEXT.length()).addAllTickets(file.getData().getTicketsList())
+              .setStoredLength(Frames.HEADER_BYTES + TEXT.length())
+              .addAllTickets(file.getData().getTicketsList())
               .build();
       for (String worker : cluster.workers) {
         assertThat(read(rpc, worker, read)).endsWith(TEXT);

@@ -83,7 +83,11 @@ final class Api {
       case "/api/stat" ->
           Response.json(
               visitor.ask(
-                  MetaMethods.STAT, StatRequest.newBuilder().setOnlyLooking(true).setPath(text(uri, "path")).build()));
+                  MetaMethods.STAT,
+                  StatRequest.newBuilder()
+                      .setOnlyLooking(true)
+                      .setPath(text(uri, "path"))
+                      .build()));
       case "/api/folder" ->
           Response.json(
               visitor.ask(

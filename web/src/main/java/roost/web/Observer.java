@@ -105,5 +105,7 @@ final class Observer {
         : member;
   }
 
-void close() { meta.rpc().close(); }
+  void close() {
+    meta.rpc().close();
+  }
 }

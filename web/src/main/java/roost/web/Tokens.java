@@ -57,11 +57,11 @@ public final class Tokens {
   }
 
   /** For a token that is good: the credential with whose rights the page looks at the cluster. */
-static Credential signer(String token, Security security) {
-return security.credential().issue(token.split("\\.", 4)[3]).orElseThrow();
-}
+  static Credential signer(String token, Security security) {
+    return security.credential().issue(token.split("\\.", 4)[3]).orElseThrow();
+  }
 
-private static String sign(Credential signer, Scope scope, long expiry) {
+  private static String sign(Credential signer, Scope scope, long expiry) {
     String claim = scope.name().toLowerCase(Locale.ROOT) + "." + expiry;
     String signature = HexFormat.of().formatHex(signer.sign("web", claim.getBytes(UTF_8)));
     return claim + "." + signature + "." + signer.identity();

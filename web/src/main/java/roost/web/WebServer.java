@@ -1,7 +1,5 @@
 package roost.web;
 
-import java.util.concurrent.ConcurrentHashMap;
-import roost.wire.access.Credential;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -15,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
@@ -23,6 +22,7 @@ import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
+import roost.wire.access.Credential;
 import roost.wire.access.Security;
 import roost.wire.rpc.Addresses;
 import roost.wire.rpc.Rpc;
@@ -52,8 +52,8 @@ public final class WebServer implements AutoCloseable {
   private final HttpServer server;
   private final Rpc rpc;
   private final Api api;
-private final SortedMap<String, String> members;
-private final Map<String, Observer> visitors = new ConcurrentHashMap<>();
+  private final SortedMap<String, String> members;
+  private final Map<String, Observer> visitors = new ConcurrentHashMap<>();
 
   /** Not virtual threads, whose carriers also serve the workers' sessions. */
   private final ExecutorService threads =
@@ -68,7 +68,7 @@ private final Map<String, Observer> visitors = new ConcurrentHashMap<>();
   public WebServer(String listen, SortedMap<String, String> members, Security security, Path folder)
       throws IOException {
     this.security = security;
-this.members = members;
+    this.members = members;
     server = bind(Addresses.resolve(listen));
     rpc = new Rpc(security);
     api = new Api(new Observer(members, rpc, security.tls().on()), folder);
@@ -107,10 +107,12 @@ this.members = members;
     if (asset.matches()) {
       return asset(asset.group(1), asset.group(2));
     }
-    String token = Optional.ofNullable(exchange.getRequestHeaders().getFirst("Authorization"))
+    String token =
+        Optional.ofNullable(exchange.getRequestHeaders().getFirst("Authorization"))
             .filter(header -> header.regionMatches(true, 0, BEARER, 0, BEARER.length()))
-            .map(header -> header.substring(BEARER.length())).orElse("");
-Optional<Tokens.Scope> scope = Tokens.check(token, security, Instant.now());
+            .map(header -> header.substring(BEARER.length()))
+            .orElse("");
+    Optional<Tokens.Scope> scope = Tokens.check(token, security, Instant.now());
     if (scope.isEmpty()) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
       return Response.text(
@@ -121,20 +123,27 @@ Optional<Tokens.Scope> scope = Tokens.check(token, security, Instant.now());
       return Response.text(
           403, "This token is for metrics only. 'roost token' prints one for the page.");
     }
-    return answer(exchange, Tokens.signer(token, security)); }
+    return answer(exchange, Tokens.signer(token, security));
+  }
 
-/** It calls the cluster with her own credential, so the nodes check her rights as for any client. */
-private Observer observerFor(Credential visitor) {
-return visitors.computeIfAbsent(visitor.identity(), _ -> new Observer(members, new Rpc(visitor, security.tls()), security.tls().on()));
-}
+  /**
+   * It calls the cluster with her own credential, so the nodes check her rights as for any client.
+   */
+  private Observer observerFor(Credential visitor) {
+    return visitors.computeIfAbsent(
+        visitor.identity(),
+        _ -> new Observer(members, new Rpc(visitor, security.tls()), security.tls().on()));
+  }
 
-private Response answer(HttpExchange exchange, Credential visitor) { try { return api.get(exchange.getRequestURI(), observerFor(visitor));
+  private Response answer(HttpExchange exchange, Credential visitor) {
+    try {
+      return api.get(exchange.getRequestURI(), observerFor(visitor));
     } catch (RoostException e) {
       int status =
           switch (e.code()) {
             case INVALID -> 400;
             case DENIED -> 403;
-case NOT_FOUND -> 404;
+            case NOT_FOUND -> 404;
             default -> 503;
           };
       return Response.text(status, String.valueOf(e.getMessage()));
@@ -158,6 +167,6 @@ case NOT_FOUND -> 404;
     server.stop(0);
     threads.shutdown();
     rpc.close();
-visitors.values().forEach(Observer::close);
+    visitors.values().forEach(Observer::close);
   }
 }

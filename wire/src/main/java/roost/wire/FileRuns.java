@@ -1,18 +1,18 @@
 package roost.wire;
 
-import org.jspecify.annotations.Nullable;
-import roost.wire.proto.ReadTicket;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
 import roost.wire.proto.FileRun;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.ReadTicket;
 
 /**
  * Packs files that follow each other both in the walk and in a block, as a tree's put leaves them.
@@ -88,13 +88,15 @@ public final class FileRuns {
   }
 
   /** Where the last file's frames end in the block. */
-public static long storedEnd(FileRun run) throws IOException {
-long end = run.getOffset();
-for (Cursor file = new Cursor(run); file.next(); ) { end += Frames.storedLength(file.length()); }
-return end;
-}
+  public static long storedEnd(FileRun run) throws IOException {
+    long end = run.getOffset();
+    for (Cursor file = new Cursor(run); file.next(); ) {
+      end += Frames.storedLength(file.length());
+    }
+    return end;
+  }
 
-/** Replaces each run by a split for each of its files. */
+  /** Replaces each run by a split for each of its files. */
   public static List<InputSplit> expand(List<InputSplit> packed) throws IOException {
     List<InputSplit> splits = new ArrayList<>();
     for (InputSplit split : packed) {
@@ -114,7 +116,7 @@ return end;
   /** Steps through a run, and makes no message of a file unless it is asked for. */
   public static final class Cursor {
     private final CodedInputStream in;
-private final @Nullable ReadTicket ticket;
+    private final @Nullable ReadTicket ticket;
     private final long block;
     private long offset;
     private long length;
@@ -122,7 +124,7 @@ private final @Nullable ReadTicket ticket;
 
     public Cursor(FileRun run) {
       in = run.getFiles().newCodedInput();
-ticket = run.hasTicket() ? run.getTicket() : null;
+      ticket = run.hasTicket() ? run.getTicket() : null;
       block = run.getBlock();
       offset = run.getOffset();
     }
@@ -155,7 +157,9 @@ ticket = run.hasTicket() ? run.getTicket() : null;
 
     public NamedFile file() {
       NamedFile file = FileRuns.file(path, block, offset, length);
-return ticket == null ? file : file.toBuilder().setData(file.getData().toBuilder().addTickets(ticket)).build();
+      return ticket == null
+          ? file
+          : file.toBuilder().setData(file.getData().toBuilder().addTickets(ticket)).build();
     }
   }
 }

@@ -23,9 +23,11 @@ public final class JobTrust {
   }
 
   /** An import copies any local file that it can open, so it must not see the worker's. */
-public static boolean readsBlockFiles(JobRecord job) { return runsOnlyRoostsCode(job) && !job.getSpec().getJobClass().equals(IMPORT); }
+  public static boolean readsBlockFiles(JobRecord job) {
+    return runsOnlyRoostsCode(job) && !job.getSpec().getJobClass().equals(IMPORT);
+  }
 
-/**
+  /**
    * The name under which a job's map output is kept. The submitter can claim any form and shape, so
    * the name starts with who vouches for the output, and with the shape that it is laid out for.
    */

@@ -1,45 +1,63 @@
 package roost.cli.access;
 
-import java.util.ArrayList;
-import roost.wire.proto.AuditEntry;
-import java.util.concurrent.Callable;
-import roost.cli.ConfOption;
+import com.google.gson.stream.JsonWriter;
 import java.io.IOException;
 import java.time.Instant;
-import com.google.gson.stream.JsonWriter;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import roost.cli.ConfOption;
 import roost.cli.files.Stdout;
-import picocli.CommandLine.Command;
 import roost.client.Access;
+import roost.wire.proto.AuditEntry;
 
 /** {@code roost audit}. */
-@Command(name = "audit",
-  description = {"List who read, listed, changed or scanned what, oldest first.", "An admin sees all. An analyst sees her own entries, and all for a --path that she owns."},
-  footer = {"%nExample:", "  roost audit --path /cohort --who bob"})
+@Command(
+    name = "audit",
+    description = {
+      "List who read, listed, changed or scanned what, oldest first.",
+      "An admin sees all. An analyst sees her own entries, and all for a --path that she owns."
+    },
+    footer = {"%nExample:", "  roost audit --path /cohort --who bob"})
 public final class AuditCommand implements Callable<Integer> {
   @Mixin ConfOption conf = new ConfOption();
 
   @Option(names = "--who", paramLabel = "NAME", description = "Only this analyst's, or admin's.")
   String who = "";
 
-  @Option(names = "--path", paramLabel = "PATH", description = "Only what concerned this path, or lay below it.")
+  @Option(
+      names = "--path",
+      paramLabel = "PATH",
+      description = "Only what concerned this path, or lay below it.")
   String path = "";
 
-  @Option(names = "--json", description = "One object a line: time, who, action, path, other_paths, job, detail and refused.")
+  @Option(
+      names = "--json",
+      description =
+          "One object a line: time, who, action, path, other_paths, job, detail and refused.")
   boolean json;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return conf.onMeta(meta -> Stdout.lines(out -> new Access(meta).audit(who, path, entry -> {
-      if (json) {
-        printJson(entry, out.jsonLine());
-      } else {
-        out.text(text(entry));
-      }
-      out.endLine();
-    })));
+    return conf.onMeta(
+        meta ->
+            Stdout.lines(
+                out ->
+                    new Access(meta)
+                        .audit(
+                            who,
+                            path,
+                            entry -> {
+                              if (json) {
+                                printJson(entry, out.jsonLine());
+                              } else {
+                                out.text(text(entry));
+                              }
+                              out.endLine();
+                            })));
   }
 
   private static void printJson(AuditEntry entry, JsonWriter line) throws IOException {
@@ -51,7 +69,11 @@ public final class AuditCommand implements Callable<Integer> {
       line.value(entry.getPaths(i));
     }
     line.endArray().name("job").value(entry.getJob() == 0 ? null : Long.toString(entry.getJob()));
-    line.name("detail").value(entry.getDetail()).name("refused").value(entry.getRefused()).endObject();
+    line.name("detail")
+        .value(entry.getDetail())
+        .name("refused")
+        .value(entry.getRefused())
+        .endObject();
   }
 
   private static String text(AuditEntry entry) {
@@ -65,6 +87,11 @@ public final class AuditCommand implements Callable<Integer> {
     rest.add(entry.getDetail());
     // A name with a line break in it must not pass for another entry.
     String oneLine = String.join("  ", rest).strip().replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", "?");
-    return "%s  %-12s %-8s %s".formatted(Instant.ofEpochSecond(entry.getMillis() / 1000), entry.getWho(), entry.getAction(), oneLine);
+    return "%s  %-12s %-8s %s"
+        .formatted(
+            Instant.ofEpochSecond(entry.getMillis() / 1000),
+            entry.getWho(),
+            entry.getAction(),
+            oneLine);
   }
 }

@@ -58,21 +58,22 @@ public record Namespace(MetaClient meta) {
   }
 
   /** For a caller who won't read the file. */
-public StatReply look(String path) throws IOException {
-return meta.call(MetaMethods.STAT, StatRequest.newBuilder().setPath(path).setOnlyLooking(true).build());
-}
+  public StatReply look(String path) throws IOException {
+    return meta.call(
+        MetaMethods.STAT, StatRequest.newBuilder().setPath(path).setOnlyLooking(true).build());
+  }
 
-/** A file's data can be read, so the audit trail counts this as a read. */
-public StatReply stat(String path) throws IOException {
+  /** A file's data can be read, so the audit trail counts this as a read. */
+  public StatReply stat(String path) throws IOException {
     return meta.call(MetaMethods.STAT, StatRequest.newBuilder().setPath(path).build());
   }
 
   public StatReply statFile(String path) throws IOException {
     return requireFile(stat(path), path);
-}
+  }
 
-private static StatReply requireFile(StatReply reply, String path) throws RoostException {
-if (reply.getEntry().getFolder()) {
+  private static StatReply requireFile(StatReply reply, String path) throws RoostException {
+    if (reply.getEntry().getFolder()) {
       throw new RoostException(ErrorCode.INVALID, path + " is a folder. Name a file in it.");
     }
     return reply;
@@ -102,12 +103,18 @@ if (reply.getEntry().getFolder()) {
     return holders;
   }
 
-  public boolean exists(String path) throws IOException { return find(path, true) != null; }
+  public boolean exists(String path) throws IOException {
+    return find(path, true) != null;
+  }
 
-/** As {@link #stat}, but null if nothing is there. */
-public @Nullable Entry find(String path) throws IOException { return find(path, false); }
+  /** As {@link #stat}, but null if nothing is there. */
+  public @Nullable Entry find(String path) throws IOException {
+    return find(path, false);
+  }
 
-private @Nullable Entry find(String path, boolean onlyLooking) throws IOException { try { return (onlyLooking ? look(path) : stat(path)).getEntry();
+  private @Nullable Entry find(String path, boolean onlyLooking) throws IOException {
+    try {
+      return (onlyLooking ? look(path) : stat(path)).getEntry();
     } catch (RoostException e) {
       if (e.code() == ErrorCode.NOT_FOUND) {
         return null;
@@ -178,8 +185,8 @@ private @Nullable Entry find(String path, boolean onlyLooking) throws IOExceptio
         meta, request.setRecursive(recursive).setWithExtents(withExtents).build());
   }
 
-public EntryStream listToRead(String path, boolean recursive) throws IOException {
-ListRequest.Builder request = ListRequest.newBuilder().setPath(path).setRecursive(recursive);
-return new EntryStream(meta, request.setWithExtents(true).setToRead(true).build());
-}
+  public EntryStream listToRead(String path, boolean recursive) throws IOException {
+    ListRequest.Builder request = ListRequest.newBuilder().setPath(path).setRecursive(recursive);
+    return new EntryStream(meta, request.setWithExtents(true).setToRead(true).build());
+  }
 }

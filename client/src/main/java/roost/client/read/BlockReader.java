@@ -1,17 +1,16 @@
 package roost.client.read;
 
-import java.util.LinkedHashSet;
-import roost.wire.proto.ReadTicket;
-import java.util.Set;
-import roost.folders.WorkerFolder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Workers;
 import roost.client.read.HolderReader.Source;
+import roost.folders.WorkerFolder;
 import roost.wire.MetaClient;
 import roost.wire.RackBudget;
 import roost.wire.RoostException;
@@ -22,6 +21,7 @@ import roost.wire.proto.Extent;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.LocateRequest;
 import roost.wire.proto.ReadRequest;
+import roost.wire.proto.ReadTicket;
 import roost.wire.proto.WorkerInfo;
 
 /** Chooses where bytes come from: the local disk, the client's own worker, or the holders. */
@@ -45,8 +45,6 @@ public final class BlockReader {
     holders = new HolderReader(meta.rpc(), local == null ? RackBudget.UNLIMITED : local.throttle());
   }
 
-  
-
   SweepSize sweepSize() {
     return sweepSize;
   }
@@ -54,7 +52,7 @@ public final class BlockReader {
   /** How many disks of its own this reader has. */
   int disks() {
     WorkerFolder folder = local == null ? null : local.folder();
-return folder == null ? 0 : folder.disks().size();
+    return folder == null ? 0 : folder.disks().size();
   }
 
   GroupLocation locate(int group) throws IOException {
@@ -96,7 +94,7 @@ return folder == null ? 0 : folder.disks().size();
         request.setExtent(extent);
       }
       request.clearTickets().addAllTickets(tickets(pages, run));
-ReadRequest range = request.setOffset(run.start()).setStoredLength(run.length()).build();
+      ReadRequest range = request.setOffset(run.start()).setStoredLength(run.length()).build();
       holders.read(
           range,
           sources(range, location, own),
@@ -111,16 +109,18 @@ ReadRequest range = request.setOffset(run.start()).setStoredLength(run.length())
   }
 
   private static Set<ReadTicket> tickets(List<Page> pages, Page.Run run) {
-Set<ReadTicket> needed = new LinkedHashSet<>();
-for (Page page : pages) {
-if (page.start < run.end() && run.start() < page.end()) {
-page.tickets.stream().filter(ticket -> ticket.getStart() < run.end() && run.start() < ticket.getEnd()).forEach(needed::add);
-}
-}
-return needed;
-}
+    Set<ReadTicket> needed = new LinkedHashSet<>();
+    for (Page page : pages) {
+      if (page.start < run.end() && run.start() < page.end()) {
+        page.tickets.stream()
+            .filter(ticket -> ticket.getStart() < run.end() && run.start() < ticket.getEnd())
+            .forEach(needed::add);
+      }
+    }
+    return needed;
+  }
 
-private List<Source> sources(
+  private List<Source> sources(
       ReadRequest range, GroupLocation location, @Nullable WorkerInfo own) {
     List<Source> sources = new ArrayList<>(holders.nearestFirst(range, location));
     if (own != null && (local != null || !holders.doubts(own))) {

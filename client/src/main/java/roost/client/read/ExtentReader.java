@@ -123,7 +123,7 @@ final class ExtentReader implements FileReader {
     }
     long end = Math.min(frame + Math.min(length, PagePool.PAGE_BYTES), Frames.storedEnd(extent));
     Page page = new Page(extent.getBlock(), frame, end);
-page.addTicket(data, extentIndex);
+    page.addTicket(data, extentIndex);
     if (extentStart == 0 && frame == extent.getOffset() && page.length() <= Frames.FULL_BYTES) {
       page.buffer = ByteBuffer.allocate(page.length());
       scope.load(List.of(page));

@@ -70,8 +70,8 @@ final class HedgedRead {
   /** Whether each source that failed was reached, and had no good frame. */
   private boolean allLackIt = true;
 
-/** The last refusal for lack of a right. */
-private @Nullable RoostException denial;
+  /** The last refusal for lack of a right. */
+  private @Nullable RoostException denial;
 
   HedgedRead(
       Rpc rpc, RackBudget throttle, Suspects suspects, ReadRequest request, List<Source> sources) {
@@ -88,7 +88,9 @@ private @Nullable RoostException denial;
     try {
       while (next < end) {
         if (running.isEmpty() && !askAnother()) {
-if (denial != null) { throw new RoostException(denial.failure()); }
+          if (denial != null) {
+            throw new RoostException(denial.failure());
+          }
           throw new RoostException(
               ErrorCode.UNAVAILABLE,
               "No live worker has a good copy of block %s at byte %d (%s). `roost fsck` says more."
@@ -176,7 +178,9 @@ if (denial != null) { throw new RoostException(denial.failure()); }
   private void moveOn(Failed failed) {
     String worker = failed.stream().source.worker().getName();
     running.remove(failed.stream());
-if (failed.cause() instanceof RoostException e && e.code() == ErrorCode.DENIED) { denial = e; }
+    if (failed.cause() instanceof RoostException e && e.code() == ErrorCode.DENIED) {
+      denial = e;
+    }
     reasons.add(worker + ": " + failed.cause().getMessage());
     // A worker that answers that it lacks one block still serves the others well.
     if (failed.cause() instanceof RoostException e

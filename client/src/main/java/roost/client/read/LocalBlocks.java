@@ -29,9 +29,9 @@ import roost.wire.rpc.Rpc;
  * closes nobody else's, and a file that repair has replaced is never read again.
  *
  * @param folder null for a runner that is kept from the block files, and reads through its worker
-
  */
-public record LocalBlocks(Rpc rpc, WorkerInfo worker, @Nullable WorkerFolder folder, Throttle throttle) {
+public record LocalBlocks(
+    Rpc rpc, WorkerInfo worker, @Nullable WorkerFolder folder, Throttle throttle) {
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
 
   /** Returns false if another copy is needed, because this worker has none or a bad one. */

@@ -1,12 +1,12 @@
 package roost.client.read;
 
-import roost.wire.proto.FileData;
-import java.util.LinkedHashSet;
-import roost.wire.proto.ReadTicket;
-import java.util.Set;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import roost.wire.proto.FileData;
+import roost.wire.proto.ReadTicket;
 
 /** A stretch of a block that fits one buffer: runs of whole frames, with small gaps between. */
 final class Page {
@@ -27,9 +27,9 @@ final class Page {
   final List<Run> runs = new ArrayList<>(1);
 
   /** Those of the files in it. */
-final Set<ReadTicket> tickets = new LinkedHashSet<>();
+  final Set<ReadTicket> tickets = new LinkedHashSet<>();
 
-/** Holds the block's byte {@link #start} at index 0. */
+  /** Holds the block's byte {@link #start} at index 0. */
   ByteBuffer buffer = UNLOADED;
 
   Page(long block, long start, long end) {
@@ -44,9 +44,13 @@ final Set<ReadTicket> tickets = new LinkedHashSet<>();
     runs.add(touches ? new Run(runs.remove(runs.size() - 1).start(), run.end()) : run);
   }
 
-  void addTicket(FileData file, int extent) { if (extent < file.getTicketsCount()) { tickets.add(file.getTickets(extent)); } }
+  void addTicket(FileData file, int extent) {
+    if (extent < file.getTicketsCount()) {
+      tickets.add(file.getTickets(extent));
+    }
+  }
 
-long end() {
+  long end() {
     return runs.get(runs.size() - 1).end();
   }
 

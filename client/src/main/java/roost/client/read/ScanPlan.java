@@ -34,7 +34,7 @@ final class ScanPlan {
     int first = -1;
     long extentStart = 0;
     for (int index = 0; index < range.data().getExtentsCount(); index++) {
-Extent extent = range.data().getExtents(index);
+      Extent extent = range.data().getExtents(index);
       long from = Math.max(range.start() - extentStart, 0);
       long to = Math.min(range.end() - extentStart, extent.getLength());
       if (from < to) {
@@ -43,7 +43,7 @@ Extent extent = range.data().getExtents(index);
         for (long at = Frames.frameOffset(extent, from); at <= lastFrame; at += Frames.FULL_BYTES) {
           addFrame(extent.getBlock(), at, Math.min(at + Frames.FULL_BYTES, end));
           pages.get(pages.size() - 1).addTicket(range.data(), index);
-first = first < 0 ? pages.size() - 1 : first;
+          first = first < 0 ? pages.size() - 1 : first;
         }
       }
       extentStart += extent.getLength();

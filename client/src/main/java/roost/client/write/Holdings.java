@@ -1,7 +1,5 @@
 package roost.client.write;
 
-import roost.wire.proto.ReadTicket;
-import roost.wire.proto.WriteReceipt;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
+import roost.wire.proto.ReadTicket;
 import roost.wire.proto.StrayCopy;
+import roost.wire.proto.WriteReceipt;
 
 /**
  * Where a batch's synced bytes lie, and where those went that had to be written again. Files keep
@@ -51,9 +51,9 @@ final class Holdings {
   private final Map<Long, NavigableMap<Long, Piece>> unmoved = new HashMap<>();
 
   /** By block and start. A later receipt covers an earlier one with the same start. */
-private final Map<Long, NavigableMap<Long, WriteReceipt>> receipts = new HashMap<>();
+  private final Map<Long, NavigableMap<Long, WriteReceipt>> receipts = new HashMap<>();
 
-private final List<Move> moves = new ArrayList<>();
+  private final List<Move> moves = new ArrayList<>();
   private final List<Litter> litter = new ArrayList<>();
 
   /**
@@ -76,17 +76,26 @@ private final List<Move> moves = new ArrayList<>();
   }
 
   synchronized void keep(WriteReceipt receipt) {
-receipts.computeIfAbsent(receipt.getBlock(), unused -> new TreeMap<>()).put(receipt.getStart(), receipt);
-}
+    receipts
+        .computeIfAbsent(receipt.getBlock(), unused -> new TreeMap<>())
+        .put(receipt.getStart(), receipt);
+  }
 
-/** What lets the writer read a piece back. Neighbours get equal tickets. */
-synchronized ReadTicket ticket(Extent piece) {
-NavigableMap<Long, WriteReceipt> ofBlock = Objects.requireNonNull(receipts.get(piece.getBlock()));
-NavigableMap<Long, WriteReceipt> covering = ofBlock.subMap(ofBlock.floorKey(piece.getOffset()), true, Frames.storedEnd(piece), false);
-return ReadTicket.newBuilder().setBlock(piece.getBlock()).setStart(covering.firstKey()).setEnd(covering.lastEntry().getValue().getEnd()).addAllReceipts(covering.values()).build();
-}
+  /** What lets the writer read a piece back. Neighbours get equal tickets. */
+  synchronized ReadTicket ticket(Extent piece) {
+    NavigableMap<Long, WriteReceipt> ofBlock =
+        Objects.requireNonNull(receipts.get(piece.getBlock()));
+    NavigableMap<Long, WriteReceipt> covering =
+        ofBlock.subMap(ofBlock.floorKey(piece.getOffset()), true, Frames.storedEnd(piece), false);
+    return ReadTicket.newBuilder()
+        .setBlock(piece.getBlock())
+        .setStart(covering.firstKey())
+        .setEnd(covering.lastEntry().getValue().getEnd())
+        .addAllReceipts(covering.values())
+        .build();
+  }
 
-/** The blocks that have bytes of which there is no newer copy. */
+  /** The blocks that have bytes of which there is no newer copy. */
   synchronized Set<Long> blocks() {
     return Set.copyOf(unmoved.keySet());
   }

@@ -73,6 +73,10 @@ final class Mover {
 
   private FileRange alone(Extent piece) {
     return FileRange.whole(
-        FileData.newBuilder().setSize(piece.getLength()).addExtents(piece).addTickets(batch.holdings.ticket(piece)).build());
+        FileData.newBuilder()
+            .setSize(piece.getLength())
+            .addExtents(piece)
+            .addTickets(batch.holdings.ticket(piece))
+            .build());
   }
 }

@@ -235,7 +235,7 @@ final class Window {
 
   private void settle(WriteReceipt synced) {
     long before = settledOffset;
-batch.holdings.keep(synced);
+    batch.holdings.keep(synced);
     FramePage.Sink toFiles =
         (file, offset, length) -> {
           file.append(synced, offset, length);

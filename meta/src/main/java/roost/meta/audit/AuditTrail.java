@@ -1,20 +1,24 @@
 package roost.meta.audit;
 
+import java.util.List;
+import roost.consensus.Transaction;
+import roost.consensus.View;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Rights;
 import roost.meta.stored.AuditEnds;
+import roost.meta.tables.Table;
+import roost.meta.tables.Values;
+import roost.wire.RoostException;
+import roost.wire.access.Credential;
 import roost.wire.proto.AuditEntries;
 import roost.wire.proto.AuditEntry;
 import roost.wire.proto.AuditPage;
 import roost.wire.proto.AuditRequest;
-import roost.wire.access.Credential;
-import roost.meta.namespace.FilePath;
-import java.util.List;
-import roost.meta.namespace.Rights;
-import roost.wire.RoostException;
-import roost.meta.tables.Table;
-import roost.consensus.Transaction;
-import roost.meta.tables.Values;
-import roost.consensus.View;
-/** The stored trail: a row for each log entry that adds to it. The oldest rows make room for new ones. */
+
+/**
+ * The stored trail: a row for each log entry that adds to it. The oldest rows make room for new
+ * ones.
+ */
 public final class AuditTrail {
   /** About ten million entries. */
   public static final long MOST_BYTES = 1L << 30;
@@ -25,7 +29,8 @@ public final class AuditTrail {
 
   private AuditTrail() {}
 
-  public static void append(Transaction store, long index, List<AuditEntry> entries, long mostBytes) {
+  public static void append(
+      Transaction store, long index, List<AuditEntry> entries, long mostBytes) {
     if (entries.isEmpty()) {
       return;
     }
@@ -36,8 +41,11 @@ public final class AuditTrail {
     if (ends.getBytes() > mostBytes) {
       // A few rows more, so that the next entries need no cursor.
       long wanted = mostBytes - mostBytes / 100_000;
-      try (View.Cursor oldest = store.scan(Table.AUDIT.key(ends.getFirst()), Table.AUDIT.key(index))) {
-        for (int i = 0; i < MOST_DROPPED_AT_ONCE && ends.getBytes() > wanted && oldest.next(); i++) {
+      try (View.Cursor oldest =
+          store.scan(Table.AUDIT.key(ends.getFirst()), Table.AUDIT.key(index))) {
+        for (int i = 0;
+            i < MOST_DROPPED_AT_ONCE && ends.getBytes() > wanted && oldest.next();
+            i++) {
           ends.setBytes(ends.getBytes() - ROW_OVERHEAD_BYTES - oldest.value().length);
           ends.setFirst(Table.number(oldest.key()) + 1);
           store.delete(oldest.key());
@@ -47,8 +55,12 @@ public final class AuditTrail {
     store.put(Table.AUDIT.key(), ends.build().toByteArray());
   }
 
-  /** What {@code reader} may see: her own entries, and others' for a path since it came to lie in her folder. */
-  public static AuditPage page(View view, AuditRequest request, String reader) throws RoostException {
+  /**
+   * What {@code reader} may see: her own entries, and others' for a path since it came to lie in
+   * her folder.
+   */
+  public static AuditPage page(View view, AuditRequest request, String reader)
+      throws RoostException {
     FilePath path = FilePath.parse(request.getPath().isEmpty() ? "/" : request.getPath());
     boolean admin = reader.equals(Credential.ADMIN);
     long ownedSince = Rights.of(view, reader).ownedSince(path);
@@ -64,8 +76,13 @@ public final class AuditTrail {
         byte[] row = rows.value();
         bytes += ROW_OVERHEAD_BYTES + row.length;
         for (AuditEntry entry : Values.parse(AuditEntries.parser(), row).getEntriesList()) {
-          List<String> touched = entry.getPathsList().stream().filter(each -> concerns(entry, withSlash(each), wanted)).toList();
-          boolean asked = (wanted.isEmpty() || !touched.isEmpty()) && (request.getWho().isEmpty() || request.getWho().equals(entry.getWho()));
+          List<String> touched =
+              entry.getPathsList().stream()
+                  .filter(each -> concerns(entry, withSlash(each), wanted))
+                  .toList();
+          boolean asked =
+              (wanted.isEmpty() || !touched.isEmpty())
+                  && (request.getWho().isEmpty() || request.getWho().equals(entry.getWho()));
           if (asked && (admin || entry.getWho().equals(reader))) {
             page.addEntries(entry);
           } else if (asked && index >= ownedSince) {

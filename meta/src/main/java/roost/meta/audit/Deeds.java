@@ -1,20 +1,20 @@
 package roost.meta.audit;
 
+import java.util.List;
+import java.util.stream.Stream;
+import roost.wire.JobInputs;
+import roost.wire.JobTrust;
 import roost.wire.proto.AuditEntry;
 import roost.wire.proto.ChangeGroup;
 import roost.wire.proto.ChangeObject;
+import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.ErrorCode;
-import roost.wire.JobInputs;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
-import roost.wire.JobTrust;
-import java.util.List;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
 import roost.wire.proto.Share;
-import java.util.stream.Stream;
-import roost.wire.proto.Command;
 
 /** Says what a command adds to the audit trail. */
 public final class Deeds {
@@ -26,7 +26,10 @@ public final class Deeds {
 
   private Deeds() {}
 
-  /** A command that fails is recorded only if it lacked a right. A task's belongs to its job's entry. */
+  /**
+   * A command that fails is recorded only if it lacked a right. A task's belongs to its job's
+   * entry.
+   */
   public static List<AuditEntry> of(Command command, Reply reply) {
     boolean refused = reply.hasFailure();
     if (command.hasRecordAudit()) {
@@ -45,17 +48,35 @@ public final class Deeds {
   public static List<AuditEntry.Builder> describe(Command command) {
     return switch (command.getKindCase()) {
       case CREATE_FILES -> writes(command.getCreateFiles());
-      case REMOVE -> List.of(deed(command.getRemove().getToTrash() ? "remove" : "purge", command.getRemove().getPath()));
-      case PURGE -> command.getPurge().getPath().isEmpty()
-          ? command.getPurge().getPartsList().stream().map(part -> deed("purge", part.getPath())).toList()
-          : List.of(deed("purge", command.getPurge().getPath()));
-      case RESTORE -> List.of(deed("restore", command.getRestore().getPart().getPath(), command.getRestore().getTo()));
+      case REMOVE ->
+          List.of(
+              deed(
+                  command.getRemove().getToTrash() ? "remove" : "purge",
+                  command.getRemove().getPath()));
+      case PURGE ->
+          command.getPurge().getPath().isEmpty()
+              ? command.getPurge().getPartsList().stream()
+                  .map(part -> deed("purge", part.getPath()))
+                  .toList()
+              : List.of(deed("purge", command.getPurge().getPath()));
+      case RESTORE ->
+          List.of(
+              deed(
+                  "restore",
+                  command.getRestore().getPart().getPath(),
+                  command.getRestore().getTo()));
       case MOVE -> List.of(deed("move", command.getMove().getFrom(), command.getMove().getTo()));
-      case CHOWN -> List.of(detailed(deed("chown", command.getChown().getPath()), command.getChown().getOwner()));
+      case CHOWN ->
+          List.of(
+              detailed(deed("chown", command.getChown().getPath()), command.getChown().getOwner()));
       case CHANGE_OBJECT -> objectChange(command.getChangeObject());
       case SHARE -> List.of(share(command.getShare()));
       case CHANGE_GROUP -> List.of(group(command.getChangeGroup()));
-      case WITHDRAW -> List.of(detailed(deed(command.getWithdraw().getUndo() ? "readmit" : "withdraw"), command.getWithdraw().getAnalyst()));
+      case WITHDRAW ->
+          List.of(
+              detailed(
+                  deed(command.getWithdraw().getUndo() ? "readmit" : "withdraw"),
+                  command.getWithdraw().getAnalyst()));
       case SUBMIT_JOB -> List.of(job(command.getSubmitJob().getSpec()));
       case END_JOB -> List.of(deed("cancel").setJob(command.getEndJob().getJob()));
       default -> List.of();
@@ -66,18 +87,28 @@ public final class Deeds {
   public static AuditEntry.Builder deed(String action, String... paths) {
     AuditEntry.Builder deed = AuditEntry.newBuilder().setAction(action);
     for (String path : paths) {
-      deed.addPaths(cut(path.contains("//") || path.endsWith("/") ? "/" + String.join("/", names(path)) : path));
+      deed.addPaths(
+          cut(
+              path.contains("//") || path.endsWith("/")
+                  ? "/" + String.join("/", names(path))
+                  : path));
     }
     return deed;
   }
 
   private static List<AuditEntry.Builder> writes(CreateFiles create) {
-    List<String> files = create.getFilesList().stream().filter(file -> !file.hasPart()).map(NamedFile::getPath).toList();
+    List<String> files =
+        create.getFilesList().stream()
+            .filter(file -> !file.hasPart())
+            .map(NamedFile::getPath)
+            .toList();
     List<String> paths = files.isEmpty() ? create.getFoldersList() : files;
     String action = files.isEmpty() ? "mkdir" : "write";
     return paths.size() <= MOST_FILES_NAMED
         ? paths.stream().map(path -> deed(action, path).setShallow(true)).toList()
-        : List.of(deed(action, folderOfAll(paths)).setDetail(paths.size() + (files.isEmpty() ? " folders" : " files")));
+        : List.of(
+            deed(action, folderOfAll(paths))
+                .setDetail(paths.size() + (files.isEmpty() ? " folders" : " files")));
   }
 
   private static String folderOfAll(List<String> paths) {
@@ -100,22 +131,38 @@ public final class Deeds {
   }
 
   private static AuditEntry.Builder share(Share share) {
-    return detailed(deed("share", share.getPath()),
-        listed("revoke", share.getRevokeList()) + listed("read", share.getReadList()) + listed("write", share.getWriteList()));
+    return detailed(
+        deed("share", share.getPath()),
+        listed("revoke", share.getRevokeList())
+            + listed("read", share.getReadList())
+            + listed("write", share.getWriteList()));
   }
 
   private static AuditEntry.Builder group(ChangeGroup change) {
-    return detailed(deed("group"), change.getName() + listed("add", change.getAddList()) + listed("remove", change.getRemoveList()));
+    return detailed(
+        deed("group"),
+        change.getName()
+            + listed("add", change.getAddList())
+            + listed("remove", change.getRemoveList()));
   }
 
   private static AuditEntry.Builder job(JobSpec spec) {
     boolean imports = spec.getJobClass().equals(JobTrust.IMPORT) && spec.getArgsCount() > 1;
-    List<String> paths = Stream.of(imports ? List.of(spec.getArgs(1)) : JobInputs.of(spec), spec.getReferencesList(), spec.getPinnedList(), List.of(spec.getOutput()))
-        .flatMap(List::stream).filter(path -> !path.isEmpty()).toList();
+    List<String> paths =
+        Stream.of(
+                imports ? List.of(spec.getArgs(1)) : JobInputs.of(spec),
+                spec.getReferencesList(),
+                spec.getPinnedList(),
+                List.of(spec.getOutput()))
+            .flatMap(List::stream)
+            .filter(path -> !path.isEmpty())
+            .toList();
     boolean builtIn = JobTrust.runsOnlyRoostsCode(JobRecord.newBuilder().setSpec(spec).build());
     String action = imports ? "import" : builtIn ? "scan" : "job";
     return detailed(
-        paths.size() <= MOST_JOB_PATHS ? deed(action, paths.toArray(String[]::new)) : deed(action, folderOfAll(paths)),
+        paths.size() <= MOST_JOB_PATHS
+            ? deed(action, paths.toArray(String[]::new))
+            : deed(action, folderOfAll(paths)),
         spec.getCommand().isEmpty() ? spec.getName() : spec.getCommand());
   }
 
@@ -132,6 +179,8 @@ public final class Deeds {
   }
 
   private static String cut(String text) {
-    return text.codePointCount(0, text.length()) > MOST_CHARS ? text.substring(0, text.offsetByCodePoints(0, MOST_CHARS)) + "..." : text;
+    return text.codePointCount(0, text.length()) > MOST_CHARS
+        ? text.substring(0, text.offsetByCodePoints(0, MOST_CHARS)) + "..."
+        : text;
   }
 }

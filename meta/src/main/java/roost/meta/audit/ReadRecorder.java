@@ -1,24 +1,24 @@
 package roost.meta.audit;
 
-import roost.wire.proto.AuditEntries;
-import roost.wire.proto.AuditEntry;
-import java.util.concurrent.BlockingQueue;
-import roost.wire.access.Caller;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import roost.wire.proto.ErrorCode;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.MetaClient;
-import java.util.Optional;
 import roost.wire.RoostException;
 import roost.wire.Runs;
-import java.util.Set;
+import roost.wire.access.Caller;
 import roost.wire.access.TaskIdentity;
-import java.util.concurrent.TimeUnit;
+import roost.wire.proto.AuditEntries;
+import roost.wire.proto.AuditEntry;
 import roost.wire.proto.Command;
+import roost.wire.proto.ErrorCode;
 
 /**
  * Logs the reads that this member has answered, in batches and behind the answers, so that a read
@@ -59,9 +59,13 @@ public final class ReadRecorder implements AutoCloseable {
       return;
     }
     try {
-      if (!waiting.offer(deed.setMillis(System.currentTimeMillis()).build(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
+      if (!waiting.offer(
+          deed.setMillis(System.currentTimeMillis()).build(),
+          PATIENCE.toMillis(),
+          TimeUnit.MILLISECONDS)) {
         recent.clear();
-        throw new RoostException(ErrorCode.UNAVAILABLE, "The audit trail has fallen behind. Try again");
+        throw new RoostException(
+            ErrorCode.UNAVAILABLE, "The audit trail has fallen behind. Try again");
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -70,7 +74,8 @@ public final class ReadRecorder implements AutoCloseable {
   }
 
   private boolean isRepeat(AuditEntry deed) {
-    if (recent.size() > MOST_WAITING || System.nanoTime() - recentSince > REPEATS_IGNORED_FOR.toNanos()) {
+    if (recent.size() > MOST_WAITING
+        || System.nanoTime() - recentSince > REPEATS_IGNORED_FOR.toNanos()) {
       recent.clear();
       recentSince = System.nanoTime();
     }
@@ -82,7 +87,9 @@ public final class ReadRecorder implements AutoCloseable {
       while (true) {
         AuditEntries.Builder batch = AuditEntries.newBuilder();
         int bytes = 0;
-        for (AuditEntry next = waiting.take(); next != null; next = bytes < MOST_BATCH_BYTES ? waiting.poll() : null) {
+        for (AuditEntry next = waiting.take();
+            next != null;
+            next = bytes < MOST_BATCH_BYTES ? waiting.poll() : null) {
           batch.addEntries(next);
           bytes += next.getSerializedSize();
         }

@@ -1,6 +1,5 @@
 package roost.meta.namespace;
 
-import roost.wire.proto.ReadRight;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,6 +17,7 @@ import roost.wire.RoostException;
 import roost.wire.access.Credential;
 import roost.wire.access.Security;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.ReadRight;
 import roost.wire.proto.Shares;
 
 /**
@@ -35,11 +35,13 @@ public final class Rights {
 
   /** An entry, with the clearance for it and for the folder that it is in. */
   public record Step(Link link, Clearance clearance, long folder, Clearance inFolder) {
-/** What reading it rests on, if she may. */
-public ReadRight.Builder readRight() {
-return link.hasFolder() ? ReadRight.newBuilder().setFolder(link.getFolder()) : ReadRight.newBuilder().setFolder(folder).setOwn(!inFolder.read());
-}
-}
+    /** What reading it rests on, if she may. */
+    public ReadRight.Builder readRight() {
+      return link.hasFolder()
+          ? ReadRight.newBuilder().setFolder(link.getFolder())
+          : ReadRight.newBuilder().setFolder(folder).setOwn(!inFolder.read());
+    }
+  }
 
   /**
    * How far a path leads: to its entry if it is {@code whole}, or else to the last one on its way.
@@ -155,11 +157,15 @@ return link.hasFolder() ? ReadRight.newBuilder().setFolder(link.getFolder()) : R
   }
 
   /** The log index since which a path has lain in a folder of hers. Above all if it doesn't. */
-public long ownedSince(FilePath path) {
-return way(path).stream().filter(step -> step.clearance.owns()).mapToLong(step -> step.link.getBorn()).findFirst().orElse(Long.MAX_VALUE);
-}
+  public long ownedSince(FilePath path) {
+    return way(path).stream()
+        .filter(step -> step.clearance.owns())
+        .mapToLong(step -> step.link.getBorn())
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
 
-/** The entries on the way to a path, the root first. */
+  /** The entries on the way to a path, the root first. */
   List<Step> way(FilePath path) {
     var _ = reach(path);
     return List.copyOf(steps);

@@ -1,35 +1,32 @@
 package roost.meta.node;
 
-import roost.wire.proto.AuditEntry;
-import roost.wire.proto.AuditPage;
-import roost.wire.proto.AuditRequest;
-import roost.meta.audit.AuditTrail;
-import roost.meta.namespace.Clearance;
-import roost.wire.proto.Command;
-import roost.wire.access.Credential;
-import roost.meta.audit.Deeds;
-import roost.wire.proto.Empty;
-import roost.meta.audit.ReadRecorder;
-import roost.wire.proto.ReadRight;
-import roost.wire.proto.Reply;
-import roost.wire.proto.RightHeld;
-import roost.wire.access.Tickets;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.access.Members;
 import roost.meta.access.Withdrawals;
+import roost.meta.audit.AuditTrail;
+import roost.meta.audit.Deeds;
+import roost.meta.audit.ReadRecorder;
 import roost.meta.jobs.JobRecords;
+import roost.meta.namespace.Clearance;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Sight;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
+import roost.wire.access.Credential;
 import roost.wire.access.Role;
+import roost.wire.access.Tickets;
 import roost.wire.methods.AccessMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.methods.WatchMethods;
+import roost.wire.proto.AuditEntry;
+import roost.wire.proto.AuditPage;
+import roost.wire.proto.AuditRequest;
+import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobList;
 import roost.wire.proto.JobRecord;
@@ -37,6 +34,9 @@ import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.PathRights;
 import roost.wire.proto.People;
+import roost.wire.proto.ReadRight;
+import roost.wire.proto.Reply;
+import roost.wire.proto.RightHeld;
 import roost.wire.proto.RightsRequest;
 import roost.wire.proto.Timeline;
 import roost.wire.proto.TimelineRequest;
@@ -48,38 +48,50 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
     server.handleWithCaller(AccessMethods.RIGHTS, this::rights);
     server.handle(AccessMethods.PEOPLE, _ -> people());
     server.handle(AccessMethods.CHECK_RIGHT, this::check);
-server.handleWithCaller(AccessMethods.AUDIT, this::audit);
-server.screen(SchedulerMethods.FIND_INPUT_FILE, (_, found, caller) -> caller.needsTickets() ? new Tickets(secret, caller.identity()).forFilesIn(found) : found);
-server.screen(SchedulerMethods.LIST_JOBS, (_, jobs, caller) -> screen(jobs, caller));
+    server.handleWithCaller(AccessMethods.AUDIT, this::audit);
+    server.screen(
+        SchedulerMethods.FIND_INPUT_FILE,
+        (_, found, caller) ->
+            caller.needsTickets()
+                ? new Tickets(secret, caller.identity()).forFilesIn(found)
+                : found);
+    server.screen(SchedulerMethods.LIST_JOBS, (_, jobs, caller) -> screen(jobs, caller));
     server.screen(SchedulerMethods.JOB_REPORTS, (_, jobs, caller) -> screen(jobs, caller));
     server.screen(SchedulerMethods.JOB_STATUS, (_, job, caller) -> requireVisible(job, caller));
 
     server.screen(WatchMethods.TIMELINE, this::screenTimeline);
-    server.screen(
-        MetaMethods.MUTATE,
-        this::screenReply); }
+    server.screen(MetaMethods.MUTATE, this::screenReply);
+  }
 
-private Reply screenReply(Command command, Reply reply, Caller caller) throws RoostException {
-if (caller.role() == Role.TASK && !reply.hasFailure()) {
-for (AuditEntry.Builder deed : Deeds.describe(command)) { recorder.note(caller, deed); }
-}
-return reply.hasJob() ? reply.toBuilder().setJob(screen(reply.getJob(), caller)).build() : reply;
-}
+  private Reply screenReply(Command command, Reply reply, Caller caller) throws RoostException {
+    if (caller.role() == Role.TASK && !reply.hasFailure()) {
+      for (AuditEntry.Builder deed : Deeds.describe(command)) {
+        recorder.note(caller, deed);
+      }
+    }
+    return reply.hasJob()
+        ? reply.toBuilder().setJob(screen(reply.getJob(), caller)).build()
+        : reply;
+  }
 
-private Empty check(RightHeld question) throws RoostException {
-try (View.Snapshot snapshot = log.readLatest()) {
-ReadRight right = question.getRight();
-Clearance now = Rights.of(snapshot, question.getOwner()).ofFolder(right.getFolder(), "");
-if (!now.read() && !(right.getOwn() && now.mayAdd())) {
-throw new RoostException(ErrorCode.DENIED, question.getOwner() + " may no longer read this file. Ask the owner of its folder");
-}
-return Empty.getDefaultInstance();
-}
-}
+  private Empty check(RightHeld question) throws RoostException {
+    try (View.Snapshot snapshot = log.readLatest()) {
+      ReadRight right = question.getRight();
+      Clearance now = Rights.of(snapshot, question.getOwner()).ofFolder(right.getFolder(), "");
+      if (!now.read() && !(right.getOwn() && now.mayAdd())) {
+        throw new RoostException(
+            ErrorCode.DENIED,
+            question.getOwner() + " may no longer read this file. Ask the owner of its folder");
+      }
+      return Empty.getDefaultInstance();
+    }
+  }
 
-private AuditPage audit(AuditRequest request, Caller caller) throws RoostException {
-try (View.Snapshot snapshot = log.readLatest()) { return AuditTrail.page(snapshot, request, caller.owner()); }
-}
+  private AuditPage audit(AuditRequest request, Caller caller) throws RoostException {
+    try (View.Snapshot snapshot = log.readLatest()) {
+      return AuditTrail.page(snapshot, request, caller.owner());
+    }
+  }
 
   private PathRights rights(RightsRequest request, Caller caller) throws RoostException {
     FilePath path = FilePath.parse(request.getPath());

@@ -1,21 +1,17 @@
 package roost.meta.node;
 
-import roost.wire.access.Credential;
-import roost.meta.audit.Deeds;
-import roost.wire.proto.ErrorCode;
-import org.jspecify.annotations.Nullable;
-import roost.meta.audit.ReadRecorder;
-import roost.wire.proto.ReadRight;
-import roost.wire.access.Tickets;
-import roost.meta.access.Withdrawals;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
+import roost.meta.access.Withdrawals;
+import roost.meta.audit.Deeds;
+import roost.meta.audit.ReadRecorder;
 import roost.meta.blocks.Catalog;
 import roost.meta.jobs.Timelines;
 import roost.meta.namespace.FilePath;
@@ -29,9 +25,12 @@ import roost.meta.stored.Link;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
+import roost.wire.access.Credential;
+import roost.wire.access.Tickets;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.WatchMethods;
 import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
 import roost.wire.proto.FolderPage;
@@ -43,6 +42,7 @@ import roost.wire.proto.LocateRequest;
 import roost.wire.proto.Locations;
 import roost.wire.proto.Occupants;
 import roost.wire.proto.Paths;
+import roost.wire.proto.ReadRight;
 import roost.wire.proto.RemovedPage;
 import roost.wire.proto.RemovedRequest;
 import roost.wire.proto.StatReply;
@@ -59,12 +59,16 @@ final class ReadService {
 
   private final ReplicatedLog log;
   private final UnaryOperator<GroupLocation> hints;
-private final Credential secret;
-private final ReadRecorder recorder;
+  private final Credential secret;
+  private final ReadRecorder recorder;
 
-  ReadService(ReplicatedLog log, UnaryOperator<GroupLocation> hints, Credential secret, ReadRecorder recorder) {
-this.secret = secret;
-this.recorder = recorder;
+  ReadService(
+      ReplicatedLog log,
+      UnaryOperator<GroupLocation> hints,
+      Credential secret,
+      ReadRecorder recorder) {
+    this.secret = secret;
+    this.recorder = recorder;
     this.log = log;
     this.hints = hints;
   }
@@ -83,23 +87,28 @@ this.recorder = recorder;
   private FolderPage folder(FolderRequest request, Caller caller) throws IOException {
     FolderPage.Builder page = FolderPage.newBuilder();
     Sight.Visitor fill =
-        (child, link, _) -> { if (page.getEntriesCount() < ENTRIES_TO_BROWSE) { page.addEntries(entry(child, link, false)); } else { page.setNext(child.substring(child.lastIndexOf('/') + 1));
+        (child, link, _) -> {
+          if (page.getEntriesCount() < ENTRIES_TO_BROWSE) {
+            page.addEntries(entry(child, link, false));
+          } else {
+            page.setNext(child.substring(child.lastIndexOf('/') + 1));
           }
         };
     try (View.Snapshot snapshot = log.readLatest()) {
       FilePath path = FilePath.parse(request.getPath());
-Sight sight = sight(snapshot, caller);
-var _ = enter(sight, path, caller, "list");
-recorder.note(caller, Deeds.deed("list", path.toString()).setShallow(true));
-sight.page(path, request.getFrom(), ENTRIES_TO_BROWSE + 1, fill);
+      Sight sight = sight(snapshot, caller);
+      var _ = enter(sight, path, caller, "list");
+      recorder.note(caller, Deeds.deed("list", path.toString()).setShallow(true));
+      sight.page(path, request.getFrom(), ENTRIES_TO_BROWSE + 1, fill);
     }
     return page.build();
   }
 
   private RemovedPage removed(RemovedRequest request, Caller caller) throws RoostException {
     try (View.Snapshot snapshot = log.readLatest()) {
-      recorder.note(caller, Deeds.deed("list", request.getPath()).setDetail("the trash").setShallow(true));
-return TrashListing.page(snapshot, request, Rights.of(snapshot, caller.owner()));
+      recorder.note(
+          caller, Deeds.deed("list", request.getPath()).setDetail("the trash").setShallow(true));
+      return TrashListing.page(snapshot, request, Rights.of(snapshot, caller.owner()));
     }
   }
 
@@ -112,14 +121,18 @@ return TrashListing.page(snapshot, request, Rights.of(snapshot, caller.owner()))
   private StatReply stat(StatRequest request, Caller caller) throws RoostException {
     FilePath path = FilePath.parse(request.getPath());
     try (View.Snapshot snapshot = log.readLatest()) {
-      Rights.Step step = enter(sight(snapshot, caller), path, caller, request.getOnlyLooking() ? "list" : "read");
+      Rights.Step step =
+          enter(sight(snapshot, caller), path, caller, request.getOnlyLooking() ? "list" : "read");
       Entry entry =
           withTotals(snapshot, step.link(), step, entry(path.toString(), step.link(), true));
       if (step.link().hasFile() && !request.getOnlyLooking()) {
-recorder.note(caller, Deeds.deed("read", path.toString()).setShallow(true));
-entry = caller.needsTickets() ? withTickets(entry, step, Withdrawals.read(snapshot).getIndex(), caller) : entry;
-}
-return StatReply.newBuilder()
+        recorder.note(caller, Deeds.deed("read", path.toString()).setShallow(true));
+        entry =
+            caller.needsTickets()
+                ? withTickets(entry, step, Withdrawals.read(snapshot).getIndex(), caller)
+                : entry;
+      }
+      return StatReply.newBuilder()
           .setEntry(entry)
           .addAllLocations(locateNew(snapshot, entry, new HashSet<>()))
           .build();
@@ -139,7 +152,11 @@ return StatReply.newBuilder()
             holder != null && (readsAll || rights.reach(path).last().clearance().read());
         if (!readable) {
           // Only writers ask, and this spares them an upload that would be refused.
-          try { rights.requireWritable(path); } catch (RoostException e) { throw recorded(e, caller, "write", path); }
+          try {
+            rights.requireWritable(path);
+          } catch (RoostException e) {
+            throw recorded(e, caller, "write", path);
+          }
         }
         if (holder != null) {
           String taken = holder.path().toString();
@@ -158,31 +175,45 @@ return StatReply.newBuilder()
     }
   }
 
-  private Rights.Step enter(Sight sight, FilePath path, Caller caller, String action) throws RoostException {
-try { return sight.get(path); } catch (RoostException e) { throw recorded(e, caller, action, path); }
-}
+  private Rights.Step enter(Sight sight, FilePath path, Caller caller, String action)
+      throws RoostException {
+    try {
+      return sight.get(path);
+    } catch (RoostException e) {
+      throw recorded(e, caller, action, path);
+    }
+  }
 
-private RoostException recorded(RoostException failure, Caller caller, String action, FilePath path) throws RoostException {
-if (failure.code() == ErrorCode.DENIED) { recorder.note(caller, Deeds.deed(action, path.toString()).setShallow(true).setRefused(true)); }
-return failure;
-}
+  private RoostException recorded(
+      RoostException failure, Caller caller, String action, FilePath path) throws RoostException {
+    if (failure.code() == ErrorCode.DENIED) {
+      recorder.note(caller, Deeds.deed(action, path.toString()).setShallow(true).setRefused(true));
+    }
+    return failure;
+  }
 
-private Entry withTickets(Entry entry, Rights.Step right, long checked, Caller caller) {
-ReadRight basis = right.readRight().setChecked(checked).build();
-return entry.toBuilder().setData(new Tickets(secret, caller.identity()).forFile(entry.getData(), basis)).build();
-}
+  private Entry withTickets(Entry entry, Rights.Step right, long checked, Caller caller) {
+    ReadRight basis = right.readRight().setChecked(checked).build();
+    return entry.toBuilder()
+        .setData(new Tickets(secret, caller.identity()).forFile(entry.getData(), basis))
+        .build();
+  }
 
-private static Sight sight(View view, Caller caller) throws RoostException {
+  private static Sight sight(View view, Caller caller) throws RoostException {
     return new Sight(view, Rights.of(view, caller.owner()));
   }
 
   private void list(ListRequest request, Caller caller, Exchange exchange) throws IOException {
     FilePath path = FilePath.parse(request.getPath());
     try (View.Snapshot snapshot = log.readLatest()) {
-      Pager pager = new Pager(snapshot, request, caller, exchange); Sight sight = sight(snapshot, caller);
-String action = request.getToRead() ? "read" : "list";
-var _ = enter(sight, path, caller, action);
-recorder.note(caller, Deeds.deed(action, path.toString()).setShallow(!request.getRecursive() && !request.getToRead()));
+      Pager pager = new Pager(snapshot, request, caller, exchange);
+      Sight sight = sight(snapshot, caller);
+      String action = request.getToRead() ? "read" : "list";
+      var _ = enter(sight, path, caller, action);
+      recorder.note(
+          caller,
+          Deeds.deed(action, path.toString())
+              .setShallow(!request.getRecursive() && !request.getToRead()));
       if (request.getMostEntries() > 0) {
         sight.page(path, request.getFrom(), request.getMostEntries(), pager);
       } else {
@@ -247,15 +278,15 @@ recorder.note(caller, Deeds.deed(action, path.toString()).setShallow(!request.ge
     private final View view;
     private final ListRequest request;
     private final Exchange exchange;
-private final @Nullable Caller ticketsFor;
-private final long checked;
+    private final @Nullable Caller ticketsFor;
+    private final long checked;
     private final Set<Integer> located = new HashSet<>();
     private final ListPage.Builder page = ListPage.newBuilder();
     private long pageBytes;
 
     Pager(View view, ListRequest request, Caller caller, Exchange exchange) {
-ticketsFor = request.getToRead() && caller.needsTickets() ? caller : null;
-checked = Withdrawals.read(view).getIndex();
+      ticketsFor = request.getToRead() && caller.needsTickets() ? caller : null;
+      checked = Withdrawals.read(view).getIndex();
       this.view = view;
       this.request = request;
       this.exchange = exchange;
@@ -265,8 +296,10 @@ checked = Withdrawals.read(view).getIndex();
     public void visit(String path, Link link, Rights.Step right) throws RoostException {
       Entry plain = entry(path, link, request.getWithExtents());
       Entry entry = request.getWithTotals() ? withTotals(view, link, right, plain) : plain;
-      if (ticketsFor != null && link.hasFile()) { entry = withTickets(entry, right, checked, ticketsFor); }
-page.addEntries(entry).addAllLocations(locateNew(view, entry, located));
+      if (ticketsFor != null && link.hasFile()) {
+        entry = withTickets(entry, right, checked, ticketsFor);
+      }
+      page.addEntries(entry).addAllLocations(locateNew(view, entry, located));
       pageBytes += entry.getSerializedSize();
       if (pageBytes >= PAGE_BYTES) {
         exchange.send(page.build());

@@ -1,16 +1,16 @@
 package roost.meta.node;
 
-import java.util.List;
-import roost.wire.MetaClient;
-import roost.meta.audit.ReadRecorder;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.OptionalLong;
 import roost.consensus.ReplicatedLog;
 import roost.meta.MetaConfig;
 import roost.meta.MetaState;
+import roost.meta.audit.ReadRecorder;
 import roost.meta.leader.Controller;
 import roost.scheduler.SchedulerHost;
+import roost.wire.MetaClient;
 import roost.wire.access.Receipts;
 import roost.wire.proto.JobRecord;
 import roost.wire.rpc.Rpc;
@@ -21,7 +21,7 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
   private final Leadership leadership;
   private final SchedulerHost scheduler;
   private final MetaState state;
-private final ReadRecorder recorder;
+  private final ReadRecorder recorder;
   private OptionalLong leadingTerm = OptionalLong.empty();
 
   public Services(MetaConfig config, ReplicatedLog log, MetaState state, RpcServer server, Rpc rpc)
@@ -38,9 +38,11 @@ private final ReadRecorder recorder;
             rpc);
     new LeaderService(leadership, proposer, state, config.deleteDelay()).serveOn(server);
     new StatusService(leadership, log, state).serveOn(server);
-    recorder = new ReadRecorder(new MetaClient(rpc, List.copyOf(config.addressesByName().values())));
-recorder.start();
-new ReadService(log, leadership::withHints, config.security().credential(), recorder).serveOn(server);
+    recorder =
+        new ReadRecorder(new MetaClient(rpc, List.copyOf(config.addressesByName().values())));
+    recorder.start();
+    new ReadService(log, leadership::withHints, config.security().credential(), recorder)
+        .serveOn(server);
     new UploadService(log).serveOn(server);
     config.security().followWithdrawals(() -> state.revocations().getWithdrawnList());
     new AccessService(log, config.security().credential(), recorder).serveOn(server);
@@ -80,6 +82,6 @@ new ReadService(log, leadership::withHints, config.security().credential(), reco
   public void close() {
     follow();
     scheduler.close();
-recorder.close();
+    recorder.close();
   }
 }

@@ -40,8 +40,8 @@ public enum Table {
   /** A group's name, a zero byte and an analyst's name, to nothing. */
   MEMBERS('g'),
   /** Log index to AuditEntries. The letter alone leads to the AuditEnds. */
-AUDIT('a'),
-/** The one Revocations. */
+  AUDIT('a'),
+  /** The one Revocations. */
   REVOCATIONS('w'),
   /** Name to WorkerRecord. */
   WORKERS('W'),

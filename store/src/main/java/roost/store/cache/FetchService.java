@@ -1,6 +1,5 @@
 package roost.store.cache;
 
-import roost.store.read.ReadGuard;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import roost.client.read.Distance;
 import roost.client.read.HolderReader;
 import roost.client.read.HolderReader.Source;
 import roost.store.disk.LocalWorker;
+import roost.store.read.ReadGuard;
 import roost.store.read.ReadService;
 import roost.store.read.ReadStream;
 import roost.wire.MetaClient;
@@ -63,7 +63,8 @@ public final class FetchService {
                     MetaMethods.MANIFEST, ManifestRequest.newBuilder().setGroup(group).build()));
   }
 
-  public void serveOn(RpcServer server, ReadGuard guard) { guard.serve(server, StoreMethods.FETCH, this::fetch);
+  public void serveOn(RpcServer server, ReadGuard guard) {
+    guard.serve(server, StoreMethods.FETCH, this::fetch);
     server.stream(StoreMethods.READ_CACHED, this::readCached);
     server.handle(
         StoreMethods.WARM_CACHE,
@@ -209,7 +210,8 @@ public final class FetchService {
   /** The request as this worker passes it on, for a range of its own choice. */
   private ReadRequest part(ReadRequest request, long start, long end) {
     return request.toBuilder()
-        .clearTickets().setOffset(start)
+        .clearTickets()
+        .setOffset(start)
         .setStoredLength(end - start)
         .setRack(localWorker.self().getRack())
         .setMachine(localWorker.self().getMachine())

@@ -1,35 +1,36 @@
 package roost.store.read;
 
-import roost.wire.methods.AccessMethods;
-import roost.wire.access.Caller;
-import java.util.concurrent.ConcurrentHashMap;
-import roost.wire.access.Credential;
-import java.time.Duration;
-import roost.wire.proto.ErrorCode;
-import roost.wire.Frames;
-import roost.wire.proto.HeartbeatReply;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
-import roost.wire.MetaClient;
-import roost.wire.rpc.Method;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import roost.wire.Frames;
+import roost.wire.MetaClient;
+import roost.wire.RoostException;
+import roost.wire.access.Caller;
+import roost.wire.access.Credential;
+import roost.wire.access.Receipts;
+import roost.wire.access.Tickets;
+import roost.wire.methods.AccessMethods;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.ReadRight;
 import roost.wire.proto.ReadTicket;
-import roost.wire.access.Receipts;
 import roost.wire.proto.Revocations;
 import roost.wire.proto.RightHeld;
-import roost.wire.RoostException;
-import roost.wire.rpc.RpcServer;
-import java.util.Set;
-import roost.wire.access.Tickets;
-import java.util.TreeMap;
 import roost.wire.proto.WriteReceipt;
+import roost.wire.rpc.Method;
+import roost.wire.rpc.RpcServer;
+
 /**
- * Lets a caller read only what her tickets cover. A ticket expires when any right is taken away, and
- * the metadata service is then asked whether hers is left. So no clock takes part, and reads outlast
- * a change of leader. Thread-safe.
+ * Lets a caller read only what her tickets cover. A ticket expires when any right is taken away,
+ * and the metadata service is then asked whether hers is left. So no clock takes part, and reads
+ * outlast a change of leader. Thread-safe.
  */
 public final class ReadGuard {
   /** A worker that hears no leader for this long may have missed a revocation. */
@@ -59,13 +60,19 @@ public final class ReadGuard {
     heardNanos = System.nanoTime();
   }
 
-  public void serve(RpcServer server, Method<ReadRequest, ReadChunk> method, RpcServer.StreamHandler<ReadRequest> handler) {
-    server.streamWithCaller(method, caller -> (request, exchange) -> {
-      if (caller.needsTickets()) {
-        requireCovered(request, caller);
-      }
-      handler.handle(request, exchange);
-    });
+  public void serve(
+      RpcServer server,
+      Method<ReadRequest, ReadChunk> method,
+      RpcServer.StreamHandler<ReadRequest> handler) {
+    server.streamWithCaller(
+        method,
+        caller ->
+            (request, exchange) -> {
+              if (caller.needsTickets()) {
+                requireCovered(request, caller);
+              }
+              handler.handle(request, exchange);
+            });
   }
 
   private void requireCovered(ReadRequest request, Caller caller) throws IOException {
@@ -90,8 +97,10 @@ public final class ReadGuard {
       covered = range.getKey() <= covered ? Math.max(covered, range.getValue()) : covered;
     }
     if (covered - request.getOffset() < request.getStoredLength()) {
-      throw new RoostException(ErrorCode.DENIED,
-          "%s has no ticket for byte %d of block %s. Open the file by its path".formatted(caller.owner(), covered, Frames.blockName(request.getBlock())));
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "%s has no ticket for byte %d of block %s. Open the file by its path"
+              .formatted(caller.owner(), covered, Frames.blockName(request.getBlock())));
     }
   }
 
@@ -101,7 +110,11 @@ public final class ReadGuard {
     if (informed && right.getChecked() >= revoked) {
       return;
     }
-    RightHeld question = RightHeld.newBuilder().setOwner(caller.owner()).setRight(right.toBuilder().setChecked(revoked)).build();
+    RightHeld question =
+        RightHeld.newBuilder()
+            .setOwner(caller.owner())
+            .setRight(right.toBuilder().setChecked(revoked))
+            .build();
     if (!informed || !confirmed.contains(question)) {
       meta.call(AccessMethods.CHECK_RIGHT, question);
       if (confirmed.size() >= MOST_REMEMBERED) {

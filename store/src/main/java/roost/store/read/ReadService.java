@@ -38,7 +38,8 @@ public final class ReadService {
     repairs = new RepairStreams(localWorker);
   }
 
-  public void serveOn(RpcServer server, ReadGuard guard) { guard.serve(server, StoreMethods.READ, this::read);
+  public void serveOn(RpcServer server, ReadGuard guard) {
+    guard.serve(server, StoreMethods.READ, this::read);
     server.stream(StoreMethods.READ_UNLESS_HOT, this::readUnlessHot);
   }
 

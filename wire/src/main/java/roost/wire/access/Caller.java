@@ -13,6 +13,8 @@ public record Caller(Role role, String identity) {
     return TaskIdentity.parse(identity);
   }
 
-/** Whether a worker serves it only the bytes for which it has {@link Tickets}. */
-public boolean needsTickets() { return !role.covers(Role.ADMIN) && !task().map(TaskIdentity::trusted).orElse(false); }
+  /** Whether a worker serves it only the bytes for which it has {@link Tickets}. */
+  public boolean needsTickets() {
+    return !role.covers(Role.ADMIN) && !task().map(TaskIdentity::trusted).orElse(false);
+  }
 }

@@ -49,9 +49,13 @@ public final class Security {
   }
 
   /** For a job's tasks on this node. Only here, and until it restarts, does it count as RUNNER. */
-  public Credential taskCredential(long job, String owner) { return taskCredential(job, owner, false); }
+  public Credential taskCredential(long job, String owner) {
+    return taskCredential(job, owner, false);
+  }
 
-public Credential taskCredential(long job, String owner, boolean trusted) { return secret.issue(new TaskIdentity(job, issuer, owner, trusted).text()).orElseThrow(); }
+  public Credential taskCredential(long job, String owner, boolean trusted) {
+    return secret.issue(new TaskIdentity(job, issuer, owner, trusted).text()).orElseThrow();
+  }
 
   /** A new one each time, so that no runner can open another's session. */
   public Credential newRunnerCredential() {

@@ -20,7 +20,10 @@ public record TaskIdentity(long job, String issuer, String owner, boolean truste
     return parts.matches() && (parts.group(4).isEmpty() || Credential.isOwnerName(parts.group(4)))
         ? Optional.of(
             new TaskIdentity(
-                Long.parseUnsignedLong(parts.group(1)), parts.group(2), parts.group(4), parts.group(3).equals("+")))
+                Long.parseUnsignedLong(parts.group(1)),
+                parts.group(2),
+                parts.group(4),
+                parts.group(3).equals("+")))
         : Optional.empty();
   }
 

@@ -16,7 +16,8 @@ public final class CommandRoles {
       case END_JOB ->
           command.getEndJob().getState() == JobState.CANCELLED ? Role.ANALYST : Role.NODE;
       case OPEN_BLOCK,
-          REGISTER_WORKER, RECORD_AUDIT,
+          REGISTER_WORKER,
+          RECORD_AUDIT,
           SET_BOUNDARIES,
           RECORD_RESULTS,
           UPKEEP,

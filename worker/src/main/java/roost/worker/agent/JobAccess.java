@@ -1,16 +1,16 @@
 package roost.worker.agent;
 
-import roost.wire.access.Credential;
-import roost.wire.proto.Launch;
-import roost.wire.access.Tickets;
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import roost.wire.JobTrust;
 import roost.wire.MetaClient;
+import roost.wire.access.Credential;
 import roost.wire.access.Security;
 import roost.wire.access.TaskIdentity;
+import roost.wire.access.Tickets;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.Launch;
 import roost.wire.proto.OwnedJob;
 import roost.wire.proto.RunnerJob;
 import roost.worker.runners.RunnableJob;
@@ -31,17 +31,29 @@ public record JobAccess(Security security, MetaClient meta) {
             .build();
     return new RunnableJob(
         description,
-        JobTrust.readsBlockFiles(record) ? job.code()
- : JobTrust.runsOnlyRoostsCode(record) ? RunnableJob.IMPORTS : RunnableJob.codeOf(record.getOwner(), job.code())); }
+        JobTrust.readsBlockFiles(record)
+            ? job.code()
+            : JobTrust.runsOnlyRoostsCode(record)
+                ? RunnableJob.IMPORTS
+                : RunnableJob.codeOf(record.getOwner(), job.code()));
+  }
 
-/** An analyst's code can read only the files that its task was given, and what its owner may open. */
-Launch withTickets(Launch launch, JobRecord job) {
-try {
-return JobTrust.runsOnlyRoostsCode(job) ? launch : new Tickets(security.credential(), credential(job).identity()).forFilesIn(launch);
-} catch (IOException e) { throw new UncheckedIOException("A launch has a malformed run of files", e); }
-}
+  /**
+   * An analyst's code can read only the files that its task was given, and what its owner may open.
+   */
+  Launch withTickets(Launch launch, JobRecord job) {
+    try {
+      return JobTrust.runsOnlyRoostsCode(job)
+          ? launch
+          : new Tickets(security.credential(), credential(job).identity()).forFilesIn(launch);
+    } catch (IOException e) {
+      throw new UncheckedIOException("A launch has a malformed run of files", e);
+    }
+  }
 
-private Credential credential(JobRecord job) { return security.taskCredential(job.getId(), job.getOwner(), JobTrust.runsOnlyRoostsCode(job)); }
+  private Credential credential(JobRecord job) {
+    return security.taskCredential(job.getId(), job.getOwner(), JobTrust.runsOnlyRoostsCode(job));
+  }
 
   /** Waits through a failover. */
   boolean runs(TaskIdentity task) throws IOException {

@@ -1,8 +1,6 @@
 package roost.worker.agent;
 
-import roost.folders.WorkerFolder;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.folders.Trees;
+import roost.folders.WorkerFolder;
 import roost.shuffle.Shuffle;
 import roost.wire.access.Role;
 import roost.wire.access.TaskIdentity;
@@ -145,7 +144,11 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     if (job == null) {
       long id = setup.getJob().getId();
       String name = id + "-" + ++jobsHosted;
-      job = new HostedJob(setup, WorkerFolder.stagedFor(setup.getJob().getOwner()).resolve(name), shuffle.open(id, reporter::send));
+      job =
+          new HostedJob(
+              setup,
+              WorkerFolder.stagedFor(setup.getJob().getOwner()).resolve(name),
+              shuffle.open(id, reporter::send));
       jobs.put(id, job);
     }
     job.setup = setup;

@@ -25,7 +25,8 @@ import roost.throttle.Handover;
 
 /**
  * Keeps jobs' code from the node's secrets and from the worker, with Linux namespaces that need no
- * privilege. Of the worker's folders, an analyst's runner sees only its own and her jobs' staged files.
+ * privilege. Of the worker's folders, an analyst's runner sees only its own and her jobs' staged
+ * files.
  *
  * @param secrets folders that runners don't see
  * @param installation folders of Roost and its JDK
@@ -111,10 +112,12 @@ public record Confinement(
     }
     for (Path disk : worker.disks()) {
       rules.put(real(disk), code.seesWorker() ? "read-only" : "hidden");
-if (code.analyst() != null) {
-Path staged = WorkerFolder.scratch(disk).resolve(WorkerFolder.stagedFor(code.analyst()));
-if (RunnerFolders.make(staged)) { rules.put(real(staged), "read-only"); }
-}
+      if (code.analyst() != null) {
+        Path staged = WorkerFolder.scratch(disk).resolve(WorkerFolder.stagedFor(code.analyst()));
+        if (RunnerFolders.make(staged)) {
+          rules.put(real(staged), "read-only");
+        }
+      }
       if (Files.isDirectory(WorkerFolder.tasks(disk))) {
         rules.put(real(WorkerFolder.tasks(disk)), NEARLY_FULL);
       }

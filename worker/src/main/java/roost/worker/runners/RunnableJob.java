@@ -11,17 +11,19 @@ import roost.wire.proto.RunnerJob;
  */
 public record RunnableJob(RunnerJob description, String code) {
   public static final String BUILT_IN = "";
-public static final String IMPORTS = "imports";
+  public static final String IMPORTS = "imports";
 
-public static String codeOf(String analyst, String hash) { return analyst + " " + hash; }
+  public static String codeOf(String analyst, String hash) {
+    return analyst + " " + hash;
+  }
 
-static Runner.Code whose(String code) {
-return switch (code) {
-case BUILT_IN -> Runner.Code.ROOSTS;
-case IMPORTS -> Runner.Code.IMPORTS;
-default -> new Runner.Code(false, code.split(" ", -1)[0]);
-};
-}
+  static Runner.Code whose(String code) {
+    return switch (code) {
+      case BUILT_IN -> Runner.Code.ROOSTS;
+      case IMPORTS -> Runner.Code.IMPORTS;
+      default -> new Runner.Code(false, code.split(" ", -1)[0]);
+    };
+  }
 
   long id() {
     return description.getJob().getId();

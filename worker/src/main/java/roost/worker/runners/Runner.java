@@ -8,15 +8,15 @@ import roost.wire.proto.WorkerEvent;
 /** A process that runs attempts. No method waits. */
 public interface Runner {
   /**
- * Whose code a runner is started for.
- *
- * @param seesWorker whether it is shown the worker's blocks, and all else in its folders
- * @param analyst null for Roost's own
- */
-record Code(boolean seesWorker, @Nullable String analyst) {
-public static final Code ROOSTS = new Code(true, null);
-public static final Code IMPORTS = new Code(false, null);
-}
+   * Whose code a runner is started for.
+   *
+   * @param seesWorker whether it is shown the worker's blocks, and all else in its folders
+   * @param analyst null for Roost's own
+   */
+  record Code(boolean seesWorker, @Nullable String analyst) {
+    public static final Code ROOSTS = new Code(true, null);
+    public static final Code IMPORTS = new Code(false, null);
+  }
 
   long id();
 

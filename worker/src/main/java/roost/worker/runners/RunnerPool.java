@@ -238,8 +238,7 @@ final class RunnerPool {
   }
 
   private Map.Entry<Runner, Use> start(String code) {
-    Runner.Code whose =
-        RunnableJob.whose(code);
+    Runner.Code whose = RunnableJob.whose(code);
     Map.Entry<Runner, Use> started = Map.entry(starter.apply(whose), new Use(code));
     runners.put(started.getKey(), started.getValue());
     return started;
