@@ -81,6 +81,11 @@ final class Cluster {
       assertThat(nodes).as("see %s", LOG).allMatch(Process::isAlive);
       assertThat(Instant.now()).as("see %s", LOG).isBefore(deadline);
     }
+    assertThat(
+            succeeds(
+                "share", "/", "--read=@everyone", "--write=@everyone", "--conf=keys/admin.conf"))
+        .as("see %s", LOG)
+        .isTrue();
   }
 
   private static Process roost(String... words) throws IOException {

@@ -96,6 +96,8 @@ class ConnectorTest {
     FileSystem replacing = with("fs.roost.overwrite", "true");
     byte[] newer = bytes(500);
     int theirs = 30;
+    // She could replace anything in a folder of her own.
+    admin().mkdirs(new Path(folder));
     List<Callable<Path>> writes = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
       Path path = path("f" + i);
