@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
 import roost.scan.casecontrol.Disease;
 import roost.scan.casecontrol.Diseases;
+import roost.scan.results.InOrder;
 import roost.scan.sums.BlockSums;
 import roost.scan.sums.Design;
 import roost.scan.sums.ListSums;
@@ -50,14 +51,21 @@ final class Models {
     design = study.design();
     phenotypes = study.table().phenotypes();
     predictions = Predictions.lines(phenotypes, line, heapBytes / PREDICTIONS_SHARE, context);
-    store = new DoubleStore(context.workFolder(), heapBytes / 2);
     listSumsRoom = new AtomicLong(heapBytes / 2);
     int[] linear = indexesOf(Phenotype.Kind.LINEAR).toArray();
     listBytesEach = listSumsRoom.get() / Math.max(1, linear.length);
-    boolean onHeap =
-        (long) Double.BYTES * design.slots() * (linear.length + Panel.MAX_WIDTH) < heapBytes / 2;
-    fitLinear(linear, width(onHeap ? heapBytes : study.budget().panel()), context);
-    diseases = fitDiseases(context);
+    int lanes = linear.length == 0 ? 0 : linear.length + Panel.MAX_WIDTH;
+    long panelBytes = Math.min(heapBytes / 2, (long) Double.BYTES * design.slots() * lanes);
+    store = new DoubleStore(context.workFolder(), panelBytes);
+    int width = width(panelBytes < heapBytes / 2 ? heapBytes : study.budget().panel());
+    // Each kind has steps on one thread, which the other's work fills.
+    InOrder<List<TraitGroup>> beside = new InOrder<>(groups::addAll);
+    beside.add(() -> fitLinear(linear, width, context));
+    try {
+      diseases = fitDiseases(heapBytes / 2 - panelBytes, context);
+    } finally {
+      beside.drain();
+    }
   }
 
   private IntStream indexesOf(Phenotype.Kind kind) {
@@ -75,7 +83,9 @@ final class Models {
         1, (int) Math.min(fitting, Panel.MAX_WIDTH) / Panel.WIDTH_STEP * Panel.WIDTH_STEP);
   }
 
-  private void fitLinear(int[] indexes, int width, TaskContext context) throws IOException {
+  private List<TraitGroup> fitLinear(int[] indexes, int width, TaskContext context)
+      throws IOException {
+    List<TraitGroup> fitted = new ArrayList<>();
     if (indexes.length >= LEAST_IN_PANEL) {
       // Vector code is very slow until it is compiled, and one thread is enough to get it there.
       var _ = nullModel(indexes[0], context);
@@ -89,9 +99,10 @@ final class Models {
               .toList();
       int size = models.size() >= LEAST_IN_PANEL ? models.size() : 1;
       for (int first = 0; first < models.size(); first += size) {
-        addGroup(models.subList(first, first + size));
+        fitted.add(group(models.subList(first, first + size)));
       }
     }
+    return fitted;
   }
 
   private NullModel nullModel(int index, TaskContext context) {
@@ -101,15 +112,14 @@ final class Models {
         : NullModel.less(line, study, index, context::progress);
   }
 
-  private void addGroup(List<NullModel> models) throws IOException {
+  private TraitGroup group(List<NullModel> models) throws IOException {
     double[] residuals =
         Panel.interleave(models.stream().map(NullModel::residuals).toList(), design.slots());
-    groups.add(
-        new TraitGroup(
-            models.stream().map(NullModel::trait).toList(),
-            design,
-            store.add(residuals),
-            models.parallelStream().map(this::listSums).toList()));
+    return new TraitGroup(
+        models.stream().map(NullModel::trait).toList(),
+        design,
+        store.add(residuals),
+        models.parallelStream().map(this::listSums).toList());
   }
 
   private ListSums listSums(NullModel model) {
@@ -118,13 +128,17 @@ final class Models {
     return sums;
   }
 
-  private @Nullable Diseases fitDiseases(TaskContext context) throws IOException {
+  private @Nullable Diseases fitDiseases(long heapBytes, TaskContext context) throws IOException {
     List<Disease> found = indexesOf(Phenotype.Kind.CASE_CONTROL).mapToObj(this::disease).toList();
     if (found.isEmpty()) {
       return null;
     }
     context.status("Fitting the case/control models");
-    return Diseases.fit(found, study.diseaseSamples(), store, context::progress);
+    return Diseases.fit(
+        found,
+        study.diseaseSamples(),
+        new DoubleStore(context.workFolder(), heapBytes),
+        context::progress);
   }
 
   private Disease disease(int index) {
