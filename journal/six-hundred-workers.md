@@ -22,3 +22,18 @@ Each machine has two cores, a disk of 50 MiB/s and 125 operations a second, thre
 | The reduces' cores | 4.2 core-seconds a GB | 14 |
 
 So the expected first night is 165 to 180 s, a miss, unless planning gets quicker. Twelve such machines come first: they show every cost that doesn't grow with the workers, for a twelfth of the price.
+
+## Twelve machines
+
+`534f5ecd`, 36 workers with the default buffer, and 73 GB in 1.8 million files. One run each, all checked. The runners' start-up cache [had never seen a scan](start-up.md#the-cache-that-had-never-seen-a-scan).
+
+| | Seconds | Where they went |
+|---|---|---|
+| First night, with one read of 116 | 153 | 4 to plan on a cold leader of two cores, 4 for the sample and the table, 120 at the disks' cap, 8 between the last map and busy reducers, and 17 of reduces |
+| Later night | 30 | 15 before the last map ended, while the disks still saved the first night's output |
+| Nothing new | 26 | 11 before the first reduce |
+| 100 mixed phenotypes | 233 | Each worker spent 20 core-seconds on the table and the null fits. The last 25 s used half of the cores |
+| A follow-up of 30 kb, alone; 20 at once | 10 to 36; 53 to 91 | Each ran all 900 maps, and sent its table of 38 MB to every worker |
+
+**A sum that I had not done.** These machines have 24 GB free, and three copies of 6.1 GB leave under 6. With less than 4 GiB free, workers evict kept output between jobs, so some follow-ups decoded files again.
+The large run therefore has 5.3 GB a machine, and a cap of 42 MiB/s, which keeps one read at two minutes.

@@ -75,3 +75,10 @@ still name costs 3 s as before.
 Each command on a real cluster paid about 0.27 s to start TLS. The rehearsal ran on loopback, which needs none, so the cache held one of
 the JDK's TLS classes. It now makes one call through a relay, and holds about 575. On a busy machine `ls` then took 0.66 and 0.50 s against
 0.64 and 1.01 s, which is too noisy to claim a gain.
+
+## The cache that had never seen a scan
+
+A cluster's first one-file scans went from a median of 0.8 s to 1.1 s. I suspected the scan's new classes and phases. A runner's class-loading log showed the cause: its cache had the classes of
+`stream` and almost none of the scan's. A worker has separate runners for shell commands, each wrote a record, and `bin/train` took whichever it found first. It now takes the largest, and the rehearsal also scans diseases.
+
+The mean of a new cluster's first eight such scans, alternating on an idle machine: 1.05, 1.17 and 1.05 s for `88ea96df`, and 1.02, 0.97 and 1.07 s now.
