@@ -38,6 +38,9 @@ final class Floats {
   /** Adding it rounds a number, and leaves the result in the low bits. */
   private static final float ROUNDER = 0x1.8p23f;
 
+  /** Or-ed into a small whole number, this makes it a float that is 2²³ larger. */
+  static final int TWO_TO_THE_23 = 0x4b000000;
+
   private static final float LN_2 = 0.6931472f;
   private static final int ROOT_HALF_BITS = 0x3f3504f3;
 
@@ -51,6 +54,11 @@ final class Floats {
 
   static int roundUp(int count, int multiple) {
     return Math.ceilDiv(count, multiple) * multiple;
+  }
+
+  /** As a cast of a small number, which would wait for whatever its register last held. */
+  static float whole(int small) {
+    return Float.intBitsToFloat(small | TWO_TO_THE_23) - 0x1p23f;
   }
 
   /** Replaces each x by eˣ − 1, and gives eˣ too. */

@@ -13,9 +13,6 @@ import jdk.incubator.vector.VectorMask;
 
 /** Some {@link People} as one disease's null model has them, with an array for each quantity. */
 final class Members {
-  /** Or-ed into a small whole number, this makes it a float that is 2²³ larger. */
-  private static final int TWO_TO_THE_23 = 0x4b000000;
-
   People people;
 
   final float[] odds;
@@ -96,7 +93,7 @@ final class Members {
       less.intoArray(chance, i);
       less.mul(one.sub(less)).intoArray(weight, i);
       FloatVector exponent =
-          against.reinterpretAsInts().lanewise(LSHR, 23).or(TWO_TO_THE_23).reinterpretAsFloats();
+          against.reinterpretAsInts().lanewise(LSHR, 23).or(Floats.TWO_TO_THE_23).reinterpretAsFloats();
       broadcast(FLOATS, 1e9f)
           .blend(
               exponent.sub(0x1p23f + 127).abs().mul(0.69f).add(fromArray(FLOATS, excess, i)),

@@ -27,27 +27,28 @@ final class PanelSums {
     private int nextUncalled;
     private int nextCarrier;
 
-    private OfVariant(Samples samples, int width) {
-      uncalled = new SlotSums(samples, width);
-      carriers = new SlotSums(samples, width);
-      uncalledWeights = new SlotSums(samples, width);
+    private OfVariant(Samples samples, int lanes) {
+      uncalled = new SlotSums(samples, lanes);
+      carriers = new SlotSums(samples, lanes);
+      uncalledWeights = new SlotSums(samples, lanes);
     }
   }
 
   private final Samples samples;
-  private final int width;
-  private final TileSummer tile;
+  private final TileSummer widest;
   private final CarrierLister lister = new CarrierLister();
   private final List<OfVariant> sums = new ArrayList<>();
+  private TileSummer tile;
 
   PanelSums(Samples samples, int width) {
     this.samples = samples;
-    this.width = width;
-    tile = new TileSummer(samples, width);
+    widest =
+        width <= TileSummer.NARROW ? new NarrowSummer(samples, width) : new WideSummer(samples, width);
+    tile = widest;
   }
 
   long bytesPerVariant() {
-    return 3 * new SlotSums(samples, width).bytes();
+    return 3 * new SlotSums(samples, widest.lanes).bytes();
   }
 
   OfVariant of(int variant) {
@@ -56,9 +57,10 @@ final class PanelSums {
 
   /** Takes each disease's odds. */
   void sum(List<Genotype> block, List<float[]> panel, Runnable progress) {
+    tile = panel.size() <= TileSummer.NARROW ? new NarrowSummer(samples, panel.size()) : widest;
     for (int i = 0; i < block.size(); i++) {
       if (i == sums.size()) {
-        sums.add(new OfVariant(samples, width));
+        sums.add(new OfVariant(samples, widest.lanes));
       }
       start(block.get(i), sums.get(i));
     }
@@ -74,12 +76,12 @@ final class PanelSums {
   }
 
   private void start(Genotype genotype, OfVariant own) {
-    own.uncalled.clear();
-    own.carriers.clear();
-    if (own.common) {
-      own.uncalledWeights.clear();
-    }
     own.common = genotype.common;
+    own.uncalled.clear(tile.lanes);
+    own.carriers.clear(tile.lanes);
+    if (own.common) {
+      own.uncalledWeights.clear(tile.lanes);
+    }
     own.nextUncalled = genotype.missing.from();
     own.nextCarrier = genotype.calls.carriers() instanceof Listed list ? list.from() : 0;
   }

@@ -1,5 +1,7 @@
 package roost.scan.casecontrol;
 
+import roost.scan.stats.Vectors;
+
 import java.util.BitSet;
 import java.util.function.ToDoubleFunction;
 import roost.scan.stats.Called;
@@ -90,6 +92,7 @@ final class QuickTest {
       if (Reporting.needsEffect(log10P, maxLog10P)) {
         seeksCarriers = true;
         nudge();
+        guessEffect();
         double nullWeight = fit.weight;
         if (row.model().overall().hasFarCertain
             || !climb(row, this::tryEffect)
@@ -288,6 +291,16 @@ final class QuickTest {
   private void nudge() {
     for (int i = samples.slopes + 1; i < reached.length; i++) {
       reached[i] += 0.02;
+    }
+  }
+
+  /** Where V is not small, Firth's fit can start most of the way there. */
+  private void guessEffect() {
+    if (variance > 1) {
+      double[] direction = samples.newVector();
+      fit.solver.adjusted(samples.slopes, direction);
+      double guess = Math.copySign(StrictMath.log1p(Math.abs(score) / variance), score);
+      Vectors.addScaled(reached, Math.clamp(guess, -1, 1), direction);
     }
   }
 

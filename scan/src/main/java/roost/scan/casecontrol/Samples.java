@@ -90,12 +90,16 @@ public final class Samples {
 
   private static float[] luckOf(IntFunction<String> names, int slots) {
     float[] luck = new float[slots];
-    for (int slot = 0; slot < luck.length; slot++) {
-      long seed =
-          names.apply(slot).chars().asLongStream().reduce(0, (sum, c) -> sum * 1_000_003 + c);
-      luck[slot] = (float) new SplittableRandom(seed).nextDouble();
-    }
+    IntStream.range(0, slots).parallel().forEach(slot -> luck[slot] = luckOf(names.apply(slot)));
     return luck;
+  }
+
+  private static float luckOf(String name) {
+    long seed = 0;
+    for (int i = 0; i < name.length(); i++) {
+      seed = seed * 1_000_003 + name.charAt(i);
+    }
+    return (float) new SplittableRandom(seed).nextDouble();
   }
 
   /** For the covariates, the genotype and the levels. */

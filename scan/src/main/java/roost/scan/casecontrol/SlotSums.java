@@ -30,31 +30,37 @@ final class SlotSums {
   /** The most that rounding does to such a sum, as a share of the sum of its terms' sizes. */
   static final double ROUNDING = (RUN + 8) * 0x1p-24;
 
-  private final int lanes;
+  /** Those of the panel in hand. */
+  private int lanes;
+
+  private final int kinds;
+  private final int ofLevels;
 
   /** The lanes of each kind and then of each covariate, over all levels. */
   private final double[] totals;
 
   private final double[] byLevel;
 
-  SlotSums(Samples samples, int width) {
-    lanes = TileSummer.lanesFor(width);
-    totals = new double[(KINDS + samples.slopes) * lanes];
-    byLevel = new double[samples.levels == 1 ? 0 : samples.levels * OF_LEVEL * lanes];
+  SlotSums(Samples samples, int mostLanes) {
+    kinds = KINDS + samples.slopes;
+    ofLevels = samples.levels == 1 ? 0 : samples.levels * OF_LEVEL;
+    totals = new double[kinds * mostLanes];
+    byLevel = new double[ofLevels * mostLanes];
   }
 
   long bytes() {
     return (long) Double.BYTES * (totals.length + byLevel.length);
   }
 
-  void clear() {
-    Arrays.fill(totals, 0);
-    Arrays.fill(byLevel, 0);
+  void clear(int newLanes) {
+    lanes = newLanes;
+    Arrays.fill(totals, 0, kinds * lanes, 0);
+    Arrays.fill(byLevel, 0, ofLevels * lanes, 0);
   }
 
   /** Takes the sums of a run of slots, which lie as its own do. */
   void addRun(float[] run, int level) {
-    Floats.addWidened(totals, 0, 1, run, 0, totals.length);
+    Floats.addWidened(totals, 0, 1, run, 0, kinds * lanes);
     if (byLevel.length > 0) {
       Floats.addWidened(byLevel, level * OF_LEVEL * lanes, 1, run, COUNT * lanes, OF_LEVEL * lanes);
     }
