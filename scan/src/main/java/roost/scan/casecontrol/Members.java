@@ -93,7 +93,11 @@ final class Members {
       less.intoArray(chance, i);
       less.mul(one.sub(less)).intoArray(weight, i);
       FloatVector exponent =
-          against.reinterpretAsInts().lanewise(LSHR, 23).or(Floats.TWO_TO_THE_23).reinterpretAsFloats();
+          against
+              .reinterpretAsInts()
+              .lanewise(LSHR, 23)
+              .or(Floats.TWO_TO_THE_23)
+              .reinterpretAsFloats();
       broadcast(FLOATS, 1e9f)
           .blend(
               exponent.sub(0x1p23f + 127).abs().mul(0.69f).add(fromArray(FLOATS, excess, i)),

@@ -1,25 +1,23 @@
 package roost.scan.casecontrol;
 
+import static jdk.incubator.vector.FloatVector.broadcast;
+import static jdk.incubator.vector.FloatVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static roost.scan.casecontrol.Floats.FLOATS;
 import static roost.scan.casecontrol.Floats.LANES;
 import static roost.scan.casecontrol.SlotSums.RUN;
+
 import java.util.Arrays;
-import jdk.incubator.vector.VectorMask;
-
-import static jdk.incubator.vector.FloatVector.broadcast;
-import static jdk.incubator.vector.FloatVector.fromArray;
-
 import java.util.List;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
 /** For a few diseases, one by one, with vectors across the slots and then the covariates. */
 final class NarrowSummer extends TileSummer {
   /** Three of these hold a usual row. Longer ones would fetch cache lines past its end. */
-  private static final VectorSpecies<Float> SHORT =
-      LANES > 8 ? FloatVector.SPECIES_256 : FLOATS;
+  private static final VectorSpecies<Float> SHORT = LANES > 8 ? FloatVector.SPECIES_256 : FLOATS;
 
   private static final int SECOND = SHORT.length();
   private static final int THIRD = 2 * SECOND;

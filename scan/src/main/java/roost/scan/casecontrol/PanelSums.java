@@ -43,7 +43,9 @@ final class PanelSums {
   PanelSums(Samples samples, int width) {
     this.samples = samples;
     widest =
-        width <= TileSummer.NARROW ? new NarrowSummer(samples, width) : new WideSummer(samples, width);
+        width <= TileSummer.NARROW
+            ? new NarrowSummer(samples, width)
+            : new WideSummer(samples, width);
     tile = widest;
   }
 

@@ -1,7 +1,5 @@
 package roost.scan.casecontrol;
 
-import roost.scan.stats.Vectors;
-
 import java.util.BitSet;
 import java.util.function.ToDoubleFunction;
 import roost.scan.stats.Called;
@@ -9,6 +7,7 @@ import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Tier;
 import roost.scan.stats.Saddlepoint;
+import roost.scan.stats.Vectors;
 import roost.scan.sums.CarrierLister;
 
 /**

@@ -67,7 +67,8 @@ abstract sealed class TileSummer permits NarrowSummer, WideSummer {
    * @param byResidual whether a slot's factor is r, and not wg
    * @return where they end
    */
-  final int add(Listed list, int from, int end, boolean hasUnits, boolean byResidual, SlotSums sums) {
+  final int add(
+      Listed list, int from, int end, boolean hasUnits, boolean byResidual, SlotSums sums) {
     int[] slots = list.slots();
     int at = from;
     while (at < list.to() && slots[at] < end) {
