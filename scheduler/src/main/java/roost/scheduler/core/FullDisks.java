@@ -1,15 +1,19 @@
 package roost.scheduler.core;
 
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import roost.wire.proto.ErrorCode;
 
 /**
- * Finds room for stuck jobs: first in the trash, then by waiting for jobs that get on, and last by
+ * Finds room for stuck jobs: first in the trash, then with jobs of lower priority, then by waiting for jobs that get on, and last by
  * failing the one that holds most. See journal/full-disks.md.
  */
 final class FullDisks {
+  /** A failed job's space takes this long to come back. */
+  private static final long FREEING_NANOS = Duration.ofMinutes(2).toNanos();
+
   private final Context context;
   private final Roster roster;
   private final Jobs jobs;
@@ -17,7 +21,10 @@ final class FullDisks {
   /** A refusal from before this says nothing of the room that there is now. */
   private long trashGaveAt;
 
+  private long takesNothingUntil;
+
   FullDisks(Context context, Roster roster, Jobs jobs) {
+    takesNothingUntil = context.now();
     this.context = context;
     this.roster = roster;
     this.jobs = jobs;
@@ -40,7 +47,11 @@ final class FullDisks {
       return;
     }
     if (trash == Room.Trash.NOTHING) {
-      stuck.stream().filter(job -> job.space.hasNoExcuse()).findFirst().ifPresent(this::fail);
+      stuck.stream()
+          .filter(job -> job.space.needsTheTrash() && context.now() >= takesNothingUntil)
+          .max(Comparator.comparingInt(job -> job.entitlement.rank))
+          .ifPresent(this::takeFromALowerJob);
+      stuck.stream().filter(job -> job.space.hasNoExcuse()).findFirst().ifPresent(largest -> fail(largest, Reports.outOfSpace(largest.space)));
     } else {
       stuck.stream()
           .filter(job -> job.space.needsTheTrash())
@@ -70,9 +81,24 @@ final class FullDisks {
     }
   }
 
+  /** Without slots, that one might never end and give its space back. */
+  private void takeFromALowerJob(Job stuck) {
+    jobs.planned().stream()
+        .filter(job -> job.entitlement.rank < stuck.entitlement.rank)
+        .filter(job -> job.space.isWorthWaitingFor(job.space.heldBytes()))
+        .max(
+            Comparator.comparingInt((Job job) -> -job.entitlement.rank)
+                .thenComparingLong(job -> job.space.heldBytes()))
+        .ifPresent(
+            lower -> {
+              takesNothingUntil = context.now() + FREEING_NANOS;
+              fail(lower, Reports.gaveItsSpace(stuck));
+            });
+  }
+
   /** The others wait for what it gives back. */
-  private void fail(Job largest) {
+  private void fail(Job victim, String why) {
     jobs.planned().forEach(job -> job.space.spare());
-    jobs.update(largest.id, job -> job.fail(ErrorCode.NO_SPACE, Reports.outOfSpace(job.space)));
+    jobs.update(victim.id, job -> job.fail(ErrorCode.NO_SPACE, why));
   }
 }

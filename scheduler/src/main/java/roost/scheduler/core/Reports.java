@@ -125,6 +125,11 @@ final class Reports {
         .formatted(space.complaint());
   }
 
+  static String gaveItsSpace(Job to) {
+    return "The disks ran out of space, and job %d has a higher priority. This job wrote no output, and gives its space back. Submit it again when that one has ended."
+        .formatted(Runs.jobOf(to.id));
+  }
+
   static String outOfMemory(Job job) {
     return "Running jobs' counters, sampled keys and pieces may take %d MiB of the scheduler's memory, and this job has most: %d MiB. Use fewer counters or fewer maps."
         .formatted(Footprint.MOST_FOR_RESULTS >> 20, Footprint.ofResults(job) >> 20);

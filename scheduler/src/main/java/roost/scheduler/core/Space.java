@@ -325,6 +325,7 @@ final class Space {
   /** Another job has just failed for lack of space, and what it took will soon be free. */
   void spare() {
     sparedUntil = context.now() + SPARED_NANOS;
+    refusedSinceExcused = false;
   }
 
   long outputBytes() {

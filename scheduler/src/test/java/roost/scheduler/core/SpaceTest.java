@@ -1,5 +1,6 @@
 package roost.scheduler.core;
 
+import roost.wire.proto.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.scheduler.Inputs.spec;
 import static roost.scheduler.core.Script.DISK_BYTES;
@@ -112,6 +113,22 @@ class SpaceTest extends SpaceScenario {
 
     assertThat(script.proposed).isEmpty();
     assertThat(script.running(MAP)).isNotEmpty();
+  }
+
+  @Test
+  void aJobOfLowerPriorityFailsInTheLargestOnesPlace() {
+    script.submit(spec().setMaps(1).setReduces(0).setPriority(Priority.HIGH));
+    submitSecondJob();
+
+    eachSecond(
+        60,
+        () ->
+            script
+                .running(MAP)
+                .forEach(r -> script.failForSpace(r, DISK_BYTES / 4 / r.id().getJob())));
+
+    assertThat(script.proposed).singleElement().returns(2L, command -> command.getEndJob().getJob());
+    assertThat(script.proposed.remove().getEndJob().getReport().getError()).contains("job 1 has a higher priority");
   }
 
   @Test
