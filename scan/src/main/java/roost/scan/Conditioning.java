@@ -3,9 +3,9 @@ package roost.scan;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,9 +19,9 @@ import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.Finisher;
 import roost.api.Reducer;
-import roost.api.Split;
 import roost.api.Stage;
 import roost.api.TaskContext;
+import roost.scan.fit.Binary;
 import roost.scan.rows.ChosenVariants;
 import roost.scan.rows.QualityFilters;
 import roost.scan.rows.Slots;
@@ -31,6 +31,7 @@ import roost.scan.table.Table;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.Names;
+import roost.scan.text.SplitStream;
 
 /**
  * The stage that --condition puts before the tests. It finds the named variants among the kept
@@ -115,9 +116,7 @@ final class Conditioning {
       for (int slot = 0; slot < bySlot.length; slot++) {
         byRow[rowOfSlot[slot]] = bySlot[slot];
       }
-      ByteBuffer bytes = ByteBuffer.allocate(Double.BYTES * rows);
-      bytes.asDoubleBuffer().put(byRow);
-      context.create(fileOf(place)).write(bytes.array());
+      Binary.writeDoubles(byRow, new DataOutputStream(context.create(fileOf(place))));
     }
 
     @Override
@@ -174,11 +173,8 @@ final class Conditioning {
       return columns;
     }
     for (String place : Files.readAllLines(context.reference(PLACES), ISO_8859_1)) {
-      Split file = context.temporaryFile(fileOf(place));
-      byte[] bytes = new byte[Math.toIntExact(file.fileSize())];
-      file.read(0, bytes, 0, bytes.length);
-      double[] values = new double[bytes.length / Double.BYTES];
-      ByteBuffer.wrap(bytes).asDoubleBuffer().get(values);
+      double[] values =
+          Binary.readDoubles(Binary.from(new SplitStream(context.temporaryFile(fileOf(place)))));
       columns.put(new String(place.getBytes(ISO_8859_1), UTF_8), values);
     }
     return columns;

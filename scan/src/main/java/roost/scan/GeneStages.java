@@ -1,10 +1,8 @@
 package roost.scan;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +15,7 @@ import roost.api.Pipeline;
 import roost.api.Reducer;
 import roost.api.Stage;
 import roost.api.TaskContext;
+import roost.scan.fit.Binary;
 import roost.scan.genes.Definitions;
 import roost.scan.genes.GeneCount;
 import roost.scan.genes.GeneOptions;
@@ -24,24 +23,28 @@ import roost.scan.genes.GeneReducer;
 import roost.scan.genes.GeneStudy;
 import roost.scan.genes.MemberFiles;
 import roost.scan.genes.MemberWriter;
+import roost.scan.genes.ModelFitter;
 import roost.scan.genes.SetKey;
 import roost.scan.join.VariantCount;
 import roost.scan.rows.Budget;
 import roost.scan.rows.Limits;
 import roost.scan.rows.RowTally;
-import roost.scan.rows.Slots;
 import roost.scan.table.Table;
 import roost.scan.text.ByteReader;
 
 /**
- * The two stages of gene tests. The first takes the listed variants from the kept genotypes. The
- * second shuffles them by set, so a set may span any reducers, or overlap others.
+ * The two stages of gene tests. The first takes the listed variants from the kept genotypes, and
+ * fits the null models. The second shuffles them by set, so a set may span any reducers, or overlap
+ * others.
  */
 final class GeneStages {
-  /** What the first stage hands on. No user's file is likely to have such a name. */
-  private static final String SAMPLES = "_summary.samples";
+  /** What the first stage knows of the summary. */
+  private record Start(String input, List<PhenotypeFacts> phenotypes) {}
 
-  private static final String INPUT_SUMMARY = "_summary.input";
+  /** What the first stage hands on. No user's file is likely to have such a name. */
+  private static final String STUDY = "_summary.study";
+
+  private static final String SUMMARY = "_summary.start";
 
   private static final String NAMES = "names listed in sets";
 
@@ -110,10 +113,18 @@ final class GeneStages {
     SampleClasses classes =
         context.shared(
             SampleClasses.class, () -> new SampleClasses(lists, table.covariates().complete()));
-    Slots slots = context.shared(Slots.class, () -> new Slots(table, lists));
     MemberWriter members =
-        new MemberWriter(definitions(context), slots.lists(), options.filters().quality(), context);
+        new MemberWriter(
+            definitions(context), fitter(context), options.filters().quality(), context);
     return new ScanReducer(context, everywhere, matched, classes, members);
+  }
+
+  private ModelFitter fitter(TaskContext context) throws IOException {
+    MatchedTable matched = MatchedTable.of(context, options);
+    Definitions definitions = definitions(context);
+    return context.shared(
+        ModelFitter.class,
+        () -> new ModelFitter(matched.table(), matched.lists().rows(), definitions, context));
   }
 
   private String handOn(TaskContext context, Finisher.Results results) throws IOException {
@@ -130,12 +141,12 @@ final class GeneStages {
     SummaryText text = new SummaryText(context);
     input.describe(text);
     describe(definitions, input, text);
-    try (OutputStream out = results.create(INPUT_SUMMARY)) {
-      out.write(text.whole().getBytes(UTF_8));
+    try (DataOutputStream out = Binary.to(results.create(SUMMARY))) {
+      Binary.writeTexts(List.of(text.whole().stripTrailing()), out);
+      PhenotypeFacts.write(PhenotypeFacts.of(matched), out);
     }
-    try (InputStream in = context.gathered();
-        OutputStream out = results.create(SAMPLES)) {
-      in.transferTo(out);
+    try (DataOutputStream out = Binary.to(results.create(STUDY))) {
+      fitter(context).writeStudy(out);
     }
     results.sizeNextStage(0, reduces(matched.table(), members, definitions.sets()));
     return "";
@@ -165,22 +176,32 @@ final class GeneStages {
     return Math.clamp(Math.round(seconds / SECONDS_PER_REDUCE), 1, Math.min(sets, most));
   }
 
-  private MatchedTable matchedAgain(TaskContext context) throws IOException {
-    return MatchedTable.of(
-        context, options, () -> Files.newInputStream(context.reference(SAMPLES)));
+  private static DataInputStream handedOn(TaskContext context, String name) throws IOException {
+    return Binary.from(Files.newInputStream(context.reference(name)));
   }
 
   private Reducer<Bytes, Bytes> tester(TaskContext context) throws IOException {
-    MatchedTable matched = matchedAgain(context);
     GeneStudy study =
         context.shared(
-            GeneStudy.class, () -> new GeneStudy(matched.table(), matched.lists().rows(), context));
+            GeneStudy.class,
+            () -> {
+              try (DataInputStream in = handedOn(context, STUDY)) {
+                return new GeneStudy(in, Budget.of(context));
+              }
+            });
     return new GeneReducer(study, genes, options.filters(), context);
   }
 
   private String summarise(TaskContext context, Finisher.Results results) throws IOException {
-    MatchedTable matched = matchedAgain(context);
-    RowTally tally = new RowTally(matched.table().phenotypes().size());
+    Start start =
+        context.shared(
+            Start.class,
+            () -> {
+              try (DataInputStream in = handedOn(context, SUMMARY)) {
+                return new Start(Binary.readTexts(in).getFirst(), PhenotypeFacts.read(in));
+              }
+            });
+    RowTally tally = new RowTally(start.phenotypes().size());
     results.notes().forEach(note -> tally.add(new ByteReader().open(note, 0)));
     long tested = results.counters().getOrDefault(GeneCount.SETS_TESTED.counter(), 0L);
     if (tested == 0) {
@@ -189,14 +210,11 @@ final class GeneStages {
               .formatted(genes.masks(), genes.annotations(), genes.sets()));
     }
     PhenotypeSummary phenotypes =
-        new PhenotypeSummary(options, matched, tally, _ -> Optional.empty());
+        new PhenotypeSummary(options, start.phenotypes(), tally, _ -> Optional.empty());
     phenotypes.refuseUntested();
 
     SummaryText text = new SummaryText(context);
-    text.note(
-        context
-            .shared(String.class, () -> Files.readString(context.reference(INPUT_SUMMARY)))
-            .stripTrailing());
+    text.note(start.input());
     text.count(
         "Names listed in sets that match no variant",
         results.counters().getOrDefault(NAMES, 0L)

@@ -1,7 +1,6 @@
 package roost.scan;
 
 import java.io.IOException;
-import java.io.InputStream;
 import roost.api.TaskContext;
 import roost.scan.table.Table;
 
@@ -9,15 +8,8 @@ import roost.scan.table.Table;
 record MatchedTable(Table table, SampleLists lists) {
   /** Made once on each machine. */
   static MatchedTable of(TaskContext context, ScanOptions options) throws IOException {
-    return of(context, options, context::gathered);
-  }
-
-  /** Takes what a stage's gatherer wrote. */
-  static MatchedTable of(
-      TaskContext context, ScanOptions options, TaskContext.Builder<InputStream> gathered)
-      throws IOException {
     Table whole = options.readTable(context);
-    SampleLists lists = SampleLists.of(context, gathered, whole, options.table().path());
+    SampleLists lists = SampleLists.of(context, whole, options.table().path());
     return context.shared(
         MatchedTable.class,
         () ->

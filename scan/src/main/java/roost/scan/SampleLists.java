@@ -55,13 +55,11 @@ final class SampleLists implements Batches {
   }
 
   /** Matches the gathered lists once on each machine. */
-  static SampleLists of(
-      TaskContext context, TaskContext.Builder<InputStream> gathered, Table table, String tablePath)
-      throws IOException {
+  static SampleLists of(TaskContext context, Table table, String tablePath) throws IOException {
     return context.shared(
         SampleLists.class,
         () -> {
-          try (InputStream in = gathered.build()) {
+          try (InputStream in = context.gathered()) {
             return new SampleLists(new ByteReader().open(in.readAllBytes(), 0), table, tablePath);
           }
         });

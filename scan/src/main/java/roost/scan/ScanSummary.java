@@ -30,7 +30,8 @@ final class ScanSummary {
     ScanSummary summary = new ScanSummary(context, options, results);
     summary.checkSomethingWasTested();
     PhenotypeSummary phenotypes =
-        new PhenotypeSummary(options, summary.matched, summary.tally, summary::whyNoCall);
+        new PhenotypeSummary(
+            options, PhenotypeFacts.of(summary.matched), summary.tally, summary::whyNoCall);
     phenotypes.refuseUntested();
     SummaryText text = new SummaryText(context);
     summary.input.describe(text);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.TaskContext;
@@ -178,6 +179,10 @@ public final class Definitions {
       }
     }
     return found;
+  }
+
+  IntStream contigs() {
+    return sets.stream().mapToInt(set -> LocusKey.contig(Bytes.of(set.place())));
   }
 
   Masks masks() {

@@ -121,7 +121,7 @@ final class DiseaseColumn {
           SubsetFirth.fit(
               study.covariates(),
               slot -> subject.values()[slot] > 0,
-              subject.model()::offset,
+              subject.model().offsets(slots, subject.values()),
               slots,
               copiesOf(subject, column, slots),
               progress);

@@ -12,12 +12,16 @@ import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.scan.genes.CarrierGroups.Carried;
 import roost.scan.rows.WholeCalls.Joined;
+import roost.scan.sums.Layout;
 import roost.scan.text.Names;
 
 /** Puts a set's members into its rows, as they come. Not thread-safe. */
 final class GeneBuilder {
   /** Variants with up to so many copies of ALT merge into one column. */
   private static final int HANDFUL = 10;
+
+  /** As it is held, and in the columns that are made of it. */
+  private static final int BYTES_PER_CALL = 16;
 
   /** The variants that are in exactly the same rows. */
   private record Cell(int number, CallCounts calls, List<Carried> rare, List<Carried> common) {}
@@ -47,6 +51,7 @@ final class GeneBuilder {
     Set<Long> names = new HashSet<>();
     // Missing calls are not held, but those of a variant whose bin depends on who is yet to come.
     List<Member> undecided = new ArrayList<>();
+    long held = 0;
     for (Bytes value : members) {
       Member member = Member.read(value);
       names.addAll(member.listedAs());
@@ -56,7 +61,10 @@ final class GeneBuilder {
         add(member.calls(), rows);
       } else {
         undecided.add(member);
+        held += member.calls().missing().length;
       }
+      held += member.calls().carriers().length;
+      refuseTooLarge(BYTES_PER_CALL * held, key);
     }
     undecided.forEach(member -> add(member.calls(), member.rowsAmong(coverage.count(), masks)));
     namesFound += names.size();
@@ -90,6 +98,9 @@ final class GeneBuilder {
   private Gene assemble(Bytes key, Coverage coverage) throws BadInputException {
     Bytes shown = SetKey.cells(key);
     CarrierGroups groups = new CarrierGroups(variants, signatures, leaders);
+    Layout layout = study.covariates().design().layout();
+    refuseTooLarge(
+        (long) Double.BYTES * groups.ends.length * (layout.slopes() + layout.levels()), key);
     ColumnMaker maker = new ColumnMaker(groups, coverage.count(), sums);
     List<long[]> calls =
         cells.values().stream()
@@ -110,7 +121,7 @@ final class GeneBuilder {
         }
       }
       String label = masks.labels().get(row);
-      refuseTooMany(common.size() + (rare.isEmpty() ? 0 : 1), shown, label);
+      refuseTooMany(common.size() + (rare.isEmpty() ? 0 : 1), key, label);
       if (!rare.isEmpty() || !common.isEmpty()) {
         rows.add(maker.row(Names.bytes(label), rare, common, called));
       }
@@ -137,17 +148,24 @@ final class GeneBuilder {
         rows);
   }
 
-  private static void refuseTooMany(int columns, Bytes cells, String label)
-      throws BadInputException {
+  private static void refuseTooMany(int columns, Bytes key, String label) throws BadInputException {
     if (columns > Skat.MOST_COLUMNS) {
       throw new BadInputException(
           "Set %s has %d variants with over %d copies in row %s, and SKAT takes %d. Split the set, or give lower --aaf-bins."
               .formatted(
-                  cells.toString().split("\t", -1)[2],
+                  SetKey.name(key),
                   columns,
                   HANDFUL,
                   Names.shown(label).replace('\t', ' '),
                   Skat.MOST_COLUMNS));
+    }
+  }
+
+  private void refuseTooLarge(long bytes, Bytes key) throws BadInputException {
+    if (bytes > study.budget().task() / 2) {
+      throw new BadInputException(
+          "Set %s has more carriers than fit in a task's memory. Split the set, give lower --aaf-bins, or give the workers more --memory."
+              .formatted(SetKey.name(key)));
     }
   }
 

@@ -1,10 +1,13 @@
 package roost.scan.genes;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.Reducer;
 import roost.api.TaskContext;
@@ -24,8 +27,8 @@ public final class GeneReducer implements Reducer<Bytes, Bytes> {
   private final GeneText text;
   private final List<Gene> block = new ArrayList<>();
   private final List<DoubleStore.Buffer> buffers = new ArrayList<>();
-  private List<FutureTask<NullFit>> models = List.of();
-  private int line;
+  private final NullFits fits;
+  private NullFits.@Nullable Line models;
   private long blockBytes;
   private long sets;
 
@@ -33,11 +36,12 @@ public final class GeneReducer implements Reducer<Bytes, Bytes> {
       throws IOException {
     this.context = context;
     this.study = study;
+    fits = context.shared(NullFits.class, () -> new NullFits(study));
     builder = new GeneBuilder(study, Masks.of(context, options), options.sums());
     tester = new GeneTester(study, context::progress);
     text = new GeneText(study, filters, context);
     long width = study.budget().task() / 8 / Float.BYTES / Math.max(1, study.lists().slots());
-    for (int i = 0; i < Math.clamp(width, 1, study.phenotypes().size()); i++) {
+    for (int i = 0; i < Math.clamp(width, 1, study.traits().size()); i++) {
       buffers.add(new DoubleStore.Buffer());
     }
   }
@@ -48,11 +52,11 @@ public final class GeneReducer implements Reducer<Bytes, Bytes> {
     if (gene == null) {
       return;
     }
-    if (models.isEmpty() || study.lineOf(gene.contig()) != line) {
+    int line = study.modelOf(gene.contig());
+    if (models == null || models.number() != line) {
       testBlock();
-      line = study.lineOf(gene.contig());
-      models = List.of(); // Those of the last contig may give way.
-      models = study.fit(line, context);
+      models = null; // Those of the last contig may give way.
+      models = fits.fetch(line, context);
     }
     block.add(gene);
     blockBytes += gene.bytes();
@@ -62,10 +66,11 @@ public final class GeneReducer implements Reducer<Bytes, Bytes> {
   }
 
   private void testBlock() throws IOException {
-    for (int first = 0; first < models.size() && !block.isEmpty(); first += buffers.size()) {
+    int count = study.traits().size();
+    for (int first = 0; first < count && !block.isEmpty(); first += buffers.size()) {
       testPanel(
-          models.subList(first, Math.min(models.size(), first + buffers.size())).stream()
-              .map(FutureTask::resultNow)
+          IntStream.range(first, Math.min(count, first + buffers.size()))
+              .mapToObj(requireNonNull(models)::get)
               .toList());
     }
     sets += block.size();

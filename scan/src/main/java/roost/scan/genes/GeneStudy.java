@@ -1,56 +1,123 @@
 package roost.scan.genes;
 
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.lang.ref.SoftReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
-import roost.api.TaskContext;
+import roost.scan.fit.Binary;
 import roost.scan.rows.Budget;
-import roost.scan.rows.Slots;
 import roost.scan.stats.RawCovariates;
 import roost.scan.sums.Design;
 import roost.scan.sums.SampleLists;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Predictions;
-import roost.scan.table.Table;
-import roost.scan.table.TableRoom;
-import roost.scan.text.DoubleStore;
 
-/** The samples' covariates and the phenotypes' null models, which a machine's reducers share. */
+/** All that the second stage needs of the table, which a machine's reducers share. Immutable. */
 public final class GeneStudy {
-  private final List<Phenotype> phenotypes;
+  /**
+   * A phenotype.
+   *
+   * @param usable the place of its samples among the {@link #usables}
+   */
+  record Trait(String name, boolean linear, int usable) {}
+
   private final Budget budget;
-  private final int[] rowOfSlot;
+  private final int[] lines;
   private final RawCovariates covariates;
-  private final List<Usable> usables = new ArrayList<>();
-  private final int[] usableOf;
-  private final boolean predicted;
   private final double reach;
+  private final List<Usable> usables = new ArrayList<>();
+  private final List<Trait> traits = new ArrayList<>();
 
-  /** By the line of the predictions. Those that no reducer uses give way when the heap is short. */
-  private final Map<Integer, SoftReference<List<FutureTask<NullFit>>>> fits = new HashMap<>();
-
-  public GeneStudy(Table table, List<int[]> sampleLists, TaskContext context) {
-    phenotypes = table.phenotypes();
-    budget = Budget.of(context);
-    Slots slots = new Slots(table, sampleLists);
-    rowOfSlot = slots.rows();
-    covariates = slots.covariates(budget, context::progress);
-    reach = reachOf(covariates.design());
-    predicted = phenotypes.getFirst().predictions() != null;
-    Map<BitSet, Integer> known = new HashMap<>();
-    usableOf = new int[phenotypes.size()];
-    for (int i = 0; i < usableOf.length; i++) {
-      usableOf[i] = known.computeIfAbsent(phenotypes.get(i).usable(), this::addUsable);
-      context.progress();
+  static void write(
+      List<Phenotype> phenotypes,
+      int[] rowOfSlot,
+      RawCovariates covariates,
+      int[] lines,
+      DataOutput out)
+      throws IOException {
+    Binary.writeInts(lines, out);
+    writeDesign(covariates.design(), out);
+    out.writeInt(covariates.lists().size());
+    for (int list = 0; list < covariates.lists().size(); list++) {
+      Binary.writeInts(covariates.lists().slotOfColumn(list), out);
     }
+
+    Map<BitSet, Integer> distinct = new LinkedHashMap<>();
+    Binary.writeTexts(phenotypes.stream().map(Phenotype::name).toList(), out);
+    for (Phenotype phenotype : phenotypes) {
+      out.writeBoolean(phenotype.kind() == Phenotype.Kind.LINEAR);
+      out.writeInt(distinct.computeIfAbsent(phenotype.usable(), _ -> distinct.size()));
+    }
+    out.writeInt(distinct.size());
+    for (BitSet rows : distinct.keySet()) {
+      BitSet slots = new BitSet(rowOfSlot.length);
+      IntStream.range(0, rowOfSlot.length)
+          .filter(slot -> rows.get(rowOfSlot[slot]))
+          .forEach(slots::set);
+      Binary.writeBytes(slots.toByteArray(), out);
+    }
+  }
+
+  private static void writeDesign(Design design, DataOutput out) throws IOException {
+    Binary.writeInts(IntStream.range(0, design.slots()).map(design::level).toArray(), out);
+    out.writeInt(design.layout().slopes());
+    int[] all = IntStream.range(0, design.slots()).toArray();
+    for (RawCovariates.Column column : columnsOf(design)) {
+      Binary.writeDoubles(column.of(all), out);
+    }
+  }
+
+  /** Reads what {@link ModelFitter#writeStudy} wrote. */
+  public GeneStudy(DataInput in, Budget budget) throws IOException {
+    this.budget = budget;
+    lines = Binary.readInts(in);
+    Design design = readDesign(in);
+    List<int[]> lists = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      lists.add(Binary.readInts(in));
+    }
+    covariates =
+        new RawCovariates(
+            design,
+            new SampleLists(design.slots(), lists),
+            columnsOf(design),
+            budget.design(),
+            budget.ranks());
+    reach = reachOf(design);
+    for (String name : Binary.readTexts(in)) {
+      traits.add(new Trait(name, in.readBoolean(), in.readInt()));
+    }
+    for (int left = in.readInt(); left > 0; left--) {
+      usables.add(new Usable(BitSet.valueOf(Binary.readBytes(in)), lists()));
+    }
+  }
+
+  private static Design readDesign(DataInput in) throws IOException {
+    int[] numbers = Binary.readInts(in);
+    char[] levels = new char[numbers.length];
+    for (int slot = 0; slot < levels.length; slot++) {
+      levels[slot] = (char) numbers[slot];
+    }
+    List<double[]> columns = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      columns.add(Binary.readDoubles(in));
+    }
+    return new Design(columns, levels);
+  }
+
+  private static List<RawCovariates.Column> columnsOf(Design design) {
+    return IntStream.range(0, design.layout().slopes())
+        .<RawCovariates.Column>mapToObj(
+            j ->
+                slots ->
+                    Arrays.stream(slots).mapToDouble(slot -> design.covariate(slot, j)).toArray())
+        .toList();
   }
 
   private static double reachOf(Design design) {
@@ -65,67 +132,22 @@ public final class GeneStudy {
     return Math.sqrt(most);
   }
 
-  private int addUsable(BitSet rows) {
-    usables.add(new Usable(rows, rowOfSlot, lists()));
-    return usables.size() - 1;
+  boolean isPredicted() {
+    return lines[0] > 0;
   }
 
-  /** The same for contigs that have the same models. */
-  int lineOf(int contig) {
-    return predicted ? Predictions.lineOf(contig) : 0;
+  /** How many models each phenotype has. */
+  int models() {
+    return lines.length;
   }
 
-  /** Every reducer that needs them helps to fit them, and holds the list while it uses them. */
-  List<FutureTask<NullFit>> fit(int line, TaskContext context) throws IOException {
-    List<FutureTask<NullFit>> tasks = tasksOf(line, context);
-    context.status("Fitting the null models");
-    tasks.parallelStream()
-        .forEach(
-            task -> {
-              task.run();
-              context.progress();
-            });
-    try {
-      for (FutureTask<NullFit> task : tasks) {
-        var _ = task.get();
-      }
-      return tasks;
-    } catch (InterruptedException _) {
-      throw new InterruptedIOException("Interrupted while other tasks fitted the models");
-    } catch (ExecutionException e) {
-      forget(line);
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-    }
+  /** Which of them serves a contig. */
+  int modelOf(int contig) {
+    return isPredicted() ? Arrays.binarySearch(lines, Predictions.lineOf(contig)) : 0;
   }
 
-  private synchronized List<FutureTask<NullFit>> tasksOf(int line, TaskContext context)
-      throws IOException {
-    SoftReference<List<FutureTask<NullFit>>> kept = fits.get(line);
-    List<FutureTask<NullFit>> tasks = kept == null ? null : kept.get();
-    if (tasks == null) {
-      // Each of the machine's reducers may be on another contig.
-      long room =
-          TableRoom.forPhenotypes(budget.machine())
-              / (2 * (predicted ? Math.max(1, budget.machine() / budget.task()) : 1));
-      DoubleStore store = new DoubleStore(context.workFolder(), room / 2);
-      long cacheEach = room / 4 / phenotypes.size();
-      Map<Integer, Predictions.Line> lines = Predictions.lines(phenotypes, line, room / 4, context);
-      tasks =
-          IntStream.range(0, phenotypes.size())
-              .mapToObj(
-                  i -> new FutureTask<>(() -> new NullFit(this, i, lines.get(i), store, cacheEach)))
-              .toList();
-      fits.put(line, new SoftReference<>(tasks));
-    }
-    return tasks;
-  }
-
-  private synchronized void forget(int line) {
-    fits.remove(line);
-  }
-
-  List<Phenotype> phenotypes() {
-    return phenotypes;
+  List<Trait> traits() {
+    return traits;
   }
 
   Budget budget() {
@@ -137,10 +159,6 @@ public final class GeneStudy {
     return reach;
   }
 
-  int[] rowOfSlot() {
-    return rowOfSlot;
-  }
-
   RawCovariates covariates() {
     return covariates;
   }
@@ -149,13 +167,8 @@ public final class GeneStudy {
     return covariates.lists();
   }
 
-  /** The distinct ones. */
+  /** The distinct sets of the phenotypes' samples. */
   List<Usable> usables() {
     return usables;
-  }
-
-  /** A phenotype's place among them. */
-  int usableOf(int phenotype) {
-    return usableOf[phenotype];
   }
 }

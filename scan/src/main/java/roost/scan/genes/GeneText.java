@@ -33,10 +33,10 @@ public final class GeneText {
   GeneText(GeneStudy study, RowFilters filters, TaskContext context) throws IOException {
     this.study = study;
     this.filters = filters;
-    tally = new RowTally(study.phenotypes().size());
-    for (int i = 0; i < study.phenotypes().size(); i++) {
-      String name = study.phenotypes().get(i).name();
-      parts.add(study.phenotypes().size() == 1 ? context.output() : context.output(name));
+    tally = new RowTally(study.traits().size());
+    for (int i = 0; i < study.traits().size(); i++) {
+      String name = study.traits().get(i).name();
+      parts.add(study.traits().size() == 1 ? context.output() : context.output(name));
       if (context.task() == 0) {
         Bytes.of(HEADER + "\n").writeTo(parts.getLast());
       }
@@ -65,7 +65,7 @@ public final class GeneText {
         double cells = (double) samples * row.variants();
         start(gene, row.label(), samples);
         text.put('\t').putDecimal(row.variants()).put('\t').putDecimal(result.carriers());
-        putNumber((cells - (double) row.calls()[study.usableOf(model.index)]) / cells);
+        putNumber((cells - (double) row.calls()[study.traits().get(model.index).usable()]) / cells);
         putNumber(result.beta());
         putNumber(result.standardError());
         putP(result.burden());

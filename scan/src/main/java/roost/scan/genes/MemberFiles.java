@@ -50,6 +50,11 @@ public final class MemberFiles implements InputFormat<Bytes> {
   }
 
   @Override
+  public boolean accepts(String name) {
+    return name.startsWith("part-");
+  }
+
+  @Override
   public boolean splittable() {
     return false;
   }

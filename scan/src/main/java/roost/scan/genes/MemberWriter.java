@@ -9,13 +9,15 @@ import roost.scan.genes.Definitions.Membership;
 import roost.scan.rows.ChosenVariants;
 import roost.scan.rows.QualityFilters;
 import roost.scan.rows.WholeCalls;
-import roost.scan.sums.SampleLists;
 import roost.scan.text.ByteWriter;
 
-/** The first stage: writes each listed variant, once for each of its sets. */
+/**
+ * The first stage: writes each listed variant, once for each of its sets, and a share of the
+ * models.
+ */
 public final class MemberWriter extends ChosenVariants {
   private final Definitions definitions;
-  private final int slots;
+  private final ModelFitter fitter;
   private final TaskContext context;
   private final OutputStream out;
   private final ByteWriter value = new ByteWriter();
@@ -24,12 +26,12 @@ public final class MemberWriter extends ChosenVariants {
   private long unannotated;
 
   public MemberWriter(
-      Definitions definitions, SampleLists lists, QualityFilters filters, TaskContext context)
+      Definitions definitions, ModelFitter fitter, QualityFilters filters, TaskContext context)
       throws IOException {
-    super(new WholeCalls(lists, filters, context));
+    super(new WholeCalls(fitter.lists(), filters, context));
     this.definitions = definitions;
     this.context = context;
-    slots = lists.slots();
+    this.fitter = fitter;
     out = context.output();
   }
 
@@ -54,7 +56,7 @@ public final class MemberWriter extends ChosenVariants {
       }
       Member member = new Member(set.getValue().listedAs, category, calls);
       // Among a set's samples, its frequency is no lower than among all.
-      boolean inNoRow = member.rowsAmong(slots, masks).isEmpty();
+      boolean inNoRow = member.rowsAmong(fitter.lists().slots(), masks).isEmpty();
       (inNoRow ? member.withoutCarriers() : member).write(value.clear());
       MemberFiles.write(definitions.keyOf(set.getKey()), value.view(), out);
       members++;
@@ -62,7 +64,8 @@ public final class MemberWriter extends ChosenVariants {
   }
 
   @Override
-  public void finish(ByteWriter note) {
+  public void finish(ByteWriter note) throws IOException {
+    fitter.fitShare(context);
     context.count(GeneCount.MEMBERS.counter(), members);
     context.count(GeneCount.UNANNOTATED.counter(), unannotated);
   }

@@ -13,6 +13,10 @@ final class Odds {
     return (isCase ? 1 : -1) * Exponential.of(Math.clamp(logOdds, -DEPTH, DEPTH));
   }
 
+  static double logOf(double signed) {
+    return StrictMath.log(Math.abs(signed));
+  }
+
   /** μ(1 − μ). */
   static double weight(double signed) {
     double ifControl = 1 / (1 + Math.abs(signed));

@@ -1,6 +1,10 @@
 package roost.scan.genes;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Arrays;
+import roost.scan.fit.Binary;
 import roost.scan.stats.Equations;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
@@ -51,7 +55,7 @@ final class SampleSums {
     cases = all.cases - some.cases;
     squares = all.squares - some.squares;
     weight = all.weight - some.weight;
-    sums = new double[all.sums.length];
+    sums = new double[design.layout().sampleSums()];
     Arrays.setAll(sums, i -> all.sums[i] - some.sums[i]);
     byLevel = new int[all.byLevel.length];
     Layout layout = design.layout();
@@ -61,6 +65,26 @@ final class SampleSums {
         Arrays.fill(sums, layout.weights(level), layout.weights(level + 1), 0);
       }
     }
+  }
+
+  /** Reads what {@link #write} wrote. */
+  SampleSums(Design design, DataInput in) throws IOException {
+    this.design = design;
+    samples = in.readInt();
+    cases = in.readInt();
+    squares = in.readDouble();
+    weight = in.readDouble();
+    sums = Binary.readDoubles(in);
+    byLevel = Binary.readInts(in);
+  }
+
+  void write(DataOutput out) throws IOException {
+    out.writeInt(samples);
+    out.writeInt(cases);
+    out.writeDouble(squares);
+    out.writeDouble(weight);
+    Binary.writeDoubles(Arrays.copyOf(sums, design.layout().sampleSums()), out);
+    Binary.writeInts(byLevel, out);
   }
 
   int terms() {

@@ -31,6 +31,10 @@ public final class SetKey {
     return key.array()[key.offset() + CONTIG_AT];
   }
 
+  static String name(Bytes key) {
+    return cells(key).toString().split("\t", -1)[2];
+  }
+
   static Bytes cells(Bytes key) {
     return Bytes.of(
         Arrays.copyOfRange(key.array(), key.offset() + CONTIG_AT + 1, key.offset() + key.length()));

@@ -1,5 +1,6 @@
 package roost.scan.genes;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import roost.scan.sums.SampleLists;
 
@@ -8,15 +9,12 @@ final class Usable {
   private final long[] words;
   private final int[] byList;
 
-  Usable(BitSet rows, int[] rowOfSlot, SampleLists lists) {
-    words = new long[Math.ceilDiv(rowOfSlot.length, Long.SIZE)];
-    for (int slot = 0; slot < rowOfSlot.length; slot++) {
-      words[slot >>> 6] |= rows.get(rowOfSlot[slot]) ? 1L << slot : 0;
-    }
+  Usable(BitSet slots, SampleLists lists) {
+    words = Arrays.copyOf(slots.toLongArray(), Math.ceilDiv(lists.slots(), Long.SIZE));
     byList = new int[lists.size()];
     for (int list = 0; list < byList.length; list++) {
       for (int slot : lists.slotOfColumn(list)) {
-        byList[list] += slot < rowOfSlot.length ? (int) (words[slot >>> 6] >>> slot & 1) : 0;
+        byList[list] += slot < lists.slots() ? (int) (words[slot >>> 6] >>> slot & 1) : 0;
       }
     }
   }

@@ -15,19 +15,19 @@ public record Budget(long task, long machine) {
   }
 
   /** The tasks that a machine runs at once. */
-  int slots() {
+  public int slots() {
     return Math.clamp(machine / task, 1, Integer.MAX_VALUE);
   }
 
   /** For the study's covariates, and as much again for the copies that fits make of them. */
-  long design() {
+  public long design() {
     return machine / 6;
   }
 
   /**
    * For its phenotypes. Panels and the sums of sample lists share what their sets of rows leave.
    */
-  long phenotypes() {
+  public long phenotypes() {
     return TableRoom.forPhenotypes(machine);
   }
 
@@ -52,7 +52,7 @@ public record Budget(long task, long machine) {
   }
 
   /** For the ranks of the covariates among sets of samples. */
-  long ranks() {
+  public long ranks() {
     return machine / 64;
   }
 }

@@ -1,0 +1,100 @@
+package roost.scan.genes;
+
+import java.io.IOException;
+import java.lang.ref.SoftReference;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
+import roost.api.Split;
+import roost.api.TaskContext;
+import roost.scan.rows.Budget;
+import roost.scan.text.DoubleStore;
+
+/** The null models that a machine has fetched from the first stage's files. Thread-safe. */
+final class NullFits {
+  /** Those of one contig, or of all if there are no predictions. */
+  final class Line {
+    private final int number;
+    private final AtomicReferenceArray<NullFit> fits;
+    private final Object[] locks;
+    private final DoubleStore store;
+
+    private Line(int number, TaskContext context) throws IOException {
+      this.number = number;
+      fits = new AtomicReferenceArray<>(study.traits().size());
+      locks = Stream.generate(Object::new).limit(fits.length()).toArray();
+      store = new DoubleStore(context.workFolder(), room * 3 / 4);
+    }
+
+    /** Fetches any that are not here. Reducers start at different ones, and so share that work. */
+    private void fetchAll(TaskContext context) throws IOException {
+      long first = Math.floorMod(CarrierGroups.mixed(context.task()), fits.length());
+      for (int i = 0; i < fits.length(); i++) {
+        int index = (int) ((first + i) % fits.length());
+        synchronized (locks[index]) {
+          if (fits.get(index) == null) {
+            fits.set(index, fetch(index, context));
+          }
+        }
+        context.progress();
+      }
+    }
+
+    private NullFit fetch(int index, TaskContext context) throws IOException {
+      Split file = context.temporaryFile(ModelFitter.fileOf(index));
+      byte[] written = new byte[Math.toIntExact(file.fileSize() / study.models())];
+      file.read((long) number * written.length, written, 0, written.length);
+      return new NullFit(study, index, written, store, room / 4 / fits.length());
+    }
+
+    NullFit get(int phenotype) {
+      return fits.get(phenotype);
+    }
+
+    int number() {
+      return number;
+    }
+  }
+
+  private final GeneStudy study;
+
+  /** The heap for one line. */
+  private final long room;
+
+  /** Those that no reducer uses give way when the heap is short. */
+  private final Map<Integer, SoftReference<Line>> lines = new HashMap<>();
+
+  NullFits(GeneStudy study) {
+    this.study = study;
+    Budget budget = study.budget();
+    // Each of the machine's reducers may be on another contig.
+    room = budget.phenotypes() / (study.isPredicted() ? budget.slots() : 1);
+  }
+
+  Line fetch(int number, TaskContext context) throws IOException {
+    Line line = lineOf(number, context);
+    try {
+      line.fetchAll(context);
+    } catch (IOException e) {
+      // Its store may lie in the folder of an attempt that has ended.
+      forget(number);
+      throw e;
+    }
+    return line;
+  }
+
+  private synchronized Line lineOf(int number, TaskContext context) throws IOException {
+    SoftReference<Line> kept = lines.get(number);
+    Line line = kept == null ? null : kept.get();
+    if (line == null) {
+      line = new Line(number, context);
+      lines.put(number, new SoftReference<>(line));
+    }
+    return line;
+  }
+
+  private synchronized void forget(int number) {
+    lines.remove(number);
+  }
+}

@@ -1,0 +1,67 @@
+package roost.scan.genes;
+
+import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
+import roost.scan.stats.LogisticFit;
+import roost.scan.stats.RawCovariates;
+import roost.scan.sums.Design;
+
+/** Fits on the covariates of some slots, whose order all arrays follow. */
+final class Regressions {
+  private final RawCovariates covariates;
+  private final Design design;
+  private final int[] slots;
+
+  Regressions(RawCovariates covariates, int[] slots) {
+    this.covariates = covariates;
+    this.slots = slots;
+    design = covariates.design();
+  }
+
+  SetFit leastSquares(double[] values) {
+    return SetFit.stepFrom(sums(true, values));
+  }
+
+  /** Leaves the residuals in the array. */
+  SetFit subtractFit(double[] values) {
+    SetFit fit = leastSquares(values);
+    Arrays.setAll(values, i -> values[i] - design.predict(slots[i], fit.shift));
+    return fit;
+  }
+
+  /** Takes a model's residuals, or for a disease its {@link Odds}. */
+  SampleSums sums(boolean linear, double[] values) {
+    double[] weights = new double[slots.length];
+    Arrays.setAll(weights, i -> linear ? 1 : Odds.weight(values[i]));
+    double[] residuals = linear ? values : Arrays.stream(values).map(Odds::residual).toArray();
+    return new SampleSums(design, slots, weights, residuals);
+  }
+
+  /**
+   * Fits a disease.
+   *
+   * @param outcomes above 0 for a case
+   * @param start log odds that hold any offsets, and from which the fit moves only by covariates
+   * @param rank the model's columns that are not redundant
+   */
+  double[] logOdds(double[] outcomes, IntToDoubleFunction start, int rank) {
+    long cases = Arrays.stream(outcomes).filter(outcome -> outcome > 0).count();
+    if (cases == 0 || cases == slots.length) {
+      return new double[slots.length];
+    }
+    // The fit adds this to its offsets, for a start.
+    double level = StrictMath.log((cases + 0.5) / (slots.length - cases + 0.5));
+    double[] offsets = bySlot(i -> start.applyAsDouble(i) - level);
+    return LogisticFit.fitPhenotype(
+            covariates, slots, rank, bySlot(i -> outcomes[i]), slot -> offsets[slot], () -> {})
+        .logOdds();
+  }
+
+  double[] bySlot(IntToDoubleFunction values) {
+    double[] all = new double[design.slots()];
+    for (int i = 0; i < slots.length; i++) {
+      all[slots[i]] = values.applyAsDouble(i);
+    }
+    return all;
+  }
+}
