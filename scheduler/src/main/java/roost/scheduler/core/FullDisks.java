@@ -7,8 +7,8 @@ import java.util.List;
 import roost.wire.proto.ErrorCode;
 
 /**
- * Finds room for stuck jobs: first in the trash, then with jobs of lower priority, then by waiting for jobs that get on, and last by
- * failing the one that holds most. See journal/full-disks.md.
+ * Finds room for stuck jobs: first in the trash, then with jobs of lower priority, then by waiting
+ * for jobs that get on, and last by failing the one that holds most. See journal/full-disks.md.
  */
 final class FullDisks {
   /** A failed job's space takes this long to come back. */
@@ -51,7 +51,10 @@ final class FullDisks {
           .filter(job -> job.space.needsTheTrash() && context.now() >= takesNothingUntil)
           .max(Comparator.comparingInt(job -> job.entitlement.rank))
           .ifPresent(this::takeFromALowerJob);
-      stuck.stream().filter(job -> job.space.hasNoExcuse()).findFirst().ifPresent(largest -> fail(largest, Reports.outOfSpace(largest.space)));
+      stuck.stream()
+          .filter(job -> job.space.hasNoExcuse())
+          .findFirst()
+          .ifPresent(largest -> fail(largest, Reports.outOfSpace(largest.space)));
     } else {
       stuck.stream()
           .filter(job -> job.space.needsTheTrash())

@@ -1,6 +1,5 @@
 package roost.scheduler.core;
 
-import roost.wire.proto.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.scheduler.Inputs.spec;
 import static roost.scheduler.core.Script.DISK_BYTES;
@@ -20,6 +19,7 @@ import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
+import roost.wire.proto.Priority;
 import roost.wire.proto.Usage;
 
 /** Which stuck job fails, and when. */
@@ -127,8 +127,11 @@ class SpaceTest extends SpaceScenario {
                 .running(MAP)
                 .forEach(r -> script.failForSpace(r, DISK_BYTES / 4 / r.id().getJob())));
 
-    assertThat(script.proposed).singleElement().returns(2L, command -> command.getEndJob().getJob());
-    assertThat(script.proposed.remove().getEndJob().getReport().getError()).contains("job 1 has a higher priority");
+    assertThat(script.proposed)
+        .singleElement()
+        .returns(2L, command -> command.getEndJob().getJob());
+    assertThat(script.proposed.remove().getEndJob().getReport().getError())
+        .contains("job 1 has a higher priority");
   }
 
   @Test
