@@ -1,16 +1,18 @@
 """The night and a small job among many analysts' jobs. They are meant for one machine without throttles."""
 
 import json
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from harness.cluster import Cluster, Result
 from harness.shell import run
 from scenarios.overhead import fresh
 
-CROWD, ALONE, SUBMITTERS = 64, 6, 16
+CROWD, ALONE, SUBMITTERS, MOST_SECONDS = 64, 6, 16, 30
 SMALL = "--bytes=1m", "--files=10", "--samples=200"
 MEDIUM = "--shape=small", "--bytes=400m", "--files=2000"
 HOG = "stream", "--maps=1000", "--reduces=0", "--input=/medium/vcf", "--mapper=sleep 500"
@@ -50,12 +52,15 @@ def running(cluster: Cluster) -> list[str]:
 
 
 def small_scan(cluster: Cluster) -> Result:
-    return cluster.report(*scan("small"), "--no-reuse", f"--output={new_path()}")
+    job = start(cluster, *scan("small"), "--no-reuse")
+    with suppress(subprocess.TimeoutExpired):
+        subprocess.run([cluster.options.roost, "job", "wait", job], env=cluster.env, capture_output=True, timeout=MOST_SECONDS)
+    return cluster.report("job", "status", job)
 
 
 def judged(cluster: Cluster, scratch: Path, reports: list[Result]) -> Result:
     """The times run from submission to commit, and leave out the command's own start."""
-    answers = {cluster.roost("cat", report["output"]) for report in reports}
+    answers = {cluster.attempt("cat", report["output"]).stdout for report in reports}
     known = scratch / "answer"
     if not known.exists():
         known.write_text(min(answers))
@@ -69,6 +74,8 @@ def beside(cluster: Cluster, scratch: Path, command: tuple[str, ...]) -> Result:
         while len(reports) < ALONE and (still := len(running(cluster))):
             others.append(still)
             reports.append(small_scan(cluster))
+            if reports[-1]["state"] == "running":
+                break
         list(pool.map(lambda job: cluster.attempt("job", "cancel", job), running(cluster)))
     return {"others": others} | judged(cluster, scratch, reports)
 
@@ -81,7 +88,7 @@ def high_beside_a_hog(cluster: Cluster) -> Result:
     time.sleep(2)
     slots = attempts(hog)["attempts_running"]
     high = start(cluster, *HOG, "--priority=high")
-    while (status := attempts(high))["attempts_running"] < slots and status["seconds"] < 60:
+    while (status := attempts(high))["attempts_running"] < slots and status["seconds"] < MOST_SECONDS:
         pass
     failed = attempts(hog)["attempts_failed"]
     for job in hog, high:

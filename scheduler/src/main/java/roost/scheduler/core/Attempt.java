@@ -1,15 +1,17 @@
 package roost.scheduler.core;
 
+import roost.scheduler.slots.Entitlement;
+import roost.scheduler.slots.Occupant;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.AttemptProgress;
 
 /** One run of a task on a worker, and how far it has come. */
-final class Attempt {
+final class Attempt implements Occupant {
   final AttemptId id;
   final Stage stage;
   final Task task;
   final Worker worker;
-  Lane lane;
+  private final Entitlement entitlement;
 
   /** Whether the chronicle has its start, and not yet its end. */
   boolean onTimeline;
@@ -20,12 +22,12 @@ final class Attempt {
   private double fraction;
   private String status = "";
 
-  Attempt(AttemptId id, Stage stage, Task task, Worker worker, Lane lane, long now) {
+  Attempt(AttemptId id, Stage stage, Task task, Worker worker, Entitlement entitlement, long now) {
     this.id = id;
     this.stage = stage;
     this.task = task;
     this.worker = worker;
-    this.lane = lane;
+    this.entitlement = entitlement;
     restartClock(now);
   }
 
@@ -33,8 +35,29 @@ final class Attempt {
     return worker.equals(other);
   }
 
-  /** Forgets the time so far, which was spent waiting and says nothing of its speed. */
-  void restartClock(long now) {
+  @Override
+  public Entitlement entitlement() {
+    return entitlement;
+  }
+
+  @Override
+  public boolean isRerun() {
+    return task.wasDone;
+  }
+
+  @Override
+  public boolean hasGivenWay() {
+    return task.gaveWay;
+  }
+
+  @Override
+  public void giveWay() {
+    task.gaveWay = true;
+    stage.kill(this);
+  }
+
+  @Override
+  public void restartClock(long now) {
     startedAt = now;
     advancedAt = now;
     startFraction = fraction;
@@ -60,7 +83,8 @@ final class Attempt {
     return status;
   }
 
-  long elapsed(long now) {
+  @Override
+  public long elapsed(long now) {
     return now - startedAt;
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import roost.scheduler.slots.Lane;
 
 /** The workers that have a slot for a job after dispatch, and so no local work, for one tick. */
 final class IdleWorkers {

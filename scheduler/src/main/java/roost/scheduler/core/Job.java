@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.PlannedTask;
 import roost.scheduler.plan.Planner;
+import roost.scheduler.slots.Entitlement;
 import roost.wire.Runs;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.Counter;

@@ -2,6 +2,8 @@ package roost.scheduler.core;
 
 import java.util.List;
 import java.util.Map;
+import roost.scheduler.slots.Lane;
+import roost.scheduler.slots.Preemption;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
@@ -10,11 +12,9 @@ import roost.wire.proto.WorkerInfo;
 /** Starts attempts, each under a new id and after all that its worker needs to know. */
 final class Launcher {
   private final Context context;
-  private final Preemption preemption;
   private int nextNumber;
 
-  Launcher(Context context, Preemption preemption, int firstNumber) {
-    this.preemption = preemption;
+  Launcher(Context context, int firstNumber) {
     this.context = context;
     this.nextNumber = firstNumber;
   }
@@ -24,8 +24,8 @@ final class Launcher {
   }
 
   void launch(Job job, Task task, Worker worker, Lane lane) {
-    preemption.makeRoom(worker, lane, job);
-    job.entitlement.launched(task);
+    Preemption.makeRoom(worker.lanes, lane, job.entitlement, context.now());
+    job.entitlement.charge(task.cost);
     AttemptId id =
         AttemptId.newBuilder()
             .setJob(job.id)
@@ -57,7 +57,7 @@ final class Launcher {
           .forEach(file -> launch.setGathered(file.getData()));
     }
     job.shuffle.briefings.involve(worker);
-    job.tasks.of(task).start(id, task, worker, lane);
+    job.tasks.of(task).start(id, task, worker, lane, job.entitlement);
     job.tally.expect(id);
     context.act(new Action.Start(worker.session(), launch.build(), task.input, kept));
   }

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import roost.scheduler.slots.Lane;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Mark;
@@ -92,7 +93,7 @@ final class Reconciler {
   }
 
   private static void adopt(Job job, Task task, AttemptId id, Worker worker) {
-    job.tasks.of(task).start(id, task, worker, Lane.SLOT);
+    job.tasks.of(task).start(id, task, worker, Lane.SLOT, job.entitlement);
     job.tally.expect(id);
     job.shuffle.briefings.involve(worker);
     if (task.phase == Phase.MAP) {

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import roost.scheduler.slots.Lane;
+import roost.scheduler.slots.Preemption;
 import roost.wire.proto.Attach;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobReport;
@@ -27,7 +29,6 @@ public final class SchedulerCore {
   private final Jobs jobs;
   private final Intake intake;
   private final Reconciler reconciler;
-  private final Preemption preemption;
   private final Launcher launcher;
   private final Dispatcher dispatcher;
   private final Spillover spillover;
@@ -48,9 +49,8 @@ public final class SchedulerCore {
     jobs = new Jobs(context, roster);
     intake = new Intake(context, jobs);
     reconciler = new Reconciler(context);
-    preemption = new Preemption(context, jobs);
-    launcher = new Launcher(context, preemption, firstAttempt);
-    dispatcher = new Dispatcher(roster, jobs, launcher, preemption);
+    launcher = new Launcher(context, firstAttempt);
+    dispatcher = new Dispatcher(context, roster, jobs, launcher);
     spillover = new Spillover(context, roster, launcher);
     stragglers = new Stragglers(context, roster, launcher);
     fullDisks = new FullDisks(context, roster, jobs);
@@ -186,7 +186,12 @@ public final class SchedulerCore {
           takesSlots
               ? byRank.computeIfAbsent(
                   job.entitlement.rank,
-                  _ -> new IdleWorkers(roster, each -> preemption.offers(each, Lane.SLOT, job)))
+                  _ ->
+                      new IdleWorkers(
+                          roster,
+                          each ->
+                              each.attached()
+                                  && Preemption.offersSlot(each.lanes, job.entitlement)))
               : free;
       boolean heldUp = intake.holdsUp(job);
       for (Stage stage : job.tasks.stages) {

@@ -3,6 +3,7 @@ package roost.scheduler.core;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import roost.scheduler.slots.Lane;
 
 /**
  * Sends a task away from its data when waiting for a holder would take longer than reading from

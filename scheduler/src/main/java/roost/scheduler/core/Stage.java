@@ -13,6 +13,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import roost.scheduler.slots.Entitlement;
+import roost.scheduler.slots.Lane;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Locality;
 import roost.wire.proto.Mark;
@@ -172,13 +174,13 @@ final class Stage {
     return readingPace.nanosPerCost();
   }
 
-  Attempt start(AttemptId id, Task task, Worker worker, Lane lane) {
-    Attempt attempt = new Attempt(id, this, task, worker, lane, context.now());
+  Attempt start(AttemptId id, Task task, Worker worker, Lane lane, Entitlement entitlement) {
+    Attempt attempt = new Attempt(id, this, task, worker, entitlement, context.now());
     backlog.remove(task);
     backingOff.remove(task);
     task.attempts.add(attempt);
     running.add(attempt);
-    worker.add(attempt);
+    worker.add(attempt, lane);
     chronicle.started(attempt);
     return attempt;
   }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import roost.scheduler.slots.Lane;
 
 /**
  * Uses idle slots to back up the attempts that a fresh one would clearly beat. A backup is more

@@ -1,14 +1,13 @@
 package roost.scheduler.core;
 
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import roost.scheduler.slots.Lane;
+import roost.scheduler.slots.Slots;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.WorkerInfo;
@@ -16,16 +15,13 @@ import roost.wire.proto.WorkerInfo;
 /** A worker, by name and over all its sessions, with the attempts that it is believed to run. */
 final class Worker {
   private static final long NO_SESSION = -1;
-  private static final int EXPRESS_ROOM = 2;
 
   /** Equal for workers that share their disks, as those of a local cluster do. */
   record Volumes(String host, Set<Long> devices) {}
 
+  final Slots lanes = new Slots();
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
-  private final SequencedSet<Attempt> queued = new LinkedHashSet<>();
-  private final Map<Lane, Integer> countByLane = new EnumMap<>(Lane.class);
   private WorkerInfo info;
-  private int slots;
   private long session = NO_SESSION;
   private long load;
   private Set<Long> devices = Set.of();
@@ -48,7 +44,7 @@ final class Worker {
   void attach(long session, Attach attach) {
     this.session = session;
     info = attach.getWorker();
-    slots = Math.max(1, attach.getSlots());
+    lanes.setCount(Math.max(1, attach.getSlots()));
     incarnation = attach.getIncarnation();
     jobCode = attach.getJobCode();
     diskBytes = attach.getDiskBytes();
@@ -87,7 +83,7 @@ final class Worker {
   }
 
   int slots() {
-    return slots;
+    return lanes.count();
   }
 
   /** The summed cost of its attempts. */
@@ -105,27 +101,11 @@ final class Worker {
   }
 
   boolean hasRoom(Lane lane) {
-    return room(lane) > 0;
-  }
-
-  /** How many more attempts can start in a lane. */
-  int room(Lane lane) {
-    int size =
-        switch (lane) {
-          case SLOT -> slots;
-          case EXPRESS -> EXPRESS_ROOM;
-          case SPARED -> 1;
-        };
-    return attached() ? size - countByLane.getOrDefault(lane, 0) : 0;
-  }
-
-  /** Whether it can take an attempt that waits there for a slot. */
-  boolean hasRoomInQueue() {
-    return attached() && queued.size() < Math.ceilDiv(slots, 2);
+    return attached() && lanes.hasRoom(lane);
   }
 
   boolean isQueued(Attempt attempt) {
-    return queued.contains(attempt);
+    return lanes.isQueued(attempt);
   }
 
   List<Attempt> attempts() {
@@ -140,26 +120,15 @@ final class Worker {
     return attempts.get(id);
   }
 
-  void add(Attempt attempt) {
+  void add(Attempt attempt, Lane lane) {
     attempts.put(attempt.id, attempt);
     load += attempt.task.cost;
-    if (countByLane.merge(attempt.lane, 1, Integer::sum) > slots && attempt.lane == Lane.SLOT) {
-      queued.add(attempt);
-    }
-  }
-
-  void move(Attempt attempt, Lane lane, long now) {
-    remove(attempt, now);
-    attempt.lane = lane;
-    add(attempt);
+    lanes.add(attempt, lane);
   }
 
   void remove(Attempt attempt, long now) {
     attempts.remove(attempt.id);
     load -= attempt.task.cost;
-    countByLane.merge(attempt.lane, -1, Integer::sum);
-    if (attempt.lane == Lane.SLOT && !queued.remove(attempt) && !queued.isEmpty()) {
-      queued.removeFirst().restartClock(now);
-    }
+    lanes.remove(attempt, now);
   }
 }

@@ -9,8 +9,8 @@
  * <ul>
  *   <li>Who is alive: Roster, Worker, Crew, Strain, Comebacks, Reconciler.
  *   <li>A job's tasks: Stage, Task, Attempt, TaskTable, Parts, Outcomes, FailedStarts.
- *   <li>Where tasks run: Dispatcher, Entitlement, Preemption, Backlog, HolderQueue, Spillover,
- *       Stragglers, Launcher.
+ *   <li>Where tasks run: Dispatcher, Backlog, HolderQueue, Spillover, Stragglers, Launcher. Whose
+ *       turn it is, is decided in {@code roost.scheduler.slots}.
  *   <li>The shuffle: ShuffleTracker, Homes, MapSources, Overlaps, Briefings.
  *   <li>Boundaries and reuse: Ranges, KeptSurvey, KeptChoice.
  *   <li>Full disks: Space, Overflow, FullDisks, FullWorkers, Room.

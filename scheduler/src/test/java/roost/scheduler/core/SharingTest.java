@@ -105,6 +105,21 @@ class SharingTest {
   }
 
   @Test
+  void aJobThatIsNoLongerSmallTakesThePlaceOfAFarLongerAttempt() {
+    submit(1, "ann", NORMAL, 8, LONG);
+    submit(2, "ann", NORMAL, 9, 200 * MIB);
+    script.pass(Duration.ofMinutes(1));
+
+    submit(3, "ann", NORMAL, 6, 200 * MIB);
+    for (int tick = 0; tick < 6; tick++) {
+      script.pass(PATIENCE);
+      script.runs.stream().filter(run -> run.id().getJob() == 3).toList().forEach(script::finish);
+    }
+
+    assertThat(requireNonNull(script.core.report(3)).getMapsDone()).isPositive();
+  }
+
+  @Test
   void aLowJobGetsNoPlaceBesideAHigherOnesSlots() {
     submit(1, "ann", NORMAL, 8, LONG);
     submit(2, "bob", LOW, 1, MIB);

@@ -1,7 +1,7 @@
-package roost.scheduler.core;
+package roost.scheduler.slots;
 
 /** The room on a worker that an attempt takes. Lanes never wait for one another. */
-enum Lane {
+public enum Lane {
   /** One of the worker's slots, or the queue for them. */
   SLOT,
   /**
