@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reducer without one the job is map-only, and pairs are written as {@code key TAB value}
  * @param keptVersion see {@link #keep}
+ * @param keptSelection see {@link #selects}
  * @param reduceCost see {@link #inPieces}
  * @param keyRanges see {@link #only}
  * @param referencesReadOnce see {@link #readReferencesOnce}
@@ -30,6 +31,7 @@ public record Pipeline<R, K, V>(
     @Nullable Check check,
     @Nullable PerTask<Gatherer> gatherer,
     @Nullable String keptVersion,
+    @Nullable String keptSelection,
     @Nullable PerTask<ReduceCost> reduceCost,
     @Nullable Trailer trailer,
     String suffix,
@@ -47,6 +49,7 @@ public record Pipeline<R, K, V>(
         mapper,
         null,
         new Partitioner.ByHash<>(),
+        null,
         null,
         null,
         null,
@@ -83,7 +86,11 @@ public record Pipeline<R, K, V>(
 
   /** Needs a reducer. In a {@link #keep kept} pipeline, the gatherer can't read references. */
   public Pipeline<R, K, V> gather(PerTask<Gatherer> gatherer) {
-    return with(steps -> steps.gatherer = gatherer);
+    return with(
+        steps -> {
+          steps.gatherer = gatherer;
+          steps.keptSelection = null;
+        });
   }
 
   /**
@@ -103,6 +110,19 @@ public record Pipeline<R, K, V>(
    */
   public Pipeline<R, K, V> keep(String version) {
     return with(steps -> steps.keptVersion = version);
+  }
+
+  /**
+   * Lets jobs of a {@link #keep kept} pipeline start from each other's finished maps and gatherer,
+   * though their arguments differ. They then plan only the files that have come or gone. Without
+   * it, only jobs with the same arguments do. Call it after {@link #gather}.
+   *
+   * @param selection must change with any argument, beyond those in the version, that changes which
+   *     files the format accepts, what the mapper does with a skipped one, or what the gatherer
+   *     does
+   */
+  public Pipeline<R, K, V> selects(String selection) {
+    return with(steps -> steps.keptSelection = selection);
   }
 
   /**
@@ -173,6 +193,7 @@ public record Pipeline<R, K, V>(
         steps.check,
         steps.gatherer,
         steps.keptVersion,
+        steps.keptSelection,
         steps.reduceCost,
         steps.trailer,
         steps.suffix,
@@ -190,6 +211,7 @@ public record Pipeline<R, K, V>(
     @Nullable Check check;
     @Nullable PerTask<Gatherer> gatherer;
     @Nullable String keptVersion;
+    @Nullable String keptSelection;
     @Nullable PerTask<ReduceCost> reduceCost;
     @Nullable Trailer trailer;
     String suffix;
@@ -205,6 +227,7 @@ public record Pipeline<R, K, V>(
       check = from.check;
       gatherer = from.gatherer;
       keptVersion = from.keptVersion;
+      keptSelection = from.keptSelection;
       reduceCost = from.reduceCost;
       trailer = from.trailer;
       suffix = from.suffix;

@@ -224,6 +224,7 @@ public final class MetaState implements StateMachine {
         reply.setJob(jobs.submit(command.getSubmitJob(), command.getTimeMillis()));
       }
       case SET_BOUNDARIES -> reply.setJob(jobs.setBoundaries(command.getSetBoundaries()));
+      case LOG_GENERATION -> reply.setJob(jobs.logGeneration(command.getLogGeneration()));
       case RECORD_RESULTS ->
           jobs.recordResults(command.getRecordResults(), command.getTimeMillis());
       case END_JOB ->
@@ -231,9 +232,11 @@ public final class MetaState implements StateMachine {
               jobs.end(
                   JobRights.checked(store, actor, command.getEndJob()), command.getTimeMillis()));
       case SET_DRAINING -> Drains.apply(command.getSetDraining(), topology, groups, index);
-      case RELOCATE ->
-          new Relocation(topology, groups)
-              .apply(command.getRelocate(), cluster.getFrozen(), command.getTimeMillis());
+      case RELOCATE -> {
+        new Relocation(topology, groups)
+            .apply(command.getRelocate(), cluster.getFrozen(), command.getTimeMillis());
+        jobs.retireGenerations();
+      }
       case REDO_OPEN_WORK -> {
         topology.groups().forEach(group -> group.getOpenList().forEach(groups::seal));
         jobs.withdrawAllResults();
@@ -279,11 +282,13 @@ public final class MetaState implements StateMachine {
       for (EndJob end : JobRights.forfeited(store, epoch)) {
         changed.add(asLeader.end(end, actor.millis()));
       }
+      changed.addAll(asLeader.released());
       revocations = Withdrawals.note(store, index);
     }
     blocks.save();
     groups.save(store);
     changedGroups = groups;
+    changed.addAll(jobs.released());
     changedJobs = changed;
     return reply.build();
   }

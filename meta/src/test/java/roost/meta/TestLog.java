@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.UnaryOperator;
 import roost.consensus.MemoryStore;
@@ -16,10 +17,10 @@ import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
-import roost.meta.namespace.WalkMemory;
 import roost.meta.stored.Link;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
+import roost.scheduler.plan.Base;
 import roost.scheduler.plan.FileSink;
 import roost.wire.FileRuns;
 import roost.wire.Frames;
@@ -58,7 +59,7 @@ final class TestLog {
   final MemoryStore store = new MemoryStore();
   final List<JobRecord> jobChanges = new ArrayList<>();
   MetaState state = new MetaState(jobChanges::add);
-  WalkMemory walks = new WalkMemory(1 << 20);
+
   int format = Versions.format();
   long term = 1;
   long timeMillis = 1_800_000_000_000L;
@@ -262,9 +263,21 @@ final class TestLog {
 
   List<NamedFile> input(JobRecord job) throws IOException {
     List<NamedFile> files = new ArrayList<>();
-    new JobRecords(store)
-        .walkInput(job, ForkJoinPool.commonPool(), walks, () -> collectorInto(files));
+    new JobRecords(store).walkInput(job, ForkJoinPool.commonPool(), () -> collectorInto(files));
     return files;
+  }
+
+  /** The files that have come since the job's base, and the paths that have gone. */
+  Optional<Base> base(JobRecord job, List<NamedFile> added) throws IOException {
+    JobRecords records = new JobRecords(store);
+    Optional<Base> base =
+        records.baseOf(
+            job,
+            came -> files -> records.walkNew(job.getId(), came, ForkJoinPool.commonPool(), files));
+    if (base.isPresent()) {
+      base.orElseThrow().added().walk(() -> collectorInto(added));
+    }
+    return base;
   }
 
   private static FileSink.Collector collectorInto(List<NamedFile> all) {

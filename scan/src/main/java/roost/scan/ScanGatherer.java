@@ -38,7 +38,7 @@ final class ScanGatherer implements Gatherer {
       case Notice.Header(long digest) -> examples.add(new Example(digest, file));
       case Notice.Seen seen -> sightings.add(seen.sightings(), file);
       case Notice.Unread unread -> badFiles.add(unread);
-      case Notice.Calls calls -> badFiles.add(calls);
+      case Notice.Uncalled uncalled -> badFiles.add(uncalled);
       case Notice.Records records -> badFiles.add(records);
       case Notice.Bad bad -> badFiles.add(bad);
     }

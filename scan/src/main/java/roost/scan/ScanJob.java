@@ -30,7 +30,7 @@ import roost.scan.text.StoredFile;
  */
 public final class ScanJob implements Job {
   /** Raise it with any change to what a file is mapped to, or to which files are refused. */
-  private static final int KEPT_VERSION = 17;
+  private static final int KEPT_VERSION = 18;
 
   @Override
   public List<Stage> stages(List<String> args) {
@@ -71,6 +71,7 @@ public final class ScanJob implements Job {
         .partition(new Partitioner.ByRange<>())
         .keep(KEPT_VERSION + " " + String.join(" ", options.decoding().toArgs()))
         .gather(context -> new ScanGatherer(context, options.decoding()))
+        .selects("all but " + String.join("\0", options.excluded()))
         .only(new Regions(options.regions()).keysToRead());
   }
 

@@ -133,13 +133,16 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
     return LocusKey.encode(variant.contig(), variant.position() + offset, key);
   }
 
-  /** Only the gatherer sees all of a file's splits. A sound file in one split costs no notice. */
+  /** Only the gatherer sees all of a file's splits. A sound one costs no notice. */
   private void postWhetherCalled(Split split, Emitter<Bytes, Bytes> out) throws IOException {
     long records = rules.counts().get(ReadCount.RECORDS);
     boolean found = records > rules.counts().get(ReadCount.RECORDS_WITHOUT_CALLS);
     boolean whole = split.start() == 0 && split.end() >= split.fileSize();
-    if (records > 0 && !(found && whole)) {
-      out.post(new Notice.Calls(context.source(), found).encode());
+    if (!found && (records > 0 || !whole)) {
+      long bytes = split.end() - split.start();
+      out.post(
+          new Notice.Uncalled(context.source(), split.start(), bytes, split.fileSize(), records)
+              .encode());
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.Event;
 import roost.scheduler.core.SchedulerCore;
-import roost.scheduler.plan.Planner;
 import roost.wire.proto.Attach;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
@@ -39,7 +38,7 @@ final class CoreLoop {
   private Set<String> draining = Set.of();
   private volatile boolean stopped;
 
-  CoreLoop(JobLedger ledger, Planner planner, long epoch, int firstAttempt) {
+  CoreLoop(JobLedger ledger, PlanMaker planner, long epoch, int firstAttempt) {
     this.ledger = ledger;
     this.epoch = epoch;
     this.core = new SchedulerCore(epoch, firstAttempt, System.nanoTime(), ledger::locate);

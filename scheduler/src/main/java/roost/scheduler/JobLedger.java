@@ -3,11 +3,13 @@ package roost.scheduler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import roost.scheduler.core.Room;
+import roost.scheduler.plan.Base;
 import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -29,6 +31,9 @@ public interface JobLedger {
    */
   List<JobRecord> runningJobs() throws IOException;
 
+  /** The same from this member's own copy of the log, which may be behind. */
+  List<JobRecord> runningJobsSeenHere() throws IOException;
+
   /**
    * Passes on the running jobs and the latest ended ones that follow an id, oldest first, for as
    * long as the reader returns true. Read linearizably.
@@ -43,6 +48,9 @@ public interface JobLedger {
 
   /** Walks a running job's input as it was at submission, depth first in bytewise name order. */
   void walkInput(JobRecord job, FileSink files) throws IOException;
+
+  /** The generation that a running job starts from. Empty if it must plan its whole input. */
+  Optional<Base> baseOf(JobRecord job) throws IOException;
 
   /** The file that had this path when a running job was submitted. Else fails with NOT_FOUND. */
   NamedFile pinnedFile(long job, String path) throws IOException;

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -18,10 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.scheduler.core.Condensed;
 import roost.scheduler.core.Event;
-import roost.scheduler.plan.FileSink;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.PlannedTask;
-import roost.scheduler.plan.Planner;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
@@ -44,7 +41,7 @@ final class Plans implements AutoCloseable {
   private record Open(JobRecord job, Plan first, Plan latest) {}
 
   private final JobLedger ledger;
-  private final Planner planner;
+  private final PlanMaker planner;
   private final Consumer<Event> events;
   private final Set<Long> wanted = ConcurrentHashMap.newKeySet();
   private final Map<Long, Open> open = new ConcurrentHashMap<>();
@@ -52,7 +49,7 @@ final class Plans implements AutoCloseable {
       Executors.newScheduledThreadPool(
           THREADS, Thread.ofPlatform().daemon().name("planner-", 0).factory());
 
-  Plans(JobLedger ledger, Planner planner, Consumer<Event> events) {
+  Plans(JobLedger ledger, PlanMaker planner, Consumer<Event> events) {
     this.ledger = ledger;
     this.planner = planner;
     this.events = events;
@@ -154,18 +151,8 @@ final class Plans implements AutoCloseable {
   }
 
   private Plan plan(JobRecord job) throws IOException {
-    return planner.plan(job, files -> walkWhileWanted(job, files));
-  }
-
-  private void walkWhileWanted(JobRecord job, FileSink files) throws IOException {
-    ledger.walkInput(
-        job,
-        () -> {
-          if (!wanted.contains(job.getId())) {
-            throw new CancellationException();
-          }
-          return files.beginStretch();
-        });
+    // A plan of changes may walk the whole input later.
+    return planner.plan(job, () -> wanted.contains(job.getId()) || open.containsKey(job.getId()));
   }
 
   void release(Plan plan) {
@@ -184,7 +171,7 @@ final class Plans implements AutoCloseable {
     }
   }
 
-  private static void discard(Plan plan) {
+  static void discard(Plan plan) {
     try {
       plan.close();
     } catch (IOException e) {

@@ -23,7 +23,7 @@ public final class SchedulerHost implements AutoCloseable {
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(10);
 
   private final JobLedger ledger;
-  private final Planner planner;
+  private final PlanMaker planner;
   private final JobQueries queries;
   private volatile @Nullable Term term;
   private @Nullable Term lastTerm;
@@ -31,9 +31,11 @@ public final class SchedulerHost implements AutoCloseable {
   /** Registers the scheduler's methods. Plans left in {@code scratch} are removed. */
   public SchedulerHost(JobLedger ledger, RpcServer server, Path scratch) {
     this.ledger = ledger;
-    this.planner = new Planner(scratch, PLANNING_MEMORY_BYTES);
+
     this.queries = new JobQueries(ledger);
     removeOldPlans(scratch);
+    this.planner =
+        new PlanMaker(ledger, new Planner(scratch, PLANNING_MEMORY_BYTES), () -> term != null);
     server.stream(SchedulerMethods.ATTACH, this::attach);
     server.handle(
         SchedulerMethods.LEADS,
@@ -128,5 +130,6 @@ public final class SchedulerHost implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    planner.close();
   }
 }

@@ -6,7 +6,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.scheduler.plan.Planner;
 
 /**
  * One spell of leadership. If its core fails, another takes over as after a failover: all that a
@@ -18,12 +17,12 @@ final class Term {
 
   final long epoch;
   private final JobLedger ledger;
-  private final Planner planner;
+  private final PlanMaker planner;
   private final CountDownLatch ended = new CountDownLatch(1);
   private final Thread thread = Thread.ofPlatform().daemon().name("scheduler").unstarted(this::run);
   private volatile CoreLoop loop;
 
-  Term(JobLedger ledger, Planner planner, long epoch) {
+  Term(JobLedger ledger, PlanMaker planner, long epoch) {
     this.ledger = ledger;
     this.planner = planner;
     this.epoch = epoch;

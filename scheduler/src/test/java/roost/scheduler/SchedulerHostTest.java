@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import roost.scheduler.core.Room;
+import roost.scheduler.plan.Base;
 import roost.scheduler.plan.FileSink;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
@@ -313,6 +315,16 @@ class SchedulerHostTest {
     @Override
     public NamedFile pinnedFile(long job, String path) {
       return INPUT.toBuilder().setPath(path).build();
+    }
+
+    @Override
+    public Optional<Base> baseOf(JobRecord job) {
+      return Optional.empty();
+    }
+
+    @Override
+    public List<JobRecord> runningJobsSeenHere() {
+      return List.of();
     }
 
     @Override

@@ -98,8 +98,7 @@ public final class JobShuffle implements AutoCloseable {
     known.source.expect(own.size() + elsewhere.size(), setup.getMappersCount());
     known.home.assign(layout, own, elsewhere, setup.getMappersList());
     if (named != null) {
-      known.home.name(named);
-      known.source.outputsNamed();
+      name(known, named);
     }
   }
 
@@ -110,6 +109,9 @@ public final class JobShuffle implements AutoCloseable {
         layout.isKept()
             ? services.kept().acquire(JobTrust.keptForm(job), job.getBoundaries().getKept())
             : null;
+    if (kept != null && job.hasKeptInput()) {
+      kept.continueSeries(job.getId(), job.getKeptInput());
+    }
     JobSource source =
         kept == null
             ? new JobSource(
@@ -154,12 +156,18 @@ public final class JobShuffle implements AutoCloseable {
     named = outputs;
     Parts known = parts;
     if (known != null) {
-      known.home.name(outputs);
-      known.source.outputsNamed();
+      name(known, outputs);
       // While a map runs again, an output that is not named may yet be.
-      if (!outputs.getSourcesList().contains(-1)) {
+      if (!outputs.getRecalled() && !outputs.getSourcesList().contains(-1)) {
         known.source.dropAllBut(Set.copyOf(outputs.getOutputsList()));
       }
+    }
+  }
+
+  private static void name(Parts parts, MapOutputs outputs) {
+    parts.home.name(outputs);
+    if (!outputs.getRecalled()) {
+      parts.source.outputsNamed();
     }
   }
 

@@ -127,6 +127,7 @@ public final class Runs {
         .setHasFinisher(from.getHasFinisher())
         .setHasGatherer(from.getHasGatherer())
         .setKeptForm(from.getKeptForm())
+        .setKeptSelection(from.getKeptSelection())
         .setInPieces(from.getInPieces())
         .clearKeyRanges()
         .addAllKeyRanges(from.getKeyRangesList());

@@ -1,6 +1,7 @@
 package roost.cli.jobs;
 
 import java.util.List;
+import java.util.Objects;
 import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
@@ -49,6 +50,7 @@ final class Shapes {
                 })
             .setFilesLast(stage.filesLast())
             .setKeptForm(KeptForm.of(job, pipeline))
+            .setKeptSelection(Objects.requireNonNullElse(pipeline.keptSelection(), ""))
             .setSplittable(pipeline.input().splittable())
             .setRangePartitioned(pipeline.partitioner() instanceof Partitioner.ByRange)
             .setHasFinisher(pipeline.finisher() != null)

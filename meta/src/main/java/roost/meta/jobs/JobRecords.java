@@ -5,24 +5,28 @@ import static java.util.stream.Collectors.toCollection;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FileScan;
+import roost.meta.namespace.NewFiles;
 import roost.meta.namespace.Tree;
-import roost.meta.namespace.WalkMemory;
 import roost.meta.stored.JobIndex;
 import roost.meta.stored.Link;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
+import roost.scheduler.plan.Base;
 import roost.scheduler.plan.FileSink;
+import roost.scheduler.plan.Planner;
 import roost.wire.JobInputs;
 import roost.wire.RoostException;
 import roost.wire.Runs;
@@ -140,8 +144,7 @@ public final class JobRecords {
   }
 
   /** Walks a running job's input as it was at submission, with help from {@code readers}. */
-  public void walkInput(JobRecord job, Executor readers, WalkMemory memory, FileSink files)
-      throws IOException {
+  public void walkInput(JobRecord job, Executor readers, FileSink files) throws IOException {
     requireRunning(job.getId());
     if (job.getSpec().getReads() == StageInput.TEMPORARY_FILES) {
       temporary(job.getId())
@@ -158,8 +161,29 @@ public final class JobRecords {
       return;
     }
     for (String input : JobInputs.of(job.getSpec())) {
-      FileScan.run(pinned(job.getId()), FilePath.parse(input), readers, memory, files);
+      FileScan.run(pinned(job.getId()), FilePath.parse(input), readers, files);
     }
+  }
+
+  /**
+   * The generation that a running job starts from, and what has changed since.
+   *
+   * @param walker reads what lies at the paths that have come, as {@link #walkNew} does
+   */
+  public Optional<Base> baseOf(JobRecord job, Function<SortedSet<String>, Planner.Input> walker)
+      throws RoostException {
+    requireRunning(job.getId());
+    return Generations.baseOf(view, job, walker);
+  }
+
+  /** The gatherers' results whose files this generation owns. */
+  public List<TaskResult> gatheredOf(long generation) {
+    return Generations.gathered(view, generation);
+  }
+
+  public void walkNew(long job, SortedSet<String> came, Executor readers, FileSink files)
+      throws IOException {
+    NewFiles.walk(pinned(job), came, readers, files);
   }
 
   /** The file that had this path when a running job was submitted. */
@@ -217,7 +241,7 @@ public final class JobRecords {
   }
 
   public boolean hasLeftovers() {
-    return Results.LEFTOVERS.first(view) != null;
+    return Results.LEFTOVERS.first(view) != null || Catalogue.hasGarbage(view);
   }
 
   JobIndex index() {

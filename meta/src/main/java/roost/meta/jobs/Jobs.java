@@ -31,6 +31,7 @@ import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
+import roost.wire.proto.LogGeneration;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Priority;
 import roost.wire.proto.RecordResults;
@@ -62,6 +63,7 @@ public final class Jobs {
   private final Namespace names;
   private final JobRecords records;
   private final Stages stages;
+  private final Catalogue catalogue;
 
   public Jobs(Transaction store, long currentEpoch, long index, Blocks blocks, Actor actor) {
     this.store = store;
@@ -72,6 +74,7 @@ public final class Jobs {
     this.names = new Namespace(store, index, Tree.ROOT, actor);
     this.records = new JobRecords(store);
     this.stages = new Stages(store, names, blocks);
+    this.catalogue = new Catalogue(store, index, blocks, actor);
   }
 
   public JobRecord submit(SubmitJob request, long timeMillis) throws RoostException {
@@ -118,6 +121,7 @@ public final class Jobs {
                             || spec.getReferencesCount() > 0
                             || spec.getPinnedCount() > 0)
                     .addAllPaths(actor.format() == 1 ? List.of() : Pins.pathsOf(spec))));
+    catalogue.join(job);
     return save(job);
   }
 
@@ -215,6 +219,22 @@ public final class Jobs {
             : save(job.toBuilder().setBoundaries(request.getBoundaries())));
   }
 
+  public JobRecord logGeneration(LogGeneration request) throws RoostException {
+    requireEpoch(request.getEpoch());
+    catalogue.log(request);
+    return Runs.current(records.get(Runs.jobOf(request.getJob())));
+  }
+
+  /** The jobs that no longer wait for another's maps. The scheduler must hear of them. */
+  public List<JobRecord> released() {
+    return catalogue.released();
+  }
+
+  /** No later job starts from what is in the catalogue now. */
+  public void retireGenerations() {
+    catalogue.retireAll();
+  }
+
   public void recordResults(RecordResults request, long timeMillis) throws RoostException {
     requireEpoch(request.getEpoch());
     if (request.hasProgress()) {
@@ -263,6 +283,7 @@ public final class Jobs {
       results.requireWhole(Runs.current(job).getSpec(), request.getReport());
     }
     results.freeGathered();
+    catalogue.leave(job.getId());
     if (succeeds && !Runs.isInLastStage(job)) {
       return save(
           stages.advance(job, running, request.getReport(), results.takeFinisher(), timeMillis));
@@ -277,6 +298,7 @@ public final class Jobs {
             .setEndedMillis(Math.max(timeMillis, job.getSubmittedMillis()))
             .clearBoundaries()
             .clearStaged()
+            .clearKeptInput()
             .clearHandedOn();
     if (!cancels) {
       ended.clearEarlierStages();
@@ -298,6 +320,7 @@ public final class Jobs {
 
   /** The scheduler must then start again, and runs those tasks anew. */
   public void withdrawAllResults() throws RoostException {
+    catalogue.retireAll();
     for (RunningJob job : records.index().getRunningList()) {
       Results results = new Results(store, index, job, blocks, actor);
       if (job.getStage() == 0) {
@@ -311,9 +334,10 @@ public final class Jobs {
     }
   }
 
-  /** Deletes up to {@code budget} task results of ended jobs. */
+  /** Deletes up to {@code budget} task results of ended jobs, and as much of the catalogue. */
   public void sweep(int budget) {
     Results.sweep(store, budget, actor.legacy() ? Long.MAX_VALUE : MOST_SWEPT_BYTES);
+    catalogue.sweep(budget);
   }
 
   private void publish(RunningJob running, JobRecord.Builder job) throws RoostException {

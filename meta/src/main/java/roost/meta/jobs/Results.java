@@ -170,6 +170,24 @@ final class Results {
     }
   }
 
+  /** Hands the gatherer's file over to a generation, which outlasts the job. None without one. */
+  List<TaskResult> lendGathered() {
+    TaskResult gathered = find(GATHERER);
+    if (gathered == null) {
+      return List.of();
+    }
+    TaskResult lent = gathered.toBuilder().clearHandover().setKept(true).build();
+    store.put(key(GATHERER), gathered.toBuilder().setKept(true).build().toByteArray());
+    return List.of(lent);
+  }
+
+  /** Takes what a generation's gatherer gave, in place of running one. */
+  void borrowGathered(TaskResult lent) {
+    TaskResult.Builder own = lent.toBuilder();
+    own.getAttemptBuilder().setJob(job);
+    store.put(key(GATHERER), own.build().toByteArray());
+  }
+
   void freeGathered() throws RoostException {
     withdraw(GATHERER);
   }
@@ -241,6 +259,9 @@ final class Results {
   }
 
   private void unlink(TaskResult result) throws RoostException {
+    if (result.getKept()) {
+      return;
+    }
     if (result.hasPieceOf()) {
       withdraw(new Task(Phase.JOIN_VALUE, result.getPieceOf()));
       pieces().remove(result.getAttempt().getTask());

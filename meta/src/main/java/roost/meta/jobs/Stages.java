@@ -65,6 +65,7 @@ record Stages(Transaction store, Namespace names, Blocks blocks) {
     long age = Math.max(0, timeMillis - job.getSubmittedMillis());
     return job.toBuilder()
         .setStage(job.getStage() + 1)
+        .clearKeptInput()
         .setStageTasks(finisher.getNextStage())
         .setEarlierStages(JobTotals.withEndedStage(job, report, age))
         .clearBoundaries()

@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -41,26 +40,24 @@ public final class FileScan {
 
   private final Tree tree;
   private final Executor readers;
-  private final WalkMemory memory;
+
   private final FileSink files;
   private final Deque<Step> queue = new ArrayDeque<>();
 
-  private FileScan(Tree tree, Executor readers, WalkMemory memory, FileSink files) {
-    this.memory = memory;
+  private FileScan(Tree tree, Executor readers, FileSink files) {
     this.tree = tree;
     this.readers = readers;
     this.files = files;
   }
 
   /** Collects each stretch of files on a reader's thread, and finishes it on the caller's. */
-  public static void run(
-      Tree tree, FilePath start, Executor readers, WalkMemory memory, FileSink files)
+  public static void run(Tree tree, FilePath start, Executor readers, FileSink files)
       throws IOException {
     Link top = tree.get(start);
     if (top.hasFile()) {
       files.accept(named(start.toString(), top));
     } else {
-      new FileScan(tree, readers, memory, files).scan(Span.all(top.getFolder(), Route.of(start)));
+      new FileScan(tree, readers, files).scan(Span.all(top.getFolder(), Route.of(start)));
     }
   }
 
@@ -115,41 +112,20 @@ public final class FileScan {
 
   private Read read(Span span) {
     try {
-      WalkMemory.Stretch stretch = recallOrWalk(span);
-      FileSink.Collector collector = files.beginStretch();
-      stretch.files().replay(collector);
-      return new Read(collector.finish(), stretch.rest());
+      FileSink.Collector found = files.beginStretch();
+      Walk.Visitor collect =
+          (path, link) -> {
+            if (link.extents == 1) {
+              found.add(path, link.block, link.offset, link.length);
+            } else if (!link.isFolder) {
+              found.add(named(new String(path, UTF_8), link.parse()));
+            }
+          };
+      List<Span> rest = new Walk(tree, true, collect, STRETCH).run(span);
+      return new Read(found.finish(), rest);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private WalkMemory.Stretch recallOrWalk(Span span) throws IOException {
-    OptionalLong changed = tree.lastChange(span.folder);
-    if (changed.isEmpty()) {
-      return walk(span, 0);
-    }
-    WalkMemory.Stretch stretch = memory.recall(span, changed.getAsLong());
-    if (stretch == null) {
-      stretch = walk(span, changed.getAsLong());
-      memory.keep(span, stretch);
-    }
-    return stretch;
-  }
-
-  private WalkMemory.Stretch walk(Span span, long changed) throws IOException {
-    PackedFiles found = new PackedFiles();
-    Walk.Visitor collect =
-        (path, link) -> {
-          if (link.extents == 1) {
-            found.add(path, link.block, link.offset, link.length);
-          } else if (!link.isFolder) {
-            found.add(named(new String(path, UTF_8), link.parse()));
-          }
-        };
-    List<Span> rest = new Walk(tree, true, collect, STRETCH).run(span);
-    found.endRun();
-    return new WalkMemory.Stretch(changed, found, rest);
   }
 
   private static NamedFile named(String path, Link link) {

@@ -46,6 +46,7 @@ public final class Namespace {
   private final Actor actor;
   private final Tree tree;
   private final FolderTotals totals;
+  private final ChangeFeed feed;
   private final Map<Name, Link> knownFolders = new HashMap<>();
 
   public Namespace(Transaction store, long index, long root, Actor actor) {
@@ -55,6 +56,7 @@ public final class Namespace {
     this.actor = actor;
     this.tree = Tree.current(store, root);
     this.totals = new FolderTotals(store, index);
+    this.feed = new ChangeFeed(store);
   }
 
   public Link get(FilePath path) throws RoostException {
@@ -388,6 +390,9 @@ public final class Namespace {
       throw exists(path);
     }
     add(key, target);
+    if (root == Tree.ROOT) {
+      feed.came(path);
+    }
   }
 
   private Link add(byte[] key, Link.Builder target) {
@@ -400,6 +405,9 @@ public final class Namespace {
   private Place detach(FilePath path) throws RoostException {
     Place place = find(path);
     unlink(place);
+    if (root == Tree.ROOT) {
+      feed.went(path, place.link);
+    }
     totals.save();
     return place;
   }

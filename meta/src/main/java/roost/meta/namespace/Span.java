@@ -63,20 +63,6 @@ final class Span {
     return end;
   }
 
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof Span span
-        && folder == span.folder
-        && Arrays.equals(from, span.from)
-        && Arrays.equals(until, span.until)
-        && route.spellsSameAs(span.route);
-  }
-
-  @Override
-  public int hashCode() {
-    return 31 * Long.hashCode(folder) + Arrays.hashCode(from);
-  }
-
   Span resumed(byte[] next) {
     return new Span(folder, route, next, until);
   }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.namespace.Children.Child;
@@ -119,11 +118,6 @@ public final class Tree {
       Child first = children.next();
       return first != null && Arrays.equals(first.name, bytes) ? first.link.parse() : null;
     }
-  }
-
-  /** When anything below a folder last changed. Empty if that is unknown, or after this moment. */
-  OptionalLong lastChange(long folder) {
-    return FolderTotals.lastChange(view, folder).stream().filter(at -> at <= index).findAny();
   }
 
   boolean isEmpty(long folder) {

@@ -24,6 +24,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.IdFloor;
+import roost.wire.proto.JobSpec;
 import roost.wire.proto.KeepBlocks;
 import roost.wire.proto.KeptBlocks;
 import roost.wire.proto.Manifest;
@@ -113,6 +114,11 @@ final class LeaderService {
       current.await(Controller::isReadyToPlace);
       JobCodes codes = new JobCodes(state.topology(), current.call(leader -> leader.peers(0)));
       complete.getSubmitJobBuilder().getSpecBuilder().setJobCode(codes.forNewJobs());
+      if (state.activeFormat() < 5) {
+        // It only saves time, and there is no catalogue yet.
+        JobSpec.Builder spec = complete.getSubmitJobBuilder().getSpecBuilder().clearKeptSelection();
+        spec.getStagesBuilderList().forEach(JobSpec.Builder::clearKeptSelection);
+      }
     }
     IdFloor floor = command.hasSubmitJob() ? current.ids().floorOfJob() : current.ids().floor();
     if (current.ids().hasLossToLog()) {

@@ -3,7 +3,9 @@ package roost.meta.node;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -18,6 +20,7 @@ import roost.meta.namespace.FilePath;
 import roost.meta.stored.RunningJob;
 import roost.scheduler.JobLedger;
 import roost.scheduler.core.Room;
+import roost.scheduler.plan.Base;
 import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -52,6 +55,13 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc
   }
 
   @Override
+  public List<JobRecord> runningJobsSeenHere() throws IOException {
+    try (View.Snapshot snapshot = proposer.log().readLocal()) {
+      return new JobRecords(snapshot).runs();
+    }
+  }
+
+  @Override
   public void listJobs(long after, Predicate<JobRecord> reader) throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLatest()) {
       new JobRecords(snapshot).list(after, reader);
@@ -77,7 +87,20 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc
   @Override
   public void walkInput(JobRecord job, FileSink files) throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      new JobRecords(snapshot).walkInput(job, READERS, leadership.term().walks(), files);
+      new JobRecords(snapshot).walkInput(job, READERS, files);
+    }
+  }
+
+  @Override
+  public Optional<Base> baseOf(JobRecord job) throws IOException {
+    try (View.Snapshot snapshot = proposer.log().readLocal()) {
+      return new JobRecords(snapshot).baseOf(job, came -> files -> walkNew(job, came, files));
+    }
+  }
+
+  private void walkNew(JobRecord job, SortedSet<String> came, FileSink files) throws IOException {
+    try (View.Snapshot snapshot = proposer.log().readLocal()) {
+      new JobRecords(snapshot).walkNew(job.getId(), came, READERS, files);
     }
   }
 

@@ -28,7 +28,6 @@ import roost.meta.leader.Shortage;
 import roost.meta.liveness.LogFacts;
 import roost.meta.liveness.Roster;
 import roost.meta.namespace.FolderTotals;
-import roost.meta.namespace.WalkMemory;
 import roost.meta.repair.RoomNeeds;
 import roost.scheduler.core.Room;
 import roost.wire.RoostException;
@@ -80,7 +79,7 @@ final class Term implements AutoCloseable {
   private final Witnesses witnesses;
   private final TrashCollector trash;
   private final RepairPurges repairPurges;
-  private final WalkMemory walks = new WalkMemory(Runtime.getRuntime().maxMemory() / 4);
+
   private final ReentrantLock lock = new ReentrantLock();
   private final CountDownLatch over = new CountDownLatch(1);
 
@@ -115,10 +114,6 @@ final class Term implements AutoCloseable {
 
   Set<String> unfitForJobs() {
     return controller.unfitForJobs();
-  }
-
-  WalkMemory walks() {
-    return walks;
   }
 
   IdGuard ids() {

@@ -57,6 +57,14 @@ public enum Table {
   RANGES('E'),
   /** The same for the freed ranges of blocks that are open or held. */
   FREED('e'),
+  /** The one SeriesIndex. */
+  SERIES('Q'),
+  /** Job id and a byte, to a part of that job's generation. */
+  GENERATIONS('q'),
+  /** A series' key, an epoch, a letter for coming or going and a path, to GoneGroups. */
+  CHANGES('c'),
+  /** A queue of SpentChanges. */
+  SPENT_CHANGES('d'),
   /** Job id to JobRecord. */
   JOBS('J'),
   /** The one JobIndex. */

@@ -33,6 +33,7 @@ import roost.wire.proto.GroupLocation;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.Launch;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Phase;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.Usage;
 
@@ -63,6 +64,7 @@ public final class Attempt {
   private final Path folder;
   private final OutputFiles outputFiles;
   private AttemptContext context;
+  private List<InputSplit> allSplits = List.of();
   private List<InputSplit> splits = List.of();
   private List<InputSelection.Skipped> skipped = List.of();
   private String place = "";
@@ -99,9 +101,7 @@ public final class Attempt {
       interruptOnKill(Thread.currentThread());
       progress.step();
       Pipeline<?, ?, ?> pipeline = job.enter(faults);
-      selectInput(pipeline);
-      context.referencesReadOnce = pipeline.referencesReadOnce();
-      context.suffix = pipeline.suffix();
+      setInput(FileRuns.expand(launch.getSplitsList()), pipeline);
       work.run(this, pipeline);
       closeJobObjects();
       ended.setResult(finish());
@@ -140,18 +140,29 @@ public final class Attempt {
     this.thread = thread;
   }
 
-  private void selectInput(Pipeline<?, ?, ?> pipeline) throws IOException {
+  /** Gives the attempt these splits in place of any others, and a fresh context. None is a run. */
+  public void setInput(List<InputSplit> given, Pipeline<?, ?, ?> pipeline) {
+    boolean mapsCells = id().getPhase() == Phase.MAP && pipeline.keptVersion() != null;
+    allSplits = mapsCells ? given.stream().map(this::withTrueRankOrNone).toList() : given;
     List<String> roots = JobInputs.of(job.setup().getJob().getSpec());
-    InputSelection selection =
-        InputSelection.of(FileRuns.expand(launch.getSplitsList()), roots, pipeline.input());
+    InputSelection selection = InputSelection.of(allSplits, roots, pipeline.input());
     splits = selection.accepted();
     skipped = selection.skipped();
     context = new AttemptContext(this, selection.paths());
+    context.referencesReadOnce = pipeline.referencesReadOnce();
+    context.suffix = pipeline.suffix();
     emptyParts = pipeline.emptyParts();
-    if (launch.getSplitsCount() > 0 && !context.readsTemporaryFiles()) {
+    if (!given.isEmpty() && !context.readsTemporaryFiles()) {
       context.count(TaskContext.FILES_READ, selection.filesRead());
       context.count(TaskContext.FILES_SKIPPED, skipped.size());
     }
+  }
+
+  /** A plan of changes knows no ranks, and an empty file's id must be the same in any plan. */
+  private InputSplit withTrueRankOrNone(InputSplit split) {
+    return launch.hasCarry() || split.getEnd() == 0
+        ? split.toBuilder().setFileIndex(StoredSplit.UNRANKED).build()
+        : split;
   }
 
   private TaskResult finish() throws IOException {
@@ -252,6 +263,7 @@ public final class Attempt {
   public void reading(InputSplit split) {
     reading(split.getFile().getPath());
     context.file = StoredSplit.fileOf(split);
+    context.inputFiles.reading(split, launch.getLocationsList());
   }
 
   public void readingNothing() {
@@ -299,6 +311,10 @@ public final class Attempt {
   /** The launch's splits, without those of files that the input format does not accept. */
   public List<InputSplit> splits() {
     return splits;
+  }
+
+  public List<InputSplit> allSplits() {
+    return allSplits;
   }
 
   public List<InputSelection.Skipped> skipped() {

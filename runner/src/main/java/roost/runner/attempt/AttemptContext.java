@@ -222,7 +222,11 @@ final class AttemptContext implements TaskContext {
     FileReader reader =
         attempt.machine().client().reader(data, found.getLocationsList(), openedBytes, shared);
     return new StoredSplit(
-        whole, reader::read, attempt.faults(), (_, _) -> attempt.progress().step());
+        whole,
+        reader::read,
+        attempt.faults(),
+        (_, _) -> attempt.progress().step(),
+        inputFiles.rankOf(whole));
   }
 
   private IOException missingOrFault(IOException cause) {

@@ -4,16 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import roost.api.FileId;
 import roost.api.InputFormat;
 import roost.wire.proto.FindInputFile;
 import roost.wire.proto.FoundInputFile;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.InputSplit;
 
 /** Finds stored files for one attempt, as they were when its job was submitted. Thread-safe. */
 public final class InputFiles {
@@ -22,21 +30,88 @@ public final class InputFiles {
     FoundInputFile find(FindInputFile.Builder request) throws IOException;
   }
 
+  private static final int MOST_LEARNT_PATHS = 100_000;
+
   private final Finder finder;
+
+  /** The latest last. */
+  private final SequencedMap<FileId, String> paths = new LinkedHashMap<>();
+
+  private final AtomicLong sideLookUps = new AtomicLong();
+  private volatile @Nullable InputSplit current;
+  private volatile List<GroupLocation> locations = List.of();
+
   private final Map<String, Optional<FoundInputFile>> sideFiles = new ConcurrentHashMap<>();
 
   InputFiles(Finder finder) {
     this.finder = finder;
   }
 
+  /** A task's own file needs no look-up while it is being read. */
+  void reading(InputSplit split, List<GroupLocation> locations) {
+    current = split;
+    this.locations = locations;
+  }
+
+  /** To find a file by its id alone, the scheduler may have to plan the whole input. */
+  public synchronized void learn(FileId file, String path) {
+    if (!path.isEmpty()) {
+      paths.putLast(file, path);
+    }
+    if (paths.size() > MOST_LEARNT_PATHS) {
+      paths.pollFirstEntry();
+    }
+  }
+
+  private synchronized @Nullable String pathOf(FileId file) {
+    return paths.get(file);
+  }
+
+  /** Its rank may be {@link StoredSplit#UNRANKED}. */
   FoundInputFile withId(FileId file) throws IOException {
+    InputSplit own = current;
+    if (own != null && StoredSplit.fileOf(own).equals(file)) {
+      return FoundInputFile.newBuilder()
+          .setFile(own.getFile())
+          .setFileIndex(own.getFileIndex())
+          .addAllLocations(locations)
+          .build();
+    }
+    String path = pathOf(file);
+    return path == null
+        ? inPlan(file)
+        : finder.find(FindInputFile.newBuilder().setPath(path)).toBuilder()
+            .setFileIndex(StoredSplit.UNRANKED)
+            .build();
+  }
+
+  /** Asks the scheduler, if the split lacks it. */
+  public LongSupplier rankOf(InputSplit split) {
+    return () -> {
+      try {
+        return split.getFileIndex() == StoredSplit.UNRANKED
+            ? inPlan(StoredSplit.fileOf(split)).getFileIndex()
+            : split.getFileIndex();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
+  }
+
+  private FoundInputFile inPlan(FileId file) throws IOException {
     return finder.find(FindInputFile.newBuilder().setBlock(file.block()).setOffset(file.offset()));
+  }
+
+  /** How often a side file has been looked for. */
+  public long sideLookUps() {
+    return sideLookUps.get();
   }
 
   Optional<FoundInputFile> beside(String path, String name) throws IOException {
     if (name.contains("/")) {
       throw new IllegalArgumentException("A side file is given by its name alone, not as " + name);
     }
+    sideLookUps.incrementAndGet();
     String wanted = path.substring(0, path.lastIndexOf('/') + 1) + name;
     if (!sideFiles.containsKey(wanted)) {
       try {

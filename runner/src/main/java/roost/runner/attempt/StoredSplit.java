@@ -2,14 +2,19 @@ package roost.runner.attempt;
 
 import java.io.IOException;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import roost.api.FileId;
 import roost.api.Split;
+import roost.wire.EmptyFiles;
 import roost.wire.proto.FileData;
 import roost.wire.proto.InputSplit;
 
 /** A split whose bytes come from the block store. */
-public record StoredSplit(InputSplit split, Source source, ClusterFaults faults, Listener listener)
+public record StoredSplit(
+    InputSplit split, Source source, ClusterFaults faults, Listener listener, LongSupplier rank)
     implements Split {
+  /** In place of the rank of a kept pipeline's file, which is looked up only if it is wanted. */
+  public static final long UNRANKED = -1;
 
   /** Reads as {@link Split#read} does. */
   public interface Source {
@@ -23,9 +28,12 @@ public record StoredSplit(InputSplit split, Source source, ClusterFaults faults,
 
   public static FileId fileOf(InputSplit split) {
     FileData data = split.getFile().getData();
-    return data.getExtentsCount() == 0
-        ? new FileId(-1, split.getFileIndex())
-        : new FileId(data.getExtents(0).getBlock(), data.getExtents(0).getOffset());
+    if (data.getExtentsCount() > 0) {
+      return new FileId(data.getExtents(0).getBlock(), data.getExtents(0).getOffset());
+    }
+    long rank = split.getFileIndex();
+    return new FileId(
+        EmptyFiles.BLOCK, rank == UNRANKED ? EmptyFiles.offsetOf(split.getFile().getPath()) : rank);
   }
 
   @Override
@@ -35,7 +43,7 @@ public record StoredSplit(InputSplit split, Source source, ClusterFaults faults,
 
   @Override
   public long fileIndex() {
-    return split.getFileIndex();
+    return rank.getAsLong();
   }
 
   @Override

@@ -38,6 +38,9 @@ final class Verdict {
           "The job's code left its thread interrupted, which stopped its reading or writing: "
               + describe(clusterFault));
     }
+    if (clusterFault instanceof InventoryMissing) {
+      return failure(Blame.INVENTORY, String.valueOf(clusterFault.getMessage()));
+    }
     if (clusterFault != null) {
       Blame blame =
           switch (clusterFault instanceof RoostException e ? e.code() : ErrorCode.INTERNAL) {

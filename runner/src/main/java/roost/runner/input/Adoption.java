@@ -2,7 +2,6 @@ package roost.runner.input;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -16,7 +15,6 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.runner.attempt.Attempt;
-import roost.runner.attempt.Machine;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.task.BlockRanges;
 import roost.shuffle.task.NotesInput;
@@ -27,13 +25,12 @@ import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundOutput;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptCells;
+import roost.wire.proto.Launch;
 import roost.wire.proto.ReadNotes;
 import roost.wire.rpc.Exchange;
 
 /** The cells of a map that earlier jobs have mapped, and whose kept output it takes over. */
 public final class Adoption {
-  /** The worker asks the sources, and gives up on a silent one long before this. */
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
 
   /**
    * Each map decodes up to this fraction of its input again, which delays no night much: first what
@@ -42,7 +39,7 @@ public final class Adoption {
   private static final int SHARE_TO_MEND = 16;
 
   /** Each night adds an output, which every home has to know of for as long as a map adopts it. */
-  private static final int MOST_OUTPUTS = 40;
+  static final int MOST_OUTPUTS = 40;
 
   private record Address(long block, long offset, int check, long bytes, long reading) {
     static Address of(Cell cell) {
@@ -55,14 +52,16 @@ public final class Adoption {
 
   /** Does for an adopted cell what mapping it did, apart from its records. */
   public interface Repeater {
-    void repeat(Cell cell, CellNotes notes) throws IOException;
+    void repeat(Cell cell, long output, int number, CellNotes notes) throws IOException;
   }
 
   private final Map<Address, Earlier> found = new HashMap<>();
   private final Map<Long, BitSet> claimed = new LinkedHashMap<>();
   private final Map<Long, FoundOutput> outputsById = new HashMap<>();
 
-  Adoption(List<FoundOutput> outputs, List<Cell> cells) throws InvalidProtocolBufferException {
+  /** The map has {@code otherBytes} of input besides these cells. */
+  Adoption(List<FoundOutput> outputs, List<Cell> cells, long otherBytes)
+      throws InvalidProtocolBufferException {
     // Where two have a cell, the homes are surer to have the newer.
     for (FoundOutput output :
         outputs.stream()
@@ -88,11 +87,11 @@ public final class Adoption {
       }
     }
     if (!found.isEmpty()) {
-      leaveSomeToMend(cells);
+      leaveSomeToMend(cells, otherBytes);
     }
   }
 
-  private void leaveSomeToMend(List<Cell> cells) {
+  private void leaveSomeToMend(List<Cell> cells, long otherBytes) {
     Map<Long, List<Address>> byOutput = new HashMap<>();
     List<Address> toMend = new ArrayList<>();
     for (Cell cell : cells) {
@@ -108,7 +107,7 @@ public final class Adoption {
         .sorted(Comparator.comparingLong(some -> some.stream().mapToLong(Address::bytes).sum()))
         .limit(Math.max(0, byOutput.size() - MOST_OUTPUTS))
         .forEach(toMend::addAll);
-    long left = cells.stream().mapToLong(Cell::bytes).sum() / SHARE_TO_MEND;
+    long left = (otherBytes + cells.stream().mapToLong(Cell::bytes).sum()) / SHARE_TO_MEND;
     for (Iterator<Address> each = toMend.iterator(); left > 0 && each.hasNext(); ) {
       Address address = each.next();
       found.remove(address);
@@ -117,32 +116,20 @@ public final class Adoption {
   }
 
   /** Asks the launch's kept sources, if there are any. */
-  public static Adoption find(Attempt attempt, List<Cell> cells) throws IOException {
-    if (attempt.launch().getKeptSourcesCount() == 0 || cells.isEmpty()) {
-      return new Adoption(List.of(), cells);
+  public static Adoption find(Attempt attempt, List<Cell> cells, long otherBytes)
+      throws IOException {
+    Launch launch = attempt.launch();
+    if (launch.getKeptSourcesCount() == 0 || launch.getAdoptsNothing() || cells.isEmpty()) {
+      return new Adoption(List.of(), cells, otherBytes);
     }
     BlockRanges ranges = new BlockRanges();
     cells.forEach(cell -> ranges.add(cell.block(), cell.offset()));
-    FindKept request =
-        FindKept.newBuilder()
-            .setJob(attempt.id().getJob())
-            .addAllRanges(ranges.toList())
-            .addAllSources(attempt.launch().getKeptSourcesList())
-            .build();
-    Machine machine = attempt.machine();
     return new Adoption(
-        attempt
-            .faults()
-            .call(
-                () ->
-                    machine
-                        .rpc()
-                        .call(machine.workerAddress(), RunnerMethods.FIND_KEPT, request, PATIENCE))
-            .getOutputsList()
-            .stream()
-            .filter(output -> !output.getMirror() || !attempt.launch().getNoMirrors())
+        KeptSources.ask(attempt, FindKept.newBuilder().addAllRanges(ranges.toList())).stream()
+            .filter(output -> !output.getMirror() || !launch.getNoMirrors())
             .toList(),
-        cells);
+        cells,
+        otherBytes);
   }
 
   /** Adopts the cells whose notes their sources give. Returns the others, which must be mapped. */
@@ -168,7 +155,8 @@ public final class Adoption {
           if (place != null && !adopted.get(place)) {
             adopted.set(place);
             claim(Objects.requireNonNull(earlier(cells.get(place))));
-            repeater.repeat(cells.get(place), next.get().notes());
+            repeater.repeat(
+                cells.get(place), any.output.getOutput(), next.get().cell(), next.get().notes());
           }
         }
       }

@@ -30,10 +30,6 @@ public record Cell(InputSplit split, long block, long offset, long reading) {
     return new Cell(split, block, offset, digest);
   }
 
-  public static List<Cell> ofAll(List<InputSplit> splits, boolean splittable) {
-    return splits.stream().flatMap(split -> of(split, splittable).stream()).toList();
-  }
-
   /** Gives each cell to the one split that holds its middle. */
   static List<Cell> of(InputSplit split, boolean splittable) {
     List<Extent> extents = split.getFile().getData().getExtentsList();

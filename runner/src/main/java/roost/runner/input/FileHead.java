@@ -8,7 +8,7 @@ import roost.api.Split;
 public final class FileHead {
   private static final int MOST_BYTES = 512;
 
-  private long file = -1;
+  private String file = "";
   private byte[] head = {};
 
   public Split around(Split split) {
@@ -16,34 +16,26 @@ public final class FileHead {
   }
 
   private int read(Split split, byte[] into, int offset, int length) throws IOException {
-    if (file == split.fileIndex() && length <= head.length) {
+    if (file.equals(split.path()) && length <= head.length) {
       System.arraycopy(head, 0, into, offset, length);
       return length;
     }
     int read = split.read(0, into, offset, length);
     head = Arrays.copyOfRange(into, offset, offset + Math.min(read, MOST_BYTES));
-    file = split.fileIndex();
+    file = split.path();
     return read;
   }
 
   private record Remembering(
-      String path,
-      long fileIndex,
-      long fileSize,
-      long start,
-      long end,
-      Split split,
-      FileHead memory)
+      String path, long fileSize, long start, long end, Split split, FileHead memory)
       implements Split {
     Remembering(Split split, FileHead memory) {
-      this(
-          split.path(),
-          split.fileIndex(),
-          split.fileSize(),
-          split.start(),
-          split.end(),
-          split,
-          memory);
+      this(split.path(), split.fileSize(), split.start(), split.end(), split, memory);
+    }
+
+    @Override
+    public long fileIndex() {
+      return split.fileIndex();
     }
 
     @Override

@@ -3,9 +3,8 @@ package roost.runner.task;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
+import java.util.function.ObjLongConsumer;
 import roost.wire.proto.CellNotes;
-import roost.wire.proto.TaskResult;
 
 /**
  * A few of the keys that a cell gave, which stand for all its records. A kept pipeline's parts are
@@ -33,15 +32,15 @@ record CellKeys(List<ByteString> keys, long weight) {
    * Gives each key with some chance. Nothing but the cell decides which, so the parts don't depend
    * on how the input is cut into maps.
    */
-  void draw(double share, long seed, Predicate<ByteString> wanted, TaskResult.Builder into) {
+  void draw(double share, long seed, ObjLongConsumer<ByteString> into) {
     double cells = Math.max(1, (double) weight / MOST_USUAL_WEIGHT);
     // The share was reckoned for cells with few keys.
     double surplus = Math.max(1, (double) keys.size() / KeySample.KEYS);
     double chance = Math.min(1, share * cells / surplus);
     SplittableRandom random = new SplittableRandom(seed);
     for (ByteString key : keys) {
-      if (random.nextDouble() < chance && wanted.test(key)) {
-        into.addSampledKeys(key).addKeyWeights(Math.round((double) weight / keys.size() / chance));
+      if (random.nextDouble() < chance) {
+        into.accept(key, Math.round((double) weight / keys.size() / chance));
       }
     }
   }

@@ -14,6 +14,7 @@ import roost.api.Pipeline;
 import roost.api.Reducer;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.ClusterFaults;
+import roost.runner.input.Poster;
 import roost.shuffle.records.KeyGroups;
 import roost.shuffle.records.SectionReader;
 import roost.shuffle.task.SectionInput;
@@ -73,13 +74,13 @@ final class ReduceTask {
         attempt,
         request,
         attempt.progress()::reached,
-        Notices::decode,
-        notice ->
-            gatherer.gather(
-                notice.key(),
-                StreamSupport.stream(notice.spliterator(), false)
-                    .reduce(Notices.LEAST)
-                    .orElseThrow()));
+        Poster::decode,
+        notice -> {
+          Poster least =
+              StreamSupport.stream(notice.spliterator(), false).reduce(Poster.LEAST).orElseThrow();
+          attempt.inputFiles().learn(least.id(), least.path());
+          gatherer.gather(notice.key(), least.id());
+        });
     gatherer.finish();
     attempt.result().setDigest(request.getDigest());
   }

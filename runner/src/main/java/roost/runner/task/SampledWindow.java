@@ -56,7 +56,8 @@ final class SampledWindow<R, K, V> implements UnpartitionedEmitter<K, V> {
               window,
               (position, into, offset, length) -> read(file, position, into, offset, length),
               attempt.faults(),
-              this::beforeRead);
+              this::beforeRead,
+              window::getFileIndex);
       pipeline.input().read(split, record -> mapper.map(record, this));
     } catch (IOException | RuntimeException e) {
       if (!cutShort) {

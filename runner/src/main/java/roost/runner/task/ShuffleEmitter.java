@@ -6,6 +6,7 @@ import roost.api.Bytes;
 import roost.api.Emitter;
 import roost.api.Pipeline;
 import roost.runner.attempt.Attempt;
+import roost.runner.input.Poster;
 import roost.shuffle.records.Keys;
 
 /** Encodes a mapper's pairs, and chooses their partitions. */
@@ -62,7 +63,7 @@ final class ShuffleEmitter<K, V> implements Emitter<K, V> {
     finish.refuseAfter();
     shuffle.post(
         ByteString.copyFrom(notice.array(), notice.offset(), notice.length()),
-        attempt.context().source());
+        new Poster(attempt.context().source(), ""));
   }
 
   private void add(int partition, Bytes key, V value) throws IOException {

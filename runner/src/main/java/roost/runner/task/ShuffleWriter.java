@@ -10,6 +10,7 @@ import java.util.Map;
 import roost.api.Bytes;
 import roost.api.FileId;
 import roost.runner.attempt.Attempt;
+import roost.runner.input.Poster;
 import roost.shuffle.records.Origin;
 import roost.shuffle.task.MapOutput;
 import roost.wire.Layout;
@@ -29,7 +30,7 @@ final class ShuffleWriter implements AutoCloseable {
   private final Layout layout;
   private final MapOutput output;
   private final Origin ofMap;
-  private final Map<ByteString, FileId> notices = new LinkedHashMap<>();
+  private final Map<ByteString, Poster> notices = new LinkedHashMap<>();
   private long noticeBytes;
   private Origin origin;
   private boolean emitted;
@@ -47,6 +48,10 @@ final class ShuffleWriter implements AutoCloseable {
     output = new MapOutput(id, worker, layout, attempt.job().setup().getBatchBytes());
     ofMap = Origin.ofMap(id, attempt.id().getTask());
     origin = ofMap;
+  }
+
+  long outputId() {
+    return output.id();
   }
 
   /** Says which cell the next records come from. */
@@ -80,12 +85,12 @@ final class ShuffleWriter implements AutoCloseable {
     attempt.usage().setShuffleBytes(output.bytesSent());
   }
 
-  void post(ByteString notice, FileId file) throws IOException {
+  void post(ByteString notice, Poster file) throws IOException {
     if (layout.notices() == layout.partitions()) {
       throw new IllegalStateException("The job posts a notice, and has no gatherer");
     }
-    noticeBytes += notices.containsKey(notice) ? 0 : notice.size() + Notices.VALUE_BYTES;
-    notices.merge(notice, file, Notices.LEAST);
+    noticeBytes += notices.containsKey(notice) ? 0 : notice.size() + file.encode().length();
+    notices.merge(notice, file, Poster.LEAST);
     if (noticeBytes > MOST_HELD_NOTICE_BYTES) {
       sendNotices();
     }
@@ -96,12 +101,12 @@ final class ShuffleWriter implements AutoCloseable {
     if (layout.isKept() && !notices.isEmpty()) {
       flush();
     }
-    for (Map.Entry<ByteString, FileId> notice : notices.entrySet()) {
+    for (Map.Entry<ByteString, Poster> notice : notices.entrySet()) {
       add(
           layout.notices(),
           ofMap,
           Bytes.of(notice.getKey().toByteArray()),
-          Notices.encode(notice.getValue()));
+          notice.getValue().encode());
     }
     flush();
     notices.clear();

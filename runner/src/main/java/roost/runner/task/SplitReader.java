@@ -43,14 +43,15 @@ final class SplitReader<R, K, V> implements AutoCloseable {
             .scan(ranges, attempt.launch().getLocationsList(), attempt.inputBytes());
   }
 
-  /** Makes the mapper, whose set-up thus overlaps the first reads, and shows it what is skipped. */
-  Mapper<R, K, V> mapper(Emitter<K, V> out) throws IOException {
-    Mapper<R, K, V> mapper = attempt.create(pipeline.mapper());
-    for (InputSelection.Skipped file : attempt.skipped()) {
-      attempt.reading(file.split());
-      mapper.skipped(file.relativePath(), out);
-    }
-    return mapper;
+  /** Makes the mapper, whose set-up thus overlaps the first reads. */
+  Mapper<R, K, V> mapper() throws IOException {
+    return attempt.create(pipeline.mapper());
+  }
+
+  void skip(InputSelection.Skipped file, Mapper<R, K, V> mapper, Emitter<K, V> out)
+      throws IOException {
+    attempt.reading(file.split());
+    mapper.skipped(file.relativePath(), out);
   }
 
   void read(int index, Mapper<R, K, V> mapper, Emitter<K, V> out) throws IOException {
@@ -73,7 +74,14 @@ final class SplitReader<R, K, V> implements AutoCloseable {
     pipeline
         .input()
         .read(
-            head.around(new StoredSplit(split, reader::read, attempt.faults(), listener)), records);
+            head.around(
+                new StoredSplit(
+                    split,
+                    reader::read,
+                    attempt.faults(),
+                    listener,
+                    attempt.inputFiles().rankOf(split))),
+            records);
     attempt.readingNothing();
     done += length(split);
     progress.reached(done / total);
@@ -81,7 +89,10 @@ final class SplitReader<R, K, V> implements AutoCloseable {
 
   /** Maps all the splits, and lets the mapper finish. */
   void readAll(Emitter<K, V> out) throws IOException {
-    Mapper<R, K, V> mapper = mapper(out);
+    Mapper<R, K, V> mapper = mapper();
+    for (InputSelection.Skipped file : attempt.skipped()) {
+      skip(file, mapper, out);
+    }
     for (int i = 0; i < splits.size(); i++) {
       read(i, mapper, out);
     }

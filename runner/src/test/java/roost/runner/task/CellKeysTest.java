@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import roost.api.Bytes;
@@ -63,8 +64,8 @@ class CellKeysTest {
     TaskResult.Builder alone = TaskResult.newBuilder();
     TaskResult.Builder amongMany = TaskResult.newBuilder();
 
-    cell.draw(500, 1, _ -> true, alone);
-    cell.draw(0.5, 1, _ -> true, amongMany);
+    cell.draw(500, 1, into(alone));
+    cell.draw(0.5, 1, into(amongMany));
 
     assertThat(alone.getSampledKeysCount()).isGreaterThan(100);
     assertThat(amongMany.getSampledKeysCount()).isBetween(4, 32);
@@ -73,7 +74,7 @@ class CellKeysTest {
   private static double[] weights(List<CellKeys> cells, double share, int width, int stretches) {
     TaskResult.Builder drawn = TaskResult.newBuilder();
     for (int i = 0; i < cells.size(); i++) {
-      cells.get(i).draw(share, i, _ -> true, drawn);
+      cells.get(i).draw(share, i, into(drawn));
     }
     List<Integer> keys = numbers(drawn.getSampledKeysList());
 
@@ -94,5 +95,9 @@ class CellKeysTest {
 
   private static List<Integer> numbers(List<ByteString> keys) {
     return keys.stream().map(key -> Integer.valueOf(key.toStringUtf8())).toList();
+  }
+
+  private static ObjLongConsumer<ByteString> into(TaskResult.Builder result) {
+    return (key, weight) -> result.addSampledKeys(key).addKeyWeights(weight);
   }
 }

@@ -28,6 +28,8 @@ public final class BadFiles {
   /** The sum so far over the splits of the file whose notices are coming. */
   private Notice.@Nullable Records counted;
 
+  private Notice.@Nullable Uncalled uncalled;
+
   public void add(Notice.Bad notice) {
     endCounting();
     if (!notice.file().equals(last) && ++count <= MOST_NAMED) {
@@ -36,12 +38,21 @@ public final class BadFiles {
     last = notice.file();
   }
 
-  /** Relies on the order of a file's notices: if it lacks calls throughout, that comes first. */
-  public void add(Notice.Calls notice) {
+  /** A file is bad if it has records, and all its splits lack calls. */
+  public void add(Notice.Uncalled notice) {
     endCounting();
-    if (notice.found()) {
-      last = notice.file();
-    } else {
+    Notice.Uncalled before = uncalled;
+    Notice.Uncalled all =
+        before == null || !before.file().equals(notice.file())
+            ? notice
+            : new Notice.Uncalled(
+                notice.file(),
+                0,
+                before.splitBytes() + notice.splitBytes(),
+                notice.fileBytes(),
+                before.records() + notice.records());
+    uncalled = all;
+    if (all.splitBytes() == all.fileBytes() && all.records() > 0) {
       String problem =
           "none of its records has GT or dosages, so its samples would be lost; LGT and PL are not read";
       add(new Notice.Bad(notice.file(), BadFile.whole(problem)));

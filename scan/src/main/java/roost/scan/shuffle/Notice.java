@@ -11,7 +11,7 @@ import roost.scan.vcf.Sighting;
 
 /**
  * What a map tells the gatherer. Those about one file sort together: its problems from the top
- * down, then its numbers of records, then that it has calls, then that it lacks them.
+ * down, then its numbers of records, then the splits that lack calls.
  */
 public sealed interface Notice {
   /** The file has the header with this digest. */
@@ -26,16 +26,15 @@ public sealed interface Notice {
   /** The id keeps the notices of two equal files apart. */
   record Bad(FileId file, BadFile cause) implements Notice {}
 
-  /** Whether any of the records in one split of a file has GT or dosages. */
-  record Calls(FileId file, boolean found) implements Notice {}
+  /** No record in this split of a file has GT or dosages. It may have no record at all. */
+  record Uncalled(FileId file, long splitStart, long splitBytes, long fileBytes, long records)
+      implements Notice {}
 
   /** How many records one split has, of a file whose header states their number. */
   record Records(FileId file, long splitStart, long found, long stated) implements Notice {}
 
   /** In place of a split's start. As bytes they sort after any real one. */
   long COUNTS_RECORDS = -3;
-
-  long HAS_CALLS = -2;
 
   long LACKS_CALLS = -1;
 
@@ -50,8 +49,17 @@ public sealed interface Notice {
         yield Bytes.of(new byte[] {'S', (byte) bits});
       }
       case Unread(String path, String problem) -> encode('U', problem + "\t" + path);
-      case Calls(FileId file, boolean found) ->
-          encode('B', "", file.block(), file.offset(), found ? HAS_CALLS : LACKS_CALLS);
+      case Uncalled(FileId file, long splitStart, long splitBytes, long fileBytes, long records) ->
+          encode(
+              'B',
+              "",
+              file.block(),
+              file.offset(),
+              LACKS_CALLS,
+              splitStart,
+              splitBytes,
+              fileBytes,
+              records);
       case Records(FileId file, long splitStart, long found, long stated) ->
           encode('B', "", file.block(), file.offset(), COUNTS_RECORDS, splitStart, found, stated);
       case Bad(FileId file, BadFile cause) ->
@@ -92,8 +100,8 @@ public sealed interface Notice {
       default -> {
         FileId file = new FileId(in.getLong(), in.getLong());
         long splitStart = in.getLong();
-        if (splitStart == HAS_CALLS || splitStart == LACKS_CALLS) {
-          yield new Calls(file, splitStart == HAS_CALLS);
+        if (splitStart == LACKS_CALLS) {
+          yield new Uncalled(file, in.getLong(), in.getLong(), in.getLong(), in.getLong());
         }
         if (splitStart == COUNTS_RECORDS) {
           yield new Records(file, in.getLong(), in.getLong(), in.getLong());

@@ -3,12 +3,14 @@ package roost.scheduler.core;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.PlannedTask;
 import roost.wire.Frames;
+import roost.wire.proto.Carry;
 import roost.wire.proto.Command;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
@@ -40,20 +42,30 @@ public sealed interface Action {
           Stream.concat(
               Stream.of(launch.getGathered()),
               launch.getPiecesList().stream().map(NamedFile::getData));
+      Optional<Carry> carry = Optional.ofNullable(input).flatMap(PlannedTask::carry);
+      List<Integer> carried = carry.map(Carry::getGroupsList).orElse(List.of());
       List<Integer> groups =
-          Stream.concat(splits.stream().flatMap(Start::blocksOf), written.flatMap(Start::blocksOf))
-              .map(Frames::group)
+          Stream.concat(
+                  Stream.concat(
+                          splits.stream().flatMap(Start::blocksOf),
+                          written.flatMap(Start::blocksOf))
+                      .map(Frames::group),
+                  carried.stream())
               .distinct()
               .toList();
-      return launch.toBuilder()
-          .addAllSplits(splits)
-          .addAllLocations(groups.stream().map(locator::apply).toList())
-          .addAllKeptSources(
-              groups.stream()
-                  .flatMap(group -> kept.getOrDefault(group, List.of()).stream())
-                  .distinct()
-                  .toList())
-          .build();
+      Launch.Builder whole =
+          launch.toBuilder()
+              .addAllSplits(splits)
+              .addAllLocations(groups.stream().map(locator::apply).toList());
+      carry.ifPresent(whole::setCarry);
+      if (!launch.getAdoptsNothing() || !carried.isEmpty()) {
+        whole.addAllKeptSources(
+            groups.stream()
+                .flatMap(group -> kept.getOrDefault(group, List.of()).stream())
+                .distinct()
+                .toList());
+      }
+      return whole.build();
     }
 
     private static Stream<Long> blocksOf(InputSplit split) {

@@ -36,6 +36,10 @@ final class Briefings {
     }
   }
 
+  List<Worker> involved() {
+    return List.copyOf(involved);
+  }
+
   /** A new session starts from nothing. */
   void repeatTo(Worker worker) {
     if (involved.contains(worker)) {
@@ -85,7 +89,9 @@ final class Briefings {
   void announce(MapOutputs latest) {
     MapOutputs old = outputs;
     outputs = latest;
-    if (old == null || old.getDigest() != latest.getDigest()) {
+    if (old == null
+        || old.getDigest() != latest.getDigest()
+        || old.getRecalled() != latest.getRecalled()) {
       tell(homes, SchedulerOrder.newBuilder().setMapOutputs(latest));
     } else if (!old.equals(latest)) {
       tell(homes, SchedulerOrder.newBuilder().setSourcesChanged(Amendments.between(old, latest)));

@@ -86,6 +86,12 @@ final class Chronicle {
     }
   }
 
+  /** For the job's next plan. */
+  JobProgress handOver(JobProgress.Builder figures) {
+    log(figures);
+    return logged;
+  }
+
   /** The job has ended. If it was cancelled, this gives it its report. */
   void close(JobReport.Builder report) {
     log(JobProgress.newBuilder().setReport(report).setLast(true));

@@ -2,6 +2,7 @@ package roost.scheduler.core;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +14,14 @@ import roost.wire.Runs;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.Counter;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Failure;
+import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Handover;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
+import roost.wire.proto.LogGeneration;
 import roost.wire.proto.Phase;
 import roost.wire.proto.Reply;
 import roost.wire.proto.TaskResult;
@@ -47,6 +51,7 @@ final class Job {
   final FailedStarts failedStarts;
   final CounterNames counterNames = new CounterNames();
   final Forecast forecast = new Forecast();
+  final Succession succession;
   private final Ranges ranges;
   private final Context context;
   private final Roster roster;
@@ -58,6 +63,9 @@ final class Job {
 
   /** The counters of the maps that reducers read, which outlast the loss of those maps' output. */
   private @Nullable List<Counter> mapTotals;
+
+  /** What stands for the maps, until they have all run after all. */
+  private @Nullable GenerationSummary recalled;
 
   /** An earlier scheduler recorded all reduces, on one digest, so no map is needed again. */
   private boolean reducedEarlier;
@@ -85,6 +93,7 @@ final class Job {
                     context, roster, timeline, counterNames, each, this::placeOf, this::canStart));
     parts = new Parts(tasks, crew, this.record);
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record, plan);
+    succession = new Succession(plan, tasks, shuffle.sources);
     ranges = new Ranges(plan, record.getSpec(), tasks, shuffle.kept);
     space =
         new Space(
@@ -163,16 +172,20 @@ final class Job {
   }
 
   JobReport.Builder figures() {
+    int maps = shuffle.isRecalling() ? 0 : tasks.maps.tasks.size();
     JobReport.Builder report =
         parts
             .count(tally.report())
-            .setMaps(tasks.maps.tasks.size())
-            .setMapsDone(partsDone() ? tasks.maps.tasks.size() : tasks.maps.done())
-            .setMapShare(partsDone() ? 1 : tasks.maps.shareDone())
+            .setMaps(maps)
+            .setMapsDone(partsDone() ? maps : tasks.maps.done())
+            .setMapShare(partsDone() || shuffle.isRecalling() ? 1 : tasks.maps.shareDone())
             .setReduceShare(tasks.reduces.shareDone())
             .setWrittenBytes(space.outputBytes())
             .setAttemptsRunning(tasks.attemptsRunning())
             .addAllCounters(counters());
+    if (recalled != null) {
+      report.getUsageBuilder().setReusedInput(plan.start().orElseThrow().input().getCellBytes());
+    }
     if (tasks.finisher.complete()) {
       tasks.finisher.results().stream().map(TaskResult::getSummary).forEach(report::setSummary);
     }
@@ -193,7 +206,7 @@ final class Job {
   /** Takes over what earlier schedulers recorded. The finisher is short, and simply runs again. */
   void inherit(List<TaskResult> recorded) {
     if (recorded.stream()
-        .anyMatch(r -> r.hasHandover() && r.getHandover().getPlan() != plan.fingerprint())) {
+        .anyMatch(r -> r.hasHandover() && r.getHandover().getPlan() != cutOfResults())) {
       fail(
           ErrorCode.INTERNAL,
           "The job began under a version of Roost that cut its input differently. It wrote no output; submit it again.");
@@ -220,6 +233,42 @@ final class Job {
         reducedEarlier = mapTotals != null;
       }
     }
+    recalled = succession.recallable().orElse(null);
+    if (recalled != null) {
+      shuffle.recall(recalled.getDigest());
+      mapTotals = recalled.getCountersList();
+    }
+  }
+
+  /** What the recorded results depend on. In a series, that is not how the maps are cut. */
+  private long cutOfResults() {
+    return record.hasKeptInput() ? plan.reduces() : plan.fingerprint();
+  }
+
+  /** Once the log knows that it has abandoned its base: what to plan it from again. */
+  Optional<JobRecord> toPlanAgain() {
+    return succession.isAbandoning() && record.getKeptInput().getAbandoned() && !recorder.ending()
+        ? Optional.of(
+            record.toBuilder()
+                .setProgress(chronicle.handOver(tally.progress(figures()).clearCountedMaps()))
+                .build())
+        : Optional.empty();
+  }
+
+  void abandonBase(String why) {
+    context.note("Job %s will plan its whole input: %s".formatted(Runs.name(id), why));
+    recalled = null;
+    succession.abandon();
+  }
+
+  /** Reduces keep failing, and what they read of an earlier job's gatherer may be lost. */
+  void gatherAgain() {
+    if (tasks.reduces.done() == 0
+        && tasks.gatherer.complete()
+        && tasks.gatherer.results().stream().anyMatch(TaskResult::getKept)) {
+      shuffle.stopRecalling();
+      tasks.gatherer.tasks.forEach(tasks.gatherer::undo);
+    }
   }
 
   void start() {
@@ -232,6 +281,10 @@ final class Job {
 
   /** Takes the log's answer to the recorder's last command. */
   void replied(Reply reply) {
+    if (recorder.awaitsGeneration()) {
+      generationReplied(reply);
+      return;
+    }
     if (recorder.awaitsBoundaries() && !reply.hasFailure()) {
       record = reply.getJob();
       parts.setRecord(record);
@@ -242,6 +295,17 @@ final class Job {
         .ifPresent(
             refusal ->
                 fail(refusal.getCode(), "The job's results were refused: " + refusal.getMessage()));
+  }
+
+  /** A job can do without a generation of its own. */
+  private void generationReplied(Reply reply) {
+    Optional<Failure> refusal = recorder.replied(reply);
+    if (!reply.hasFailure() || refusal.isPresent()) {
+      succession.settled();
+    }
+    if (reply.getJob().getKeptInput().getAbandoned() && succession.isAbandoning()) {
+      record = reply.getJob();
+    }
   }
 
   /** Writes off all that the job has on these workers, in one round of reruns. */
@@ -318,23 +382,29 @@ final class Job {
 
   /** Opens and shuts stages to fit the results so far, and logs what there is to log. */
   void advance() {
-    if (started && !recorder.ending()) {
+    if (started && !recorder.ending() && !succession.isAbandoning()) {
       tasks.samples.setOpen(needsBoundaries());
       if (needsBoundaries()) {
         ranges.glance();
       } else if (partsDone() || shuffle.kept.settled()) {
         advancePastSample();
       }
-      Supplier<Boundaries> boundaries = recorder.isBusy() ? null : ranges.due(record);
+      Supplier<Boundaries> boundaries =
+          recorder.isBusy() || succession.isAbandoning() ? null : ranges.due(record, recalled);
       if (boundaries != null) {
         recorder.proposeBoundaries(boundaries);
       }
+    }
+    Supplier<LogGeneration.Builder> generation =
+        recorder.isBusy() || recorder.ending() ? null : succession.due(record);
+    if (generation != null) {
+      recorder.proposeGeneration(generation);
     }
     recorder.flush(this::handover);
   }
 
   private Handover handover(TaskResult result) {
-    Handover.Builder handover = tally.handover().setPlan(plan.fingerprint());
+    Handover.Builder handover = tally.handover().setPlan(cutOfResults());
     // A successor that lacks a reduce needs the maps again, and so counts them itself.
     if (mapTotals != null
         && tasks.reduces.complete()
@@ -346,7 +416,14 @@ final class Job {
 
   private void advancePastSample() {
     shuffle.startCollecting();
-    if (plan.reduces() > 0 && !reducedEarlier && tasks.maps.complete() && digest().isEmpty()) {
+    if (plan.reduces() > 0
+        && !reducedEarlier
+        && tasks.maps.complete()
+        && !shuffle.sources.isSealed()) {
+      if (!succession.planHolds(record)) {
+        abandonBase("what has gone changes how it is divided");
+        return;
+      }
       sealMaps();
     }
     if (digest().isEmpty() && !reducedEarlier) {
@@ -358,7 +435,7 @@ final class Job {
     }
     boolean partsDone = partsDone();
     boolean gathered = tasks.gatherer.tasks.stream().allMatch(recorder::hasLogged);
-    tasks.maps.setOpen(!partsDone);
+    tasks.maps.setOpen(!partsDone && !shuffle.isRecalling());
     tasks.gatherer.setOpen(digest().isPresent());
     tasks.reduces.setOpen(digest().isPresent() && gathered && !record.getBoundaries().getUncut());
     tasks.joins.setOpen(tasks.reduces.isOpen() || partsDone);
@@ -374,8 +451,13 @@ final class Job {
   }
 
   private void sealMaps() {
+    OptionalLong expected = digest();
     long digest = shuffle.sources.seal();
     mapTotals = tasks.maps.counters.toList();
+    recalled = null;
+    if (expected.equals(OptionalLong.of(digest))) {
+      return;
+    }
     for (Stage stage : List.of(tasks.gatherer, tasks.reduces)) {
       // Attempts that run on the old digest go first: shutting their stage kills them.
       stage.setOpen(false);

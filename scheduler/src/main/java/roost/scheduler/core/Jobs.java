@@ -19,6 +19,7 @@ import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
 import roost.wire.proto.Priority;
+import roost.wire.proto.Reply;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.TaskResult;
 
@@ -27,7 +28,11 @@ final class Jobs {
   /** What a worker said of a job that had no plan yet. It stands only while its session does. */
   private record Deferred(Worker worker, long session, Consumer<Job> step) {}
 
-  private record Unplanned(JobRecord record, long since, List<Deferred> deferred) {}
+  private record Unplanned(JobRecord record, long since, List<Deferred> deferred) {
+    long awaits() {
+      return record.getKeptInput().getAwaits();
+    }
+  }
 
   private final Context context;
   private final Roster roster;
@@ -72,9 +77,42 @@ final class Jobs {
     if (record.getState() != JobState.RUNNING) {
       remove(id);
     } else if (!isRunning(id)) {
-      unplanned.put(id, new Unplanned(record, context.now(), new ArrayList<>()));
-      context.act(new Action.PlanJob(record));
+      await(new Unplanned(record, context.now(), new ArrayList<>()));
+    } else {
+      Unplanned waiting = unplanned.get(id);
+      if (waiting != null && waiting.awaits() != 0 && record.getKeptInput().getAwaits() == 0) {
+        await(new Unplanned(record, context.now(), waiting.deferred));
+      }
     }
+  }
+
+  /** Has the job planned, unless it waits for another's generation. */
+  private void await(Unplanned job) {
+    unplanned.put(job.record.getId(), job);
+    if (job.awaits() == 0) {
+      context.act(new Action.PlanJob(job.record));
+    }
+  }
+
+  void replied(long id, Reply reply) {
+    Job job = planned.get(id);
+    if (job != null) {
+      job.replied(reply);
+      job.toPlanAgain().ifPresentOrElse(record -> planAgain(job, record), job::advance);
+    }
+  }
+
+  /** It goes on from its recorded results. Its workers keep what they have for it. */
+  private void planAgain(Job job, JobRecord record) {
+    planned.remove(job.id);
+    given.remove(job.id);
+    context.act(new Action.Release(job.plan));
+    List<Deferred> steps = new ArrayList<>();
+    for (Worker worker : job.shuffle.briefings.involved()) {
+      steps.add(
+          new Deferred(worker, worker.session(), next -> next.shuffle.briefings.involve(worker)));
+    }
+    await(new Unplanned(record, context.now(), steps));
   }
 
   private void remove(long id) {
@@ -209,10 +247,16 @@ final class Jobs {
     Unplanned early = unplanned.get(id);
     return early == null
         ? null
-        : early.record.getProgress().getReport().toBuilder().addWaiting(whyUnplanned(id)).build();
+        : early.record.getProgress().getReport().toBuilder()
+            .addWaiting(whyUnplanned(early))
+            .build();
   }
 
-  private String whyUnplanned(long id) {
+  private String whyUnplanned(Unplanned job) {
+    long id = job.record.getId();
+    if (job.awaits() != 0) {
+      return "Waiting for the maps of job %d, which reads the same files".formatted(job.awaits());
+    }
     return wanted.containsKey(id)
         ? "Waiting for other jobs to end: the scheduler has no memory for more tasks"
         : planningTroubles.getOrDefault(id, "Planning");

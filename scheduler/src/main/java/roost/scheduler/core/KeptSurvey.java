@@ -42,6 +42,7 @@ final class KeptSurvey {
   private final Set<Worker> awaited = new LinkedHashSet<>();
   private final Map<Worker, KeptAnswer> answers = new TreeMap<>(Comparator.comparing(Worker::name));
   private final List<FileStart> probes;
+  private final boolean baseLeansOnMirrors;
   private long chosen;
   private long patientUntil;
   private boolean settled;
@@ -52,6 +53,8 @@ final class KeptSurvey {
     this.roster = roster;
     this.crew = crew;
     probes = plan.probes();
+    baseLeansOnMirrors =
+        plan.start().filter(start -> start.input().getLeansOnMirrors()).isPresent();
     boolean keeps = plan.reduces() > 0 && job.getSpec().getRangePartitioned();
     this.job = keeps && !job.getSpec().getNoReuse() ? job : JobRecord.getDefaultInstance();
   }
@@ -141,12 +144,7 @@ final class KeptSurvey {
   boolean leansOnMirrors() {
     BitSet mirrored = found(chosen, KeptHolding::getMirroredProbes);
     mirrored.andNot(found(chosen, KeptHolding::getProbes));
-    return !mirrored.isEmpty();
-  }
-
-  /** Whether the job maps much of its input into a shuffle that is kept. */
-  boolean gainsMuch(Plan plan) {
-    return chosen != 0 && (sources().isEmpty() || !choice(plan).coversMostOfTheInput());
+    return baseLeansOnMirrors || !mirrored.isEmpty();
   }
 
   /** The log has this one for the job; 0 is none. */

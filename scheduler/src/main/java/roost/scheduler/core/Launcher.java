@@ -43,7 +43,8 @@ final class Launcher {
     } else if (task.phase == Phase.MAP) {
       job.shuffle.addMapper(worker);
       launch.setNoMirrors(task.barsMirrors).setKeyShare(job.plan.keyShare());
-      kept = task.adoptsNothing ? Map.of() : job.shuffle.kept.sourcesByGroup();
+      launch.setAdoptsNothing(task.adoptsNothing);
+      kept = job.shuffle.kept.sourcesByGroup();
     } else if (task.readsShuffle()) {
       launch.setDigest(job.digest().orElseThrow());
     } else if (task.phase == Phase.JOIN) {

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.TaskResult;
 
@@ -22,6 +23,8 @@ import roost.wire.proto.TaskResult;
  */
 final class MapSources {
   private final long job;
+  private final long plan;
+  private final boolean inSeries;
   private final long[] digests;
   private final long[] outputs;
   private final long[] logBytes;
@@ -34,8 +37,15 @@ final class MapSources {
   private OptionalLong digest = OptionalLong.empty();
   private boolean changed;
 
-  MapSources(long job, int maps) {
-    this.job = job;
+  /** The digest is that of the job's base, and no map's output has been held against it. */
+  private boolean recalled;
+
+  private int outputsTaken;
+
+  MapSources(JobRecord job, long plan, int maps) {
+    this.job = job.getId();
+    this.plan = plan;
+    this.inSeries = job.hasKeptInput();
     this.digests = new long[maps];
     this.outputs = new long[maps];
     this.logBytes = new long[maps];
@@ -46,9 +56,30 @@ final class MapSources {
     return digest;
   }
 
+  /** Takes the digest from an earlier job on the same input, whose records the homes may have. */
+  void recall(long earlier) {
+    digest = OptionalLong.of(earlier);
+    recalled = true;
+    changed = true;
+  }
+
+  /** Whether the digest is known, and is that of this job's own maps. */
+  boolean isSealed() {
+    return digest.isPresent() && !recalled;
+  }
+
+  /** Grows whenever a map gets an output. */
+  int outputsTaken() {
+    return outputsTaken;
+  }
+
+  long outputOf(int map) {
+    return outputs[map];
+  }
+
   /** Whether taking this output would leave the reducers' work standing. */
   boolean agreesWith(int map, long mapDigest) {
-    return digest.isEmpty() || digests[map] == mapDigest;
+    return !isSealed() || digests[map] == mapDigest;
   }
 
   void set(int map, TaskResult result, Worker source, long bytes) {
@@ -56,6 +87,7 @@ final class MapSources {
       digest = OptionalLong.empty();
     }
     clear(map);
+    outputsTaken++;
     digests[map] = result.getDigest();
     outputs[map] = result.getOutput();
     logBytes[map] = bytes;
@@ -106,11 +138,13 @@ final class MapSources {
 
   /** Fixes the job's digest. Every map must be done. */
   long seal() {
-    long hash = digests.length;
+    long hash = inSeries ? 0 : digests.length;
     for (long each : digests) {
-      // Each step is a bijection, so a change in any one map always changes the result.
-      hash = (Long.rotateLeft(hash, 27) ^ each) * 0x9e3779b97f4a7c15L;
+      // Each step is a bijection, so a change in any one map always changes the result. A sum over
+      // cells is the same however they are dealt to maps.
+      hash = inSeries ? hash + each : (Long.rotateLeft(hash, 27) ^ each) * 0x9e3779b97f4a7c15L;
     }
+    recalled = false;
     digest = OptionalLong.of(hash);
     changed = true;
     return hash;
@@ -128,7 +162,11 @@ final class MapSources {
 
   MapOutputs publish() {
     changed = false;
-    MapOutputs.Builder all = MapOutputs.newBuilder().setJob(job).setDigest(digest.orElseThrow());
+    MapOutputs.Builder all =
+        MapOutputs.newBuilder().setJob(job).setDigest(digest.orElseThrow()).setPlan(plan);
+    if (recalled) {
+      return all.setRecalled(true).build();
+    }
     Map<Worker, Integer> indexes = new LinkedHashMap<>();
     for (int map = 0; map < digests.length; map++) {
       Worker source = sources[map];

@@ -15,6 +15,9 @@ final class Outcomes {
   /** A report holds all of a job's counters, and goes into the log as one entry. */
   private static final int MOST_COUNTER_MIB = 8;
 
+  /** After so many, what a job took from its base is more likely lost than out of reach. */
+  private static final int MOST_FAILURES_ON_A_BASE = 6;
+
   private Outcomes() {}
 
   static void ended(Job job, Worker worker, AttemptEnded ended, long now) {
@@ -26,7 +29,8 @@ final class Outcomes {
       if (ended.hasResult()) {
         job.failedStarts.clear();
         job.shuffle.fullWorkers.attemptSucceeded(worker);
-        TaskResult.Builder result = ended.getResult().toBuilder().setAttempt(attempt.id);
+        TaskResult.Builder result =
+            ended.getResult().toBuilder().setAttempt(attempt.id).clearKept();
         job.parts.label(attempt.task, result);
         boolean noteIsRead =
             attempt.stage.equals(job.tasks.parts()) && !job.tasks.finisher.tasks.isEmpty();
@@ -83,7 +87,16 @@ final class Outcomes {
         if (task.readsShuffle()) {
           job.crew.reduceFailed(attempt.worker, task.clusterFailures);
         }
+        if (task.phase == Phase.REDUCE && task.clusterFailures >= MOST_FAILURES_ON_A_BASE) {
+          job.gatherAgain();
+        }
         attempt.stage.backOff(attempt, Reports.messageOf(ended));
+      }
+      case INVENTORY -> {
+        attempt.stage.backOff(attempt, Reports.messageOf(ended));
+        if (task.clusterFailures > 1 && job.plan.start().isPresent()) {
+          job.abandonBase("no worker has the inventory of " + task);
+        }
       }
       case RUNNER -> {
         task.lackedRunner = true;

@@ -11,7 +11,9 @@ import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.scheduler.plan.Sample;
 import roost.scheduler.plan.WeightedKeys;
+import roost.wire.KeyRanges;
 import roost.wire.proto.Boundaries;
+import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.KeptLayout;
@@ -36,7 +38,7 @@ final class Ranges {
   private boolean surveyed;
   private boolean glanced;
 
-  /** The kept shuffle that a glance found to suit the job. */
+  /** The kept shuffle of the job's base, or one that a glance found to suit it. */
   private @Nullable KeptLayout suiting;
 
   Ranges(Plan plan, JobSpec spec, TaskTable tasks, KeptSurvey kept) {
@@ -44,12 +46,22 @@ final class Ranges {
     this.plan = plan;
     this.tasks = tasks;
     this.kept = kept;
+    suiting = plan.start().map(Plan.Start::layout).orElse(null);
+    surveyed = suiting != null;
   }
 
-  /** The boundaries to log now, if any. They may be worked out on any thread. */
-  @Nullable Supplier<Boundaries> due(JobRecord job) {
+  /**
+   * The boundaries to log now, if any. They may be worked out on any thread.
+   *
+   * @param recalled what stands for the maps, if anything does
+   */
+  @Nullable Supplier<Boundaries> due(JobRecord job, @Nullable GenerationSummary recalled) {
     if (job.getBoundaries().getUncut()) {
-      return tasks.maps.complete() ? parts(job) : null;
+      if (recalled != null) {
+        return () -> parts(job, recalled);
+      }
+      List<TaskResult> maps = tasks.maps.complete() ? tasks.maps.results() : null;
+      return maps == null ? null : () -> parts(job, WeightedKeys.ofMaps(maps).build());
     }
     if (!Planner.needsBoundaries(job, plan.reduces()) || !kept.settled()) {
       return null;
@@ -114,9 +126,8 @@ final class Ranges {
     }
   }
 
-  private Supplier<Boundaries> parts(JobRecord job) {
-    List<TaskResult> maps = tasks.maps.results();
-    return () -> PartCutter.cut(job, plan.shape(), WeightedKeys.ofMaps(maps));
+  private Boundaries parts(JobRecord job, GenerationSummary maps) {
+    return PartCutter.cut(job, plan.shape(), WeightedKeys.of(maps, new KeyRanges(job.getSpec())));
   }
 
   private int partitions() {

@@ -17,6 +17,7 @@ import roost.wire.proto.Failure;
 import roost.wire.proto.Handover;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
+import roost.wire.proto.LogGeneration;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SchedulerOrder;
@@ -127,6 +128,15 @@ final class Recorder {
         () -> Command.newBuilder().setSetBoundaries(command.setBoundaries(offThisThread.get())));
   }
 
+  /** It must not be busy. */
+  void proposeGeneration(Supplier<LogGeneration.Builder> offThisThread) {
+    propose(
+        Command.KindCase.LOG_GENERATION,
+        () ->
+            Command.newBuilder()
+                .setLogGeneration(offThisThread.get().setJob(job).setEpoch(context.epoch)));
+  }
+
   /** Proposes the end or the next results, unless it is busy. A batch's first has a handover. */
   void flush(Function<TaskResult, Handover> handover) {
     if (isBusy()) {
@@ -203,6 +213,10 @@ final class Recorder {
       parts.logged(done.task);
     }
     context.send(done.worker, SchedulerOrder.newBuilder().setLogged(done.result.getAttempt()));
+  }
+
+  boolean awaitsGeneration() {
+    return inFlight == Command.KindCase.LOG_GENERATION;
   }
 
   boolean awaitsBoundaries() {

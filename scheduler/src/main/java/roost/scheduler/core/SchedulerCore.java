@@ -64,7 +64,7 @@ public final class SchedulerCore {
       case Event.Planned e -> jobs.planned(e.job(), e.plan(), e.recorded());
       case Event.PlanDelayed e -> jobs.planDelayed(e.job(), e.reason());
       case Event.PlanFailed e -> jobs.planFailed(e.job(), e.failure());
-      case Event.Replied e -> jobs.update(e.job(), job -> job.replied(e.reply()));
+      case Event.Replied e -> jobs.replied(e.job(), e.reply());
       case Event.Draining e -> roster.setDraining(e.workers());
       case Event.CutOff e -> roster.setCutOff(e.workers());
       case Event.Measured e -> roster.setRoom(e.room());

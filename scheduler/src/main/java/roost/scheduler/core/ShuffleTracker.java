@@ -48,7 +48,7 @@ final class ShuffleTracker {
   private final Roster roster;
   private final Crew crew;
   private final TaskTable tasks;
-  private final Plan plan;
+
   private final SortedSet<Worker> mappers = new TreeSet<>(Comparator.comparing(Worker::name));
 
   /** Outputs that their holders could not deliver, and may yet offer again at an attach. */
@@ -58,6 +58,10 @@ final class ShuffleTracker {
   private Overlaps overlaps = Overlaps.NONE;
   private Homes homes;
   private Overflow overflow;
+
+  /** The homes are taken to have all records from an earlier job, so that no map need run. */
+  private boolean recalling;
+
   private boolean collecting;
   private boolean started;
   private boolean setupChanged;
@@ -69,9 +73,9 @@ final class ShuffleTracker {
     this.roster = roster;
     this.crew = crew;
     this.tasks = tasks;
-    this.plan = plan;
+
     this.record = record;
-    sources = new MapSources(record.getId(), tasks.maps.tasks.size());
+    sources = new MapSources(record, plan.fingerprint(), tasks.maps.tasks.size());
     briefings = new Briefings(context, record.getId());
     kept = new KeptSurvey(context, roster, crew, record, plan);
     fullWorkers = new FullWorkers(context);
@@ -109,12 +113,32 @@ final class ShuffleTracker {
     }
   }
 
+  /** Asks the homes for the records that an earlier job read under this digest. */
+  void recall(long digest) {
+    recalling = true;
+    sources.recall(digest);
+  }
+
+  boolean isRecalling() {
+    return recalling;
+  }
+
+  /** The maps must run after all. Reduces at homes that do recall their records go on. */
+  void stopRecalling() {
+    if (recalling) {
+      recalling = false;
+      collecting = false;
+    }
+  }
+
   /** Finds the first homes, once the layout and what is kept are known. */
   void startCollecting() {
     if (!collecting) {
       collecting = true;
-      kept.sources().forEach(this::addMapper);
-      if (record.getSpec().getKeyRangesCount() > 0 && !kept.gainsMuch(plan)) {
+      if (!recalling) {
+        kept.sources().forEach(this::addMapper);
+      }
+      if (recalling && record.getSpec().getKeyRangesCount() > 0) {
         houseOnlyWhatIsRead();
       } else {
         houseAll();
@@ -149,7 +173,7 @@ final class ShuffleTracker {
 
   void keptAnswered(Worker worker, KeptAnswer answer) {
     kept.answered(worker, answer);
-    if (collecting && kept.sources().contains(worker)) {
+    if (collecting && !recalling && kept.sources().contains(worker)) {
       // Before any map can adopt its output.
       addMapper(worker);
       announceSetup();
@@ -157,6 +181,7 @@ final class ShuffleTracker {
   }
 
   void addMapper(Worker worker) {
+    stopRecalling();
     setupChanged |= reduces() > 0 && crew.has(worker) && mappers.add(worker);
   }
 
@@ -238,6 +263,9 @@ final class ShuffleTracker {
 
   void ready(Worker home, PartitionsReady ready) {
     homes.setReady(home, ready);
+    if (ready.getForgotten() && !awaitedOn(home).isEmpty()) {
+      stopRecalling();
+    }
     homes.partitionsOn(home).forEach(this::reconsiderReaders);
   }
 
@@ -459,7 +487,9 @@ final class ShuffleTracker {
   /** Tells the homes of new sources: at once if that may complete their partitions. */
   void announceOutputs() {
     if (sources.hasNews()
-        && (tasks.maps.complete() || context.now() - outputsSentAt >= OUTPUTS_INTERVAL_NANOS)) {
+        && (recalling
+            || tasks.maps.complete()
+            || context.now() - outputsSentAt >= OUTPUTS_INTERVAL_NANOS)) {
       // A home gives up on a source that is not among the mappers.
       announceSetup();
       outputsSentAt = context.now();

@@ -72,7 +72,12 @@ final class Buckets implements FileSink {
     return all;
   }
 
+  /** Those with stored bytes. */
   int groups() {
-    return openByGroup.size();
+    return openByGroup.size() - (openByGroup.containsKey(PlannedTask.NO_GROUP) ? 1 : 0);
+  }
+
+  long files() {
+    return filesDealt;
   }
 }

@@ -3,6 +3,7 @@ package roost.scheduler.plan;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import roost.wire.EmptyFiles;
 import roost.wire.Frames;
 
 /**
@@ -11,7 +12,7 @@ import roost.wire.Frames;
  */
 final class FileStarts {
   /** An empty file has no address. It goes by this block, with its rank as the offset. */
-  static final long EMPTY_FILES = -1;
+  static final long EMPTY_FILES = EmptyFiles.BLOCK;
 
   private record Span(long first, long last) {
     Span with(Span other) {

@@ -6,13 +6,34 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import roost.wire.Frames;
 import roost.wire.proto.FileStart;
+import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.InputSplit;
+import roost.wire.proto.KeptLayout;
+import roost.wire.proto.MapInput;
 
 /** A job's tasks. Closing it frees its scratch file, after which splits can't be read. */
 public final class Plan implements AutoCloseable {
+  /**
+   * What a plan of changes takes from its base.
+   *
+   * @param input what the base's maps covered
+   * @param summary null unless it may stand for this plan's maps
+   */
+  public record Start(
+      KeptLayout layout,
+      int partitionsWanted,
+      MapInput input,
+      @Nullable GenerationSummary summary) {}
+
+  interface Maker {
+    Plan make() throws IOException;
+  }
+
   private final List<PlannedTask> maps;
   private final ReduceShape shape;
   private final Sample sample;
@@ -21,6 +42,27 @@ public final class Plan implements AutoCloseable {
   private final Spool spool;
   private final long fingerprint;
   private final Map<Integer, List<PlannedTask>> mapsByFileStarts = new HashMap<>();
+  private @Nullable Start start;
+
+  // A plan of changes knows few of its files, so it makes a whole one if it is asked for any.
+  private final ReentrantLock makingWhole = new ReentrantLock();
+  private @Nullable Maker wholeMaker;
+  private volatile @Nullable Plan whole;
+  private volatile boolean closed;
+
+  /** A plan of changes. It takes over the scratch file of the plan for the added files. */
+  Plan(
+      List<PlannedTask> maps,
+      ReduceShape shape,
+      Sample sample,
+      double keyShare,
+      Start start,
+      Plan added,
+      Maker wholeMaker) {
+    this(maps, shape, sample, keyShare, List.of(), added.spool);
+    this.start = start;
+    this.wholeMaker = wholeMaker;
+  }
 
   Plan(
       List<PlannedTask> maps,
@@ -60,6 +102,11 @@ public final class Plan implements AutoCloseable {
     return maps;
   }
 
+  /** Empty for a plan of the whole input. */
+  public Optional<Start> start() {
+    return Optional.ofNullable(start);
+  }
+
   /** Before any part is cut into pieces. */
   public int reduces() {
     return shape.parts();
@@ -90,12 +137,16 @@ public final class Plan implements AutoCloseable {
   }
 
   /**
-   * A split of the input file that starts at this address, or null if there is none. An empty file
-   * has block -1, and its rank as the offset. This may read the scratch folder.
+   * A split of the input file that starts at this address, or null if there is none. See {@link
+   * EmptyFiles} for the address of an empty one. This may read the scratch folder, or walk the
+   * input.
    */
   public @Nullable InputSplit findFile(long block, long offset) throws IOException {
+    if (wholeMaker != null) {
+      return whole(wholeMaker).findFile(block, offset);
+    }
     for (PlannedTask map : mapsByFileStarts.getOrDefault(Frames.group(block), List.of())) {
-      InputSplit split = map.findFile(block, offset);
+      InputSplit split = offset < 0 ? map.findEmptyFile(offset) : map.findFile(block, offset);
       if (split != null) {
         return split;
       }
@@ -103,8 +154,25 @@ public final class Plan implements AutoCloseable {
     return null;
   }
 
+  private Plan whole(Maker maker) throws IOException {
+    makingWhole.lock();
+    try {
+      Plan made = whole != null ? whole : maker.make();
+      whole = made;
+      if (closed) {
+        made.close();
+      }
+      return made;
+    } finally {
+      makingWhole.unlock();
+    }
+  }
+
   @Override
   public void close() throws IOException {
-    spool.close();
+    closed = true;
+    try (Plan _ = whole) {
+      spool.close();
+    }
   }
 }

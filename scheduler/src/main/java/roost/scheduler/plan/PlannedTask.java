@@ -4,7 +4,11 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import roost.wire.EmptyFiles;
+import roost.wire.proto.Carry;
 import roost.wire.proto.InputSplit;
 
 /** A map or sample task: splits of one group, in block order. Thread-safe. */
@@ -19,6 +23,7 @@ public final class PlannedTask {
   private final long cost;
   private final String label;
   private volatile Spool.Stored pieces;
+  private @Nullable Supplier<Carry> carry;
 
   PlannedTask(int group, FileStarts starts, long cost, String label, Spool.Stored pieces) {
     this.label = label;
@@ -35,6 +40,17 @@ public final class PlannedTask {
   /** A task that has no splits, but should run where this group is. */
   static PlannedTask withoutInput(int group, long cost) {
     return new PlannedTask(group, new FileStarts(), cost, "", () -> ByteString.EMPTY);
+  }
+
+  /** Makes it a task of a plan of changes. Call it before the plan is published. */
+  PlannedTask carrying(Supplier<Carry> earlier) {
+    carry = earlier;
+    return this;
+  }
+
+  /** What it takes over from its job's base. Empty in a plan of the whole input. */
+  public Optional<Carry> carry() {
+    return Optional.ofNullable(carry).map(Supplier::get);
   }
 
   public int group() {
@@ -65,6 +81,15 @@ public final class PlannedTask {
       }
     }
     return null;
+  }
+
+  /** The same for an empty file whose id is a hash of its path. */
+  @Nullable InputSplit findEmptyFile(long hash) throws IOException {
+    return splits().stream()
+        .filter(split -> split.hasFile() && split.getEnd() == 0)
+        .filter(split -> EmptyFiles.offsetOf(split.getFile().getPath()) == hash)
+        .findAny()
+        .orElse(null);
   }
 
   /** Its bytes, and an allowance for each file. */

@@ -130,12 +130,12 @@ public final class Planner {
     spool.flush();
     Sample sample =
         sampler == null ? Sample.NONE : Sample.of(job, cuts.stream().map(Cut::sample).toList());
-    long files = (cost - bytes) / Piece.FILE_COST;
+
     return new Plan(
         maps,
         shape,
         sample,
-        WeightedKeys.shareOfCellKeys(files, bytes, shape.partitions()),
+        WeightedKeys.shareOfCellKeys(input.files(), bytes, shape.partitions()),
         cuts.stream().flatMap(cut -> cut.probes.stream()).toList(),
         spool);
   }

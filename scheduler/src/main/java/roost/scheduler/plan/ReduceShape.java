@@ -36,7 +36,7 @@ public record ReduceShape(int parts, int partitions, int cores) {
     return new ReduceShape(parts, parts, FEWEST_CORES);
   }
 
-  static ReduceShape of(JobSpec spec, int groups, long bytes) {
+  public static ReduceShape of(JobSpec spec, int groups, long bytes) {
     int ranges = Math.clamp(groups / GROUPS_PER_RANGE, FEWEST_RANGES, MOST_REDUCES);
     int mostParts = Math.min(ranges, partsThatWrite(MOST_OUTPUT_FILES_BY_DEFAULT, spec));
     int parts =

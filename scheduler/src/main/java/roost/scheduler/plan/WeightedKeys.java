@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import roost.wire.KeyRanges;
+import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.TaskResult;
 
 /** Keys that each stand for some of a job's map output, and the way from them to even ranges. */
@@ -33,21 +35,36 @@ public final class WeightedKeys {
 
   WeightedKeys() {}
 
-  /** The share of their cells' keys that a kept pipeline's maps should give. */
+  /**
+   * The share of their cells' keys that a kept pipeline's maps should give. It is a power of two,
+   * so that the keys which one night drew serve the next.
+   */
   static double shareOfCellKeys(long files, long bytes, int reduces) {
     double keys = (files + (double) bytes / BYTES_PER_CELL) * KEYS_PER_CELL;
-    return Math.clamp((long) KEYS_PER_PART * reduces, FEWEST_KEYS, MOST_KEYS) / Math.max(1, keys);
+    double share =
+        Math.clamp((long) KEYS_PER_PART * reduces, FEWEST_KEYS, MOST_KEYS) / Math.max(1, keys);
+    return Math.scalb(1.0, Math.getExponent(share * Math.sqrt(2)));
   }
 
-  /** What a kept pipeline's maps gave. */
-  public static WeightedKeys ofMaps(List<TaskResult> results) {
+  /** Those of the keys that a kept pipeline's maps gave which its reducers get. */
+  public static WeightedKeys of(GenerationSummary maps, KeyRanges wanted) {
     WeightedKeys keys = new WeightedKeys();
-    for (TaskResult result : results) {
-      for (int i = 0; i < result.getKeyWeightsCount(); i++) {
-        keys.add(result.getSampledKeys(i), (double) result.getKeyWeights(i));
+    for (int i = 0; i < maps.getKeyWeightsCount(); i++) {
+      if (wanted.contain(maps.getSampledKeys(i))) {
+        keys.add(maps.getSampledKeys(i), (double) maps.getKeyWeights(i));
       }
     }
     return keys;
+  }
+
+  /** The keys of a kept pipeline's maps. */
+  public static GenerationSummary.Builder ofMaps(List<TaskResult> results) {
+    GenerationSummary.Builder all = GenerationSummary.newBuilder();
+    results.forEach(
+        map ->
+            all.addAllSampledKeys(map.getSampledKeysList().subList(0, map.getKeyWeightsCount()))
+                .addAllKeyWeights(map.getKeyWeightsList()));
+    return all;
   }
 
   void add(ByteString key, double weight) {

@@ -70,7 +70,8 @@ public final class Compaction {
               smallest,
               List.of(merge(lot, smallest, _ -> true, Traffic.FOREGROUND)),
               Map.of(),
-              Map.of());
+              Map.of(),
+              false);
         }
       } finally {
         lot.compacting.unlock();
@@ -109,7 +110,11 @@ public final class Compaction {
         if (to - from > 1) {
           List<Run> small = runs.subList(from, to);
           lot.replace(
-              small, List.of(merge(lot, small, _ -> true, Traffic.REPAIR)), Map.of(), Map.of());
+              small,
+              List.of(merge(lot, small, _ -> true, Traffic.REPAIR)),
+              Map.of(),
+              Map.of(),
+              true);
           merged = true;
         }
       }
@@ -147,7 +152,7 @@ public final class Compaction {
         });
     if (after.keySet().stream()
         .noneMatch(output -> Objects.requireNonNull(asked.get(output)).getHasRecords())) {
-      lot.replace(List.of(), List.of(), asked, after);
+      lot.replace(List.of(), List.of(), asked, after, true);
       return !after.isEmpty();
     }
     Predicate<Origin> stays =
@@ -176,7 +181,7 @@ public final class Compaction {
           }
         }
       }
-      lot.replace(runs, clean, asked, after);
+      lot.replace(runs, clean, asked, after, true);
       return true;
     } catch (IOException e) {
       rewritten.forEach(run -> run.file().delete());

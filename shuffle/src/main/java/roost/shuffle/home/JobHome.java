@@ -3,11 +3,14 @@ package roost.shuffle.home;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -64,6 +67,18 @@ public final class JobHome implements AutoCloseable {
   private final Shelves shelves;
   private final Listener listener;
   private final Map<Lot, PullPlan> plans = new LinkedHashMap<>();
+
+  /**
+   * What lots had from an earlier job with the named digest. They need nothing of this one's maps.
+   */
+  private final Map<Lot, Optional<Selection>> recalled = new HashMap<>();
+
+  /** What each lot was last told to remember. */
+  private final Map<Lot, Selection> remembered = new HashMap<>();
+
+  /** The digest that the scheduler has asked to be recalled. */
+  private OptionalLong toRecall = OptionalLong.empty();
+
   private Layout layout;
   private Set<Integer> partitions = Set.of();
   private Map<String, WorkerInfo> mappers = Map.of();
@@ -99,8 +114,16 @@ public final class JobHome implements AutoCloseable {
   }
 
   public synchronized void name(MapOutputs outputs) {
+    if (named != null && named.getPlan() != outputs.getPlan()) {
+      reportAgain();
+    }
     named = outputs;
-    plans.values().forEach(plan -> plan.name(outputs, System.nanoTime()));
+    if (!outputs.getRecalled()) {
+      plans.values().forEach(plan -> plan.name(outputs, System.nanoTime()));
+    } else if (!toRecall.equals(OptionalLong.of(outputs.getDigest()))) {
+      toRecall = OptionalLong.of(outputs.getDigest());
+      recalled.clear();
+    }
     notifyAll();
   }
 
@@ -130,7 +153,7 @@ public final class JobHome implements AutoCloseable {
               plans.computeIfAbsent(
                   lot, _ -> new PullPlan(lot::receipt, claims, lot.partitions().getFirst()));
           plan.mappers(mappers.keySet(), now);
-          if (named != null) {
+          if (named != null && !named.getRecalled()) {
             plan.name(named, now);
           }
         });
@@ -210,12 +233,15 @@ public final class JobHome implements AutoCloseable {
       return;
     }
     long digest = named.getDigest();
+    boolean recalls = named.getRecalled();
     PartitionsReady.Builder ready = PartitionsReady.newBuilder().setJob(job).setDigest(digest);
     List<Selection> selections = new ArrayList<>();
     plans.forEach(
         (lot, plan) -> {
-          Selection selection = plan.selection(digest);
-          if (selection != null) {
+          Selection selection = selectionOf(lot, plan, digest);
+          if (selection == null) {
+            ready.setForgotten(recalls);
+          } else {
             selections.add(selection);
             lot.expectReaders();
             lot.partitions().stream().filter(this::isReported).forEach(ready::addPartitions);
@@ -224,9 +250,20 @@ public final class JobHome implements AutoCloseable {
     if (!ready.build().equals(reported)) {
       reported = ready.build();
       listener.send(WorkerEvent.newBuilder().setReady(withSizes(ready)).build());
-      selections.forEach(selection -> listener.adopted(selection.claimedOutputs()));
+      selections.forEach(selection -> listener.adopted(selection.outputs()));
       notifyAll();
     }
+  }
+
+  /** Null until the lot has all of the map outputs with this digest. */
+  private @Nullable Selection selectionOf(Lot lot, PullPlan plan, long digest) {
+    Selection pulled = plan.selection(digest);
+    if (pulled != null && layout.isKept() && !pulled.equals(remembered.put(lot, pulled))) {
+      lot.remember(digest, pulled);
+    }
+    return pulled != null || !toRecall.equals(OptionalLong.of(digest))
+        ? pulled
+        : recalled.computeIfAbsent(lot, _ -> lot.recall(digest)).orElse(null);
   }
 
   /**
@@ -285,6 +322,7 @@ public final class JobHome implements AutoCloseable {
   private synchronized void lookAgain() {
     findLots();
     plans.values().forEach(PullPlan::startOver);
+    recalled.clear();
     reportReady();
   }
 
@@ -293,7 +331,7 @@ public final class JobHome implements AutoCloseable {
     long deadline = System.nanoTime() + PATIENCE_FOR_READY.toNanos();
     for (long left = 1; left > 0 && !closed; left = deadline - System.nanoTime()) {
       for (Map.Entry<Lot, PullPlan> entry : plans.entrySet()) {
-        Selection selection = entry.getValue().selection(request.getDigest());
+        Selection selection = selectionOf(entry.getKey(), entry.getValue(), request.getDigest());
         if (selection != null && entry.getKey().partitions().contains(request.getPartition())) {
           return new PartitionReader(entry.getKey(), selection, request);
         }

@@ -4,13 +4,19 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import roost.shuffle.files.ShuffleFile;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.BitSets;
@@ -24,6 +30,7 @@ import roost.wire.proto.OutputEnd;
 import roost.wire.proto.Receipt;
 import roost.wire.proto.RunIndex;
 import roost.wire.proto.SavedLot;
+import roost.wire.proto.SavedSelection;
 import roost.wire.proto.Traffic;
 
 /**
@@ -37,6 +44,9 @@ import roost.wire.proto.Traffic;
 public final class Lot {
   private static final int BYTES_PER_BATCH = 256;
   private static final long BYTES_PER_RECEIPT = 150;
+
+  /** Jobs on a few different inputs may share a kept shuffle. */
+  private static final int MOST_SELECTIONS = 4;
 
   final ShuffleFolder folder;
   final HomeMemory memory;
@@ -56,8 +66,17 @@ public final class Lot {
    */
   private final Set<Selection> covered = Collections.newSetFromMap(new WeakHashMap<>());
 
+  /** By digest, what the latest jobs read. The least recently used is first. */
+  private final SequencedMap<Long, SavedSelection> selections = new LinkedHashMap<>();
+
   /** What to let go of once nobody reads the lot. */
   private final List<Runnable> retired = new ArrayList<>();
+
+  /** The files of the runs that the last saved state names. */
+  private final Set<ShuffleFile> inState = new HashSet<>();
+
+  /** Those of them that background work has replaced. They stay until the next state is saved. */
+  private final List<ShuffleFile> replaced = new ArrayList<>();
 
   private volatile List<Integer> partitions;
   private final AtomicLong arrivedBytes = new AtomicLong();
@@ -84,9 +103,11 @@ public final class Lot {
       throws IOException {
     Lot lot = new Lot(saved.getPartitionsList(), folder, memory);
     lot.receipts.putAll(saved.getReceiptsMap());
+    saved.getSelectionsList().forEach(each -> lot.selections.put(each.getDigest(), each));
     for (RunIndex index : saved.getRunsList()) {
       folder.find(index.getFile()).ifPresent(file -> lot.runs.add(new Run(index, file)));
     }
+    lot.runs.forEach(run -> lot.inState.add(run.file()));
     if (lot.runs.size() < saved.getRunsCount()) {
       lot.discard();
       return Optional.empty();
@@ -186,7 +207,26 @@ public final class Lot {
   /** About what its receipts and indexes take of the heap. */
   public synchronized long indexBytes() {
     return BYTES_PER_RECEIPT * receipts.size()
+        + 3 * selections.values().stream().mapToLong(SavedSelection::getSerializedSize).sum()
         + 3 * runs.stream().mapToLong(run -> run.index().getSerializedSize()).sum();
+  }
+
+  /** Lets a later job on the same input read it without hearing of any map. */
+  synchronized void remember(long digest, Selection selection) {
+    // An output that has no records here need not outlive its job.
+    LongPredicate matters =
+        output -> !receipt(output).getWhole() || receipt(output).getHasRecords();
+    selections.putLast(digest, selection.save(matters).setDigest(digest).build());
+    if (selections.size() > MOST_SELECTIONS) {
+      selections.pollFirstEntry();
+    }
+  }
+
+  /** Empty unless the lot still has all that it was told to remember under this digest. */
+  synchronized Optional<Selection> recall(long digest) {
+    Optional<SavedSelection> saved = Optional.ofNullable(selections.get(digest));
+    saved.ifPresent(used -> selections.putLast(digest, used));
+    return saved.map(Selection::of).filter(selection -> selection.isCoveredBy(this::receipt));
   }
 
   /** Empty unless the lot has all of the selection, which must be complete. */
@@ -242,18 +282,38 @@ public final class Lot {
       List<Batch> batches;
       synchronized (this) {
         batches = List.copyOf(arrivals);
-        saved.putAllReceipts(receipts).addAllPartitions(partitions);
+        saved
+            .putAllReceipts(receipts)
+            .addAllPartitions(partitions)
+            .addAllSelections(selections.values());
       }
       write(batches);
       for (Run run : runs()) {
         run.file().sync(Traffic.FOREGROUND);
         saved.addRuns(run.index());
       }
+      synchronized (this) {
+        runs.forEach(run -> inState.add(run.file()));
+      }
       // Either may have taken records away that the receipts count.
       return discarded || saved.getPartitionsCount() != partitions.size()
           ? SavedLot.getDefaultInstance()
           : saved.build();
     }
+  }
+
+  /** The state that {@link #save} described is on the disk, so files that it lacks can go. */
+  public void saved(SavedLot state) {
+    Set<Long> named =
+        state.getRunsList().stream().map(RunIndex::getFile).collect(Collectors.toSet());
+    change(
+        () -> {
+          inState.removeIf(file -> !named.contains(file.id()));
+          replaced.stream()
+              .filter(file -> !inState.contains(file))
+              .forEach(file -> retired.add(file::delete));
+          replaced.retainAll(inState);
+        });
   }
 
   private void write(List<Batch> batches) throws IOException {
@@ -298,9 +358,14 @@ public final class Lot {
    * arrived meanwhile.
    *
    * @param after a default instance for an output that is to be forgotten
+   * @param keepsState whether old files stay until the next save, so that a crash loses nothing
    */
   void replace(
-      List<Run> old, List<Run> merged, Map<Long, Receipt> before, Map<Long, Receipt> after) {
+      List<Run> old,
+      List<Run> merged,
+      Map<Long, Receipt> before,
+      Map<Long, Receipt> after,
+      boolean keepsState) {
     synchronized (writing) {
       change(
           () -> {
@@ -317,7 +382,13 @@ public final class Lot {
             }
             List<Run> unused = new ArrayList<>(valid ? old : merged);
             unused.removeAll(valid ? merged : old);
-            unused.forEach(run -> retired.add(run.file()::delete));
+            for (Run run : unused) {
+              if (keepsState && inState.contains(run.file())) {
+                replaced.add(run.file());
+              } else {
+                retired.add(run.file()::delete);
+              }
+            }
           });
     }
   }
@@ -331,6 +402,8 @@ public final class Lot {
           retire(arrivals);
           runs.forEach(run -> retired.add(run.file()::delete));
           runs.clear();
+          replaced.forEach(file -> retired.add(file::delete));
+          replaced.clear();
         });
   }
 

@@ -124,7 +124,9 @@ public final class PullPlan {
   public void name(MapOutputs outputs, long now) {
     MapOutputs before = named;
     named = outputs;
-    if (before == null || before.getDigest() != outputs.getDigest()) {
+    if (before == null
+        || before.getDigest() != outputs.getDigest()
+        || before.getPlan() != outputs.getPlan()) {
       startOver();
       rounds.resume(now);
     } else {

@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.records.Origin;
 import roost.wire.proto.Claim;
 import roost.wire.proto.Receipt;
+import roost.wire.proto.SavedSelection;
 
 /** The records that a job's reducers read: some outputs whole, and some cells of others. */
 public final class Selection implements Predicate<Origin> {
@@ -23,6 +25,30 @@ public final class Selection implements Predicate<Origin> {
 
   void add(long output, List<Claim> claims) {
     whole.add(output);
+    add(claims);
+  }
+
+  static Selection of(SavedSelection saved) {
+    Selection selection = new Selection();
+    selection.whole.addAll(saved.getWholeList());
+    selection.add(saved.getClaimsList());
+    return selection;
+  }
+
+  /** Only those of its outputs. */
+  SavedSelection.Builder save(LongPredicate outputs) {
+    SavedSelection.Builder saved = SavedSelection.newBuilder();
+    whole.stream().filter(outputs::test).forEach(saved::addWhole);
+    cells.forEach(
+        (output, claimed) -> {
+          if (outputs.test(output)) {
+            saved.addClaimsBuilder().setOutput(output).addAllCells(BitSets.ranges(claimed));
+          }
+        });
+    return saved;
+  }
+
+  private void add(List<Claim> claims) {
     for (Claim claim : claims) {
       BitSet claimed = BitSets.ofRanges(claim.getCellsList());
       claimed.or(cells.getOrDefault(claim.getOutput(), claimed));
@@ -30,8 +56,10 @@ public final class Selection implements Predicate<Origin> {
     }
   }
 
-  public Set<Long> claimedOutputs() {
-    return cells.keySet();
+  public Set<Long> outputs() {
+    Set<Long> all = new HashSet<>(whole);
+    all.addAll(cells.keySet());
+    return all;
   }
 
   @Override
@@ -44,7 +72,9 @@ public final class Selection implements Predicate<Origin> {
   }
 
   boolean isCoveredBy(LongFunction<Receipt> receipts) {
-    return whole.stream().allMatch(output -> receipts.apply(output).getWhole())
+    return whole.stream()
+            .map(receipts::apply)
+            .allMatch(each -> each.getWhole() && each.getPurged().isEmpty())
         && cells.entrySet().stream()
             .allMatch(claim -> covers(receipts.apply(claim.getKey()), claim.getValue()));
   }

@@ -9,15 +9,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import roost.shuffle.task.BlockRanges;
 import roost.wire.Frames;
 import roost.wire.proto.FileStart;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptCells;
+import roost.wire.proto.MapInventory;
 
-/** What a source knows of a kept output besides its batches: the cells that it covers. */
+/**
+ * What a source knows of a kept output besides its batches: the cells that it covers, and its map's
+ * inventory until a later job has replaced that.
+ */
 record KeptOutput(
     ByteString encodedCells,
+    @Nullable MapInventory inventory,
     BlockRanges ranges,
     Map<Integer, Long> bytesByGroup,
     boolean isMirror,
@@ -34,9 +40,11 @@ record KeptOutput(
       ranges.add(cell.getBlock(), cell.getOffset());
       bytesByGroup.merge(Frames.group(cell.getBlock()), cell.getBytes(), Long::sum);
     }
+    cells.getInventory().getGroupsList().forEach(group -> bytesByGroup.putIfAbsent(group, 0L));
     // As objects, a worker's 170,000 cells would take five times the memory.
     return new KeptOutput(
-        cells.toByteString(),
+        cells.toBuilder().clearInventory().build().toByteString(),
+        cells.hasInventory() ? cells.getInventory() : null,
         ranges,
         bytesByGroup,
         isMirror,
@@ -44,9 +52,34 @@ record KeptOutput(
         new AtomicLong(usedMillis));
   }
 
+  KeptOutput with(@Nullable MapInventory other) {
+    return new KeptOutput(
+        encodedCells, other, ranges, bytesByGroup, isMirror, madeMillis, usedMillis);
+  }
+
+  /** Whether it has nothing to offer a later job. */
+  boolean isUseless() {
+    return inventory == null && ranges.blocks() == 0;
+  }
+
+  /** A KeptCells message with only the inventory. */
+  ByteString encodedInventory() {
+    return inventory == null
+        ? ByteString.EMPTY
+        : KeptCells.newBuilder().setInventory(inventory).build().toByteString();
+  }
+
+  /** A KeptCells message with all that it has. */
+  ByteString encoded() {
+    return encodedCells.concat(encodedInventory());
+  }
+
   /** About what the output takes of the heap, without its batches' indexes. */
   long heapBytes() {
-    return BYTES_PER_OUTPUT + encodedCells.size() + BYTES_PER_BLOCK * ranges.blocks();
+    return BYTES_PER_OUTPUT
+        + encodedCells.size()
+        + (inventory == null ? 0 : inventory.getSerializedSize())
+        + BYTES_PER_BLOCK * ranges.blocks();
   }
 
   /** Sets the bits of the files whose first cells it has. */

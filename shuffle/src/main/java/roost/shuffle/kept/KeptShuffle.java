@@ -1,10 +1,12 @@
 package roost.shuffle.kept;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +16,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Lot;
@@ -32,7 +36,9 @@ import roost.wire.proto.FoundKept;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.KeptCells;
 import roost.wire.proto.KeptHolding;
+import roost.wire.proto.KeptInput;
 import roost.wire.proto.KeptLayout;
+import roost.wire.proto.MapInventory;
 import roost.wire.proto.Receipt;
 import roost.wire.proto.SavedLot;
 import roost.wire.proto.SavedOutput;
@@ -144,15 +150,46 @@ public final class KeptShuffle {
   public boolean keep(Output output, KeptCells cells) {
     long now = System.currentTimeMillis();
     KeptOutput described = KeptOutput.of(cells, false, now, now);
-    boolean keeps = cells.getCellsCount() > 0 && takeHeap(described);
-    if (keeps) {
-      kept.put(output.id(), described);
-    }
-    return keeps;
+    Optional<KeptOutput> fitting = takeHeap(described);
+    fitting.ifPresent(listed -> kept.put(output.id(), listed));
+    return fitting.isPresent();
   }
 
-  private boolean takeHeap(KeptOutput described) {
-    return heapBytes.addAndGet(described.heapBytes()) <= mostHeapBytes;
+  /** What there is room to list. Inventories give way first, as they save only a plan. */
+  private Optional<KeptOutput> takeHeap(KeptOutput described) {
+    MapInventory own = described.inventory();
+    if (!hasHeapFor(described)) {
+      dropInventories(other -> own == null || other.getSeries() != own.getSeries());
+      weigh();
+    }
+    Optional<KeptOutput> fitting =
+        Stream.of(described, described.with(null))
+            .filter(each -> !each.isUseless() && hasHeapFor(each))
+            .findFirst();
+    fitting.ifPresent(listed -> heapBytes.addAndGet(listed.heapBytes()));
+    return fitting;
+  }
+
+  private boolean hasHeapFor(KeptOutput described) {
+    return heapBytes.get() + described.heapBytes() <= mostHeapBytes;
+  }
+
+  /** A job of this series has begun, which ends the use of some inventories and renews the rest. */
+  public void continueSeries(long job, KeptInput series) {
+    Predicate<MapInventory> inSeries = inventory -> inventory.getSeries() == series.getSeries();
+    dropInventories(
+        inSeries.and(old -> old.getJob() < job && !series.getNeededList().contains(old.getJob())));
+    kept.values().stream()
+        .filter(output -> Stream.ofNullable(output.inventory()).anyMatch(inSeries))
+        .forEach(output -> output.usedMillis().set(System.currentTimeMillis()));
+    weigh();
+  }
+
+  /** Their outputs stay until the next sweep, since their jobs may still run. */
+  private void dropInventories(Predicate<MapInventory> unwanted) {
+    kept.replaceAll(
+        (_, output) ->
+            Stream.ofNullable(output.inventory()).anyMatch(unwanted) ? output.with(null) : output);
   }
 
   /** About what it takes of the heap. */
@@ -217,18 +254,28 @@ public final class KeptShuffle {
 
   FoundKept find(FindKept request, String self) {
 
+    Set<Long> named = Set.copyOf(request.getOutputsList());
+    if (!request.getInventories()) {
+      adopted(named);
+    }
     FoundKept.Builder found = FoundKept.newBuilder();
     for (Map.Entry<Long, KeptOutput> entry : kept.entrySet()) {
       KeptOutput output = entry.getValue();
-      if (request.getRangesList().stream().anyMatch(output.ranges()::overlaps)
-          && outputs.get(entry.getKey()) != null) {
+      boolean wanted =
+          named.contains(entry.getKey())
+              ? !request.getInventories() || output.inventory() != null
+              : request.getRangesList().stream().anyMatch(output.ranges()::overlaps);
+      if (wanted && outputs.get(entry.getKey()) != null) {
         found
             .addOutputsBuilder()
             .setOutput(entry.getKey())
             .setSource(self)
             .setMirror(output.isMirror())
             .setMadeMillis(output.madeMillis())
-            .setCells(output.encodedCells());
+            .setCells(
+                request.getInventories()
+                    ? output.encodedInventory()
+                    : named.isEmpty() ? output.encodedCells() : ByteString.EMPTY);
       }
     }
     return KeptSearch.answerOf(found.getOutputsList());
@@ -270,8 +317,10 @@ public final class KeptShuffle {
     }
     SavedShuffle.Builder state =
         SavedShuffle.newBuilder().setForm(form).setLayout(layout).setUsedMillis(usedMillis);
+    Map<Lot, SavedLot> savedLots = new LinkedHashMap<>();
     for (Lot lot : lots.all()) {
       SavedLot saved = lot.save();
+      savedLots.put(lot, saved);
       if (saved.getPartitionsCount() > 0) {
         state.addLots(saved);
       }
@@ -281,6 +330,7 @@ public final class KeptShuffle {
     shelf.save(state);
     listed.forEach(output -> describe(output, state));
     StateFile.write(state.build(), folder);
+    savedLots.forEach(Lot::saved);
     mirrorDue.set(true);
   }
 
@@ -298,7 +348,7 @@ public final class KeptShuffle {
     if (described != null && !output.dropped()) {
       state.addOutputs(
           saved
-              .setCells(described.encodedCells())
+              .setCells(described.encoded())
               .setMadeMillis(described.madeMillis())
               .setUsedMillis(described.usedMillis().get()));
     }
@@ -310,19 +360,20 @@ public final class KeptShuffle {
     output.purge(cells);
     // A mirror may have been replaced meanwhile, and the new one still has those cells.
     if (!output.dropped()) {
-      kept.put(output.id(), rest);
+      kept.computeIfPresent(output.id(), (_, now) -> rest.with(now.inventory()));
     }
   }
 
   /** In place of any earlier mirror of the output. */
   synchronized void addMirror(Output mirror, KeptOutput described) throws RoostException {
-    if (!takeHeap(described)) {
+    Optional<KeptOutput> fitting = takeHeap(described);
+    if (fitting.isEmpty()) {
       outputs.drop(mirror);
       throw new RoostException(ErrorCode.NO_SPACE, "No memory is left to list a mirror");
     }
     Optional.ofNullable(outputs.get(mirror.id())).ifPresent(outputs::drop);
     outputs.add(mirror);
-    kept.put(mirror.id(), described);
+    kept.put(mirror.id(), fitting.orElseThrow());
   }
 
   void delete() throws IOException {

@@ -7,12 +7,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import roost.shuffle.task.BundledFiles;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Bundle;
+import roost.wire.proto.Bundles;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.ManifestRequest;
+import roost.wire.proto.MapInventory;
+import roost.wire.proto.NamedFile;
 
 /** Which stored bytes files still use. It asks the metadata service once for each group. */
 final class LiveBytes {
@@ -43,9 +48,27 @@ final class LiveBytes {
 
   /** The cell's group must have been loaded. */
   boolean has(KeptCell cell) {
-    int at =
-        Collections.binarySearch(
-            rangesByBlock.getOrDefault(cell.getBlock(), List.of()), cell.getOffset() + 1);
+    return has(cell.getBlock(), cell.getOffset());
+  }
+
+  /** Without the names, keys and notices of the files that are gone. Its groups must be loaded. */
+  MapInventory sift(MapInventory inventory) throws IOException {
+    Bundles all = Bundles.parseFrom(inventory.getBundles());
+    Bundles.Builder left = all.toBuilder().clearBundles();
+    for (Bundle bundle : all.getBundlesList()) {
+      BundledFiles.retain(bundle, this::has).ifPresent(left::addBundles);
+    }
+    return inventory.toBuilder().setBundles(left.build().toByteString()).build();
+  }
+
+  private boolean has(NamedFile file) {
+    return file.getData().getExtentsList().stream()
+        .limit(1)
+        .allMatch(first -> has(first.getBlock(), first.getOffset()));
+  }
+
+  private boolean has(long block, long offset) {
+    int at = Collections.binarySearch(rangesByBlock.getOrDefault(block, List.of()), offset + 1);
     // Starts are at even places, so an odd number of bounds lies at or before a live offset.
     return (at < 0 ? -at - 1 : at) % 2 == 1;
   }

@@ -1,5 +1,6 @@
 package roost.shuffle.kept;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -64,7 +65,7 @@ public final class Mirrors {
   /** Offers every output to the first mate that has room, and sends those that it lacks. */
   void send(KeptShuffle shuffle) throws IOException {
     Map<Long, KeptOutput> own = new HashMap<>(shuffle.liveOutputs());
-    own.values().removeIf(KeptOutput::isMirror);
+    own.values().removeIf(output -> output.isMirror() || output.isUseless());
     for (Iterator<WorkerInfo> mates = (own.isEmpty() ? List.<WorkerInfo>of() : mates()).iterator();
         mates.hasNext(); ) {
       try {
@@ -130,15 +131,16 @@ public final class Mirrors {
       throw gone(id);
     }
     OutputEnd end = Objects.requireNonNull(output.end());
+    ByteString cells = described.encoded();
     Payloads.send(
         exchange,
         MirrorPart.newBuilder()
             .setOutput(id)
             .setEnd(end)
             .setLargestBatchBytes(output.largestBatchBytes())
-            .setBytes(described.encodedCells().size())
+            .setBytes(cells.size())
             .build(),
-        described.encodedCells().asReadOnlyByteBuffer());
+        cells.asReadOnlyByteBuffer());
     LogReader.Announcer announcer =
         slices -> {
           // After a purge, they may lack cells that the mate has been promised.

@@ -31,6 +31,7 @@ import roost.wire.proto.AskOutputs;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.KeptCells;
 import roost.wire.proto.LiveOutputs;
+import roost.wire.proto.MapInventory;
 import roost.wire.proto.Receipt;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerState;
@@ -177,6 +178,7 @@ public final class Sweeper implements AutoCloseable {
       LiveBytes live = new LiveBytes(meta);
       for (Map.Entry<Long, KeptOutput> entry : kept.entrySet()) {
         live.load(entry.getValue().bytesByGroup().keySet());
+        changed |= sweepInventory(shuffle, entry.getKey(), entry.getValue(), live);
         changed |= sweepOutput(shuffle, entry.getKey(), entry.getValue(), live);
       }
       changed |= cleanSegments(shuffle, mayWaitForJobs);
@@ -201,6 +203,17 @@ public final class Sweeper implements AutoCloseable {
     }
   }
 
+  private static boolean sweepInventory(
+      KeptShuffle shuffle, long id, KeptOutput described, LiveBytes live) throws IOException {
+    MapInventory before = described.inventory();
+    MapInventory after = before == null ? null : live.sift(before);
+    if (Objects.equals(before, after)) {
+      return false;
+    }
+    shuffle.kept.computeIfPresent(id, (_, now) -> now.inventory() == null ? now : now.with(after));
+    return true;
+  }
+
   private boolean sweepOutput(KeptShuffle shuffle, long id, KeptOutput described, LiveBytes live)
       throws IOException {
     Output output = outputs.get(id);
@@ -211,12 +224,14 @@ public final class Sweeper implements AutoCloseable {
         .forEach(cell -> dead.set(cell.getNumber()));
     boolean expired =
         shuffle.jobs.get() == 0
-            && shuffle.usedMillis - described.usedMillis().get() > KeptShuffles.LIFETIME.toMillis();
+            && (described.isUseless()
+                || shuffle.usedMillis - described.usedMillis().get()
+                    > KeptShuffles.LIFETIME.toMillis());
     if (output == null || (dead.isEmpty() && !expired)) {
       return false;
     }
     KeptCells left = described.cells(live::has);
-    if (expired || left.getCellsCount() == 0) {
+    if (expired || (left.getCellsCount() == 0 && described.inventory() == null)) {
       outputs.drop(output);
       return true;
     }
@@ -225,7 +240,10 @@ public final class Sweeper implements AutoCloseable {
           output,
           dead,
           KeptOutput.of(
-              left, described.isMirror(), described.madeMillis(), described.usedMillis().get()));
+              withInventory(left, described),
+              described.isMirror(),
+              described.madeMillis(),
+              described.usedMillis().get()));
     } catch (IOException e) {
       if (closed) {
         throw e;
@@ -236,6 +254,12 @@ public final class Sweeper implements AutoCloseable {
     return true;
   }
 
+  /** For the sake of its groups, by which maps find it. */
+  private static KeptCells withInventory(KeptCells cells, KeptOutput of) {
+    MapInventory inventory = of.inventory();
+    return inventory == null ? cells : cells.toBuilder().setInventory(inventory).build();
+  }
+
   /** Rewrites the segments with records that must go, and returns whether there were any. */
   private boolean cleanSegments(KeptShuffle shuffle, boolean mayWaitForJobs) {
     boolean any = false;
@@ -244,6 +268,8 @@ public final class Sweeper implements AutoCloseable {
         next = Rewrite.ofDirty(shuffle.shelf())) {
       try (Rewrite rewrite = next.get()) {
         run(rewrite, shuffle);
+        // The old file stays until the state names the new one.
+        shuffle.save();
       } catch (IOException e) {
         if (closed || (mayWaitForJobs && shuffle.jobs.get() > 0 && lacksSpace(e))) {
           awaitingRoom.add(shuffle);

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.Bytes;
@@ -122,7 +123,11 @@ public final class MapOutput implements AutoCloseable {
   public void finish(OutputEnd.Builder end, KeptCells cells) throws RoostException {
     flush();
     byte[] content =
-        cells.getSerializedSize() > MOST_CELLS_BYTES ? new byte[0] : cells.toByteArray();
+        Stream.of(cells, cells.toBuilder().clearInventory().build())
+            .filter(each -> each.getSerializedSize() <= MOST_CELLS_BYTES)
+            .findFirst()
+            .orElse(KeptCells.getDefaultInstance())
+            .toByteArray();
     put(
         PutPart.newBuilder().setEnd(end.setBatches(batches)).setBytes(content.length),
         List.of(ByteBuffer.wrap(content)));

@@ -21,7 +21,6 @@ import roost.shuffle.files.Disks;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.Origin;
 import roost.shuffle.records.Slice;
-import roost.testing.KnownBug;
 import roost.throttle.Throttle;
 import roost.wire.proto.BatchIndex;
 import roost.wire.proto.OutputEnd;
@@ -93,7 +92,6 @@ class LotTest {
   }
 
   @Test
-  @KnownBug("a purge deletes the old files before the state names the new ones")
   void aRestartBetweenAPurgeAndTheNextSaveKeepsTheLot() throws IOException {
     arrive(10);
     arrive(10);
@@ -103,6 +101,11 @@ class LotTest {
     disks.settle();
 
     assertThat(Lot.load(saved, lot.folder, memory)).isPresent();
+
+    lot.saved(lot.save());
+    disks.settle();
+
+    assertThat(Lot.load(saved, lot.folder, memory)).isEmpty();
   }
 
   @Test

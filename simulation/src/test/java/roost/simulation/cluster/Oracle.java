@@ -17,8 +17,10 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import roost.meta.jobs.JobRecords;
+import roost.meta.namespace.ChangeFeed;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Tree;
+import roost.meta.stored.Series;
 import roost.simulation.meta.MetaService;
 import roost.simulation.store.Frame;
 import roost.simulation.store.Place;
@@ -152,6 +154,8 @@ final class Oracle implements MetaService.Witness {
       running
           .get(reply.getJob().getId())
           .boundariesLogged(command.getSetBoundaries().getBoundaries());
+    } else if (command.getLogGeneration().getAbandonBase()) {
+      world.reach(RarePath.BASE_ABANDONED);
     } else if (command.hasRecordResults()) {
       RecordResults results = command.getRecordResults();
       results.getResultsList().forEach(running.get(results.getJob())::recorded);
@@ -198,6 +202,12 @@ final class Oracle implements MetaService.Witness {
   private Set<Place> neededPlaces() {
     List<TaskResult> results = new ArrayList<>();
     running.keySet().forEach(job -> new JobRecords(meta.view()).readResults(job, results::add));
+    for (Series series : ChangeFeed.index(meta.view()).getSeriesList()) {
+      series
+          .getMembersList()
+          .forEach(
+              member -> results.addAll(new JobRecords(meta.view()).gatheredOf(member.getId())));
+    }
     Stream<FileData> recorded =
         results.stream().flatMap(result -> result.getFilesList().stream()).map(NamedFile::getData);
     Set<Place> places = placesOf(Stream.concat(files.values().stream(), recorded));

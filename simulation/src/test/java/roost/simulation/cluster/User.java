@@ -39,6 +39,7 @@ final class User {
   private final World world;
   private final Oracle oracle;
   private final MetaCaller meta;
+  private JobSpec.Builder lastKept;
 
   User(Cluster cluster, Node node) {
     this.cluster = cluster;
@@ -64,7 +65,7 @@ final class User {
     } else if (choice < 32 && !oracle.files.isEmpty()) {
       read(world.pick(List.copyOf(oracle.files.keySet())));
     } else if (choice < 50 && oracle.running.size() < MOST_JOBS) {
-      send(Command.newBuilder().setSubmitJob(SubmitJob.newBuilder().setSpec(anyJob())));
+      send(Command.newBuilder().setSubmitJob(SubmitJob.newBuilder().setSpec(nextJob())));
     } else if (choice == 50 && !oracle.running.isEmpty()) {
       long job = world.pick(List.copyOf(oracle.running.keySet()));
       send(
@@ -121,6 +122,16 @@ final class User {
     oracle.intend(id, frames);
     NamedFile.Builder file = NamedFile.newBuilder().setPath(anyPath()).setData(data);
     return Command.newBuilder().setId(id).setCreateFiles(CreateFiles.newBuilder().addFiles(file));
+  }
+
+  /** Often a later night of the last kept one. */
+  private JobSpec.Builder nextJob() {
+    JobSpec.Builder job = anyJob();
+    if (lastKept != null && world.chance(0.4)) {
+      return lastKept.setOutput(job.getOutput());
+    }
+    lastKept = job.getKeptForm().isEmpty() || job.getReduces() == 0 ? lastKept : job;
+    return job;
   }
 
   private JobSpec.Builder anyJob() {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -32,6 +33,7 @@ final class Home {
   private final Map<Lot, PullPlan> plans = new LinkedHashMap<>();
   private final Set<Integer> partitions = new TreeSet<>();
   private MapOutputs named;
+  private Long toRecall;
   private PartitionsReady told;
 
   Home(Agent agent, HostedJob job) {
@@ -88,8 +90,13 @@ final class Home {
   }
 
   void name(MapOutputs outputs) {
+    if (named != null && named.getPlan() != outputs.getPlan()) {
+      reportAgain();
+    }
     named = outputs;
-    if (named != null) {
+    if (named != null && named.getRecalled()) {
+      toRecall = named.getDigest();
+    } else if (named != null) {
       plans.values().forEach(plan -> plan.name(named, now()));
     }
   }
@@ -124,6 +131,11 @@ final class Home {
       partitions.stream()
           .filter(partition -> read(partition, named.getDigest()) != null)
           .forEach(ready::addPartitions);
+      if (named.getRecalled()) {
+        ready.setForgotten(ready.getPartitionsCount() < partitions.size());
+        agent.node.world.reach(
+            ready.getForgotten() ? RarePath.RECORDS_FORGOTTEN : RarePath.RECORDS_RECALLED);
+      }
       if (!ready.build().equals(told)) {
         told = ready.build();
         agent.link.send(WorkerEvent.newBuilder().setReady(told));
@@ -156,6 +168,11 @@ final class Home {
   List<Output.Entry> read(int partition, long digest) {
     for (Map.Entry<Lot, PullPlan> each : plans.entrySet()) {
       Selection selection = each.getValue().selection(digest);
+      if (selection != null) {
+        each.getKey().remembered.put(digest, selection);
+      } else if (Objects.equals(toRecall, digest)) {
+        selection = each.getKey().remembered.get(digest);
+      }
       if (selection != null && each.getKey().partitions.contains(partition)) {
         return each.getKey().read(partition, selection);
       }

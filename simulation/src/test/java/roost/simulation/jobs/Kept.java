@@ -48,6 +48,12 @@ final class Kept {
                 holding.putInputBytesByGroup(
                     cell.group(),
                     holding.getInputBytesByGroupOrDefault(cell.group(), 0) + Frames.DATA_BYTES));
+    outputs.values().stream()
+        .flatMap(output -> Mapping.inputOf(output.inventory()).getGroupsList().stream())
+        .forEach(
+            group ->
+                holding.putInputBytesByGroup(
+                    group, holding.getInputBytesByGroupOrDefault(group, 0)));
     return holding.build();
   }
 

@@ -13,6 +13,10 @@ import roost.wire.proto.Receipt;
 /** Partitions that a home pulls together, and what has arrived for them. */
 final class Lot {
   final Set<Integer> partitions;
+
+  /** What jobs have read, by their digests. */
+  final Map<Long, Selection> remembered = new HashMap<>();
+
   private final Map<Long, Receipt> receipts = new HashMap<>();
   private final Map<Long, List<Output.Entry>> arrived = new LinkedHashMap<>();
 

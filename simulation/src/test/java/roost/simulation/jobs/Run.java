@@ -82,7 +82,13 @@ final class Run {
     switch (id.getPhase()) {
       case SAMPLE -> sample();
       case MAP -> {
-        Mapping mapping = new Mapping(agent, job, launch, input());
+        List<InputSplit> splits = Mapping.splitsOf(agent, job, launch);
+        if (splits == null) {
+          fail(Blame.INVENTORY, "No source gave an inventory");
+          return;
+        }
+        result.setInput(Mapping.inputOf(splits));
+        Mapping mapping = new Mapping(agent, job, launch, splits, input(splits));
         Reader.read(agent.machines, agent.meta, mapping.toRead(), read -> map(mapping, read));
       }
       case GATHER -> fetch(records -> write("gathered", records, 1));
@@ -115,9 +121,9 @@ final class Run {
   }
 
   /** The frames that start in a split. */
-  private List<Place> input() {
+  private static List<Place> input(List<InputSplit> splits) {
     List<Place> places = new ArrayList<>();
-    for (InputSplit split : launch.getSplitsList()) {
+    for (InputSplit split : splits) {
       long position = 0;
       for (Extent extent : split.getFile().getData().getExtentsList()) {
         long end = position + extent.getLength();
@@ -162,7 +168,10 @@ final class Run {
 
   private void shuffle(Output output) {
     MapOutputs named = job.home.named();
-    if (named != null && named.getMapDigests(id.getTask()) != output.end().getDigest()) {
+    if (named != null
+        && named.getPlan() == id.getPlan()
+        && !named.getRecalled()
+        && named.getMapDigests(id.getTask()) != output.end().getDigest()) {
       world.reach(RarePath.MAP_RERUN_GAVE_OTHER_BYTES);
     }
     if (over) {

@@ -12,8 +12,10 @@ import roost.meta.blocks.Blocks;
 import roost.meta.blocks.Catalog;
 import roost.meta.leader.Controller;
 import roost.meta.liveness.LogFacts;
+import roost.meta.namespace.FolderTotals;
 import roost.simulation.world.Node;
 import roost.wire.RoostException;
+import roost.wire.Versions;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
 import roost.wire.proto.GroupLocation;
@@ -88,7 +90,7 @@ public final class Leader {
       after(0, () -> done.accept(MetaService.unknownOutcome()));
       return;
     }
-    command.addAllUnsafeBlocks(unsafe.get());
+    command.addAllUnsafeBlocks(unsafe.get()).setFormat(Versions.format());
     service.propose(this, command, reply -> after(0, () -> done.accept(reply)));
   }
 
@@ -105,11 +107,12 @@ public final class Leader {
 
   /** Small budgets stop the reaper in the middle of its work. */
   private Optional<Upkeep> reaping() {
-    return MetaState.hasGarbage(replica.view())
+    return MetaState.hasGarbage(replica.view()) || !FolderTotals.areComplete(replica.view())
         ? Optional.of(
             Upkeep.newBuilder()
                 .setReap((int) node.world.between(1, 2000))
                 .setRecordFreed(true)
+                .setCount(2000)
                 .build())
         : Optional.empty();
   }

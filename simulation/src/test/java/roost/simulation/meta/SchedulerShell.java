@@ -7,15 +7,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import roost.meta.jobs.JobRecords;
-import roost.meta.namespace.WalkMemory;
 import roost.scheduler.core.Action;
 import roost.scheduler.core.Condensed;
 import roost.scheduler.core.Event;
 import roost.scheduler.core.SchedulerCore;
+import roost.scheduler.plan.Base;
+import roost.scheduler.plan.ChangePlanner;
 import roost.scheduler.plan.Planner;
 import roost.simulation.world.World;
 import roost.wire.FileRuns;
@@ -34,7 +36,7 @@ final class SchedulerShell {
   private final Leader leader;
   private final World world;
   private final MetaService.Parts parts;
-  private final WalkMemory walks = new WalkMemory(1 << 20);
+
   private final SchedulerCore core;
   private final Map<Long, SchedulerLink.Session> sessions = new TreeMap<>();
   private Set<String> draining = Set.of();
@@ -140,9 +142,22 @@ final class SchedulerShell {
   }
 
   private void plan(JobRecord job) {
-    Planner.Input input = files -> records().walkInput(job, parts.readers(), walks, files);
+    Planner.Input input = files -> records().walkInput(job, parts.readers(), files);
     try {
-      var plan = parts.meter().time(Meter.Work.PLANNING, () -> parts.planner().plan(job, input));
+      Optional<Base> base =
+          records()
+              .baseOf(
+                  job,
+                  came -> files -> records().walkNew(job.getId(), came, parts.readers(), files));
+      var plan =
+          parts
+              .meter()
+              .time(
+                  Meter.Work.PLANNING,
+                  () ->
+                      base.isEmpty()
+                          ? parts.planner().plan(job, input)
+                          : ChangePlanner.plan(parts.planner(), job, base.get(), input));
       Condensed recorded = new Condensed();
       records().readResults(job.getId(), recorded);
       post(new Event.Planned(job.getId(), plan, recorded.toList()));

@@ -19,6 +19,7 @@ public final class CommandRoles {
           REGISTER_WORKER,
           RECORD_AUDIT,
           SET_BOUNDARIES,
+          LOG_GENERATION,
           RECORD_RESULTS,
           UPKEEP,
           REDO_OPEN_WORK,

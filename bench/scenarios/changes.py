@@ -1,0 +1,119 @@
+"""What a scan's planning and maps cost as the files grow many, by what has changed since the last one."""
+
+import json
+import os
+import time
+import urllib.request
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from harness.cluster import Cluster, Result
+from harness.local import Local
+from harness.shell import wait_until
+from scenarios.overhead import fresh
+
+PAGE_PORT_OFFSET = 10_000
+
+
+def changes(cluster: Cluster) -> list[Result]:
+    """erase the local cluster, and time nights of the `full` shape with nothing, little and 3% changed, a follow-up and a new leader"""
+    if not isinstance(cluster, Local):
+        raise SystemExit("changes runs on one machine")
+    scratch = fresh(cluster)
+    generate = "--shape=full", "--seed", cluster.options.seed, *cluster.options.cohort_flags
+    cluster.roost("generate", scratch / "1", *generate, "--put=/g")
+    cluster.roost("generate", scratch / "2", *generate, "--night=2", "--put=/arrivals")
+    nights = Nights(cluster)
+    results = [nights.step("first night", "first")]
+    results += [nights.step("nothing new", f"same{run}", like="first") for run in range(3)]
+    chromosome, position = cluster.roost("cat", "/out/first").splitlines()[100].split("\t")[:2]
+    region = f"--region={chromosome}:{position}-{int(position) + 30_000}"
+    results += [nights.step("follow-up", f"region{run}", region) for run in range(3)]
+    folder = json.loads(cluster.roost("ls", "/g/vcf", "--json").splitlines()[-1])["path"]
+    cluster.roost("mv", folder, folder + "x")
+    results.append(nights.step("one folder renamed", "renamed"))
+    cluster.roost("mv", folder + "x", folder)
+    cluster.roost("mv", "/arrivals/vcf", "/g/vcf/night2")
+    for withdrawn in (scratch / "2/withdrawn.txt").read_text().split():
+        cluster.roost(*cluster.purge, f"/g/vcf/{Path(withdrawn).name}")
+    results.append(nights.step("2% new and 1% withdrawn", "later"))
+    return [*results, nights.step("no reuse, and a new leader", "fresh", "--no-reuse", like="later", meanwhile=nights.lose_leader)]
+
+
+class Nights:
+    def __init__(self, cluster: Local):
+        self.cluster = cluster
+        self.lost_at = 0.0
+        self.token = cluster.roost("token").strip()
+
+    def step(self, name: str, output: str, *flags: str, like: str | None = None, meanwhile: Callable[[str], None] | None = None) -> Result:
+        self.await_quiet()
+        before = self.cpu_seconds()
+        job = json.loads(self.cluster.roost("scan", "--input=/g/vcf", "--pheno=/arrivals/pheno2.tsv", "--pheno-name=PHENO1", "--covar-name=COV1,COV2",
+                                            f"--output=/out/{output}", "--detach", "--json", *flags))["id"]
+        if meanwhile:
+            meanwhile(job)
+        report = json.loads(self.cluster.roost("job", "wait", job, "--json"))
+        after = self.cpu_seconds()
+        starts = [mark for mark in self.marks(job) if mark.get("kind", "STARTED") == "STARTED"]
+        result: Result = {"run": name} | {key: report[key] for key in ("seconds", "plan_seconds", "maps", "reused_input_bytes")}
+        result["first_reduce_seconds"] = min(int(mark.get("millis", 0)) for mark in starts if mark.get("phase") == "REDUCE") / 1000
+        result["cpu_seconds"] = {role: round(sum(used - before.get(key, 0) for key, used in after.items() if key[0] == role), 1)
+                                 for role in ("leader", "meta", "worker", "runner")}
+        if meanwhile:
+            first = starts[0]["scheduler"]
+            result["new_leader_goes_on_seconds"] = min(int(mark["millis"]) for mark in starts if mark["scheduler"] != first) / 1000 - self.lost_at
+        if like:
+            result["right"] = self.cluster.roost("cat", f"/out/{output}") == self.cluster.roost("cat", f"/out/{like}")
+        return result
+
+    def lose_leader(self, job: str) -> None:
+        """When half of the maps are done."""
+        def status() -> Result:
+            return json.loads(self.cluster.roost("job", "status", job, "--json"))
+
+        leader = self.leader()
+        wait_until(lambda: status()["map_share"] >= 0.5, "half of the maps")
+        self.lost_at = status()["seconds"]
+        self.cluster.freeze([leader])
+        self.cluster.kill_silent()
+
+    def leader(self) -> Result:
+        return next(node for node in self.cluster.nodes("meta") if node["leader"])
+
+    def marks(self, job: str) -> list[Result]:
+        """The last ones are logged after the job's end."""
+        self.await_quiet()
+        host, port = self.leader()["address"].split(":")
+        marks: list[Result] = []
+        page = {"more": True, "next": 0}
+        while page.get("more"):
+            request = urllib.request.Request(f"http://{host}:{int(port) + PAGE_PORT_OFFSET}/api/timeline?id={job}&from={page['next']}",
+                                             headers={"Authorization": f"Bearer {self.token}"})
+            page = json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request))
+            marks += page["marks"]
+        return marks
+
+    def cpu_seconds(self) -> dict[tuple[str, int], float]:
+        """By role and process. The leader counts among the metadata nodes too."""
+        nodes = [node for role in ("meta", "worker") for node in self.cluster.nodes(role) if node["state"] == "up"]
+        roles = {node["pid"]: node["role"] for node in nodes}
+        seconds = {}
+        for stat in Path("/proc").glob("[0-9]*/stat"):
+            with suppress(OSError):
+                pid, fields = int(stat.parent.name), stat.read_text().rsplit(")", 1)[1].split()
+                if pid in roles or int(fields[1]) in roles:
+                    seconds[roles.get(pid, "runner"), pid] = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return seconds | {("leader", node["pid"]): seconds["meta", node["pid"]] for node in nodes if node["leader"]}
+
+    def await_quiet(self) -> None:
+        """Until the cluster uses under a core, or for a minute."""
+        for _ in range(60):
+            before = sum(self.cpu_seconds().values())
+            time.sleep(1)
+            if sum(self.cpu_seconds().values()) - before < 1:
+                return
+
+
+SCENARIOS = [changes]

@@ -1,0 +1,36 @@
+package roost.meta.jobs;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import roost.wire.JobTrust;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+
+/**
+ * Names the series of a job: all that decides what its maps and its gatherer give, but the files.
+ */
+final class SeriesKey {
+  private SeriesKey() {}
+
+  static long of(JobRecord run, List<String> inputs) {
+    JobSpec spec = run.getSpec();
+    JobSpec.Builder deciding =
+        JobSpec.newBuilder()
+            .setKeptForm(JobTrust.keptForm(run))
+            .setJobCode(spec.getJobCode())
+            .setKeptSelection(spec.getKeptSelection())
+            .addAllMoreInputs(inputs);
+    if (spec.getKeptSelection().isEmpty()) {
+      deciding.setJobClass(spec.getJobClass()).addAllArgs(spec.getArgsList());
+    }
+    try {
+      return ByteBuffer.wrap(
+              MessageDigest.getInstance("SHA-256").digest(deciding.build().toByteArray()))
+          .getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every JDK has SHA-256", e);
+    }
+  }
+}
