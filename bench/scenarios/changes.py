@@ -45,10 +45,10 @@ class Nights:
     def __init__(self, cluster: Local):
         self.cluster = cluster
         self.lost_at = 0.0
+        self.nodes = cluster.nodes("meta") + cluster.nodes("worker")
         self.token = cluster.roost("token").strip()
 
     def step(self, name: str, output: str, *flags: str, like: str | None = None, meanwhile: Callable[[str], None] | None = None) -> Result:
-        self.await_quiet()
         before = self.cpu_seconds()
         job = json.loads(self.cluster.roost("scan", "--input=/g/vcf", "--pheno=/arrivals/pheno2.tsv", "--pheno-name=PHENO1", "--covar-name=COV1,COV2",
                                             f"--output=/out/{output}", "--detach", "--json", *flags))["id"]
@@ -96,23 +96,22 @@ class Nights:
         return marks
 
     def cpu_seconds(self) -> dict[tuple[str, int], float]:
-        """By role and process. The leader counts among the metadata nodes too."""
-        nodes = [node for role in ("meta", "worker") for node in self.cluster.nodes(role) if node["state"] == "up"]
-        roles = {node["pid"]: node["role"] for node in nodes}
+        """By role and process. The first leader counts among the metadata nodes too."""
+        roles = {node["pid"]: node["role"] for node in self.nodes}
         seconds = {}
         for stat in Path("/proc").glob("[0-9]*/stat"):
             with suppress(OSError):
                 pid, fields = int(stat.parent.name), stat.read_text().rsplit(")", 1)[1].split()
                 if pid in roles or int(fields[1]) in roles:
                     seconds[roles.get(pid, "runner"), pid] = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-        return seconds | {("leader", node["pid"]): seconds["meta", node["pid"]] for node in nodes if node["leader"]}
+        return seconds | {("leader", node["pid"]): seconds["meta", node["pid"]] for node in self.nodes if node["leader"] and ("meta", node["pid"]) in seconds}
 
     def await_quiet(self) -> None:
-        """Until the cluster uses under a core, or for a minute."""
-        for _ in range(60):
+        """Until the cluster is nearly idle, or for 20 s."""
+        for _ in range(20):
             before = sum(self.cpu_seconds().values())
             time.sleep(1)
-            if sum(self.cpu_seconds().values()) - before < 1:
+            if sum(self.cpu_seconds().values()) - before < 1.5:
                 return
 
 
