@@ -2,9 +2,10 @@
 
 import json
 import os
+import signal
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,7 +17,7 @@ from scenarios.overhead import fresh
 PAGE_PORT_OFFSET = 10_000
 
 
-def changes(cluster: Cluster) -> list[Result]:
+def changes(cluster: Cluster) -> Iterator[Result]:
     """erase the local cluster, and time nights of the `full` shape with nothing, little and 3% changed, a follow-up and a new leader"""
     if not isinstance(cluster, Local):
         raise SystemExit("changes runs on one machine")
@@ -25,59 +26,58 @@ def changes(cluster: Cluster) -> list[Result]:
     cluster.roost("generate", scratch / "1", *generate, "--put=/g")
     cluster.roost("generate", scratch / "2", *generate, "--night=2", "--put=/arrivals")
     nights = Nights(cluster)
-    results = [nights.step("first night", "first")]
-    results += [nights.step("nothing new", f"same{run}", like="first") for run in range(3)]
+    yield nights.step("first night", "first")
+    yield from (nights.step("nothing new", f"same{run}", like="first") for run in range(3))
     chromosome, position = cluster.roost("cat", "/out/first").splitlines()[100].split("\t")[:2]
     region = f"--region={chromosome}:{position}-{int(position) + 30_000}"
-    results += [nights.step("follow-up", f"region{run}", region) for run in range(3)]
+    yield from (nights.step("follow-up", f"region{run}", region) for run in range(3))
     folder = json.loads(cluster.roost("ls", "/g/vcf", "--json").splitlines()[-1])["path"]
     cluster.roost("mv", folder, folder + "x")
-    results.append(nights.step("one folder renamed", "renamed"))
+    yield nights.step("one folder renamed", "renamed")
     cluster.roost("mv", folder + "x", folder)
     cluster.roost("mv", "/arrivals/vcf", "/g/vcf/night2")
     for withdrawn in (scratch / "2/withdrawn.txt").read_text().split():
         cluster.roost(*cluster.purge, f"/g/vcf/{Path(withdrawn).name}")
-    results.append(nights.step("2% new and 1% withdrawn", "later"))
-    return [*results, nights.step("no reuse, and a new leader", "fresh", "--no-reuse", like="later", meanwhile=nights.lose_leader)]
+    yield nights.step("2% new and 1% withdrawn", "later")
+    yield nights.step("no reuse, and a new leader", "fresh", "--no-reuse", like="later", meanwhile=nights.lose_leader)
 
 
 class Nights:
     def __init__(self, cluster: Local):
         self.cluster = cluster
-        self.lost_at = 0.0
+        self.submitted = self.lost_at = 0.0
         self.nodes = cluster.nodes("meta") + cluster.nodes("worker")
         self.token = cluster.roost("token").strip()
 
     def step(self, name: str, output: str, *flags: str, like: str | None = None, meanwhile: Callable[[str], None] | None = None) -> Result:
-        before = self.cpu_seconds()
+        before, read = self.cpu_seconds(), self.read_bytes()
         job = json.loads(self.cluster.roost("scan", "--input=/g/vcf", "--pheno=/arrivals/pheno2.tsv", "--pheno-name=PHENO1", "--covar-name=COV1,COV2",
                                             f"--output=/out/{output}", "--detach", "--json", *flags))["id"]
+        self.submitted = time.monotonic()
         if meanwhile:
             meanwhile(job)
         report = json.loads(self.cluster.roost("job", "wait", job, "--json"))
-        after = self.cpu_seconds()
+        after, read = self.cpu_seconds(), self.read_bytes() - read
         starts = [mark for mark in self.marks(job) if mark.get("kind", "STARTED") == "STARTED"]
         result: Result = {"run": name} | {key: report[key] for key in ("seconds", "plan_seconds", "maps", "reused_input_bytes")}
         result["first_reduce_seconds"] = min(int(mark.get("millis", 0)) for mark in starts if mark.get("phase") == "REDUCE") / 1000
+        result["workers_read_bytes"] = read
         result["cpu_seconds"] = {role: round(sum(used - before.get(key, 0) for key, used in after.items() if key[0] == role), 1)
                                  for role in ("leader", "meta", "worker", "runner")}
         if meanwhile:
             first = starts[0]["scheduler"]
-            result["new_leader_goes_on_seconds"] = min(int(mark["millis"]) for mark in starts if mark["scheduler"] != first) / 1000 - self.lost_at
+            later = [int(mark["millis"]) / 1000 for mark in starts if mark["scheduler"] != first]
+            result["new_leader_goes_on_seconds"] = round(min(later) - self.lost_at, 2) if later else None
         if like:
             result["right"] = self.cluster.roost("cat", f"/out/{output}") == self.cluster.roost("cat", f"/out/{like}")
         return result
 
     def lose_leader(self, job: str) -> None:
         """When half of the maps are done."""
-        def status() -> Result:
-            return json.loads(self.cluster.roost("job", "status", job, "--json"))
-
-        leader = self.leader()
-        wait_until(lambda: status()["map_share"] >= 0.5, "half of the maps")
-        self.lost_at = status()["seconds"]
-        self.cluster.freeze([leader])
-        self.cluster.kill_silent()
+        leader = next(node for node in self.nodes if node["leader"])
+        wait_until(lambda: json.loads(self.cluster.roost("job", "status", job, "--json"))["map_share"] >= 0.5, "half of the maps")
+        os.kill(leader["pid"], signal.SIGKILL)
+        self.lost_at = time.monotonic() - self.submitted
 
     def leader(self) -> Result:
         return next(node for node in self.cluster.nodes("meta") if node["leader"])
@@ -105,6 +105,11 @@ class Nights:
                 if pid in roles or int(fields[1]) in roles:
                     seconds[roles.get(pid, "runner"), pid] = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
         return seconds | {("leader", node["pid"]): seconds["meta", node["pid"]] for node in self.nodes if node["leader"] and ("meta", node["pid"]) in seconds}
+
+    def read_bytes(self) -> int:
+        """From the disks, as the kernel counts it."""
+        workers = [Path(f"/proc/{node['pid']}/io").read_text() for node in self.nodes if node["role"] == "worker"]
+        return sum(int(counts.split("read_bytes:")[1].split()[0]) for counts in workers)
 
     def await_quiet(self) -> None:
         """Until the cluster is nearly idle, or for 20 s."""

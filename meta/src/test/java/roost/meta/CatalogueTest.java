@@ -207,6 +207,6 @@ class CatalogueTest {
   }
 
   private static JobSpec.Builder spec() {
-    return JobSpec.newBuilder().setInput("/in").setKeptForm("form");
+    return JobSpec.newBuilder().setInput("/in").setKeptForm("form").setRangePartitioned(true);
   }
 }

@@ -63,6 +63,7 @@ public final class JobShuffle implements AutoCloseable {
   private volatile JobSetup setup = JobSetup.getDefaultInstance();
   private volatile @Nullable Parts parts;
   private @Nullable MapOutputs named;
+  private boolean hadMappers;
 
   JobShuffle(
       long id,
@@ -89,6 +90,7 @@ public final class JobShuffle implements AutoCloseable {
     Parts known = parts != null ? parts : open(job, layout);
     parts = known;
     this.setup = setup;
+    hadMappers |= setup.getMappersCount() > 0;
     Set<Integer> own = new HashSet<>();
     Set<Integer> elsewhere = new HashSet<>();
     for (PartitionHome home : setup.getHomesList()) {
@@ -335,8 +337,10 @@ public final class JobShuffle implements AutoCloseable {
     known.home.close();
     known.source.close();
     known.scratchLots.forEach(Lots::discardAll);
-    if (known.kept != null) {
+    if (known.kept != null && hadMappers) {
       services.kept().release(known.kept);
+    } else if (known.kept != null) {
+      services.kept().releaseUnchanged(known.kept);
     }
     PlatformThreads.start(
         () -> {

@@ -26,6 +26,7 @@ import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.KeptInput;
 import roost.wire.proto.LogGeneration;
+import roost.wire.proto.Priority;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.Totals;
 
@@ -70,6 +71,8 @@ final class Catalogue {
     JobSpec spec = run.getSpec();
     if (actor.format() < 5
         || spec.getKeptForm().isEmpty()
+        || !spec.getRangePartitioned()
+        || (spec.hasReduces() && spec.getReduces() == 0)
         || spec.getNoReuse()
         || spec.getInput().isEmpty()
         || String.join("", JobInputs.of(spec)).length() > MOST_CHARS_OF_INPUTS
@@ -111,11 +114,17 @@ final class Catalogue {
     SeriesMember.Builder member = series.addMembersBuilder().setId(index).setRunning(true);
     series.getMembersList().forEach(each -> kept.addNeeded(each.getId()));
     chooseBase(series, member, kept.setSeries(key));
-    if (!member.getRecalls()) {
+    if (!member.getRecalls() && mapping != 0 && !isLessUrgent(records.get(mapping), run)) {
       member.setAwaits(mapping);
       kept.setAwaits(mapping);
     }
     save(all);
+  }
+
+  private static boolean isLessUrgent(JobRecord job, JobRecord other) {
+    List<Priority> rising = List.of(Priority.LOW, Priority.NORMAL, Priority.HIGH);
+    return rising.indexOf(job.getSpec().getPriority())
+        < rising.indexOf(other.getSpec().getPriority());
   }
 
   private void chooseBase(

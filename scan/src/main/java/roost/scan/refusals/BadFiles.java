@@ -1,5 +1,6 @@
 package roost.scan.refusals;
 
+import roost.scan.sums.Uncalled;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

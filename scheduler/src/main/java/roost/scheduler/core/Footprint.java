@@ -2,6 +2,7 @@ package roost.scheduler.core;
 
 import java.util.stream.Stream;
 import roost.scheduler.plan.Plan;
+import roost.wire.proto.GenerationSummary;
 
 /** About what jobs take of the leader's heap, and how much of it they may have together. */
 final class Footprint {
@@ -12,6 +13,7 @@ final class Footprint {
   static final long MOST_FOR_RESULTS = 256L << 20;
 
   private static final long BYTES_FOR_A_TASK = 500;
+  private static final long BYTES_FOR_A_KEY = 80;
 
   /** A name is in its stage's totals, and in the last report and the next. */
   private static final long COPIES_OF_A_COUNTER = 8;
@@ -19,7 +21,10 @@ final class Footprint {
   private Footprint() {}
 
   static long ofTasks(Plan plan) {
+    long recalledKeys =
+        plan.start().map(Plan.Start::summary).map(GenerationSummary::getSampledKeysCount).orElse(0);
     return plan.reduces() * BYTES_FOR_A_TASK
+        + recalledKeys * BYTES_FOR_A_KEY
         + Stream.concat(plan.maps().stream(), plan.sample().tasks().stream())
             .mapToLong(task -> BYTES_FOR_A_TASK + task.heldBytes())
             .sum();

@@ -11,7 +11,6 @@ import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.scheduler.plan.Sample;
 import roost.scheduler.plan.WeightedKeys;
-import roost.wire.KeyRanges;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.JobRecord;
@@ -61,7 +60,9 @@ final class Ranges {
         return () -> parts(job, recalled);
       }
       List<TaskResult> maps = tasks.maps.complete() ? tasks.maps.results() : null;
-      return maps == null ? null : () -> parts(job, WeightedKeys.ofMaps(maps).build());
+      return maps == null
+          ? null
+          : () -> parts(job, WeightedKeys.within(job.getSpec(), WeightedKeys.ofMaps(maps).build()));
     }
     if (!Planner.needsBoundaries(job, plan.reduces()) || !kept.settled()) {
       return null;
@@ -127,7 +128,7 @@ final class Ranges {
   }
 
   private Boundaries parts(JobRecord job, GenerationSummary maps) {
-    return PartCutter.cut(job, plan.shape(), WeightedKeys.of(maps, new KeyRanges(job.getSpec())));
+    return PartCutter.cut(job, plan.shape(), WeightedKeys.of(maps));
   }
 
   private int partitions() {

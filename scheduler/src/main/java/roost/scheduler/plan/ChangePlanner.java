@@ -1,5 +1,7 @@
 package roost.scheduler.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -93,8 +95,12 @@ public final class ChangePlanner {
         .filter(group -> group != PlannedTask.NO_GROUP)
         .forEach(groups::add);
     ReduceShape shape = ReduceShape.of(spec, groups.size(), input.getBytes());
-    List<List<KeptMap>> carried =
-        merged(cost / (spec.hasMaps() ? spec.getMaps() : Planner.defaultMaps(groups.size(), cost)));
+    // Carried maps have little to do, and every home hears of each, so one for a group is enough.
+    int wanted =
+        spec.hasMaps()
+            ? spec.getMaps()
+            : Planner.defaultMaps(groups.size() / Planner.MAPS_PER_GROUP, cost);
+    List<List<KeptMap>> carried = merged(cost / wanted);
     if (2 * added.maps().stream().mapToLong(PlannedTask::cost).sum() > cost
         || 2 * cost < costOf(before)
         || shape.parts() == 0
@@ -118,7 +124,7 @@ public final class ChangePlanner {
             generation.getLayout(),
             generation.getPartitionsWanted(),
             before,
-            recalls ? summary : null);
+            recalls ? WeightedKeys.within(spec, requireNonNull(summary)) : null);
     Sample check =
         Planner.needsBoundaries(job, shape.parts()) ? Sample.of(job, List.of()) : Sample.NONE;
     return new Plan(maps, shape, check, keyShare, start, added, whole);

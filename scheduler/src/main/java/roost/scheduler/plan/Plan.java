@@ -22,7 +22,7 @@ public final class Plan implements AutoCloseable {
    * What a plan of changes takes from its base.
    *
    * @param input what the base's maps covered
-   * @param summary null unless it may stand for this plan's maps
+   * @param summary null unless it may stand for this plan's maps. It has only the job's keys
    */
   public record Start(
       KeptLayout layout,

@@ -25,7 +25,7 @@ import roost.wire.proto.StageInput;
  */
 public final class Planner {
   private static final int MOST_MAPS = 1_000_000;
-  private static final int MAPS_PER_GROUP = 3;
+  static final int MAPS_PER_GROUP = 3;
   private static final long SMALLEST_MAP = 4 << 20;
 
   // A large input in a few groups still needs enough tasks to keep its holders' slots busy.

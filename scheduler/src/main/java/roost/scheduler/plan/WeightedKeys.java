@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import roost.wire.KeyRanges;
 import roost.wire.proto.GenerationSummary;
+import roost.wire.proto.JobSpec;
 import roost.wire.proto.TaskResult;
 
 /** Keys that each stand for some of a job's map output, and the way from them to even ranges. */
@@ -46,15 +47,24 @@ public final class WeightedKeys {
     return Math.scalb(1.0, Math.getExponent(share * Math.sqrt(2)));
   }
 
-  /** Those of the keys that a kept pipeline's maps gave which its reducers get. */
-  public static WeightedKeys of(GenerationSummary maps, KeyRanges wanted) {
+  public static WeightedKeys of(GenerationSummary maps) {
     WeightedKeys keys = new WeightedKeys();
     for (int i = 0; i < maps.getKeyWeightsCount(); i++) {
-      if (wanted.contain(maps.getSampledKeys(i))) {
-        keys.add(maps.getSampledKeys(i), (double) maps.getKeyWeights(i));
-      }
+      keys.add(maps.getSampledKeys(i), (double) maps.getKeyWeights(i));
     }
     return keys;
+  }
+
+  /** Without the keys that the job's reducers don't get. */
+  public static GenerationSummary within(JobSpec job, GenerationSummary all) {
+    KeyRanges wanted = new KeyRanges(job);
+    GenerationSummary.Builder some = all.toBuilder().clearSampledKeys().clearKeyWeights();
+    for (int i = 0; i < all.getKeyWeightsCount(); i++) {
+      if (wanted.contain(all.getSampledKeys(i))) {
+        some.addSampledKeys(all.getSampledKeys(i)).addKeyWeights(all.getKeyWeights(i));
+      }
+    }
+    return some.build();
   }
 
   /** The keys of a kept pipeline's maps. */

@@ -64,6 +64,7 @@ public final class KeptShuffle {
   final AtomicBoolean mirrorDue = new AtomicBoolean(true);
 
   volatile long usedMillis = System.currentTimeMillis();
+  volatile long savedUseMillis = usedMillis;
   private volatile boolean deleted;
 
   /** As last weighed, and what has been kept since. */
@@ -106,6 +107,7 @@ public final class KeptShuffle {
     KeptShuffle shuffle =
         new KeptShuffle(saved.getForm(), saved.getLayout(), folder, outputs, memory, mostHeapBytes);
     shuffle.usedMillis = saved.getUsedMillis();
+    shuffle.savedUseMillis = saved.getUsedMillis();
     Set<Long> files = new HashSet<>();
     saved.getSegmentsList().forEach(segment -> files.add(segment.getFile()));
     Set<Long> loaded = outputs.load(saved, shuffle.shelf);

@@ -43,6 +43,7 @@ public final class KeptShuffles {
   /** A shuffle or an output that no job has used for this long goes. */
   static final Duration LIFETIME = Duration.ofDays(14);
 
+  private static final Duration LONGEST_UNSAVED_USE = Duration.ofHours(6);
   private static final int MOST_SHUFFLES = 64;
   private static final Duration PATIENCE_WITH_SAVING = Duration.ofSeconds(30);
 
@@ -129,12 +130,18 @@ public final class KeptShuffles {
 
   /** Saves it in the background. The next job needn't wait for that. */
   public synchronized void release(KeptShuffle shuffle) {
-    shuffle.jobs.decrementAndGet();
-    shuffle.usedMillis = System.currentTimeMillis();
+    releaseUnchanged(shuffle);
     saveSoon(shuffle);
   }
 
+  /** For a job that only read it. The time of that is saved only now and then. */
+  public synchronized void releaseUnchanged(KeptShuffle shuffle) {
+    shuffle.jobs.decrementAndGet();
+    shuffle.usedMillis = System.currentTimeMillis();
+  }
+
   synchronized void saveSoon(KeptShuffle shuffle) {
+    shuffle.savedUseMillis = shuffle.usedMillis;
     if (!saver.isShutdown()) {
       saver.execute(() -> save(shuffle));
     }
@@ -200,6 +207,10 @@ public final class KeptShuffles {
 
   /** Removes those that are empty, too old or too many, or whose memory or disk space is needed. */
   void trim() {
+    unused()
+        .filter(
+            shuffle -> shuffle.usedMillis - shuffle.savedUseMillis > LONGEST_UNSAVED_USE.toMillis())
+        .forEach(this::saveSoon);
     long oldest = System.currentTimeMillis() - LIFETIME.toMillis();
     unused()
         .filter(shuffle -> shuffle.usedMillis < oldest || shuffle.isEmpty())
