@@ -1,6 +1,5 @@
 package roost.scan.refusals;
 
-import roost.scan.sums.Uncalled;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
