@@ -22,6 +22,18 @@ public record Block(List<Listed> missing, List<Carriers> carriers) {
               .toArray(CarrierBits[]::new);
     }
 
+    private Common(int[] numbers, CarrierBits[] bits) {
+      this.numbers = numbers;
+      this.bits = bits;
+    }
+
+    /** The same variants without carriers, and with room for so many slots. */
+    Common blank(int slots) {
+      CarrierBits[] room = new CarrierBits[bits.length];
+      Arrays.setAll(room, _ -> new CarrierBits(new long[2 * (slots / Long.SIZE + 2)]));
+      return new Common(numbers, room);
+    }
+
     int size() {
       return numbers.length;
     }

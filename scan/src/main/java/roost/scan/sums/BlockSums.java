@@ -39,7 +39,7 @@ public final class BlockSums {
     moments = new FloatMoments(layout);
     common = new CommonSums(design);
     carriers = new CarrierSums(design);
-    minority = new MinoritySums(design, rows);
+    minority = new MinoritySums(design, rows, common);
     lone = new LoneResiduals(layout);
     wide = new WideResiduals(layout);
   }
@@ -55,6 +55,7 @@ public final class BlockSums {
   public void take(Block block) {
     this.block = block;
     uncalled.take(block.missing());
+    minority.take(block);
     hasShared = false;
     sortedBySlot = false;
   }
@@ -122,7 +123,7 @@ public final class BlockSums {
       uncalled.sortBySlot();
       sortedBySlot = true;
     }
-    minority.sum(fewer, uncalled, block.carriers());
+    minority.sum(fewer, uncalled);
   }
 
   /** Sets that phenotype's sums over a variant's carriers. */

@@ -55,6 +55,9 @@ final class CommonSums {
 
   private int variants;
 
+  /** The slot of each bit, unless they are the same. */
+  private int @Nullable [] chosen;
+
   CommonSums(Design design) {
     this.design = design;
     columns = design.layout().columns();
@@ -62,20 +65,38 @@ final class CommonSums {
 
   /** Adds the carriers to the variants' sets. */
   void add(Block.Common common, double @Nullable [] residuals, CarrierSums into) {
+    chosen = null;
+    for (int from = 0, to; common.size() > 0 && from < design.slots(); from = to) {
+      to = design.endOfLevel(from);
+      add(common, from, to, residuals, into);
+    }
+  }
+
+  /** The same where the bits stand for the first listed slots alone, which have one level. */
+  void addAmong(int[] slots, int count, Block.Common common, CarrierSums into) {
+    chosen = slots;
+    if (common.size() > 0) {
+      add(common, 0, count, null, into);
+    }
+  }
+
+  private void add(
+      Block.Common common, int from, int to, double @Nullable [] residuals, CarrierSums into) {
     variants = common.size();
     if (words.length < 2 * SPAN * variants) {
       words = new long[2 * SPAN * variants];
     }
-    for (int from = 0, to; variants > 0 && from < design.slots(); from = to) {
-      to = design.endOfLevel(from);
-      sums = Layout.cleared(sums, Products.roundUp(columns + 1, COLUMNS) * variants);
-      for (int start = from, end; start < to; start = end) {
-        end = Math.min(to, ((start >>> 6) + SPAN) << 6);
-        gather(common, start, end, into);
-        addSpan(start, end, residuals);
-      }
-      moveSums(common, design.level(from), into);
+    sums = Layout.cleared(sums, Products.roundUp(columns + 1, COLUMNS) * variants);
+    for (int start = from, end; start < to; start = end) {
+      end = Math.min(to, ((start >>> 6) + SPAN) << 6);
+      gather(common, start, end, into);
+      addSpan(start, end, residuals);
     }
+    moveSums(common, design.level(slotOf(from)), into);
+  }
+
+  private int slotOf(int bit) {
+    return chosen == null ? bit : chosen[bit];
   }
 
   private void gather(Block.Common common, int from, int to, CarrierSums into) {
@@ -112,7 +133,7 @@ final class CommonSums {
 
   private void takeRows(int firstSlot, int count, int first, double @Nullable [] residuals) {
     for (int i = 0; i < count; i++) {
-      int row = (firstSlot + i) * columns + first;
+      int row = slotOf(firstSlot + i) * columns + first;
       load(design.rows, row).intoArray(rows, i * COLUMNS);
       load(design.rows, row + SECOND).intoArray(rows, i * COLUMNS + SECOND);
       load(design.rows, row + THIRD).intoArray(rows, i * COLUMNS + THIRD);

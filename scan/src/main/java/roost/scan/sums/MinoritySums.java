@@ -16,12 +16,16 @@ final class MinoritySums {
 
   private final Design design;
   private final FloatRows rows;
-  private final CarrierLister lister = new CarrierLister();
+  private final CommonSums tables;
 
   /** Those of the tile in hand. */
   private final int[] slots;
 
-  private final CarrierBits squeezed;
+  /** The common variants, and their calls at those slots. */
+  private Block.Common common = Block.EMPTY.common();
+
+  private Block.Common squeezed = common;
+  private List<Listed> listed = List.of();
   private int size;
   private long[] members = {};
 
@@ -36,22 +40,28 @@ final class MinoritySums {
   /** Room for the carriers of a list that are in the tile. */
   private final Listed chosen;
 
-  MinoritySums(Design design, FloatRows rows) {
+  MinoritySums(Design design, FloatRows rows, CommonSums tables) {
+    this.tables = tables;
     this.design = design;
     this.rows = rows;
     moments = new FloatMoments(design.layout());
     carriers = new CarrierSums(design);
     slots = new int[FloatRows.tileSlots(design)];
     chosen = new Listed(new int[slots.length + 1], new char[slots.length], 0, slots.length);
-    squeezed = new CarrierBits(new long[2 * (slots.length / Long.SIZE + 2)]);
   }
 
-  void sum(BitSet minority, Uncalled uncalled, List<Carriers> variants) {
-    moments.clear(variants.size());
-    carriers.clear(variants.size());
+  void take(Block block) {
+    common = block.common();
+    squeezed = common.blank(slots.length);
+    listed = block.listedCarriers();
+  }
+
+  void sum(BitSet minority, Uncalled uncalled) {
+    moments.clear(listed.size());
+    carriers.clear(listed.size());
     members = minority.toLongArray();
-    ends = new int[variants.size()];
-    passed = new int[variants.size()];
+    ends = new int[listed.size()];
+    passed = new int[listed.size()];
     for (int slot = minority.nextSetBit(0); slot >= 0; ) {
       int end = design.endOfLevel(slot);
       for (size = 0; size < slots.length && slot >= 0 && slot < end; size++) {
@@ -60,17 +70,21 @@ final class MinoritySums {
       }
       listUncalled(uncalled);
       addUncalled();
-      for (int i = 0; i < variants.size(); i++) {
-        Listed among =
-            switch (variants.get(i)) {
-              case Listed list -> inTile(i, list);
-              case CarrierBits bits -> inTile(bits);
-            };
-        if (among.size() > 0) {
-          carriers.add(i, among, 0, among.size(), null);
-        }
+      addCarriers();
+    }
+  }
+
+  private void addCarriers() {
+    for (int i = 0; i < listed.size(); i++) {
+      Listed among = inTile(i, listed.get(i));
+      if (among.size() > 0) {
+        carriers.add(i, among, 0, among.size(), null);
       }
     }
+    for (int i = 0; i < common.size(); i++) {
+      squeeze(common.bits(i), squeezed.bits(i).words());
+    }
+    tables.addAmong(slots, size, squeezed, carriers);
   }
 
   private void listUncalled(Uncalled uncalled) {
@@ -129,23 +143,29 @@ final class MinoritySums {
     return new Listed(found, chosen.units(), 0, count);
   }
 
-  private Listed inTile(CarrierBits bits) {
-    Arrays.fill(squeezed.words(), 0);
+  /** The words being filled stay in registers: through memory, each would wait for the last. */
+  private void squeeze(CarrierBits bits, long[] into) {
     int from = slots[0];
     int to = slots[size - 1] + 1;
+    long carrying = 0;
+    long homozygous = 0;
+    int at = 0;
     for (int word = from >>> 6, place = 0; word << 6 < to; word++) {
       long mask = members[word] & CarrierBits.within(word, from, to);
-      squeezed.add(
-          place,
-          Long.compress(bits.carrying(word), mask),
-          Long.compress(bits.homozygous(word), mask));
-      place += Long.bitCount(mask);
+      long any = Long.compress(bits.carrying(word), mask);
+      long both = Long.compress(bits.homozygous(word), mask);
+      carrying |= any << place;
+      homozygous |= both << place;
+      int next = place + Long.bitCount(mask);
+      if (next >= Long.SIZE) {
+        into[at++] = carrying;
+        into[at++] = homozygous;
+        carrying = any >>> 1 >>> ~place;
+        homozygous = both >>> 1 >>> ~place;
+      }
+      place = next % Long.SIZE;
     }
-    Listed found = lister.of(squeezed, 0, size);
-    int[] listed = found.slots();
-    for (int i = 0; i < found.size(); i++) {
-      listed[i] = slots[listed[i]];
-    }
-    return found;
+    into[at] = carrying;
+    into[at + 1] = homozygous;
   }
 }
