@@ -5,6 +5,7 @@ import static roost.scan.casecontrol.Floats.DOUBLES;
 import java.util.Arrays;
 import java.util.BitSet;
 import jdk.incubator.vector.DoubleVector;
+import org.jspecify.annotations.Nullable;
 import roost.scan.sums.Grid;
 import roost.scan.sums.SampleLists;
 
@@ -47,6 +48,11 @@ final class ListTotals {
   private int[] firsts = {};
 
   private double[] signs = {};
+
+  /** Made when a list is first summed. */
+  private @Nullable SampleSquares squares;
+
+  private @Nullable ListTotals ofOneList;
 
   ListTotals(Samples samples) {
     this.samples = samples;
@@ -103,8 +109,8 @@ final class ListTotals {
 
   private void sumSamples(int[] slots, float[] odds) {
     Arrays.fill(sums, 0);
+    squares = squares == null ? new SampleSquares(samples) : squares;
     Information products = new Information(samples);
-    SampleSquares squares = new SampleSquares(samples);
     squares.start(products, 0);
     for (int slot : slots) {
       if (slot < samples.slots && odds[slot] != 0) {
@@ -148,7 +154,8 @@ final class ListTotals {
         addCells(list, sign, source.kept(), starts[list]);
       } else {
         float[] own = new float[levelAt(samples.cells[list].length)];
-        new ListTotals(samples).sumList(list, source.odds(), source.grid(), own, 0);
+        ofOneList = ofOneList == null ? new ListTotals(samples) : ofOneList;
+        ofOneList.sumList(list, source.odds(), source.grid(), own, 0);
         Floats.addWidened(sums, 0, sign, own, 0, Math.min(own.length, alike));
         addCells(list, sign, own, 0);
       }

@@ -72,6 +72,7 @@ final class Members {
       odds[i] = oddsBySlot[chosen.slots[i]];
     }
     Arrays.fill(odds, chosen.count, chosen.length, 0);
+    Arrays.fill(drawChance, chosen.count, chosen.length, 1);
     Arrays.fill(present, chosen.count, chosen.length, 0);
     Arrays.fill(excess, 0, chosen.length, 0);
     for (int i = 0; model.hasDeep() && i < chosen.count; i++) {

@@ -151,7 +151,6 @@ final class RowDraw {
         spare.people().slots[count] = slot;
         count += Odds.varies(odds[slot]) ? 1 : 0;
       }
-      Arrays.fill(spare.members().drawChance, 1);
       spare.members().load(spare.people().gather(samples, count), row.model(), odds);
       addDrawn(row, spare.members(), spare.terms());
     }

@@ -43,7 +43,7 @@ class SameBytesTest {
     for (int p = 0; p < 45; p++) {
       double missing = p % 5 * 0.04 + p % 2 * 0.3;
       double[] g = cohort.variants.get(p);
-      boolean linear = p % 9 != 0;
+      boolean linear = p % 9 != 0 && p < 42;
       cohort.phenotype(
           "Y" + p,
           i ->
@@ -107,7 +107,7 @@ class SameBytesTest {
       cohort.phenotype(
           "Y" + p, i -> cohort.sometimesMissing(0.1, almostExplained(cohort, age[i], g[i])));
     }
-    for (int p = 0; p < 5; p++) {
+    for (int p = 0; p < 7; p++) {
       cohort.phenotype("D" + p, i -> cohort.sometimesMissing(0.1, cohort.isCase(age[i] - 3)));
     }
     Reduction all = reduction(cohort, folder).run();
