@@ -119,7 +119,7 @@ final class ExtentReader implements FileReader {
     }
     long length = Frames.frameOffset(extent, wantedUpTo - 1) + Frames.FULL_BYTES - frame;
     if (last != null && last.block == extent.getBlock() && last.end() == frame) {
-      length = Math.max(length, 2L * last.length());
+      length = Math.max(length, 2L * (last.length() / Frames.FULL_BYTES) * Frames.FULL_BYTES);
     }
     long end = Math.min(frame + Math.min(length, PagePool.PAGE_BYTES), Frames.storedEnd(extent));
     Page page = new Page(extent.getBlock(), frame, end);
