@@ -24,6 +24,9 @@ import roost.scan.text.SplitStream;
  * With a model, it adds those of the new samples.
  */
 public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
+  /** Each task reads all new calls, so past this number a task takes several phenotypes. */
+  private static final int ENOUGH_TASKS = 100;
+
   /** One phenotype's predictions for the new samples. */
   private record Additions(Model model, Scorer scorer, ContigSums sums) {
     /** The model's samples, and then the new ones. */
@@ -55,7 +58,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
   }
 
   private static int perTask(PredictionList list) {
-    return list.isModel() ? Scorer.AT_ONCE : 1;
+    return Math.clamp(list.files().size() / ENOUGH_TASKS, 1, list.isModel() ? Scorer.AT_ONCE : 1);
   }
 
   @Override
@@ -74,7 +77,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
     Model model = Model.of(context, list);
     Scorer scorer = context.shared(Scorer.class, () -> new Scorer(context, model));
     long bytes =
-        (long) Float.BYTES * Scorer.AT_ONCE * Ridge.FOLDS * model.variants()
+        (long) Float.BYTES * (end - first) * Ridge.FOLDS * model.variants()
             + (long) Ridge.BLOCK * scorer.places().size();
     Room.with(bytes, context, () -> convert(first, end, model, scorer));
   }

@@ -1,0 +1,97 @@
+package roost.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.client.RoostClient;
+import roost.client.jobs.JobClient;
+import roost.system.TestCluster.Outcome;
+
+/** From a cohort of families to a corrected scan on a later night. */
+class FitTest {
+  private static final List<String> COHORT =
+      List.of("--shape=families", "--samples=3000", "--bytes=6m", "--files=24", "--put=/c");
+
+  @TempDir Path scratch;
+
+  @Test
+  void aFitOutlivesAWorkerWithTheSameBytesAndCorrectsALaterNight() throws Exception {
+    try (TestCluster cluster = TestCluster.start(scratch, "--racks=2", "--workers-per-rack=2")) {
+      generate(cluster, "1");
+      JsonObject plain = run(cluster, "scan", "pheno.tsv", "/plain", "--json").json();
+      List<ProcessHandle> victim = cluster.processes(List.of("r1w1"));
+      String id = run(cluster, "fit", "pheno.tsv", "/troubled", "--detach").out().strip();
+      try (RoostClient client = cluster.client()) {
+        JobClient jobs = new JobClient(client);
+        long job = Long.parseLong(id);
+        TestCluster.await(() -> jobs.status(job).getStage() == 1);
+        TestCluster.kill(victim);
+        assertThat(client.exists("/troubled")).isFalse();
+      }
+      JsonObject troubled = cluster.ok("job", "wait", id, "--json").json();
+      assertThat(troubled.get("reused_input_bytes").getAsLong()).isPositive();
+      cluster.startNodes();
+      run(cluster, "fit", "pheno.tsv", "/clean", "--reduces=1");
+      for (String model : List.of("clean", "troubled")) {
+        cluster.ok("get", "/" + model, scratch.resolve(model));
+      }
+      List<String> names = namesIn("clean");
+      assertThat(names).isEqualTo(namesIn("troubled")).noneMatch(name -> name.startsWith("part"));
+      for (String name : names) {
+        assertThat(scratch.resolve("troubled/" + name))
+            .hasSameBinaryContentAs(scratch.resolve("clean/" + name));
+      }
+
+      generate(cluster, "2");
+      JsonObject later =
+          run(cluster, "scan", "pheno2.tsv", "/later", "--json", "--model=/clean").json();
+      assertThat(counter(later, "samples that are new to the model, and were predicted"))
+          .isEqualTo(60);
+      assertThat(counter(later, "variants")).isEqualTo(counter(plain, "variants"));
+      assertThat(counter(later, "PHENO1: samples left out for a missing prediction")).isZero();
+      String inflation = "PHENO1: inflation in thousandths";
+      assertThat(counter(later, inflation)).isLessThan(counter(plain, inflation));
+    }
+  }
+
+  private void generate(TestCluster cluster, String night) {
+    Stream<Object> start =
+        Stream.of(
+            "generate",
+            scratch.resolve("night" + night),
+            "--night=" + night,
+            "--case-control=1",
+            "--case-rate=0.2");
+    cluster.ok(Stream.concat(start, COHORT.stream()).toArray());
+  }
+
+  private static Outcome run(
+      TestCluster cluster, String command, String table, String output, String... more) {
+    Stream<String> start =
+        Stream.of(
+            command,
+            "--input=/c/vcf",
+            "--pheno=/c/" + table,
+            "--pheno-name=PHENO1,CASE1",
+            "--covar-name=COV1,COV2,COV3,COV4",
+            "--output=" + output);
+    return cluster.ok(Stream.concat(start, Stream.of(more)).toArray());
+  }
+
+  private List<String> namesIn(String folder) throws IOException {
+    try (Stream<Path> files = Files.list(scratch.resolve(folder))) {
+      return files.map(file -> String.valueOf(file.getFileName())).sorted().toList();
+    }
+  }
+
+  private static long counter(JsonObject report, String name) {
+    return report.getAsJsonObject("counters").get(name).getAsLong();
+  }
+}
