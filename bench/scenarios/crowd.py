@@ -26,9 +26,8 @@ def crowd(cluster: Cluster) -> Iterator[Result]:
     for name, flags in ("small", SMALL), ("medium", MEDIUM):
         run(cluster.options.generator, "generate", scratch / name, *flags)
         cluster.roost("put", scratch / name, f"/{name}")
-    cluster.roost(*scan("medium"), f"--output={new_path()}")
     yield {"run": "alone"} | judged(cluster, scratch, [small_scan(cluster) for _ in range(ALONE)])
-    yield {"run": f"beside {CROWD} scans"} | beside(cluster, scratch, scan("medium"))
+    yield {"run": f"beside {CROWD} scans"} | beside(cluster, scratch, (*scan("medium"), "--no-reuse"))
     yield {"run": f"beside {CROWD} jobs of long tasks"} | beside(cluster, scratch, HOG)
     if "--priority" in cluster.roost("scan", "--help"):
         yield {"run": "a high job's wait for all slots"} | high_beside_a_hog(cluster)

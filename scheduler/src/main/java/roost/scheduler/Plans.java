@@ -23,6 +23,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.Priority;
 
 /**
  * Makes one core's plans on threads of its own, and holds them open. A fault of this machine's disk
@@ -45,9 +46,10 @@ final class Plans implements AutoCloseable {
   private final Consumer<Event> events;
   private final Set<Long> wanted = ConcurrentHashMap.newKeySet();
   private final Map<Long, Open> open = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService threads =
-      Executors.newScheduledThreadPool(
-          THREADS, Thread.ofPlatform().daemon().name("planner-", 0).factory());
+  private final ScheduledExecutorService threads = pool("planner-");
+
+  /** So that a job of high priority never waits for others' plans. */
+  private final ScheduledExecutorService highThreads = pool("high-planner-");
 
   Plans(JobLedger ledger, PlanMaker planner, Consumer<Event> events) {
     this.ledger = ledger;
@@ -78,13 +80,21 @@ final class Plans implements AutoCloseable {
     return plan == null ? null : plan.first;
   }
 
+  private static ScheduledExecutorService pool(String name) {
+    return Executors.newScheduledThreadPool(
+        THREADS, Thread.ofPlatform().daemon().name(name, 0).factory());
+  }
+
   private interface Work {
     void run() throws IOException;
   }
 
   private synchronized void schedule(JobRecord job, Work work, Duration pause) {
     if (!threads.isShutdown()) {
-      var _ = threads.schedule(() -> attempt(job, work), pause.toNanos(), TimeUnit.NANOSECONDS);
+      boolean high = job.getSpec().getPriority() == Priority.HIGH;
+      var _ =
+          (high ? highThreads : threads)
+              .schedule(() -> attempt(job, work), pause.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
 
@@ -184,9 +194,11 @@ final class Plans implements AutoCloseable {
   public void close() {
     synchronized (this) {
       threads.shutdown();
+      highThreads.shutdown();
     }
     wanted.clear();
     threads.close();
+    highThreads.close();
     open.values().forEach(plan -> release(plan.first));
   }
 }

@@ -2,6 +2,7 @@ package roost.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +63,46 @@ class JobCommandsTest {
 
     assertThat(exits).containsExactlyInAnyOrder(0, 4);
     assertThat(cluster.ok("cat", "/raced/part-00000").out()).isEqualTo(exits.indexOf(0) + "\n");
+  }
+
+  @Test
+  void aHighJobPassesOneThatHoldsEverySlotAndCostsItNoTry() throws Exception {
+    Path gate = scratch.resolve("low-gate");
+    String wait = "--mapper=until [ -e " + gate + " ]; do sleep 0.2; done; cat";
+    Path lines = Files.writeString(scratch.resolve("lines"), "line\n".repeat(100_000));
+    cluster.ok("put", lines, "/lines");
+    String low =
+        cluster
+            .ok(
+                "stream",
+                "--input=/lines",
+                "--output=/low",
+                wait,
+                "--maps=200",
+                "--reduces=0",
+                "--priority=low",
+                "--detach")
+            .out()
+            .strip();
+    cluster.awaitInOutput("Waiting for a free slot", "job", "status", low);
+
+    // A task without input counts as a long one, and so needs a slot.
+    Path examples = TestCluster.CHECKOUT.resolve("build/roost-examples.jar");
+    cluster.ok(
+        "run",
+        examples,
+        "roost.examples.sort.Generate",
+        "--maps=48",
+        "--output=/high",
+        "--priority=high",
+        "--",
+        1000);
+
+    Files.createFile(gate);
+    JsonObject report = cluster.ok("job", "wait", low, "--json").json();
+    assertThat(report.get("attempts_failed").getAsInt()).isZero();
+    assertThat(report.get("priority").getAsString()).isEqualTo("low");
+    assertThat(cluster.ok("cat", "/low").out()).isEqualTo(Files.readString(lines));
   }
 
   @Test

@@ -31,7 +31,7 @@ class RandomFaultsTest {
     Set<String> reached = new TreeSet<>();
     for (int seed = 0; seed < Integer.getInteger("seeds", 300); seed++) {
       try {
-        reached.addAll(run(seed).reached);
+        reached.addAll(run(seed, false).reached);
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("With seed " + seed, e);
       }
@@ -50,15 +50,26 @@ class RandomFaultsTest {
   }
 
   @Test
+  void soDoJobsThatTakeEachOthersSlots() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 100); seed++) {
+      try {
+        run(seed, true);
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("With seed " + seed, e);
+      }
+    }
+  }
+
+  @Test
   void aSeedReplaysExactly() {
-    Simulation first = run(7);
-    Simulation second = run(7);
+    Simulation first = run(7, true);
+    Simulation second = run(7, true);
 
     assertThat(second.log.jobs).isEqualTo(first.log.jobs);
     assertThat(second.launched).isEqualTo(first.launched);
   }
 
-  private static Simulation run(long seed) {
+  private static Simulation run(long seed, boolean ranked) {
     Random shape = new Random(seed * 0x9e3779b97f4a7c15L);
     Simulation world =
         new Simulation(
@@ -73,7 +84,7 @@ class RandomFaultsTest {
     world.pullChance = shape.nextInt(3) * 0.5;
     Set<Long> cancelled = new HashSet<>();
     for (int step = 0; step < 40; step++) {
-      disturb(world, cancelled);
+      disturb(world, cancelled, ranked);
       world.runFor(MILLI << world.random.nextInt(13));
     }
 
@@ -92,11 +103,11 @@ class RandomFaultsTest {
     return world;
   }
 
-  private static void disturb(Simulation world, Set<Long> cancelled) {
+  private static void disturb(Simulation world, Set<Long> cancelled, boolean ranked) {
     Random random = world.random;
     FakeWorker worker = world.workers.get(random.nextInt(world.workers.size()));
     switch (random.nextInt(15)) {
-      case 0, 1 -> submit(world);
+      case 0, 1 -> submit(world, ranked);
       case 2 -> worker.setRunning(false);
       case 3, 4 -> worker.setRunning(true);
       case 5, 6 -> worker.restart();
@@ -119,7 +130,7 @@ class RandomFaultsTest {
     }
   }
 
-  private static void submit(Simulation world) {
+  private static void submit(Simulation world, boolean ranked) {
     Random random = world.random;
     List<NamedFile> files = new ArrayList<>();
     for (int i = random.nextInt(30); i > 0; i--) {
@@ -134,6 +145,9 @@ class RandomFaultsTest {
             .setInPieces(files.size() % 4 > 0)
             .setHasGatherer(random.nextBoolean())
             .setHasFinisher(random.nextBoolean());
+    if (ranked) {
+      spec.setPriorityValue(random.nextInt(3));
+    }
     world.submit(spec, files);
   }
 }
