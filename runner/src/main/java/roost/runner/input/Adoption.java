@@ -38,6 +38,9 @@ public final class Adoption {
    */
   private static final int SHARE_TO_MEND = 16;
 
+  /** A disk reads this in about 8 s. */
+  private static final long MOST_BYTES_TO_MEND = 1500L << 20;
+
   /** Each night adds an output, which every home has to know of for as long as a map adopts it. */
   static final int MOST_OUTPUTS = 40;
 
@@ -107,7 +110,8 @@ public final class Adoption {
         .sorted(Comparator.comparingLong(some -> some.stream().mapToLong(Address::bytes).sum()))
         .limit(Math.max(0, byOutput.size() - MOST_OUTPUTS))
         .forEach(toMend::addAll);
-    long left = (otherBytes + cells.stream().mapToLong(Cell::bytes).sum()) / SHARE_TO_MEND;
+    long bytes = otherBytes + cells.stream().mapToLong(Cell::bytes).sum();
+    long left = Math.min(MOST_BYTES_TO_MEND, bytes / SHARE_TO_MEND);
     for (Iterator<Address> each = toMend.iterator(); left > 0 && each.hasNext(); ) {
       Address address = each.next();
       found.remove(address);

@@ -2,12 +2,16 @@ package roost.runner.task;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -30,12 +34,15 @@ import roost.throttle.Throttle;
 import roost.wire.MetaClient;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.BlockState;
+import roost.wire.proto.Counter;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerJob;
+import roost.wire.proto.TaskResult;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerList;
 import roost.wire.rpc.Rpc;
@@ -53,6 +60,8 @@ class KeptMapTaskTest {
   private Shuffle shuffle;
   private JobShuffle job;
   private JobRecord record;
+  private volatile long liveFrom;
+  private boolean inSeries;
   private LongFunction<String> values = file -> "value " + file;
   private LongFunction<String> notices = file -> "notice " + file % 2;
 
@@ -65,15 +74,23 @@ class KeptMapTaskTest {
     worker = WorkerInfo.newBuilder().setName("w").setAddress(server.address()).build();
     meta = new MetaClient(rpc, List.of(server.address()));
     shuffle = new Shuffle(worker, new WorkerFolder(folder), 32 << 20, 1, meta, Throttle.NONE);
-    Manifest.Builder live = Manifest.newBuilder();
-    live.addBlocksBuilder().setBlock(1).addLive(0).addLive(200L * FILES);
-    server.handle(MetaMethods.MANIFEST, _ -> live.build());
+    server.handle(
+        MetaMethods.MANIFEST,
+        _ ->
+            Manifest.newBuilder()
+                .addBlocks(
+                    BlockState.newBuilder().setBlock(1).addLive(liveFrom).addLive(200L * FILES))
+                .build());
     server.handle(MetaMethods.PEERS, _ -> WorkerList.getDefaultInstance());
     shuffle.serveOn(server);
     server.start();
     JobRecord.Builder kept = JobRecord.newBuilder().setId(1);
     kept.getSpecBuilder().setKeptForm("form 1").setRangePartitioned(true).setHasGatherer(true);
     kept.getBoundariesBuilder().getKeptBuilder().setId(7).addKeys(ByteString.copyFromUtf8("5"));
+    if (inSeries) {
+      kept.getKeptInputBuilder().setSeries(9);
+      kept.getSpecBuilder().setJobClass("roost.scan.ScanJob");
+    }
     record = kept.build();
     job = shuffle.open(1, _ -> {});
     job.setUp(JobSetup.newBuilder().setJob(record).setReduces(1).addMappers(worker).build());
@@ -152,6 +169,78 @@ class KeptMapTaskTest {
     assertThat(map(0, FILES).getUsage().getReusedInput()).isEqualTo(100 * (FILES - 2));
   }
 
+  @Test
+  void aMapThatCarriesAnInventoryGivesWhatMappingItsFilesDoes() throws IOException {
+    joinASeries();
+    AttemptEnded fewer = map(1, FILES);
+    AttemptEnded first = map(0, FILES);
+    accept(first);
+    stopWorker();
+    startWorker();
+
+    AttemptEnded whole = carry(first);
+    accept(whole);
+    AttemptEnded part = carry(whole, "/in/0", "/in/11", "/elsewhere");
+
+    assertThat(outcome(whole)).isEqualTo(outcome(first));
+    assertThat(outcome(part)).isEqualTo(outcome(fewer));
+    assertThat(part.getUsage().getReusedInput()).isEqualTo(100 * (FILES - 1));
+    assertThat(carry(whole, "/in").getResult().getInput().getFiles()).isZero();
+  }
+
+  @Test
+  void aPurgedFilesNameAndNoticeLeaveItsInventory() throws Exception {
+    joinASeries();
+    notices = file -> "<header " + file + ">";
+    AttemptEnded first = map(0, FILES);
+    accept(first);
+    stopWorker();
+    assertThat(keptFilesWith("/in/0")).isNotEmpty();
+
+    liveFrom = 200;
+    startWorker();
+    job.close();
+
+    assertTimeoutPreemptively(
+        Duration.ofMinutes(2),
+        () -> {
+          while (hasTraceOfFile0()) {
+            Thread.sleep(50);
+          }
+        });
+    stopWorker();
+    startWorker();
+    assertThat(carry(first, "/in/0").getUsage().getReusedInput()).isEqualTo(100 * (FILES - 1));
+  }
+
+  private boolean hasTraceOfFile0() {
+    try {
+      return !keptFilesWith("<header 0>").isEmpty() || !keptFilesWith("/in/0").isEmpty();
+    } catch (IOException | UncheckedIOException replacedMeanwhile) {
+      return true;
+    }
+  }
+
+  private void joinASeries() throws IOException {
+    stopWorker();
+    inSeries = true;
+    startWorker();
+  }
+
+  private static TaskResult outcome(AttemptEnded map) {
+    TaskResult.Builder result = map.getResult().toBuilder().clearOutput().clearCounters();
+    map.getResult().getCountersList().stream()
+        .sorted(Comparator.comparing(Counter::getName))
+        .forEach(result::addCounters);
+    return result.build();
+  }
+
+  private AttemptEnded carry(AttemptEnded earlier, String... gone) {
+    Launch.Builder launch = Launch.newBuilder();
+    launch.getCarryBuilder().addOutputs(earlier.getResult().getOutput()).addAllGone(List.of(gone));
+    return run(launch);
+  }
+
   private List<Path> keptFilesWith(String text) throws IOException {
     List<Path> found = new ArrayList<>();
     try (Stream<Path> all = Files.walk(WorkerFolder.kept(folder))) {
@@ -169,24 +258,7 @@ class KeptMapTaskTest {
   }
 
   private AttemptEnded map(int fromFile, int toFile) {
-    Pipeline<Long, String, String> pipeline =
-        Pipeline.<Long, String, String>map(
-                (split, records) -> records.accept(split.fileIndex()),
-                Codec.STRING,
-                Codec.STRING,
-                context ->
-                    (file, out) -> {
-                      context.count("file " + file, 1);
-                      for (int key = 0; key < 10; key++) {
-                        out.emit("" + key, values.apply(file));
-                        out.post(Bytes.of(notices.apply(file)));
-                      }
-                    })
-            .partition(new Partitioner.ByRange<>())
-            .reduce(_ -> (_, _) -> {})
-            .keep("1");
-    Launch.Builder launch = Launch.newBuilder().addKeptSources(worker);
-    launch.getAttemptBuilder().setJob(1).setPhase(Phase.MAP);
+    Launch.Builder launch = Launch.newBuilder();
     for (int file = fromFile; file < toFile; file++) {
       launch
           .addSplitsBuilder()
@@ -201,6 +273,29 @@ class KeptMapTaskTest {
           .setOffset(200L * file)
           .setLength(100);
     }
+    return run(launch);
+  }
+
+  private AttemptEnded run(Launch.Builder launch) {
+    Pipeline<Long, String, String> pipeline =
+        Pipeline.<Long, String, String>map(
+                (split, records) ->
+                    records.accept(Long.parseLong(split.path().substring("/in/".length()))),
+                Codec.STRING,
+                Codec.STRING,
+                context ->
+                    (file, out) -> {
+                      context.count("file " + file, 1);
+                      for (int key = 0; key < 10; key++) {
+                        out.emit("" + key, values.apply(file));
+                        out.post(Bytes.of(notices.apply(file)));
+                      }
+                    })
+            .partition(new Partitioner.ByRange<>())
+            .reduce(_ -> (_, _) -> {})
+            .keep("1");
+    launch.addKeptSources(worker).setKeyShare(1);
+    launch.getAttemptBuilder().setJob(1).setPhase(Phase.MAP);
     RunnerJob setup =
         RunnerJob.newBuilder()
             .setJob(record)

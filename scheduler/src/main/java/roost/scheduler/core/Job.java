@@ -346,6 +346,7 @@ final class Job {
       doWithout(cutOff);
     }
     tasks.stages.forEach(Stage::endBackOffs);
+    shuffle.kept.askAgainIfOutdated();
     shuffle.houseHomeless();
     advance();
     shuffle.announceSetup();

@@ -46,6 +46,7 @@ final class KeptSurvey {
   private long chosen;
   private long patientUntil;
   private boolean settled;
+  private boolean outdated;
   private @Nullable Map<Integer, List<WorkerInfo>> sourcesByGroup;
 
   KeptSurvey(Context context, Roster roster, Crew crew, JobRecord job, Plan plan) {
@@ -66,6 +67,14 @@ final class KeptSurvey {
   void askAll() {
     patientUntil = context.now() + PATIENCE_NANOS;
     roster.live().forEach(this::ask);
+  }
+
+  /** After a loss. The last job's mirrors may have been made since the workers answered. */
+  void askAgainIfOutdated() {
+    if (outdated && settled && probes.isEmpty()) {
+      outdated = false;
+      roster.live().forEach(this::ask);
+    }
   }
 
   void ask(Worker worker) {
@@ -89,7 +98,7 @@ final class KeptSurvey {
   }
 
   void forget(Worker worker) {
-    answers.remove(worker);
+    outdated |= answers.remove(worker) != null;
     sourcesByGroup = null;
   }
 
@@ -175,9 +184,14 @@ final class KeptSurvey {
 
   /** The workers that have map output of the chosen shuffle. */
   List<Worker> sources() {
-    Map<Worker, KeptHolding> holdings = holdingsOf(chosen);
-    holdings.values().removeIf(holding -> holding.getInputBytesByGroupCount() == 0);
-    return List.copyOf(holdings.keySet());
+    return answers.keySet().stream().filter(this::isSource).toList();
+  }
+
+  boolean isSource(Worker worker) {
+    return answers.getOrDefault(worker, KeptAnswer.getDefaultInstance()).getShufflesList().stream()
+        .anyMatch(
+            holding ->
+                holding.getLayout().getId() == chosen && holding.getInputBytesByGroupCount() > 0);
   }
 
   Map<Integer, List<WorkerInfo>> sourcesByGroup() {

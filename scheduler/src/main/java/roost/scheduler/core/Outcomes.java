@@ -18,6 +18,9 @@ final class Outcomes {
   /** After so many, what a job took from its base is more likely lost than out of reach. */
   private static final int MOST_FAILURES_ON_A_BASE = 6;
 
+  /** They take about a second, in which the workers say again what they have. */
+  private static final int MOST_SEARCHES_FOR_AN_INVENTORY = 4;
+
   private Outcomes() {}
 
   static void ended(Job job, Worker worker, AttemptEnded ended, long now) {
@@ -94,7 +97,7 @@ final class Outcomes {
       }
       case INVENTORY -> {
         attempt.stage.backOff(attempt, Reports.messageOf(ended));
-        if (task.clusterFailures > 1 && job.plan.start().isPresent()) {
+        if (task.clusterFailures > MOST_SEARCHES_FOR_AN_INVENTORY && job.plan.start().isPresent()) {
           job.abandonBase("no worker has the inventory of " + task);
         }
       }

@@ -173,7 +173,7 @@ final class ShuffleTracker {
 
   void keptAnswered(Worker worker, KeptAnswer answer) {
     kept.answered(worker, answer);
-    if (collecting && !recalling && kept.sources().contains(worker)) {
+    if (collecting && !recalling && kept.isSource(worker)) {
       // Before any map can adopt its output.
       addMapper(worker);
       announceSetup();

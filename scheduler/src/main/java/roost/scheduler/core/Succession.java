@@ -29,7 +29,7 @@ import roost.wire.proto.TaskResult;
  */
 final class Succession {
   /** A log entry must hold the maps too. */
-  private static final int MOST_SUMMARY_BYTES = 10 << 20;
+  private static final int MOST_SUMMARY_BYTES = 20 << 20;
 
   private final Plan plan;
   private final TaskTable tasks;

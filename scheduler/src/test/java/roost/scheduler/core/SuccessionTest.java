@@ -87,6 +87,16 @@ class SuccessionTest {
   }
 
   @Test
+  void afterADeathTheWorkersAreAskedAgainForMirrorsThatAreNewer() throws IOException {
+    begin(spec(), true);
+    log();
+
+    script.kill("b2");
+
+    assertThat(script.ordersTo("a1")).filteredOn(SchedulerOrder::hasKept).hasSize(2);
+  }
+
+  @Test
   void eachMapHearsOnlyOfWhatMayHaveLeftIt() throws IOException {
     gone.add(new Base.Gone("/in/folder", List.of()));
     gone.add(new Base.Gone("/in/file", List.of(2)));
@@ -116,8 +126,11 @@ class SuccessionTest {
   @Test
   void aLostInventoryEndsTheBaseAndTheJobIsPlannedAgain() throws IOException {
     begin(spec(), false);
-    while (script.proposed.isEmpty()) {
-      script.fail(script.running(Phase.MAP).getFirst(), AttemptFailure.Blame.INVENTORY, "gone");
+    for (int tick = 0; tick < 30 && script.proposed.isEmpty(); tick++) {
+      script
+          .running(Phase.MAP)
+          .forEach(map -> script.fail(map, AttemptFailure.Blame.INVENTORY, "gone"));
+      script.pass(Event.Tick.INTERVAL);
     }
     JobRecord.Builder abandoned = job.toBuilder();
     abandoned.getKeptInputBuilder().setAbandoned(true);
