@@ -34,7 +34,7 @@ A figure adds up:
 
 - five standard errors of the draw, in the direction that matters to U or V;
 - five unseen terms, each as large as any member's would be if it were uncalled or a carrier;
-- worst-case rounding, with floats that take 64 terms before they move to a double;
+- worst-case rounding, with floats that take 128 terms before they move to a double;
 - the Newton step that was not taken.
 
 Before that, factorisations must show that the draw has members in every direction, and that neither the uncalled nor rounding hold nearly all the information in one.
@@ -87,9 +87,9 @@ Each of these passed its figures and was wrong. Random designs found the first f
 
 Three of these have a test in `TiersTest` that fails without its fix: the unlisted carriers on X, the group whose heavy samples are uncalled, and the outlier in a group without cases.
 
-## Where the tests' oracle is wrong
+## Where the tests' oracle was wrong
 
-In random designs 20913 and 21135, with `samples` at 8,000, `LogisticOracle` and the scan differ on Z in most rows. The scan is right.
+In random designs 20913 and 21135, with `samples` at 8,000, `LogisticOracle` and the scan differed on Z in most rows. The scan was right.
 Newton's method with 60 digits, written apart from both, agrees with the scan within 0.002 in all eight rows that it fitted. Two of them:
 
 | Design, variant | Z with 60 digits | The scan's | The oracle's | Log likelihood with 60 digits | The oracle's |
@@ -97,9 +97,9 @@ Newton's method with 60 digits, written apart from both, agrees with the scan wi
 | 20913, 22 | −10.16049 | −10.1605 | −13.57 | −398.2 | −712.4 |
 | 21135, 3 | −5.42556 | −5.42555 | −8.31 | −230.1 | −740.5 |
 
-Both designs have covariates with far outliers. The oracle's steps leave one control at log odds of 70 or 95, where it has no weight. The oracle then drops a column as redundant and stops short of the peak.
-Halving the steps that lower the likelihood changed nothing, so the oracle still has this fault: if it disputes a row, compare likelihoods first.
-`RandomDesignsTest.farOutliersOfAStrongCovariate` holds the scan to these two values.
+Both designs have covariates with far outliers. The oracle's steps left one control at log odds of 70 or 95, where it has a residual and no weight, and then stopped short of the peak.
+Halving the steps that lower the likelihood changed nothing. Giving a sample on the wrong side a weight of at least 10⁻⁴, in the steps alone, mended it.
+`RandomDesignsTest.farOutliersOfAStrongCovariate` holds both the scan and the oracle to these two values.
 
 ## Whole scans
 
@@ -123,7 +123,6 @@ All 633,640 tested rows needed only a draw. In one process with a heap of 2 GB, 
 
 ## Left
 
-- With 400 levels that cut across batches, half of the rows look at everyone, and the mean is 0.1 s. Listing the carriers' whole levels should mend that.
-- On Y, where half of the samples are uncalled and sex is redundant, every row looks at everyone.
+[The next entry](case-control-speed.md) has later figures, and what mended Y and hundreds of levels.
+
 - Beside a group without cases that holds far outliers, Firth's quick fit can end on another peak than the full one. The figure for such groups is an estimate that ignores their pull on the slopes.
-- The profile of a usual row is flat: four factorisations, and six passes over the draw.

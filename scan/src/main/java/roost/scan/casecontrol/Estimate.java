@@ -188,7 +188,9 @@ final class Estimate {
     return doubt.figure() + rounding(direction) + unfinished;
   }
 
-  /** The remainder's sums have half as many terms in a float as those of the quadratic part. */
+  /**
+   * The remainder's sums have under half as many terms in a float as those of the quadratic part.
+   */
   private double rounding(double[] along) {
     double moved = fit.tangent.slope * fit.travelled;
     return sums.gradientRounding(along) + 1.5 * SlotSums.ROUNDING * sums.grossLength(along) * moved;

@@ -26,8 +26,8 @@ final class QuickTest {
    */
   private static final double LIKELY_MEMBERS = 30_000;
 
-  /** Taking out so many uncalled samples costs about as much as the tries up to one more member. */
-  private static final int UNCALLED_PER_MEMBER = 3;
+  /** Up to so many uncalled samples a level are taken out at once, since a draw would miss them. */
+  private static final int UNCALLED_PER_LEVEL = 64;
 
   /** Figures are not worth computing while a step moves log odds further. */
   private static final double NEAR = 0.1;
@@ -114,9 +114,7 @@ final class QuickTest {
     int first = sound.nextSetBit(firstSize(row));
     for (int size = first; ; ) {
       boolean hasDraw = size >= 0 && isWorthDrawing(row, size);
-      if (sums.holdsUncalled
-          && (!hasDraw
-              || UNCALLED_PER_MEMBER * (Draws.SMALLEST << size) >= row.genotype().missing.size())) {
+      if (sums.holdsUncalled && (!hasDraw || isWorthRemoving(row, size))) {
         sums.removeUncalled(row);
         size = first;
         continue;
@@ -157,6 +155,12 @@ final class QuickTest {
   /** A draw is from all of a disease's samples, and few of them may be the row's. */
   private boolean isWorthDrawing(Row row, int size) {
     return 2 * (Draws.SMALLEST << size) < sums.count + row.genotype().missing.size();
+  }
+
+  /** An uncalled sample costs about as much as a member. */
+  private boolean isWorthRemoving(Row row, int size) {
+    return row.genotype().missing.size()
+        <= Math.max(Draws.SMALLEST << size, UNCALLED_PER_LEVEL * samples.levels);
   }
 
   private boolean tryEveryone(Row row, ToDoubleFunction<Row> attempt) {

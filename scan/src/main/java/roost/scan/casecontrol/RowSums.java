@@ -128,10 +128,14 @@ final class RowSums {
   /** Takes the uncalled samples out one by one, so that no draw need stand for them. */
   void removeUncalled(Row row) {
     Listed missing = row.genotype().missing;
-    float[] odds = row.lane().odds;
+    float[] odds = new float[missing.size()];
+    // In so short a loop, many are fetched at once.
+    for (int i = 0; i < odds.length; i++) {
+      odds[i] = row.lane().odds[missing.slots()[missing.from() + i]];
+    }
     squares.start(present, filler);
-    for (int i = missing.from(); i < missing.to(); i++) {
-      squares.add(missing.slots()[i], -Odds.weight(odds[missing.slots()[i]]));
+    for (int i = 0; i < odds.length; i++) {
+      squares.add(missing.slots()[missing.from() + i], -Odds.weight(odds[i]));
     }
     squares.finish();
     for (int level = 0, i = slopes + 1; level < samples.levels; level++, i++) {
