@@ -194,7 +194,8 @@ public final class MetaState implements StateMachine {
     Jobs jobs = new Jobs(store, epoch, index, blocks, actor);
     Reply.Builder reply = Reply.newBuilder();
     switch (command.getKindCase()) {
-      case CREATE_FILES -> create(command.getCreateFiles(), store, index, actor, blocks);
+      case CREATE_FILES -> blocks.commit(name(command.getCreateFiles(), store, index, actor, blocks));
+      case JOINED -> blocks.commit(nameAll(command, store, index, actor.format(), blocks));
       case REMOVE -> new Pins(store, index, actor).remove(command.getRemove());
       case PURGE -> {
         Pins pins = new Pins(store, index, actor);
@@ -293,7 +294,26 @@ public final class MetaState implements StateMachine {
     return reply.build();
   }
 
-  private static void create(
+  /** The leader logs each save again by itself if this fails, so no refusal reaches a client. */
+  private List<NamedFile> nameAll(
+      Command entry, Transaction store, long index, int format, Blocks blocks)
+      throws RoostException {
+    List<NamedFile> files = new ArrayList<>();
+    byte[] done = Reply.getDefaultInstance().toByteArray();
+    for (Command save : entry.getJoined().getSavesList()) {
+      if (Replies.find(store, save.getId()) != null
+          || Replies.isOutdated(save, cluster.getLogMillis())) {
+        throw new RoostException(ErrorCode.INVALID, "A joined save may be a repeat");
+      }
+      Actor actor = Actor.of(save.toBuilder().setTimeMillis(entry.getTimeMillis()).build(), format);
+      files.addAll(name(save.getCreateFiles(), store, index, actor, blocks));
+      Replies.remember(store, save.getId(), done, cluster.getLogMillis());
+    }
+    return files;
+  }
+
+  /** Returns the files whose bytes must become live. */
+  private static List<NamedFile> name(
       CreateFiles request, Transaction store, long index, Actor sender, Blocks blocks)
       throws RoostException {
     Actor actor = sender;
@@ -308,7 +328,7 @@ public final class MetaState implements StateMachine {
         new Uploads(store, index, sender, blocks).takeParts(request.getFilesList());
     Pins.removeReplaced(store, index, sender, whole);
     new Namespace(store, index, Tree.ROOT, actor).create(request.getFoldersList(), whole);
-    blocks.commit(request.getFilesList());
+    return request.getFilesList();
   }
 
   static ClusterRecord cluster(View view) {

@@ -6,7 +6,13 @@ import org.jspecify.annotations.Nullable;
 final class BrokenPipeline extends Exception {
   private static final long serialVersionUID = 1;
 
+  /** Empty if the writer itself was too late for a shared pass. */
   final String worker;
+
+  BrokenPipeline() {
+    super("The bytes came too late to share a sync");
+    worker = "";
+  }
 
   BrokenPipeline(String worker, @Nullable String reason) {
     super("Worker " + worker + " failed: " + reason);

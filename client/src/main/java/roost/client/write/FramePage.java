@@ -45,6 +45,10 @@ final class FramePage {
     return sent == filled;
   }
 
+  int unsentBytes() {
+    return filled - sent;
+  }
+
   boolean allSynced() {
     return synced == filled;
   }

@@ -33,6 +33,7 @@ final class Pipelines {
   /** Under overload, finding out that one head doesn't answer can take longer than that. */
   private static final long PATIENCE_WITH_LOST_HEADS_NANOS = Duration.ofMinutes(2).toNanos();
 
+  private static final Duration ALONE_AFTER_BEING_LATE = Duration.ofSeconds(2);
   private static final int MOST_REFUSALS = 4;
   private static final long REFUSAL_PAUSE_MILLIS = 100;
   private static final long ROOM_PAUSE_MILLIS = 2000;
@@ -43,6 +44,7 @@ final class Pipelines {
   private final Suspects suspects = new Suspects();
   private final Ticker<WriteSession> sessions = new Ticker<>(SHOW_LIFE_EVERY, this::watch);
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private volatile long aloneUntilNanos = System.nanoTime();
 
   Pipelines(Rpc rpc, Workers workers, RackBudget throttle) {
     this.rpc = rpc;
@@ -55,7 +57,16 @@ final class Pipelines {
   }
 
   void blame(String worker) {
-    suspects.add(worker);
+    if (worker.isEmpty()) {
+      aloneUntilNanos = System.nanoTime() + ALONE_AFTER_BEING_LATE.toNanos();
+    } else {
+      suspects.add(worker);
+    }
+  }
+
+  /** Whether small writes may share a head's pass, whose other writers then wait for them. */
+  boolean isPunctual() {
+    return System.nanoTime() - aloneUntilNanos >= 0;
   }
 
   /** False if there is no leader to ask. */

@@ -1,5 +1,6 @@
 package roost.client.write;
 
+import roost.wire.Flights;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -15,8 +16,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NamedFile;
 
 /**
- * Lets small files that are closed at the same time share a sync and a commit. A close waits for
- * company only while all flights are under way, so a lone writer loses nothing. Thread-safe.
+ * Lets small files that are closed at the same time share a sync and a commit. Thread-safe.
  */
 final class SmallFiles {
   static final int LARGEST_BYTES = 256 << 10;
@@ -32,11 +32,8 @@ final class SmallFiles {
 
   private final BlockWriter writer;
   private final HedgedWrite hedged = new HedgedWrite();
-
-  /** Each entry has a thread waiting for it, which bounds the queue. */
-  private final Deque<Closing> waiting = new ArrayDeque<>();
-
-  private int flights;
+  private final Flights<Closing> flights =
+ new Flights<>(MOST_FLIGHTS, FILES_PER_FLIGHT, (files, makeRoom) -> fly(files));
 
   SmallFiles(BlockWriter writer) {
     this.writer = writer;
@@ -44,14 +41,7 @@ final class SmallFiles {
 
   void save(NamedFile described, byte[] content) throws IOException {
     Closing file = new Closing(described, ByteBuffer.wrap(content), new CompletableFuture<>());
-    synchronized (this) {
-      waiting.addLast(file);
-      if (flights < MOST_FLIGHTS) {
-        flights++;
-        // Not on this thread, whose interrupt would fail the others' files.
-        Threads.start(this::fly);
-      }
-    }
+    flights.add(file);
     try {
       file.saved().get();
     } catch (InterruptedException e) {
@@ -66,23 +56,12 @@ final class SmallFiles {
     }
   }
 
-  private void fly() {
-    for (List<Closing> files = board(); !files.isEmpty(); files = board()) {
-      try (Batch batch = writer.batch()) {
-        commit(batch, files, write(batch, files));
-      } catch (IOException | RuntimeException | Error e) {
-        files.forEach(file -> file.saved().completeExceptionally(e));
-      }
+  private void fly(List<Closing> files) {
+    try (Batch batch = writer.batch()) {
+      commit(batch, files, write(batch, files));
+    } catch (IOException | RuntimeException | Error e) {
+      files.forEach(file -> file.saved().completeExceptionally(e));
     }
-  }
-
-  private synchronized List<Closing> board() {
-    List<Closing> files = new ArrayList<>();
-    while (!waiting.isEmpty() && files.size() < FILES_PER_FLIGHT) {
-      files.add(waiting.removeFirst());
-    }
-    flights -= files.isEmpty() ? 1 : 0;
-    return files;
   }
 
   private List<NamedFile> write(Batch batch, List<Closing> files) throws IOException {

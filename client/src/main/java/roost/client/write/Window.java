@@ -62,7 +62,7 @@ final class Window {
   void shareGroupWith(List<Window> others) throws IOException {
     lock.lock();
     try {
-      startSession();
+      startSession(0);
     } finally {
       lock.unlock();
     }
@@ -161,10 +161,9 @@ final class Window {
     if (isStranded()) {
       leave();
     } else if (unsent != null) {
-      sendFrom(
-          current == null ? startSession() : current,
-          unsent,
-          toTheEnd && unsent == pages.getLast());
+      boolean isLast = toTheEnd && unsent == pages.getLast();
+      int onlyBytes = isLast && breaks == 0 && pipelines.isPunctual() ? unsent.unsentBytes() : 0;
+      sendFrom(current == null ? startSession(onlyBytes) : current, unsent, isLast);
     } else if (current != null && toTheEnd) {
       endSession(current, ByteBuffer.allocate(0));
     } else if (current != null && isFull()) {
@@ -205,10 +204,11 @@ final class Window {
     }
   }
 
-  private WriteSession startSession() throws IOException {
+  private WriteSession startSession(int onlyBytes) throws IOException {
     WriteRequest wish =
         WriteRequest.newBuilder()
             .setPreferGroup(blocksInGroup < BLOCKS_PER_GROUP ? group : 0)
+            .setOnlyBytes(onlyBytes)
             .addAllSealedBlocks(batch.strandedBlocks())
             .build();
     WriteSession started = pipelines.open(head, wish);

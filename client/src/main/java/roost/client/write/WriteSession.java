@@ -226,6 +226,8 @@ final class WriteSession {
         WriteAck ack = exchange.receive(WriteAck.parser());
         if (!ack.getFailedWorker().isEmpty()) {
           breakOff(new BrokenPipeline(ack.getFailedWorker(), ack.getReason()));
+        } else if (ack.getLate()) {
+          breakOff(new BrokenPipeline());
         } else if (!ack.getAlive()) {
           acknowledge(ack);
         }

@@ -87,6 +87,7 @@ final class LeaderService {
     Term current = leadership.term();
     if (command.getId().size() != COMMAND_ID_BYTES
         || command.hasUpkeep()
+        || command.hasJoined()
         || command.hasRedoOpenWork()
         || command.hasRaiseFormat()
         || command.getKindCase() == Command.KindCase.KIND_NOT_SET) {
@@ -127,6 +128,9 @@ final class LeaderService {
     }
     if (command.hasRelocate()) {
       complete.getRelocateBuilder().setBlockHorizon(floor.getLeast().getBlock());
+    }
+    if (bulkOf(command) == 0 && Saves.mayJoin(command)) {
+      return current.saves().save(complete.setFloor(floor));
     }
     Reply reply = inTurn(current, complete.setFloor(floor), bulkOf(command));
     boolean saves =

@@ -18,15 +18,27 @@ import roost.wire.proto.Reply;
 /** Checks commands' sizes and receipts, stamps them, and logs them. */
 record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaState state) {
   CompletableFuture<Reply> propose(Command.Builder command) {
+    try {
+      admit(command);
+    } catch (RoostException refusal) {
+      return refused(refusal);
+    }
+    return logAdmitted(command);
+  }
+
+  /** Checks a command, and takes its receipts out. */
+  void admit(Command.Builder command) throws RoostException {
+    EntryLimits.check(command);
+    ReceiptCheck.redeem(command, receipts);
+  }
+
+  CompletableFuture<Reply> logAdmitted(Command.Builder command) {
     byte[] entry;
     try {
-      EntryLimits.check(command);
-      ReceiptCheck.redeem(command, receipts);
       command.setRecovery(log.lastRecovery()).setTimeMillis(clock.millis());
       entry = FormatGate.entry(command.setFormat(state.activeFormat()).build());
     } catch (RoostException refusal) {
-      return CompletableFuture.completedFuture(
-          Reply.newBuilder().setFailure(refusal.failure()).build());
+      return refused(refusal);
     }
     return log.propose(entry)
         .thenApply(reply -> dated(Values.parse(Reply.parser(), reply).toBuilder()));
@@ -37,8 +49,16 @@ record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaS
   }
 
   Reply await(Command.Builder command) throws RoostException, InterruptedException {
+    return await(propose(command));
+  }
+
+  private static CompletableFuture<Reply> refused(RoostException reason) {
+    return CompletableFuture.completedFuture(Reply.newBuilder().setFailure(reason.failure()).build());
+  }
+
+  static <T> T await(CompletableFuture<T> logged) throws RoostException, InterruptedException {
     try {
-      return propose(command).get();
+      return logged.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RoostException known
           ? known

@@ -77,6 +77,7 @@ final class Term implements AutoCloseable {
   private final Proposer proposer;
   private final Rpc rpc;
   private final Witnesses witnesses;
+  private final Saves saves;
   private final TrashCollector trash;
   private final RepairPurges repairPurges;
 
@@ -96,6 +97,7 @@ final class Term implements AutoCloseable {
     this.onTick = onTick;
     this.controller = controller;
     this.proposer = proposer;
+    this.saves = new Saves(this, proposer);
     this.trash = new TrashCollector(proposer);
     repairPurges = new RepairPurges(controller.timeToSettle());
   }
@@ -114,6 +116,10 @@ final class Term implements AutoCloseable {
 
   Set<String> unfitForJobs() {
     return controller.unfitForJobs();
+  }
+
+  Saves saves() {
+    return saves;
   }
 
   IdGuard ids() {

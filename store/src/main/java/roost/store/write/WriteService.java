@@ -50,6 +50,7 @@ public final class WriteService {
   private final OpenBlocks openBlocks = new OpenBlocks();
   private final Semaphore opening = new Semaphore(1, true);
   private final Replicas replicas;
+  private final SmallWrites smallWrites;
   private final Set<Hop> hops = ConcurrentHashMap.newKeySet();
 
   /** A hop holds a buffer while it waits for the next. With one pool, that could form a cycle. */
@@ -68,12 +69,15 @@ public final class WriteService {
     this.localWorker = localWorker;
     this.meta = meta;
     receipts = new Receipts(meta.rpc().credential());
+    smallWrites = new SmallWrites(localWorker, meta.rpc(), receipts);
     this.incarnation = incarnation;
     this.replicas = new Replicas(localWorker, eras);
   }
 
   public void serveOn(RpcServer server) {
-    server.stream(StoreMethods.WRITE, this::head);
+    server.stream(
+        StoreMethods.WRITE,
+        (request, exchange) -> smallWrites.serve(request, exchange, () -> head(request, exchange)));
     server.stream(StoreMethods.REPLICATE, this::follow);
   }
 

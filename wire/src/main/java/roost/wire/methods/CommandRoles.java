@@ -21,6 +21,7 @@ public final class CommandRoles {
           SET_BOUNDARIES,
           LOG_GENERATION,
           RECORD_RESULTS,
+          JOINED,
           UPKEEP,
           REDO_OPEN_WORK,
           RAISE_FORMAT ->
