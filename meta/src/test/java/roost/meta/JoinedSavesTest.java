@@ -1,5 +1,7 @@
 package roost.meta;
 
+import roost.wire.proto.AuditEntry;
+import roost.meta.audit.Deeds;
 import roost.meta.blocks.Blocks;
 import roost.wire.Frames;
 import java.io.IOException;
@@ -29,6 +31,9 @@ class JoinedSavesTest {
     assertThat(log.link("/ann/a").getOwner()).isEqualTo("ann");
     assertThat(log.link("/bob/b").getOwner()).isEqualTo("bob");
     assertThat(log.link("/bob/b").getSavedMillis()).isEqualTo(log.timeMillis);
+    assertThat(Deeds.of(entry(anns, bobs).build(), Reply.getDefaultInstance()))
+        .map(AuditEntry::getWho)
+        .containsExactly("ann", "bob");
     assertThat(log.apply(bobs).hasFailure()).isFalse();
     assertThat(log.liveBytes()).isEqualTo(3 * Frames.storedLength(10));
   }

@@ -35,6 +35,12 @@ public final class Deeds {
     if (command.hasRecordAudit()) {
       return command.getRecordAudit().getEntriesList();
     }
+    if (command.hasJoined() && !refused) {
+      return command.getJoined().getSavesList().stream()
+          .map(save -> save.toBuilder().setTimeMillis(command.getTimeMillis()).build())
+          .flatMap(save -> of(save, reply).stream())
+          .toList();
+    }
     String who = command.getSender().getOwner();
     if (who.isEmpty() || (refused && reply.getFailure().getCode() != ErrorCode.DENIED)) {
       return List.of();
