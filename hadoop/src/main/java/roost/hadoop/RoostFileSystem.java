@@ -1,5 +1,9 @@
 package roost.hadoop;
 
+import roost.wire.proto.FileData;
+import org.apache.hadoop.util.DataChecksum;
+import org.apache.hadoop.fs.CompositeCrcFileChecksum;
+import org.apache.hadoop.fs.FileChecksum;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
@@ -40,6 +44,7 @@ import roost.wire.proto.Totals;
 /** {@code roost://}, over the Java client. Thread-safe. */
 public final class RoostFileSystem extends FileSystem {
   private static final String SCHEME = "roost";
+  private static final int HDFS_CHUNK_BYTES = 512;
 
   private record Connection(URI uri, RoostClient client, Replaces overwrites) {}
 
@@ -269,6 +274,18 @@ public final class RoostFileSystem extends FileSystem {
         .directoryCount(totals.getFolders() + (entry.getFolder() ? 1 : 0))
         .spaceConsumed(Statuses.COPIES * totals.getBytes())
         .build();
+  }
+
+  /** Only if HDFS is set to give the same kind, since DistCp takes any other for a corruption. */
+  @Override
+  public @Nullable FileChecksum getFileChecksum(Path file, long length) throws IOException {
+    if (!"COMPOSITE_CRC".equalsIgnoreCase(getConf().getTrimmed("dfs.checksum.combine.mode"))) {
+      return null;
+    }
+    FileData data = call(file, path -> namespace().look(path).getEntry()).getData();
+    return data.hasCrc32C() && length >= data.getSize()
+        ? new CompositeCrcFileChecksum(data.getCrc32C(), DataChecksum.Type.CRC32C, HDFS_CHUNK_BYTES)
+        : null;
   }
 
   @Override

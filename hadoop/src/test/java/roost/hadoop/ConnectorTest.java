@@ -1,5 +1,6 @@
 package roost.hadoop;
 
+import java.util.zip.CRC32C;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -211,6 +212,28 @@ class ConnectorTest {
 
     assertThatThrownBy(() -> with("fs.roost.conf", wrong.getPath()).exists(file))
         .isInstanceOf(AccessControlException.class);
+  }
+
+  @Test
+  void aSecondWriterOfATableCanMarkItsSuccessAndLeavesNoScaffoldingInTheTrash() throws IOException {
+    write(admin(), path("_SUCCESS"), EMPTY);
+    fs.mkdirs(path("_temporary/0"));
+
+    assertThat(fs.delete(path("_temporary"), true)).isTrue();
+    write(fs, path("_SUCCESS"), EMPTY);
+
+    assertThat(Cluster.succeeds("restore", folder + "/_temporary")).isFalse();
+  }
+
+  @Test
+  void checksumsAreThoseOfHdfsInItsCompositeMode() throws IOException {
+    write(fs, file, LARGE);
+    CRC32C crc = new CRC32C();
+    crc.update(LARGE);
+
+    assertThat(fs.getFileChecksum(file)).isNull();
+    assertThat(with("dfs.checksum.combine.mode", "COMPOSITE_CRC").getFileChecksum(file))
+        .hasToString("COMPOSITE-CRC32C:0x%08x".formatted(crc.getValue()));
   }
 
   @Test

@@ -34,7 +34,7 @@ record CopySource(Call call, StatReply found) {
             halves.length > 1 ? halves[1] : null);
     source.requireBucket();
     source.allowOnly(Set.of());
-    StatReply found = Stored.find(source.key(), call.namespace());
+    StatReply found = Stored.find(source.key(), call.namespace(), true);
     Conditions conditions = new Conditions(call.headers(), HEADER + "-", found.getEntry());
     if (conditions.wantAnother() || conditions.haveThis()) {
       throw new Refusal(Code.PreconditionFailed, "/" + source.key() + " is not as the copy wants");

@@ -41,13 +41,16 @@ final class Md5s {
     }
   }
 
-  ByteString of(StatReply found, RoostClient reader) throws IOException {
-    Entry file = found.getEntry();
+  ByteString of(Entry file, Call call) throws IOException {
     ByteString md5 = known(file);
     if (md5.isEmpty()) {
+      StatReply found = call.namespace().statFile(file.getPath());
+      if (!Stored.etag(found.getEntry()).equals(Stored.etag(file))) {
+        throw new Refusal(Refusal.Code.ServiceUnavailable, file.getPath() + " changed. Try again");
+      }
       reading.acquireUninterruptibly();
       try {
-        md5 = LaterMd5.read(reader, file, found.getLocationsList());
+        md5 = LaterMd5.read(call.client(), found.getEntry(), found.getLocationsList());
       } finally {
         reading.release();
       }

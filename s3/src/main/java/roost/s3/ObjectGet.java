@@ -46,16 +46,16 @@ final class ObjectGet {
   /** Returns once the body is sent. */
   static void answer(Call call, Sender sender, Md5s md5s) throws IOException {
     call.target().allowOnly(PARAMETERS);
-    StatReply found = Stored.find(call.target().key(), call.namespace());
+    boolean withBody = HttpMethod.GET.is(call.request().getMethod());
+    StatReply found = Stored.find(call.target().key(), call.namespace(), withBody);
     ObjectGet get = new ObjectGet(call.headers(), call.response(), found.getEntry());
     FileRange body = get.writeHeaders(call.target());
     if (body == null) {
       return;
     }
-    boolean withBody = HttpMethod.GET.is(call.request().getMethod());
     if (get.rcloneLacksMd5()) {
       // rclone asks for a hash with a HEAD, and without one it compares only sizes.
-      ByteString md5 = withBody ? md5s.known(found.getEntry()) : md5s.of(found, call.client());
+      ByteString md5 = withBody ? md5s.known(found.getEntry()) : md5s.of(found.getEntry(), call);
       if (!md5.isEmpty()) {
         call.answer(RCLONES_MD5, Base64.getEncoder().encodeToString(md5.toByteArray()));
       }

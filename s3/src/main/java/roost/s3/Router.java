@@ -138,7 +138,7 @@ final class Router extends Handler.Abstract {
     }
     if (call.target().has("tagging")) {
       // The AWS CLI asks before it copies a large object.
-      var _ = Stored.find(call.target().key(), call.namespace());
+      var _ = Stored.find(call.target().key(), call.namespace(), false);
       return Xml.of("Tagging").begin("TagSet");
     }
     ObjectGet.answer(call, sender, saver.md5s());

@@ -58,7 +58,7 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
           stored,
           bytes.size(),
           described.get(),
-          file -> md5s.of(file, call.client()).equals(bytes.md5()));
+          file -> md5s.of(file.getEntry(), call).equals(bytes.md5()));
     }
   }
 

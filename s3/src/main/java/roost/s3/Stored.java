@@ -42,10 +42,14 @@ final class Stored {
     return key.endsWith("/") ? key.substring(0, key.length() - 1) : key;
   }
 
-  static StatReply find(String key, Namespace namespace) throws IOException {
+  /**
+   * @param toRead whether its bytes are wanted, which the audit trail then records
+   */
+  static StatReply find(String key, Namespace namespace, boolean toRead) throws IOException {
     boolean namesFolder = key.endsWith("/");
     if (isPath(withoutSlash(key))) {
-      StatReply found = namespace.stat("/" + withoutSlash(key));
+      String path = "/" + withoutSlash(key);
+      StatReply found = toRead ? namespace.stat(path) : namespace.look(path);
       Entry entry = found.getEntry();
       if (!namesFolder && !entry.getFolder()) {
         return found;

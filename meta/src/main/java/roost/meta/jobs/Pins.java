@@ -1,5 +1,6 @@
 package roost.meta.jobs;
 
+import roost.meta.namespace.Rights;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -110,7 +111,12 @@ public final class Pins {
       }
       Pins pins = new Pins(store, index, actor);
       if (old.getFile().getSize() == 0) {
-        pins.names.requireRemovable(path, path, false);
+        // Nothing is lost if both are empty, as when a second analyst's Spark job marks a table.
+        if (file.getData().getSize() == 0) {
+          Rights.of(store, actor).requireReadable(path);
+        } else {
+          pins.names.requireRemovable(path, path, false);
+        }
         pins.names.purge(path, readers(pins.jobs, path, Long.MAX_VALUE));
       } else if (file.getReplaces() == Replaces.ANY_FILE) {
         // The trash knows a removal by the index of its log entry.
