@@ -194,7 +194,8 @@ public final class MetaState implements StateMachine {
     Jobs jobs = new Jobs(store, epoch, index, blocks, actor);
     Reply.Builder reply = Reply.newBuilder();
     switch (command.getKindCase()) {
-      case CREATE_FILES -> blocks.commit(name(command.getCreateFiles(), store, index, actor, blocks));
+      case CREATE_FILES ->
+          blocks.commit(name(command.getCreateFiles(), store, index, actor, blocks));
       case JOINED -> blocks.commit(nameAll(command, store, index, actor.format(), blocks));
       case REMOVE -> new Pins(store, index, actor).remove(command.getRemove());
       case PURGE -> {

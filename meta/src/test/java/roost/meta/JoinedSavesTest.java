@@ -1,19 +1,19 @@
 package roost.meta;
 
-import roost.wire.proto.AuditEntry;
-import roost.meta.audit.Deeds;
-import roost.meta.blocks.Blocks;
-import roost.wire.Frames;
-import java.io.IOException;
-import roost.wire.proto.JoinedSaves;
-import java.util.List;
-import roost.wire.proto.Reply;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.TestLog.by;
 import static roost.meta.TestLog.createFiles;
 
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import roost.meta.audit.Deeds;
+import roost.meta.blocks.Blocks;
+import roost.wire.Frames;
+import roost.wire.proto.AuditEntry;
 import roost.wire.proto.Command;
+import roost.wire.proto.JoinedSaves;
+import roost.wire.proto.Reply;
 
 class JoinedSavesTest {
   private final TestLog log = TestLog.withBlock();
@@ -43,10 +43,19 @@ class JoinedSavesTest {
     log.apply(anns);
     Command outdated = save("bob", "/bob/old").toBuilder().setLogMillis(Long.MAX_VALUE).build();
     Command.Builder sameBytes = save("ann", "/ann/x").toBuilder();
-    sameBytes.getCreateFilesBuilder().getFilesBuilder(0).setData(bobs.getCreateFiles().getFiles(0).getData());
+    sameBytes
+        .getCreateFilesBuilder()
+        .getFilesBuilder(0)
+        .setData(bobs.getCreateFiles().getFiles(0).getData());
 
     for (Command other :
-        List.of(anns, bobs, outdated, sameBytes.build(), save("bob", "/ann/x"), save("ann", "/ann/a"))) {
+        List.of(
+            anns,
+            bobs,
+            outdated,
+            sameBytes.build(),
+            save("bob", "/ann/x"),
+            save("ann", "/ann/a"))) {
       assertThat(join(bobs, other).hasFailure()).isTrue();
       assertThat(log.paths()).containsExactly("/ann/", "/ann/a");
     }
@@ -57,11 +66,14 @@ class JoinedSavesTest {
   @Test
   void theLeaderChecksTheHoldersOfEverySave() {
     assertThat(Blocks.namedBy(entry(anns, bobs))).containsExactly(log.block);
-    assertThat(log.apply(entry(anns, bobs).addUnsafeBlocks(log.block).build()).hasFailure()).isTrue();
+    assertThat(log.apply(entry(anns, bobs).addUnsafeBlocks(log.block).build()).hasFailure())
+        .isTrue();
   }
 
   private Command save(String owner, String path) {
-    return log.stamp(by(owner, createFiles(log.file(path, 10)))).toBuilder().clearTimeMillis().build();
+    return log.stamp(by(owner, createFiles(log.file(path, 10)))).toBuilder()
+        .clearTimeMillis()
+        .build();
   }
 
   private Command.Builder entry(Command... saves) {

@@ -8,7 +8,6 @@ import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.client.LaterMd5;
-import roost.client.RoostClient;
 import roost.wire.Checksums;
 import roost.wire.Threads;
 import roost.wire.proto.Entry;

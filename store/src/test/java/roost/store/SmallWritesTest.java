@@ -1,26 +1,27 @@
 package roost.store;
 
-import org.junit.jupiter.api.AfterEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.ByteBuffer;
-import roost.wire.access.Credential;
-import java.nio.file.Files;
-import roost.wire.Frames;
-import java.util.stream.Gatherers;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import java.util.List;
-import java.nio.file.Path;
 import java.util.function.Predicate;
-import roost.wire.access.Receipts;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.wire.Frames;
+import roost.wire.access.Credential;
+import roost.wire.access.Receipts;
+import roost.wire.proto.Extent;
 import roost.wire.proto.WriteAck;
 import roost.wire.proto.WriteRequest;
-import static org.assertj.core.api.Assertions.assertThat;
-import roost.wire.proto.Extent;
 
 class SmallWritesTest {
   private static final int WRITERS = 16;

@@ -1,9 +1,10 @@
 package roost.wire;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Lets requests that come at the same time share one piece of work. A request waits for company

@@ -50,6 +50,7 @@ final class S3EnvCommand implements Callable<Integer> {
       // boto3 reads this too. With AWS_CA_BUNDLE set, rclone 1.60 does not start.
       export("REQUESTS_CA_BUNDLE", file);
       export("CURL_CA_BUNDLE", file);
+      export("SSL_CERT_FILE", file);
       export("RCLONE_CA_CERT", file);
     }
     export("AWS_ACCESS_KEY_ID", keys.id());

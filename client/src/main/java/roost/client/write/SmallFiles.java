@@ -1,23 +1,19 @@
 package roost.client.write;
 
-import roost.wire.Flights;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import roost.client.cluster.Namespace;
+import roost.wire.Flights;
 import roost.wire.RoostException;
 import roost.wire.Threads;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NamedFile;
 
-/**
- * Lets small files that are closed at the same time share a sync and a commit. Thread-safe.
- */
+/** Lets small files that are closed at the same time share a sync and a commit. Thread-safe. */
 final class SmallFiles {
   static final int LARGEST_BYTES = 256 << 10;
 
@@ -33,7 +29,7 @@ final class SmallFiles {
   private final BlockWriter writer;
   private final HedgedWrite hedged = new HedgedWrite();
   private final Flights<Closing> flights =
- new Flights<>(MOST_FLIGHTS, FILES_PER_FLIGHT, (files, makeRoom) -> fly(files));
+      new Flights<>(MOST_FLIGHTS, FILES_PER_FLIGHT, (files, makeRoom) -> fly(files));
 
   SmallFiles(BlockWriter writer) {
     this.writer = writer;

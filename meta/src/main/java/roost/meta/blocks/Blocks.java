@@ -61,7 +61,8 @@ public final class Blocks {
             .flatMap(result -> result.getFilesList().stream());
     return Stream.of(
             command.getCreateFiles().getFilesList().stream(),
-            command.getJoined().getSavesList().stream().flatMap(save -> save.getCreateFiles().getFilesList().stream()),
+            command.getJoined().getSavesList().stream()
+                .flatMap(save -> save.getCreateFiles().getFilesList().stream()),
             command.getSubmitJob().getAttachmentsList().stream(),
             results)
         .flatMap(Function.identity())

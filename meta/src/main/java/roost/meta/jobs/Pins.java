@@ -1,6 +1,5 @@
 package roost.meta.jobs;
 
-import roost.meta.namespace.Rights;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -8,6 +7,7 @@ import roost.consensus.Transaction;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
+import roost.meta.namespace.Rights;
 import roost.meta.namespace.Trash;
 import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.TrashSearch;

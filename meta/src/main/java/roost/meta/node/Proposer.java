@@ -53,7 +53,8 @@ record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaS
   }
 
   private static CompletableFuture<Reply> refused(RoostException reason) {
-    return CompletableFuture.completedFuture(Reply.newBuilder().setFailure(reason.failure()).build());
+    return CompletableFuture.completedFuture(
+        Reply.newBuilder().setFailure(reason.failure()).build());
   }
 
   static <T> T await(CompletableFuture<T> logged) throws RoostException, InterruptedException {

@@ -1,14 +1,14 @@
 package roost.meta.node;
 
-import java.util.concurrent.CompletableFuture;
-import roost.wire.proto.IdFloor;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import roost.wire.Flights;
+import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.IdFloor;
 import roost.wire.proto.Replaces;
 import roost.wire.proto.Reply;
-import roost.wire.RoostException;
-import roost.wire.Flights;
-import roost.wire.proto.Command;
 
 /**
  * Logs the small saves that wait together as one entry, with one call to the witnesses. If any of

@@ -1,36 +1,35 @@
 package roost.store.write;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import roost.wire.proto.ErrorCode;
-import roost.wire.rpc.Exchange;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import roost.wire.Frames;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import roost.store.disk.LocalWorker;
 import java.util.Map;
 import java.util.Optional;
-import roost.client.cluster.Pause;
-import roost.wire.access.Receipts;
-import roost.wire.RoostException;
-import roost.wire.rpc.Rpc;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
-import roost.wire.methods.StoreMethods;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import roost.client.cluster.Pause;
+import roost.store.disk.LocalWorker;
+import roost.wire.Flights;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.access.Receipts;
+import roost.wire.methods.StoreMethods;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WriteAck;
 import roost.wire.proto.WriteGrant;
 import roost.wire.proto.WriteRequest;
 import roost.wire.proto.WriteStep;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
-import roost.wire.Flights;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Rpc;
 
 /**
  * Joins small sessions of several writers into one pass through a pipeline, with one sync on each
@@ -215,7 +214,8 @@ final class SmallWrites {
     long offset = loan.getOffset();
     for (Seat seat : seats) {
       if (offset + seat.bytes <= loan.getCapacity()) {
-        places.put(seat, loan.toBuilder().setOffset(offset).setCapacity(offset + seat.bytes).build());
+        places.put(
+            seat, loan.toBuilder().setOffset(offset).setCapacity(offset + seat.bytes).build());
         offset += seat.bytes;
       }
       seat.place.complete(Optional.ofNullable(places.get(seat)));
@@ -230,7 +230,8 @@ final class SmallWrites {
             places.keySet().stream().map(seat -> seat.frames).toArray(CompletableFuture[]::new))
         .completeOnTimeout(null, WAIT_FOR_FRAMES.toNanos(), NANOSECONDS)
         .join();
-    ByteBuffer all = ByteBuffer.allocate(places.keySet().stream().mapToInt(seat -> seat.bytes).sum());
+    ByteBuffer all =
+        ByteBuffer.allocate(places.keySet().stream().mapToInt(seat -> seat.bytes).sum());
     places.forEach(
         (seat, place) -> {
           seat.frames.complete(NO_FRAMES);
