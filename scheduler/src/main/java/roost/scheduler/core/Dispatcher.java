@@ -112,8 +112,9 @@ final class Dispatcher {
     if (worthQueueing(job, task, worker)) {
       return Lane.SLOT;
     }
-    boolean mayBeShort = task.cost <= MOST_EXPRESS_COST && !task.gaveWay;
-    return mayBeShort && shares.givesExpress(worker.lanes, job.entitlement) ? Lane.EXPRESS : null;
+    return task.cost <= MOST_EXPRESS_COST && shares.givesExpress(worker.lanes, job.entitlement)
+        ? Lane.EXPRESS
+        : null;
   }
 
   /** Not at the tail, where the task is better left for whichever holder is free first. */

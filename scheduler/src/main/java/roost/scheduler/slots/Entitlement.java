@@ -10,6 +10,8 @@ public final class Entitlement {
   /** A job is small until it has had this much of the slots' time. */
   private static final double ALLOWANCE_NANOS = (double) Duration.ofSeconds(10).toNanos();
 
+  private static final double ALIKE_NANOS = (double) Duration.ofSeconds(1).toNanos();
+
   /** Charged ahead, so that a large job is known for one before it has taken its time. */
   private static final double NANOS_PER_COST = 10;
 
@@ -58,8 +60,9 @@ public final class Entitlement {
     return Math.min(usedNanos, ALLOWANCE_NANOS);
   }
 
-  boolean isSmall() {
-    return usedNanos < ALLOWANCE_NANOS;
+  /** Whether it has had far more than the other. */
+  boolean outweighs(Entitlement other) {
+    return usedNanos > 2 * other.usedNanos + ALIKE_NANOS;
   }
 
   boolean isLow() {

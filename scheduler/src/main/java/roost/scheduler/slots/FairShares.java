@@ -1,10 +1,10 @@
 package roost.scheduler.slots;
 
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Whose turn it is, during one round of launches. The highest priority goes first. Then comes the
@@ -12,19 +12,19 @@ import java.util.Map;
  * fewest attempts running.
  */
 public final class FairShares {
-  /** Jobs whose sizes differ by less than this and a factor of two count as alike. */
-  private static final double ALIKE_NANOS = (double) Duration.ofSeconds(1).toNanos();
-
   private final Map<String, Integer> attemptsByOwner = new HashMap<>();
   private final long now;
-  private double smallestSize = Double.MAX_VALUE;
+  private final Optional<Entitlement> smallest;
 
   public FairShares(List<Entitlement> running, long now) {
     this.now = now;
     for (Entitlement job : running) {
       attemptsByOwner.merge(job.owner, job.attempts, Integer::sum);
-      smallestSize = job.isLow() ? smallestSize : Math.min(smallestSize, job.size());
     }
+    smallest =
+        running.stream()
+            .filter(job -> !job.isLow())
+            .min(Comparator.comparingDouble(Entitlement::usedNanos));
   }
 
   public Comparator<Entitlement> order() {
@@ -46,7 +46,7 @@ public final class FairShares {
   /** Whether a job with a larger share has these slots, and there is a place beside them. */
   public boolean givesExpress(Slots slots, Entitlement job) {
     // The last place is kept for the smallest jobs, which need one again for each phase.
-    int kept = job.size() > 2 * smallestSize + ALIKE_NANOS ? 1 : 0;
+    int kept = smallest.filter(job::outweighs).isPresent() ? 1 : 0;
     return (slots.room(Lane.EXPRESS) > kept || Preemption.offersExpress(slots, job, now))
         && slots.has(Lane.SLOT, attempt -> crowds(attempt.entitlement(), job));
   }

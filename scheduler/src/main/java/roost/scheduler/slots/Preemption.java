@@ -8,8 +8,8 @@ import java.util.function.Predicate;
 
 /**
  * Says which attempt gives way to another job's. A slot goes to a job of higher priority. A place
- * beside the slots goes to any job, once a large one's attempt has been there for longer than that
- * job has run in all.
+ * beside the slots goes to a far smaller job, once an attempt has held it for longer than that job
+ * has run in all.
  *
  * <p>No job is stopped for ever by short visits: on each worker, one attempt whose task has given
  * way before is spared until it ends.
@@ -54,10 +54,9 @@ public final class Preemption {
   private static Predicate<Occupant> hasOutstayed(Entitlement job, long now) {
     return attempt -> {
       Entitlement holder = attempt.entitlement();
-      return !holder.isSmall()
+      return holder.outweighs(job)
           && !attempt.isRerun()
           && (holder.isLow() || !job.isLow())
-          && holder.usedNanos() > job.usedNanos()
           && (double) attempt.elapsed(now) >= Math.max(OUTSTAYED_NANOS, job.usedNanos());
     };
   }

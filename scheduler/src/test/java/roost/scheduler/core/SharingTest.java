@@ -92,14 +92,13 @@ class SharingTest {
   }
 
   @Test
-  void aSmallJobStartsAtOnceThoughManyOthersHangInEveryPlace() {
+  void aSmallJobStartsWithinASecondThoughManyOthersHangInEveryPlace() {
     for (int job = 1; job <= 64; job++) {
-      submit(job, "ann", NORMAL, 6, 200 * MIB);
+      submit(job, "ann", NORMAL, 6, MIB);
     }
-    // Each of them is small at first, and has its turn beside the slots.
-    script.pass(Duration.ofMinutes(10));
 
     submit(65, "ann", NORMAL, 1, MIB);
+    script.pass(PATIENCE);
 
     assertThat(running()).contains(65L).hasSizeLessThanOrEqualTo(6);
   }
