@@ -120,6 +120,14 @@ final class GeneCohort {
         .formatted(position, id, each(from, to, i -> calls.get(g.apply(i) + 1), " "));
   }
 
+  /** For contig 1, and with some effect on both phenotypes. */
+  String predictions() {
+    return "FID_IID %s\n1 %s\n"
+        .formatted(
+            each(0, SAMPLES, i -> "S" + i, " "),
+            each(0, SAMPLES, i -> Double.toString(0.3 * cases[i] + Math.sin(i) / 2), " "));
+  }
+
   String sets() {
     return each(
         0,

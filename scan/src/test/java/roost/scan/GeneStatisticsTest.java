@@ -57,11 +57,18 @@ class GeneStatisticsTest extends ScanFixture {
   @Test
   void aBurdenIsTestedAsTheScanTestsAVariant() throws IOException {
     // Without SITE, the fit on a gene that the clinic lacks is far from that on all samples.
-    for (String design : List.of("Y AGE,SITE", "CASE AGE,SITE", "CASE AGE")) {
+    for (String design : List.of("Y AGE,SITE", "CASE AGE,SITE", "CASE AGE", "Y AGE --loco", "CASE SITE --loco")) {
       files.clear();
       write();
       String phenotype = design.split(" ", -1)[0];
-      String covariates = "--covar-name " + design.split(" ", -1)[1];
+      String covariates = "--covar-name " + design.split(" ", 2)[1];
+      if (design.endsWith("--loco")) {
+        // The fixture has predictions only for Y.
+        table = table.replace("IID Y CASE", phenotype.equals("Y") ? "IID Y CASE" : "IID OTHER Y");
+        Files.writeString(folder.resolve("Y.loco"), cohort.predictions());
+      }
+      double slack = phenotype.equals("Y") ? 1e-3 : 1;
+      phenotype = design.endsWith("--loco") ? "Y" : phenotype;
       List<List<String>> genes = rowsOf(phenotype, covariates);
       files.clear();
       file("burdens.vcf", cohort.burdens());
@@ -69,7 +76,7 @@ class GeneStatisticsTest extends ScanFixture {
       List<List<String>> variants = Scans.rows(run(Plan.SIMPLE).table(""));
       assertThat(genes).hasSize(GENES);
       for (int gene = 0; gene < GENES; gene++) {
-        assertAlike(genes.get(gene), variants.get(gene), phenotype.equals("Y") ? 1e-3 : 1);
+        assertAlike(genes.get(gene), variants.get(gene), slack);
       }
     }
   }

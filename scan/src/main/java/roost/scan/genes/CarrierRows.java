@@ -1,5 +1,8 @@
 package roost.scan.genes;
 
+import java.util.Arrays;
+import jdk.incubator.vector.VectorSpecies;
+import jdk.incubator.vector.DoubleVector;
 import roost.scan.sums.Design;
 
 /**
@@ -7,14 +10,17 @@ import roost.scan.sums.Design;
  * the slopes first, and then the levels. It is reused.
  */
 final class CarrierRows {
-  private static final int AT_ONCE = 4;
+  /** Each lane is one covariate's sum, so the vectors' length changes no bit. */
+  private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+
+  /** So many rows stay in the nearest cache while each vector of their covariates is summed. */
+  private static final int CHUNK = 32;
 
   /** Beyond this many values, a gene's rows are read from the design each time. */
   private final long mostValues;
 
   private final Design design;
   private final int slopes;
-  private final int stride;
   private final double[] partial;
   private int[] slots = {};
   private int[] levels = {};
@@ -28,9 +34,8 @@ final class CarrierRows {
   CarrierRows(Design design, long bytes) {
     this.design = design;
     slopes = design.layout().slopes();
-    stride = Math.ceilDiv(slopes, AT_ONCE) * AT_ONCE;
-    mostValues = Math.max(stride, bytes / Double.BYTES);
-    partial = new double[stride];
+    mostValues = Math.max(slopes, bytes / Double.BYTES);
+    partial = new double[slopes + DOUBLES.length()];
   }
 
   int terms() {
@@ -52,15 +57,15 @@ final class CarrierRows {
   /** Makes sure that a sample's row is held, and returns where the held ones end. */
   private int hold(int sample) {
     if (sample < first || sample >= end) {
-      int most = (int) Math.min(mostValues / Math.max(1, stride), slots.length);
+      int most = (int) Math.min(mostValues / Math.max(1, slopes), slots.length);
       first = most == slots.length ? 0 : sample;
       end = Math.min(slots.length, first + most);
-      if (rows.length < most * stride) {
-        rows = new double[(int) Math.min(mostValues, 2L * most * stride)];
+      if (rows.length < most * slopes + DOUBLES.length()) {
+        rows = new double[(int) Math.min(mostValues, 2L * most * slopes) + DOUBLES.length()];
       }
       for (int i = first; i < end; i++) {
         for (int j = 0; j < slopes; j++) {
-          rows[(i - first) * stride + j] = design.covariate(slots[i], j);
+          rows[(i - first) * slopes + j] = design.covariate(slots[i], j);
         }
       }
     }
@@ -70,10 +75,11 @@ final class CarrierRows {
   /** Adds Σwx over some samples in a row to a vector. Each sum runs in their order. */
   void addWeighted(int from, int to, double[] weights, double[] into, int at) {
     System.arraycopy(into, at, partial, 0, slopes);
+    Arrays.fill(partial, slopes, partial.length, 0);
     for (int start = from, stop; start < to; start = stop) {
-      stop = Math.min(to, hold(start));
-      for (int j = 0; j < stride; j += AT_ONCE) {
-        addFour(start, stop, weights, j);
+      stop = Math.min(Math.min(to, start + CHUNK), hold(start));
+      for (int j = 0; j < slopes; j += DOUBLES.length()) {
+        addVector(start, stop, weights, j);
       }
     }
     System.arraycopy(partial, 0, into, at, slopes);
@@ -87,34 +93,26 @@ final class CarrierRows {
     }
   }
 
-  private void addFour(int from, int to, double[] weights, int j) {
+  private void addVector(int from, int to, double[] weights, int j) {
     double[] x = rows;
-    double a = partial[j];
-    double b = partial[j + 1];
-    double c = partial[j + 2];
-    double d = partial[j + 3];
-    for (int i = from, at = (from - first) * stride + j; i < to; i++, at += stride) {
-      double weight = weights[i];
-      a += weight * x[at];
-      b += weight * x[at + 1];
-      c += weight * x[at + 2];
-      d += weight * x[at + 3];
+    DoubleVector sum = DoubleVector.fromArray(DOUBLES, partial, j);
+    for (int i = from, at = (from - first) * slopes + j; i < to; i++, at += slopes) {
+      sum = DoubleVector.fromArray(DOUBLES, x, at).fma(DoubleVector.broadcast(DOUBLES, weights[i]), sum);
     }
-    partial[j] = a;
-    partial[j + 1] = b;
-    partial[j + 2] = c;
-    partial[j + 3] = d;
+    sum.intoArray(partial, j);
   }
 
-  /** A sample's linear predictor. */
+  /** A sample's linear predictor, to the same bits whether or not its row is held. */
   double predict(int sample, double[] coefficients) {
-    hold(sample);
-    int at = (sample - first) * stride;
+    if (sample < first || sample >= end) {
+      return design.predict(slots[sample], coefficients);
+    }
+    int at = (sample - first) * slopes;
     double even = coefficients[slopes + levels[sample]];
     double odd = slopes % 2 == 0 ? 0 : coefficients[slopes - 1] * rows[at + slopes - 1];
     for (int j = 0; j + 1 < slopes; j += 2) {
-      even += coefficients[j] * rows[at + j];
-      odd += coefficients[j + 1] * rows[at + j + 1];
+      even = Math.fma(coefficients[j], rows[at + j], even);
+      odd = Math.fma(coefficients[j + 1], rows[at + j + 1], odd);
     }
     return even + odd;
   }

@@ -42,6 +42,7 @@ public final class Definitions {
   /** The index may take this share of the heap. While it grows, it takes two thirds more. */
   private static final int HEAP_SHARE = 4;
 
+  private final long heap = Runtime.getRuntime().maxMemory();
   private final GeneOptions options;
   private final Masks masks;
   private final NameIndex index = new NameIndex();
@@ -64,8 +65,8 @@ public final class Definitions {
       throws IOException {
     this.options = options;
     this.masks = masks;
-    Lines setLines = new Lines(context, options.sets());
-    setLines.read("SET CHROM POS VARIANT,VARIANT", words -> addSet(words, regions, setLines));
+    Lines setLines = new Lines(context, options.sets(), "SET CHROM POS VARIANT,VARIANT");
+    setLines.read(words -> Lines.items(words.get(3)).stream().mapToLong(Definitions::hashOf).toArray(), (words, variants) -> addSet(words, variants, regions, setLines));
     if (sets.isEmpty()) {
       throw new BadInputException(
           options.sets()
@@ -73,12 +74,12 @@ public final class Definitions {
                   ? " has no set. Give each on a line, as 'SET CHROM POS VARIANT,VARIANT'."
                   : " has no set whose CHROM and POS are in --region."));
     }
-    Lines annotations = new Lines(context, options.annotations());
-    annotations.read("VARIANT SET CATEGORY", words -> annotate(words, annotations));
+    Lines annotations = new Lines(context, options.annotations(), "VARIANT SET CATEGORY");
+    annotations.read(words -> new long[] {hashOf(words.get(0))}, (words, variant) -> annotate(words, variant[0], annotations));
     keys = keys();
   }
 
-  private void addSet(List<String> words, Regions regions, Lines lines) throws BadInputException {
+  private void addSet(List<String> words, long[] variants, Regions regions, Lines lines) throws BadInputException {
     String name = words.get(0);
     if (!words.get(2).matches("[0-9]{1,12}")) {
       throw lines.error(
@@ -94,8 +95,8 @@ public final class Definitions {
     }
     if (wanted) {
       int listed = 0;
-      for (String variant : Lines.items(words.get(3))) {
-        listed += index.list(hashOf(variant), sets.size()) ? 1 : 0;
+      for (long variant : variants) {
+        listed += index.list(variant, sets.size()) ? 1 : 0;
         checkRoom(lines);
       }
       names += listed;
@@ -103,13 +104,13 @@ public final class Definitions {
     }
   }
 
-  private void annotate(List<String> words, Lines lines) throws BadInputException {
+  private void annotate(List<String> words, long variant, Lines lines) throws BadInputException {
     int category = masks.numberOf(words.get(2));
     categoriesSeen.set(category);
     Integer set = numbers.get(words.get(1));
     if (set == null) {
       strayAnnotations++;
-    } else if (set != OUTSIDE_REGIONS && !index.annotate(hashOf(words.get(0)), set, category)) {
+    } else if (set != OUTSIDE_REGIONS && !index.annotate(variant, set, category)) {
       throw lines.error(
           "variant %s is annotated again for set %s. Keep only its most severe category"
               .formatted(Names.shown(words.get(0)), Names.shown(words.get(1))));
@@ -124,7 +125,7 @@ public final class Definitions {
   private void checkRoom(Lines lines) throws BadInputException {
     if (sets.size() >= NameIndex.MOST_SETS
         || (long) NameIndex.BYTES_PER_SLOT * index.slots() * HEAP_SHARE
-            > Runtime.getRuntime().maxMemory()) {
+            > heap) {
       throw lines.error(
           "no more sets and variants fit in a worker's memory. Test some contigs at a time with --region, or give the workers more --memory");
     }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringTokenizer;
+import java.util.function.Function;
 import roost.api.BadInputException;
 import roost.api.TaskContext;
 import roost.scan.table.TableFile;
@@ -13,44 +14,67 @@ import roost.scan.table.TableFile;
 final class Lines {
   @FunctionalInterface
   interface Taker {
-    void take(List<String> words) throws BadInputException;
+    void take(List<String> words, long[] hashes) throws BadInputException;
   }
 
-  private static final int LINES_PER_PROGRESS = 1 << 12;
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Split(List<String> words, long[] hashes) {}
+
+  private static final int CHARS_AT_ONCE = 1 << 20;
 
   private final TaskContext context;
   private final String path;
+  private final String form;
+  private final int columns;
   private long number;
 
-  Lines(TaskContext context, String path) {
+  /** Takes the words of a line as a manual shows them. */
+  Lines(TaskContext context, String path, String form) {
     this.context = context;
     this.path = path;
+    this.form = form;
+    columns = form.split(" ", -1).length;
   }
 
-  /** Takes the words of a line as a manual shows them. Blank lines and comments are passed over. */
-  void read(String form, Taker taker) throws IOException {
-    int columns = form.split(" ", -1).length;
-    List<String> words = new ArrayList<>();
+  /**
+   * Hands on the lines in order. Blank ones and comments are passed over.
+   *
+   * @param hasher of a line's variants. That is most of the work, so all cores share it
+   */
+  void read(Function<List<String>, long[]> hasher, Taker taker) throws IOException {
     String reference = path.substring(path.lastIndexOf('/') + 1);
     try (BufferedReader in = TableFile.readerOf(context.reference(reference), path)) {
-      for (String line = in.readLine(); line != null; line = in.readLine()) {
-        if (++number % LINES_PER_PROGRESS == 0) {
-          context.progress();
+      for (List<String> some = next(in); !some.isEmpty(); some = next(in)) {
+        for (Split line : some.parallelStream().map(text -> split(text, hasher)).toList()) {
+          number++;
+          if (line.words().size() == columns) {
+            taker.take(line.words(), line.hashes());
+          } else if (!line.words().isEmpty()) {
+            throw error(
+                "it has %d columns. Give the %d of '%s'"
+                    .formatted(line.words().size(), columns, form));
+          }
         }
-        words.clear();
-        for (StringTokenizer rest = new StringTokenizer(line); rest.hasMoreTokens(); ) {
-          words.add(rest.nextToken());
-        }
-        if (words.isEmpty() || words.getFirst().startsWith("#")) {
-          continue;
-        }
-        if (words.size() != columns) {
-          throw error(
-              "it has %d columns. Give the %d of '%s'".formatted(words.size(), columns, form));
-        }
-        taker.take(words);
+        context.progress();
       }
     }
+  }
+
+  private static List<String> next(BufferedReader in) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (long chars = 0; chars < CHARS_AT_ONCE; chars += lines.getLast().length() + 1) {
+      String line = in.readLine();
+      if (line == null) {
+        break;
+      }
+      lines.add(line);
+    }
+    return lines;
+  }
+
+  private Split split(String line, Function<List<String>, long[]> hasher) {
+    List<String> words = line.startsWith("#") ? List.of() : tokens(line, " \t");
+    return new Split(words, words.size() == columns ? hasher.apply(words) : new long[0]);
   }
 
   BadInputException error(String cause) {
@@ -58,10 +82,14 @@ final class Lines {
   }
 
   static List<String> items(String commaSeparated) {
-    List<String> items = new ArrayList<>();
-    for (StringTokenizer rest = new StringTokenizer(commaSeparated, ","); rest.hasMoreTokens(); ) {
-      items.add(rest.nextToken());
+    return tokens(commaSeparated, ",");
+  }
+
+  private static List<String> tokens(String text, String separators) {
+    List<String> tokens = new ArrayList<>();
+    for (StringTokenizer rest = new StringTokenizer(text, separators); rest.hasMoreTokens(); ) {
+      tokens.add(rest.nextToken());
     }
-    return items;
+    return tokens;
   }
 }

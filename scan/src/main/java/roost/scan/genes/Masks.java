@@ -35,8 +35,8 @@ final class Masks {
 
   private Masks(TaskContext context, GeneOptions options) throws IOException {
     bins = options.bins();
-    Lines lines = new Lines(context, options.masks());
-    lines.read("MASK CATEGORY,CATEGORY", words -> add(words.get(0), words.get(1), lines));
+    Lines lines = new Lines(context, options.masks(), "MASK CATEGORY,CATEGORY");
+    lines.read(_ -> new long[0], (words, _) -> add(words.get(0), words.get(1), lines));
     if (masks.isEmpty()) {
       throw new BadInputException(
           options.masks() + " has no mask. Give each on a line, such as 'M2 LoF,missense'.");

@@ -1,5 +1,9 @@
 package roost.scan.selection;
 
+import roost.scan.text.Contigs;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +19,9 @@ import roost.scan.vcf.Variant;
 /** A user names a variant by its ID, or as CONTIG:POS:REF:ALT. All text is {@link Names raw}. */
 public final class VariantNames {
   private static final int MOST_DIGITS = 12;
+
+  private static final Set<String> AUTOSOMES =
+      IntStream.range(1, Contigs.X).mapToObj(Integer::toString).collect(Collectors.toSet());
 
   private VariantNames() {}
 
@@ -33,6 +40,9 @@ public final class VariantNames {
       int second = endOfRun(name, colon + 1, '0', '9');
       int third = endOfRun(name, second + 1, 'A', 'z');
       if (second > colon && second - colon - 1 <= MOST_DIGITS && third > 0) {
+        if (isPlainSnp(name, colon, second)) {
+          return name.startsWith("chr") ? name.substring("chr".length()) : name;
+        }
         Variant variant =
             Variant.shortest(
                 Long.parseLong(name, colon + 1, second, 10),
@@ -46,6 +56,16 @@ public final class VariantNames {
       }
     }
     return null;
+  }
+
+  /** Whether only a "chr" may keep it from being as a scan prints it. Most of millions are so. */
+  private static boolean isPlainSnp(String name, int colon, int second) {
+    int start = name.startsWith("chr") ? "chr".length() : 0;
+    return name.length() == second + ":A:C".length()
+        && AUTOSOMES.contains(name.substring(start, colon))
+        && name.charAt(colon + 1) != '0'
+        && Character.isUpperCase(name.charAt(second + 1))
+        && Character.isUpperCase(name.charAt(second + 3));
   }
 
   /** The position of a name that is a place, as --region takes it. */
