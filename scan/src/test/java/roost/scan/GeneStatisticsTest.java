@@ -57,7 +57,8 @@ class GeneStatisticsTest extends ScanFixture {
   @Test
   void aBurdenIsTestedAsTheScanTestsAVariant() throws IOException {
     // Without SITE, the fit on a gene that the clinic lacks is far from that on all samples.
-    for (String design : List.of("Y AGE,SITE", "CASE AGE,SITE", "CASE AGE", "Y AGE --loco", "CASE SITE --loco")) {
+    for (String design :
+        List.of("Y AGE,SITE", "CASE AGE,SITE", "CASE AGE", "Y AGE --loco", "CASE SITE --loco")) {
       files.clear();
       write();
       String phenotype = design.split(" ", -1)[0];

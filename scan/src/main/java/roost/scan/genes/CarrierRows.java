@@ -1,8 +1,8 @@
 package roost.scan.genes;
 
 import java.util.Arrays;
-import jdk.incubator.vector.VectorSpecies;
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorSpecies;
 import roost.scan.sums.Design;
 
 /**
@@ -97,7 +97,9 @@ final class CarrierRows {
     double[] x = rows;
     DoubleVector sum = DoubleVector.fromArray(DOUBLES, partial, j);
     for (int i = from, at = (from - first) * slopes + j; i < to; i++, at += slopes) {
-      sum = DoubleVector.fromArray(DOUBLES, x, at).fma(DoubleVector.broadcast(DOUBLES, weights[i]), sum);
+      sum =
+          DoubleVector.fromArray(DOUBLES, x, at)
+              .fma(DoubleVector.broadcast(DOUBLES, weights[i]), sum);
     }
     sum.intoArray(partial, j);
   }

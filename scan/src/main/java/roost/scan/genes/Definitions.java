@@ -66,7 +66,9 @@ public final class Definitions {
     this.options = options;
     this.masks = masks;
     Lines setLines = new Lines(context, options.sets(), "SET CHROM POS VARIANT,VARIANT");
-    setLines.read(words -> Lines.items(words.get(3)).stream().mapToLong(Definitions::hashOf).toArray(), (words, variants) -> addSet(words, variants, regions, setLines));
+    setLines.read(
+        words -> Lines.items(words.get(3)).stream().mapToLong(Definitions::hashOf).toArray(),
+        (words, variants) -> addSet(words, variants, regions, setLines));
     if (sets.isEmpty()) {
       throw new BadInputException(
           options.sets()
@@ -75,11 +77,14 @@ public final class Definitions {
                   : " has no set whose CHROM and POS are in --region."));
     }
     Lines annotations = new Lines(context, options.annotations(), "VARIANT SET CATEGORY");
-    annotations.read(words -> new long[] {hashOf(words.get(0))}, (words, variant) -> annotate(words, variant[0], annotations));
+    annotations.read(
+        words -> new long[] {hashOf(words.get(0))},
+        (words, variant) -> annotate(words, variant[0], annotations));
     keys = keys();
   }
 
-  private void addSet(List<String> words, long[] variants, Regions regions, Lines lines) throws BadInputException {
+  private void addSet(List<String> words, long[] variants, Regions regions, Lines lines)
+      throws BadInputException {
     String name = words.get(0);
     if (!words.get(2).matches("[0-9]{1,12}")) {
       throw lines.error(
@@ -124,8 +129,7 @@ public final class Definitions {
 
   private void checkRoom(Lines lines) throws BadInputException {
     if (sets.size() >= NameIndex.MOST_SETS
-        || (long) NameIndex.BYTES_PER_SLOT * index.slots() * HEAP_SHARE
-            > heap) {
+        || (long) NameIndex.BYTES_PER_SLOT * index.slots() * HEAP_SHARE > heap) {
       throw lines.error(
           "no more sets and variants fit in a worker's memory. Test some contigs at a time with --region, or give the workers more --memory");
     }

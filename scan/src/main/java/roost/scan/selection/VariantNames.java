@@ -1,18 +1,18 @@
 package roost.scan.selection;
 
-import roost.scan.text.Contigs;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.scan.shuffle.LocusKey;
 import roost.scan.shuffle.VariantId;
 import roost.scan.text.ByteWriter;
+import roost.scan.text.Contigs;
 import roost.scan.text.Names;
 import roost.scan.vcf.Variant;
 

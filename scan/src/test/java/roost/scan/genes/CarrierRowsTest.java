@@ -16,7 +16,8 @@ class CarrierRowsTest {
     Random random = new Random(1);
     char[] levels = new char[1000];
     Arrays.fill(levels, 400, 1000, (char) 1);
-    List<double[]> columns = Stream.generate(() -> random.doubles(1000).toArray()).limit(11).toList();
+    List<double[]> columns =
+        Stream.generate(() -> random.doubles(1000).toArray()).limit(11).toList();
     Design design = new Design(columns, levels);
     double[] weights = random.doubles(333).toArray();
     List<double[]> found =
