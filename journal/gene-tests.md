@@ -16,7 +16,7 @@ The machine was overloaded three to ten times, so only CPU times are given, and 
 | Sharing among rows | Carriers are grouped by a hash of their genotypes. One pass sums each group, and every burden, merged column and overlap is made from the groups. Equal columns and equal rows are tested once | A pass for each column: about three for each row. Not built |
 | The fit on a set's samples | The sums of the uncovered samples are taken from the whole fit's. That is exact for a linear phenotype, and one Newton step for a disease. Each column has an error figure for that step, and past half of Z's accuracy the disease is refitted. Fits are cached by a digest of the uncovered samples | A refit for each pair: 0.5 s, or 2,800 core-hours |
 | Tails and Firth's fit | A term for each carrier, and the others as one normal term. The error figure bounds the others' higher cumulants. Firth's fit moves along the adjusted genotype, and one more step shows what the covariates would do | All samples, which is the fallback |
-| SKAT's eigenvalues | Only within clusters of correlated columns. The entries between clusters change log P in the second order, and clusters grow until that figure is small. EJML decomposes each | The whole matrix: 4m³/3 flops, or about a minute for each of titin's rows and phenotypes. Not built |
+| SKAT's eigenvalues | Only within clusters of correlated columns. The entries between clusters change log P in the second order, and clusters grow until that figure is small. EJML decomposes each | The whole matrix: 4m³/3 flops, or by arithmetic 10 s for each of titin's larger rows and phenotypes. Not built |
 | SKAT's tail | The trapezoid rule on a hyperbola through the saddle, with about 20 points. One complex product takes the place of a logarithm for each eigenvalue | A straight ray needs about 140 points |
 | `FILLED` | Each sample's missing calls are counted in bit planes, so a phenotype costs a few popcounts a word, and phenotypes with the same samples share them | Holding the missing calls: 600 MB for titin |
 
@@ -48,4 +48,4 @@ ACAT-V differed by up to 0.003.
   Sums for each batch, as the scan keeps, would make it a subtraction. They take 2.5 kB for each batch and phenotype, so they would go in the models' files.
 - **Each machine reads the table and the three files** in the first stage. Eight million variants with their annotations take 15 to 20 s of CPU, a third of it cache misses in the index.
 - **`--region` reads all that is kept,** since a set's variants may lie anywhere. If all names are places, a stage before could find their range.
-- **A set is one task's work for all phenotypes.** Titin takes about 1 s a phenotype.
+- **A set is one task's work for all phenotypes.** Titin takes up to 1 s a phenotype.

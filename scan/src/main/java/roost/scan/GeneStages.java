@@ -49,9 +49,13 @@ final class GeneStages {
   private static final String NAMES = "names listed in sets";
 
   /** About what a listed variant costs the second stage, for each phenotype and once. */
-  private static final double SECONDS_PER_VARIANT = 4e-6;
+  private static final double SECONDS_PER_VARIANT = 2e-6;
 
   private static final double SECONDS_PER_VARIANT_AND_SAMPLE = 2e-10;
+
+  /** And a set, for each phenotype. One that many batches lack costs ten times this. */
+  private static final double SECONDS_PER_SET_AND_SAMPLE = 2e-9;
+
   private static final double SECONDS_PER_REDUCE = 0.25;
   private static final int MOST_REDUCES = 2000;
   private static final int MOST_FILES = 500_000;
@@ -172,6 +176,7 @@ final class GeneStages {
         members
             * (SECONDS_PER_VARIANT * (phenotypes + 1)
                 + SECONDS_PER_VARIANT_AND_SAMPLE * table.rows());
+    seconds += SECONDS_PER_SET_AND_SAMPLE * sets * phenotypes * table.rows();
     int most = Math.min(MOST_REDUCES, MOST_FILES / options.filesPerPart(phenotypes));
     return Math.clamp(Math.round(seconds / SECONDS_PER_REDUCE), 1, Math.min(sets, most));
   }
