@@ -106,6 +106,10 @@ final class Job {
     if (task.readsShuffle()) {
       return shuffle.homeOf(task);
     }
+    Optional<Worker> home = task.phase == Phase.SAMPLE ? ranges.placeOfCheck() : Optional.empty();
+    if (home.isPresent()) {
+      return List.of(home.orElseThrow().name());
+    }
     if (task.group() == PlannedTask.NO_GROUP) {
       return List.of();
     }

@@ -54,6 +54,7 @@ final class KeptSurvey {
     this.roster = roster;
     this.crew = crew;
     probes = plan.probes();
+    chosen = plan.start().map(start -> start.layout().getId()).orElse(0L);
     baseLeansOnMirrors =
         plan.start().filter(start -> start.input().getLeansOnMirrors()).isPresent();
     boolean keeps = plan.reduces() > 0 && job.getSpec().getRangePartitioned();

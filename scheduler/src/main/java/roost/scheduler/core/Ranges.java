@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.PartCutter;
@@ -11,6 +12,7 @@ import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.scheduler.plan.Sample;
 import roost.scheduler.plan.WeightedKeys;
+import roost.wire.Layout;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.JobRecord;
@@ -34,6 +36,11 @@ final class Ranges {
   private final TaskTable tasks;
   private final KeptSurvey kept;
   private final boolean followUp;
+
+  /** The partition with a follow-up's first keys, if nothing but the check precedes its reduces. */
+  private final OptionalInt checkedAt;
+
+  private boolean checkPlaced;
   private boolean surveyed;
   private boolean glanced;
 
@@ -47,6 +54,27 @@ final class Ranges {
     this.kept = kept;
     suiting = plan.start().map(Plan.Start::layout).orElse(null);
     surveyed = suiting != null;
+    checkedAt =
+        plan.start().filter(start -> followUp && start.summary() != null).stream()
+            .mapToInt(start -> firstPartition(spec, start.layout()))
+            .findAny();
+    checkPlaced = checkedAt.isEmpty();
+  }
+
+  private static int firstPartition(JobSpec spec, KeptLayout layout) {
+    JobRecord.Builder job = JobRecord.newBuilder().setSpec(spec);
+    job.getBoundariesBuilder().setKept(layout);
+    return new Layout(job.build(), 1).partitionsOf(0).stream().findFirst().orElse(0);
+  }
+
+  /**
+   * A follow-up is checked where it is reduced, so that its references are copied and read once.
+   */
+  Optional<Worker> placeOfCheck() {
+    return checkedAt.stream()
+        .mapToObj(partition -> kept.bestHomes().get(partition))
+        .filter(Objects::nonNull)
+        .findAny();
   }
 
   /**
@@ -91,12 +119,16 @@ final class Ranges {
    * ranges most likely finds its input kept, so it waits to hear of that before it reads any.
    */
   boolean needs(Task sample) {
-    return sample.index == 0 || (suiting == null && (surveyed || !followUp));
+    return sample.index == 0 ? checkPlaced : suiting == null && (surveyed || !followUp);
   }
 
   /** Drops the rest of the sample as soon as a kept shuffle is seen to suit. */
   void glance() {
     Stage samples = tasks.samples;
+    if (!checkPlaced && kept.settled()) {
+      checkPlaced = true;
+      samples.tasks.forEach(check -> samples.reconsider(check, check.cost));
+    }
     if (!surveyed && kept.settled()) {
       surveyed = true;
       settle(kept.choice(plan).ofTheSameInput(partitions()));

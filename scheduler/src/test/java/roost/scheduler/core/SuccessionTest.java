@@ -52,7 +52,7 @@ class SuccessionTest {
   @Test
   void aFollowUpOnTheSameInputRunsNoMapOrGathererAndBriefsOnlyTheHomesOfItsKeys()
       throws IOException {
-    begin(spec().addAllKeyRanges(keys("c", "d")), true);
+    begin(spec().setReduces(1).addAllKeyRanges(keys("c", "d")), true);
     log();
     script.collect();
 
@@ -62,7 +62,12 @@ class SuccessionTest {
         .flatExtracting(PartitionHome::getPartitionsList)
         .containsExactly(1);
     assertThat(script.setupOf("a2").getMappersList()).isEmpty();
-    assertThat(script.ordersTo("b2")).noneMatch(SchedulerOrder::hasMapOutputs);
+    for (String other : List.of("a1", "b1", "b2")) {
+      assertThat(script.ordersTo(other))
+          .as("all that %s hears", other)
+          .singleElement()
+          .matches(SchedulerOrder::hasKept);
+    }
     assertThat(requireNonNull(script.core.report(Script.JOB)).getCountersList())
         .contains(counter());
   }
