@@ -1,5 +1,6 @@
 package roost.cli;
 
+import roost.cli.access.QuotaCommand;
 import java.util.ArrayList;
 import java.util.List;
 import roost.cli.access.AuditCommand;
@@ -56,8 +57,7 @@ final class Subcommands {
           "withdraw",
           "group",
           "share",
-          "audit",
-          "meta",
+          "audit", "quota", "meta",
           "worker",
           "status",
           "drain",
@@ -112,7 +112,8 @@ final class Subcommands {
       case "group" -> GroupCommand.class;
       case "share" -> ShareCommand.class;
       case "audit" -> AuditCommand.class;
-      case "meta" -> MetaCommand.class;
+      case "quota" -> QuotaCommand.class;
+case "meta" -> MetaCommand.class;
       case "worker" -> WorkerCommand.class;
       case "status" -> StatusCommand.class;
       case "token" -> TokenCommand.class;

@@ -1,5 +1,9 @@
 package roost.client;
 
+import roost.wire.proto.Account;
+import roost.wire.proto.Quota;
+import roost.wire.proto.SetQuota;
+import roost.wire.proto.Use;
 import java.io.IOException;
 import java.util.List;
 import roost.client.cluster.RoostPaths;
@@ -104,4 +108,18 @@ public final class Access {
       request.setFrom(page.getNext());
     } while (request.getFrom() != 0);
   }
+
+/** For admins. Limits that {@code change} lacks stay as they are, and negative ones are lifted. */
+public void setQuota(Account account, Quota change) throws IOException {
+meta.mutate(Command.newBuilder().setSetQuota(SetQuota.newBuilder().setAccount(normalized(account)).setChange(change)));
+}
+
+/** For a path, the use of each folder on its way that has a quota. For an empty account, every owner's. */
+public List<Use> use(Account account) throws IOException {
+return meta.call(AccessMethods.USE, normalized(account)).getUsesList();
+}
+
+private static Account normalized(Account account) throws IOException {
+return account.hasPath() ? Account.newBuilder().setPath(RoostPaths.normalize(account.getPath())).build() : account;
+}
 }

@@ -278,7 +278,7 @@ public final class RoostClient implements AutoCloseable {
     trash().purge(path, recursive);
   }
 
-  /** Shares, groups, withdrawals and the audit trail. */
+  /** Shares, groups, withdrawals, quotas and the audit trail. */
   public Access access() {
     return new Access(meta);
   }

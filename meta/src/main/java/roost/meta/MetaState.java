@@ -1,5 +1,7 @@
 package roost.meta;
 
+import roost.meta.jobs.Accounts;
+import roost.meta.jobs.QuotaCheck;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -193,6 +195,7 @@ public final class MetaState implements StateMachine {
     Blocks blocks = new Blocks(store, groups, command.getUnsafeBlocksList());
     Jobs jobs = new Jobs(store, epoch, index, blocks, actor);
     Reply.Builder reply = Reply.newBuilder();
+    QuotaCheck quotas = new QuotaCheck(store, actor, command);
     switch (command.getKindCase()) {
       case CREATE_FILES ->
           blocks.commit(name(command.getCreateFiles(), store, index, actor, blocks));
@@ -218,7 +221,8 @@ public final class MetaState implements StateMachine {
           reply.setRegistration(
               Registrations.apply(command.getRegisterWorker(), cluster, topology, groups, index));
       case SHARE -> FolderShares.apply(store, actor, command.getShare());
-      case RECORD_AUDIT -> {}
+      case SET_QUOTA -> Accounts.setQuota(store, index, command.getSetQuota());
+case RECORD_AUDIT -> {}
       case CHANGE_GROUP -> Members.change(store, command.getChangeGroup());
       case WITHDRAW -> Withdrawals.apply(store, command.getWithdraw());
       case SUBMIT_JOB -> {
@@ -277,15 +281,18 @@ public final class MetaState implements StateMachine {
     if (command.hasSubmitJob() || command.hasEndJob()) {
       changed.add(reply.getJob());
     }
+    List<EndJob> forced = new ArrayList<>(quotas.enforce(epoch).stream().toList());
     if (actor.format() >= Rights.SINCE_FORMAT && Withdrawals.follow(command)) {
-      Jobs asLeader =
-          new Jobs(
-              store, epoch, index, blocks, new Actor("", true, actor.millis(), actor.format()));
-      for (EndJob end : JobRights.forfeited(store, epoch)) {
+      forced.addAll(JobRights.forfeited(store, epoch));
+      revocations = Withdrawals.note(store, index);
+    }
+    if (!forced.isEmpty()) {
+      Actor leader = new Actor("", true, actor.millis(), actor.format());
+      Jobs asLeader = new Jobs(store, epoch, index, blocks, leader);
+      for (EndJob end : forced) {
         changed.add(asLeader.end(end, actor.millis()));
       }
       changed.addAll(asLeader.released());
-      revocations = Withdrawals.note(store, index);
     }
     blocks.save();
     groups.save(store);

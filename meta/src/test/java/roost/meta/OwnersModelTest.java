@@ -1,5 +1,8 @@
 package roost.meta;
 
+import roost.meta.jobs.Accounts;
+import java.util.Set;
+import roost.wire.proto.Use;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.TestLog.by;
@@ -198,6 +201,7 @@ class OwnersModelTest {
               }
             });
     assertThat(listed).isEqualTo(model);
+if (log.format >= Rights.SINCE_FORMAT && FolderTotals.areComplete(log.store)) { checkUse(); }
     assertThat(log.trash("/").stream().map(RemovedPart::getId))
         .isEqualTo(bins.stream().map(Bin::id).toList());
     List<Item> removed = bins.stream().flatMap(bin -> bin.items.values().stream()).toList();
@@ -212,7 +216,16 @@ class OwnersModelTest {
     assertThat(needed).allMatch(file -> NamespaceModelTest.covers(live, file.getExtents(0)));
   }
 
-  private boolean mayChange(NavigableMap<String, Item> items, String path) {
+  private void checkUse() {
+for (String owner : Set.copyOf(PEOPLE)) {
+List<Item> hers = Stream.concat(model.values().stream(), bins.stream().flatMap(bin -> bin.items.values().stream())).filter(item -> item.owner.equals(owner)).toList();
+Use use = new Accounts(log.store).ofOwner(owner);
+assertThat(use.getBytes()).isEqualTo(totals(hers).getBytes());
+assertThat(use.getFiles()).isEqualTo(hers.size());
+}
+}
+
+private boolean mayChange(NavigableMap<String, Item> items, String path) {
     Item top = items.get(path);
     return top != null
         && (who.equals("admin")

@@ -1,5 +1,6 @@
 package roost.system;
 
+import roost.system.TestCluster.Outcome;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -182,6 +183,21 @@ class AccessTest {
   }
 
   @Test
+void aQuotaRefusesAWriteAndFailsAJob() throws Exception {
+put("bob", "/limited/a", "12345");
+assertThat(cluster.roost("quota", as("bob"), "/limited", "--bytes=1g").exitCode()).isEqualTo(5);
+cluster.ok("quota", "/limited", "--bytes=1k");
+Path large = Files.write(scratch.resolve("large"), new byte[1020]);
+
+assertThat(cluster.roost("put", as("bob"), large, "/limited/b").exitCode()).isEqualTo(5);
+Outcome job = cluster.roost("stream", as("bob"), "--input=/bob/in", "--output=/limited/out", "--reduces=0", "--mapper=seq 1000");
+assertThat(job.exitCode()).as(job.err()).isEqualTo(5);
+assertThat(job.err()).contains("quota of 1,024 bytes");
+assertThat(cluster.ok("quota", as("bob"), "/limited").out()).startsWith("5 of 1,024 bytes");
+assertThat(page("bob", "metrics").body()).contains("roost_owner_bytes{owner=\"ann\"}");
+}
+
+@Test
   void thePageShowsAVisitorOnlyWhatIsHers() throws Exception {
     assertThat(page("ann", "api/folder?path=/ann/private").body()).contains("/ann/private/a");
     assertThat(page("bob", "api/folder?path=/ann/private").statusCode()).isEqualTo(403);

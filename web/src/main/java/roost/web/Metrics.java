@@ -1,5 +1,8 @@
 package roost.web;
 
+import java.util.Map;
+import java.util.TreeMap;
+import roost.wire.proto.Use;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -98,7 +101,8 @@ final class Metrics {
         "saves_unwitnessed",
         "Saves that no worker witnessed, since the leader's election.",
         (double) list.getUnwitnessedSaves());
-    Function<WorkerState, Labels> byName =
+    addOwners(list.getOwnersList());
+Function<WorkerState, Labels> byName =
         w -> Labels.of("node", w.getWorker().getName(), "rack", w.getWorker().getRack());
     var workers = new Each<>(list.getWorkersList(), byName);
     workers.gauge(
@@ -116,7 +120,18 @@ final class Metrics {
     live.gauge("worker_free_bytes", "Space left on its disks.", w -> (double) w.getFreeBytes());
   }
 
-  /** Jobs are summed up, as a label for each would grow without bound. */
+  private void addOwners(List<Use> uses) {
+Function<Use, Labels> byName = use -> Labels.of("owner", use.getAccount().getOwner());
+var owners = new Each<>(uses, byName);
+owners.gauge("owner_bytes", "The size of an owner's files, with the trash and jobs' output.", use -> (double) use.getBytes());
+owners.gauge("owner_trash_bytes", "The part of it in the trash.", use -> (double) use.getRemovedBytes());
+owners.gauge("owner_files", "An owner's files and folders.", use -> (double) use.getFiles());
+owners.gauge("owner_jobs_running", "An owner's jobs that have not ended.", Use::getRunningJobs);
+new Each<>(uses.stream().filter(use -> use.getQuota().hasBytes()).toList(), byName)
+.gauge("owner_quota_bytes", "An owner's quota.", use -> (double) use.getQuota().getBytes());
+}
+
+/** Jobs are summed up, as a label for each would grow without bound. */
   void addJobs(List<JobRecord> jobs, Instant now) {
     List<JobRecord> running = inState(jobs, JobState.RUNNING);
     long oldest =
@@ -134,7 +149,11 @@ final class Metrics {
         "attempts_failed",
         "Attempts of running jobs that have failed.",
         running.stream().mapToInt(job -> job.getReport().getAttemptsFailed()).sum());
-    new Each<>(
+    Map<String, Integer> attempts = new TreeMap<>();
+running.forEach(job -> attempts.merge(job.getOwner(), job.getReport().getAttemptsRunning(), Integer::sum));
+new Each<>(List.copyOf(attempts.entrySet()), owner -> Labels.of("owner", owner.getKey()))
+.gauge("owner_attempts_running", "Attempts that an owner's jobs have on workers.", Map.Entry::getValue);
+new Each<>(
             List.of(JobState.SUCCEEDED, JobState.FAILED, JobState.CANCELLED),
             state -> Labels.of("state", state.name().toLowerCase(Locale.ROOT)))
         .gauge(

@@ -4,7 +4,7 @@ import { badge, bar, h, link, name, quiet, section, table, tile } from "./dom.js
 import { byName, bytes, count, percent } from "./format.js";
 
 /** @import { State } from "./dom.js" */
-/** @import { Member, Overview, Worker, Workers } from "./types.js" */
+/** @import { Member, Overview, Use, Worker, Workers } from "./types.js" */
 
 /** A larger cluster lists one rack at a time, or the workers that need attention. */
 const MOST_LISTED = 40;
@@ -49,8 +49,33 @@ export function clusterView({ members, workers: list, health }, parameters) {
       : section("Workers", workerTable(workers, "No worker has joined yet. 'roost worker' starts one.")),
     racks.length > 0 &&
       section("Racks", table(["Rack", "#Ready", "Workers", "Space", "#Used", "#Free"], racks.map(rackRow))),
+    list.owners.length > 0 &&
+      section(
+        "Use by owner",
+        table(
+          ["Owner", "#Size", "#In the trash", "#Files and folders", "#Running jobs", "Quota"],
+          ownerRows(list.owners),
+        ),
+      ),
     metadata,
   ];
+}
+
+/** The largest first. @param {Use[]} owners */
+function ownerRows(owners) {
+  return owners
+    .toSorted((a, b) => Number(b.bytes) - Number(a.bytes))
+    .map((use) => [
+      name(use.account.owner),
+      bytes(use.bytes),
+      bytes(use.removedBytes),
+      count(use.files),
+      count(use.runningJobs),
+      use.quota.bytes !== undefined && [
+        bar(Number(use.bytes), Number(use.quota.bytes), "Quota used"),
+        bytes(use.quota.bytes),
+      ],
+    ]);
 }
 
 /** @param {Workers} list */

@@ -22,7 +22,17 @@ export type Worker = {
   drain?: { bytesLeft: Int64; blocker: string; done: boolean };
 };
 
+export type Use = {
+  account: { owner: string };
+  bytes: Int64;
+  files: Int64;
+  removedBytes: Int64;
+  runningJobs: number;
+  quota: { bytes?: Int64 };
+};
+
 export type Workers = {
+  owners: Use[];
   workers: Worker[];
   repairing: number;
   draining: number;

@@ -30,8 +30,8 @@ final class JobWait {
     if (job.getState() == JobState.SUCCEEDED) {
       return isFlawedImport(job) ? 1 : 0;
     }
-    boolean lostRace = job.getReport().getErrorCode() == ErrorCode.ALREADY_EXISTS;
-    return lostRace ? Main.exitCode(ErrorCode.ALREADY_EXISTS) : 1;
+    ErrorCode cause = job.getReport().getErrorCode();
+return cause == ErrorCode.ALREADY_EXISTS || cause == ErrorCode.DENIED ? Main.exitCode(cause) : 1;
   }
 
   /** A job outlives any outage of the metadata nodes, so the wait does too. */

@@ -1,5 +1,8 @@
 package roost.meta.audit;
 
+import roost.wire.proto.Account;
+import roost.wire.proto.Quota;
+import roost.wire.proto.SetQuota;
 import java.util.List;
 import java.util.stream.Stream;
 import roost.wire.JobInputs;
@@ -83,7 +86,8 @@ public final class Deeds {
               detailed(
                   deed(command.getWithdraw().getUndo() ? "readmit" : "withdraw"),
                   command.getWithdraw().getAnalyst()));
-      case SUBMIT_JOB -> List.of(job(command.getSubmitJob().getSpec()));
+      case SET_QUOTA -> List.of(quota(command.getSetQuota()));
+case SUBMIT_JOB -> List.of(job(command.getSubmitJob().getSpec()));
       case END_JOB -> List.of(deed("cancel").setJob(command.getEndJob().getJob()));
       default -> List.of();
     };
@@ -144,7 +148,14 @@ public final class Deeds {
             + listed("write", share.getWriteList()));
   }
 
-  private static AuditEntry.Builder group(ChangeGroup change) {
+  private static AuditEntry.Builder quota(SetQuota set) {
+Account account = set.getAccount();
+Quota change = set.getChange();
+return detailed(account.hasPath() ? deed("quota", account.getPath()).setShallow(true) : deed("quota"),
+account.getOwner() + (change.hasBytes() ? " --bytes " + change.getBytes() : "") + (change.hasFiles() ? " --files " + change.getFiles() : ""));
+}
+
+private static AuditEntry.Builder group(ChangeGroup change) {
     return detailed(
         deed("group"),
         change.getName()

@@ -219,7 +219,7 @@ public final class Namespace {
     }
     FolderTotals.requireComplete(store);
     Place place = find(path);
-    Link granted = place.link.toBuilder().setOwner(owner).setGranted(index).build();
+    Link granted = place.link.toBuilder().setOwner(owner).setGranted(index).setWeighed(actor.format() >= Rights.SINCE_FORMAT).build();
     if (actor.format() >= Rights.SINCE_FORMAT && granted.hasFolder() && path.names().size() > 1) {
       FolderShares.changeOwner(store, granted.getFolder(), place.link.getOwner(), owner);
     }
@@ -349,7 +349,7 @@ public final class Namespace {
   private void storeGranted(byte[] key, Link link) {
     store.put(key, link.toByteArray());
     if (link.hasFolder()) {
-      totals.grant(link.getFolder(), link.getOwner());
+      totals.grant(link);
     }
   }
 

@@ -19,7 +19,7 @@ import roost.wire.proto.RemovedPart;
  */
 public final class Trash {
   /** Above every id that is given out, and low enough for a scan to have an end. */
-  static final long FOLDER = Long.MAX_VALUE - 1;
+  public static final long FOLDER = Long.MAX_VALUE - 1;
 
   private final Transaction store;
   private final long index;
@@ -62,7 +62,9 @@ public final class Trash {
           .setFolder(names.get(path.parent()).getFolder())
           .setClockMillis(TrashClock.millis(store));
     }
-    removed.put(place(index, path, path), names.take(path).setRemoval(removal));
+    removal.addAllChargedTo(FolderQuotas.onTheWayTo(store, path.parent()).keySet());
+FolderQuotas.charge(store, removal, index, names.get(path), 1);
+removed.put(place(index, path, path), names.take(path).setRemoval(removal));
   }
 
   public void restore(RemovedPart part, FilePath to) throws RoostException {
@@ -74,7 +76,8 @@ public final class Trash {
     }
     removed.requireOwn(place, "restore", FilePath.parse(part.getPath()));
     Rights.of(store, actor).requireWritable(to);
-    names.put(to, removed.take(place).clearRemoval());
+    discharge(part, place);
+names.put(to, removed.take(place).clearRemoval());
   }
 
   public void requirePurgeable(RemovedPart part, boolean recursive) throws RoostException {
@@ -88,11 +91,16 @@ public final class Trash {
   public void purge(RemovedPart part, List<Long> readers) throws RoostException {
     FilePath place = find(part);
     if (place != null) {
-      removed.purge(place, readers);
+      discharge(part, place);
+removed.purge(place, readers);
     }
   }
 
-  private @Nullable FilePath find(RemovedPart part) throws RoostException {
+  private void discharge(RemovedPart part, FilePath place) throws RoostException {
+FolderQuotas.charge(store, removed.get(place.prefix(1)).getRemoval(), part.getId(), removed.get(place), -1);
+}
+
+private @Nullable FilePath find(RemovedPart part) throws RoostException {
     Tree tree = Tree.current(store, FOLDER);
     Link top = tree.storedChild(FOLDER, name(part.getId()));
     if (top == null) {

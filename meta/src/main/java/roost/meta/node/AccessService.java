@@ -1,5 +1,9 @@
 package roost.meta.node;
 
+import roost.wire.proto.Account;
+import roost.meta.jobs.Accounts;
+import java.util.List;
+import roost.wire.proto.Uses;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.access.Members;
@@ -47,7 +51,8 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
   void serveOn(RpcServer server) {
     server.handleWithCaller(AccessMethods.RIGHTS, this::rights);
     server.handle(AccessMethods.PEOPLE, _ -> people());
-    server.handle(AccessMethods.CHECK_RIGHT, this::check);
+    server.handleWithCaller(AccessMethods.USE, this::use);
+server.handle(AccessMethods.CHECK_RIGHT, this::check);
     server.handleWithCaller(AccessMethods.AUDIT, this::audit);
     server.screen(
         SchedulerMethods.FIND_INPUT_FILE,
@@ -102,7 +107,20 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
     }
   }
 
-  private People people() throws RoostException {
+  private Uses use(Account account, Caller caller) throws RoostException {
+try (View.Snapshot snapshot = log.readLatest()) {
+Accounts accounts = new Accounts(snapshot);
+Uses.Builder uses = Uses.newBuilder();
+if (account.hasPath()) {
+FilePath path = FilePath.parse(account.getPath());
+var _ = new Sight(snapshot, Rights.of(snapshot, caller.owner())).get(path);
+return uses.addAllUses(accounts.onTheWayTo(path)).build();
+}
+return uses.addAllUses(account.hasOwner() ? List.of(accounts.ofOwner(account.getOwner())) : accounts.owners()).build();
+}
+}
+
+private People people() throws RoostException {
     try (View.Snapshot snapshot = log.readLatest()) {
       return People.newBuilder()
           .addAllGroups(Members.groups(snapshot))

@@ -41,7 +41,11 @@ public enum Table {
   MEMBERS('g'),
   /** Log index to AuditEntries. The letter alone leads to the AuditEnds. */
   AUDIT('a'),
-  /** The one Revocations. */
+  /** Folder id to FolderQuota. The letter alone is there once any folder has had one. */
+FOLDER_QUOTAS('q'),
+/** An owner's name to Quota. */
+OWNER_QUOTAS('o'),
+/** The one Revocations. */
   REVOCATIONS('w'),
   /** Name to WorkerRecord. */
   WORKERS('W'),

@@ -1,5 +1,7 @@
 package roost.wire.methods;
 
+import roost.wire.proto.Account;
+import roost.wire.proto.Uses;
 import roost.wire.access.Role;
 import roost.wire.proto.AuditPage;
 import roost.wire.proto.AuditRequest;
@@ -25,5 +27,8 @@ public final class AccessMethods {
   public static final Method<AuditRequest, AuditPage> AUDIT =
       new Method<>(143, Role.ANALYST, AuditRequest::parser, AuditPage::parser);
 
-  private AccessMethods() {}
+  /** For a path, each folder on its way that has a quota. For no account, every owner. */
+public static final Method<Account, Uses> USE = new Method<>(144, Role.ANALYST, Account::parser, Uses::parser);
+
+private AccessMethods() {}
 }

@@ -12,7 +12,7 @@ public final class CommandRoles {
     return switch (command.getKindCase()) {
       case CREATE_FILES -> Role.TASK;
       case REMOVE, CHANGE_OBJECT, PURGE, RESTORE, MOVE, SHARE, SUBMIT_JOB -> Role.ANALYST;
-      case CHOWN, CHANGE_GROUP, WITHDRAW, SET_DRAINING, RELOCATE -> Role.ADMIN;
+      case CHOWN, SET_QUOTA, CHANGE_GROUP, WITHDRAW, SET_DRAINING, RELOCATE -> Role.ADMIN;
       case END_JOB ->
           command.getEndJob().getState() == JobState.CANCELLED ? Role.ANALYST : Role.NODE;
       case OPEN_BLOCK,

@@ -1,0 +1,135 @@
+package roost.meta.jobs;
+
+import roost.wire.proto.Account;
+import roost.wire.proto.ErrorCode;
+import roost.meta.namespace.FilePath;
+import roost.meta.stored.FolderQuota;
+import roost.meta.namespace.FolderQuotas;
+import roost.meta.stored.FolderRecord;
+import roost.meta.namespace.FolderTotals;
+import roost.meta.stored.Link;
+import java.util.List;
+import roost.meta.access.Members;
+import java.util.Objects;
+import roost.wire.proto.Quota;
+import roost.wire.RoostException;
+import roost.meta.stored.RunningJob;
+import java.util.Set;
+import roost.wire.proto.SetQuota;
+import java.util.stream.Stream;
+import roost.meta.tables.Table;
+import roost.wire.proto.Totals;
+import roost.consensus.Transaction;
+import roost.meta.namespace.Trash;
+import roost.meta.namespace.Tree;
+import java.util.TreeSet;
+import roost.wire.proto.Use;
+import roost.meta.tables.Values;
+import roost.consensus.View;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** What folders and owners use, from their totals, the trash and the running jobs. No tree is walked. */
+public record Accounts(View view) {
+  public static void setQuota(Transaction store, long index, SetQuota request) throws RoostException {
+    FolderTotals.requireComplete(store);
+    Account account = request.getAccount();
+    if (account.hasOwner()) {
+      Members.requireNames(List.of(account.getOwner()), false);
+      Quota quota = changed(new Accounts(store).quotaOf(account.getOwner()), request.getChange());
+      store.put(ownerKey(account.getOwner()), quota.toByteArray());
+      return;
+    }
+    Link link = Tree.current(store).get(FilePath.parse(account.getPath()));
+    if (link.hasFile()) {
+      throw new RoostException(ErrorCode.INVALID, account.getPath() + " is a file. Only a folder has a quota");
+    }
+    FolderQuota stored = Objects.requireNonNullElse(FolderQuotas.of(store, link.getFolder()), FolderQuota.newBuilder().setSince(index).build());
+    Quota quota = changed(stored.getQuota(), request.getChange());
+    if (limits(quota)) {
+      FolderQuotas.save(store, link.getFolder(), stored.toBuilder().setQuota(quota));
+    } else {
+      FolderQuotas.forget(store, link.getFolder());
+    }
+  }
+
+  /** Each folder with a quota on the way to a path, from the root down. */
+  public List<Use> onTheWayTo(FilePath path) {
+    return FolderQuotas.onTheWayTo(view, path).entrySet().stream().map(folder -> ofFolder(folder.getKey(), folder.getValue())).toList();
+  }
+
+  /** All who have a file, a running job or a quota, in name order. */
+  public List<Use> owners() {
+    Set<String> owners = new TreeSet<>(FolderTotals.read(view, Tree.ROOT).getOwnedMap().keySet());
+    owners.addAll(FolderTotals.read(view, Trash.FOLDER).getOwnedMap().keySet());
+    List<RunningJob> running = running();
+    running.forEach(job -> owners.add(job.getOwner()));
+    try (View.Cursor quotas = Table.OWNER_QUOTAS.scan(view)) {
+      while (quotas.next()) {
+        if (quotas.value().length > 0) {
+          owners.add(new String(quotas.key(), UTF_8).substring(1));
+        }
+      }
+    }
+    owners.remove("");
+    FolderRecord named = FolderTotals.read(view, Tree.ROOT);
+    FolderRecord removed = FolderTotals.read(view, Trash.FOLDER);
+    return owners.stream().map(owner -> ofOwner(owner, named, removed, running)).toList();
+  }
+
+  public Use ofOwner(String owner) {
+    return ofOwner(owner, FolderTotals.read(view, Tree.ROOT), FolderTotals.read(view, Trash.FOLDER), running());
+  }
+
+  private Use ofOwner(String owner, FolderRecord named, FolderRecord removed, List<RunningJob> running) {
+    long removedBytes = removed.getOwnedBytesOrDefault(owner, 0);
+    Use.Builder use = Use.newBuilder().setAccount(Account.newBuilder().setOwner(owner)).setQuota(quotaOf(owner))
+        .setBytes(named.getOwnedBytesOrDefault(owner, 0) + removedBytes)
+        .setFiles(named.getOwnedOrDefault(owner, 0) + removed.getOwnedOrDefault(owner, 0))
+        .setRemovedBytes(removedBytes);
+    List<RunningJob> hers = running.stream().filter(job -> job.getOwner().equals(owner)).toList();
+    return withOutputs(use.setRunningJobs(hers.size()), hers);
+  }
+
+  Use ofFolder(long folder, FilePath path) {
+    FolderQuota stored = Objects.requireNonNullElse(FolderQuotas.of(view, folder), FolderQuota.getDefaultInstance());
+    Totals below = FolderTotals.read(view, folder).getTotals();
+    Use.Builder use = Use.newBuilder().setAccount(Account.newBuilder().setPath(path.toString())).setQuota(stored.getQuota())
+        .setBytes(below.getBytes() + stored.getRemovedBytes())
+        .setFiles(below.getFiles() + stored.getRemovedFiles())
+        .setRemovedBytes(stored.getRemovedBytes());
+    return withOutputs(use, stored.getJobsCount() == 0 ? List.of() : running().stream().filter(job -> stored.getJobsList().contains(job.getId())).toList());
+  }
+
+  private Use withOutputs(Use.Builder use, List<RunningJob> jobs) {
+    for (RunningJob job : jobs) {
+      for (long folder : Stream.concat(Stream.of(job.getFolder()), job.getTemporaryFoldersList().stream()).toList()) {
+        Totals written = FolderTotals.read(view, folder).getTotals();
+        use.setBytes(use.getBytes() + written.getBytes()).setFiles(use.getFiles() + written.getFiles());
+      }
+    }
+    return use.build();
+  }
+
+  Quota quotaOf(String owner) {
+    return Values.orEmpty(view, ownerKey(owner), Quota.parser());
+  }
+
+  static boolean limits(Quota quota) {
+    return quota.hasBytes() || quota.hasFiles();
+  }
+
+  private List<RunningJob> running() {
+    return new JobRecords(view).index().getRunningList();
+  }
+
+  private static Quota changed(Quota quota, Quota change) {
+    Quota.Builder changed = quota.toBuilder().mergeFrom(change);
+    if (changed.getBytes() < 0) {
+      changed.clearBytes();
+    }
+    return (changed.getFiles() < 0 ? changed.clearFiles() : changed).build();
+  }
+
+  private static byte[] ownerKey(String owner) {
+    return Table.OWNER_QUOTAS.key(owner.getBytes(UTF_8));
+  }
+}
