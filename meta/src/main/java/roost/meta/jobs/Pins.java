@@ -1,5 +1,6 @@
 package roost.meta.jobs;
 
+import roost.meta.namespace.Rights;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -105,7 +106,8 @@ public final class Pins {
         throw new RoostException(ErrorCode.DENIED, "A task replaces no file. Nothing was changed");
       }
       FilePath path = FilePath.parseNew(file.getPath());
-      Link old = Tree.current(store).find(path);
+      Rights.of(store, actor).requireWritable(path);
+Link old = Tree.current(store).find(path);
       if (old == null || !old.hasFile()) {
         continue;
       }

@@ -1,5 +1,7 @@
 package roost.runner.attempt;
 
+import roost.wire.proto.ErrorCode;
+import roost.wire.RoostException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -29,8 +31,9 @@ public final class ClusterFaults {
     this.progress = progress;
   }
 
-  public IOException record(IOException fault) {
-    first.compareAndSet(null, fault);
+  /** A missing right or a full quota is recorded as INVALID, since no other try would get further. */
+public IOException record(IOException fault) {
+first.compareAndSet(null, fault instanceof RoostException refusal && refusal.code() == ErrorCode.DENIED ? new RoostException(ErrorCode.INVALID, refusal.failure().getMessage()) : fault);
     return fault;
   }
 

@@ -1,0 +1,76 @@
+# Rights, tickets, the audit trail and quotas
+
+## Problem
+
+One institution read another's genomes, and no log said so. Her stray file entered the other's scan, and her note blocked a purge. Checks on names alone
+would have protected nothing: any credential could read any block by its address, and every runner saw the block files.
+
+## Rights
+
+Chosen on paper; only the last of each table was built.
+
+| Model | Verdict |
+|---|---|
+| Modes or ACLs on each entry, as in HDFS | A job's right to its input takes a walk of 30 million links, and a share rewrites as many |
+| Inherited, with denials further down | Still a search below the input for a denial, at each submission and each recursive read |
+| **Inherited, and only growing on the way down** | The right to a tree is that to its top: one look-up for each name of the path |
+
+Shares have a table of their own, by folder id. So links keep their size, a share follows a move for nothing, and a revocation finds the shares below a folder by climbing from each
+shared folder. The number of those is bounded.
+
+Three cases changed the first design:
+
+- If owning an entry gave rights by itself, a guest kept her subfolder after a revocation. So ownership counts only in the root, or with the right to write. `chown` adds that right.
+- She could still share her subfolder with herself first. So a revocation reaches below its folder. The root is the exception, or closing an upgraded cluster would end every `@everyone` share made in preparation.
+- Judged by its path, the trash of a removed `/alice` went to whoever made that name next. So a removal has the rights of the folder that it came from, traced by id through moves and other removals.
+
+A right that is taken away ends the running jobs that needed it, in the same log entry. At most 1,000 run, so all are checked again.
+
+## Bytes
+
+| Option | Verdict |
+|---|---|
+| The worker asks whose an address is | Needs an index from ranges to files, and a call for each read |
+| Tickets that expire by the clock | Every client must renew them, by a path that may have moved. Reads would depend on clocks, and stop without a leader |
+| **Tickets that name a folder and the last revocation** | Workers hear of a revocation by heartbeat, and ask once for each reader and folder. Clients only pass tickets on |
+
+A writer reads her own bytes back when a holder dies, before they have a name. Her receipts serve as tickets.
+
+The scan and the fit run only Roost's code, so their credential says so, and they keep the block files. An import also runs only Roost's code, but copies whatever it can open: `roost import` of a
+worker's `blocks` folder would have stolen everything. It now has a runner of its own that sees none. Passing descriptors to analysts' runners was ruled out, since a block mixes owners.
+
+Found by reading, before any run: a task that was refused a file blamed the cluster, which retries without counting.
+
+## The audit trail
+
+| Where a read is recorded | Verdict |
+|---|---|
+| In the log, before the answer | Each open would wait for a commit |
+| In a file on each member | A lost member loses its part, and no backup has it |
+| **In the log, in batches behind the answer** | Ten entries a second for each member at most. A member's death loses its last batch |
+
+Changes are recorded as they are applied, at one look-up and two writes for each command.
+
+## Quotas
+
+Charging the trash and jobs' hidden folders through the folders' totals needed a second parent for each, and a rule for every move. Instead a removal names the quotas above it, and a
+quota names the jobs that write for it. The check compares the use before and after a command, so a rename inside a full folder passes.
+
+A quota on a folder doesn't bound an analyst, who can make another top folder. So there are quotas on owners too. Folders' totals gained bytes by owner, for links that
+carry a mark. Old links lack it, so that no pass over all links is needed, and members that replay old entries agree.
+
+## What it costs
+
+COSTS
+
+## Snapshots: a plan
+
+Not built.
+
+1. A snapshot is a link with a source folder's id and a log index. `Tree` and `Walk` take that index when they step through it, as `Tree.pinned` does for a whole job. `Namespace` refuses changes below it.
+2. A table lists snapshots by source. `keepInHistory` climbs from the link's folder. If a snapshot above is newer than the link, the link and its bytes are filed under that snapshot, as `Held` does
+   for jobs, and not in the reaper's one queue. So an old snapshot holds only its own subtree. Expiry from the trash hands a removal to the snapshots that it lay under.
+3. Moves out of a snapshotted folder are refused at first. Moves within it keep their history under the snapshot.
+4. A purge by a user also deletes the matching history, and stamps the snapshot as changed. Totals are copied into the link when it is made.
+5. `Rights.into` takes the lesser of the clearance at the snapshot and `ofFolder(source)`. Tickets name the source, so a revocation there ends open reads too.
+6. The change feed and `WalkMemory` must treat the link as an unchanged folder until a purge stamps it.
