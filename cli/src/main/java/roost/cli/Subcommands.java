@@ -1,12 +1,12 @@
 package roost.cli;
 
-import roost.cli.access.QuotaCommand;
 import java.util.ArrayList;
 import java.util.List;
 import roost.cli.access.AuditCommand;
 import roost.cli.access.CredentialCommand;
 import roost.cli.access.GroupCommand;
 import roost.cli.access.InitCommand;
+import roost.cli.access.QuotaCommand;
 import roost.cli.access.ShareCommand;
 import roost.cli.access.WithdrawCommand;
 import roost.cli.cohorts.DemoCommand;
@@ -57,7 +57,9 @@ final class Subcommands {
           "withdraw",
           "group",
           "share",
-          "audit", "quota", "meta",
+          "audit",
+          "quota",
+          "meta",
           "worker",
           "status",
           "drain",
@@ -113,7 +115,7 @@ final class Subcommands {
       case "share" -> ShareCommand.class;
       case "audit" -> AuditCommand.class;
       case "quota" -> QuotaCommand.class;
-case "meta" -> MetaCommand.class;
+      case "meta" -> MetaCommand.class;
       case "worker" -> WorkerCommand.class;
       case "status" -> StatusCommand.class;
       case "token" -> TokenCommand.class;

@@ -1,14 +1,11 @@
 package roost.client;
 
-import roost.wire.proto.Account;
-import roost.wire.proto.Quota;
-import roost.wire.proto.SetQuota;
-import roost.wire.proto.Use;
 import java.io.IOException;
 import java.util.List;
 import roost.client.cluster.RoostPaths;
 import roost.wire.MetaClient;
 import roost.wire.methods.AccessMethods;
+import roost.wire.proto.Account;
 import roost.wire.proto.AuditEntry;
 import roost.wire.proto.AuditPage;
 import roost.wire.proto.AuditRequest;
@@ -17,8 +14,11 @@ import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
 import roost.wire.proto.PathRights;
 import roost.wire.proto.People;
+import roost.wire.proto.Quota;
 import roost.wire.proto.RightsRequest;
+import roost.wire.proto.SetQuota;
 import roost.wire.proto.Share;
+import roost.wire.proto.Use;
 import roost.wire.proto.Withdraw;
 
 /**
@@ -109,17 +109,26 @@ public final class Access {
     } while (request.getFrom() != 0);
   }
 
-/** For admins. Limits that {@code change} lacks stay as they are, and negative ones are lifted. */
-public void setQuota(Account account, Quota change) throws IOException {
-meta.mutate(Command.newBuilder().setSetQuota(SetQuota.newBuilder().setAccount(normalized(account)).setChange(change)));
-}
+  /**
+   * For admins. Limits that {@code change} lacks stay as they are, and negative ones are lifted.
+   */
+  public void setQuota(Account account, Quota change) throws IOException {
+    meta.mutate(
+        Command.newBuilder()
+            .setSetQuota(SetQuota.newBuilder().setAccount(normalized(account)).setChange(change)));
+  }
 
-/** For a path, the use of each folder on its way that has a quota. For an empty account, every owner's. */
-public List<Use> use(Account account) throws IOException {
-return meta.call(AccessMethods.USE, normalized(account)).getUsesList();
-}
+  /**
+   * For a path, the use of each folder on its way that has a quota. For an empty account, every
+   * owner's.
+   */
+  public List<Use> use(Account account) throws IOException {
+    return meta.call(AccessMethods.USE, normalized(account)).getUsesList();
+  }
 
-private static Account normalized(Account account) throws IOException {
-return account.hasPath() ? Account.newBuilder().setPath(RoostPaths.normalize(account.getPath())).build() : account;
-}
+  private static Account normalized(Account account) throws IOException {
+    return account.hasPath()
+        ? Account.newBuilder().setPath(RoostPaths.normalize(account.getPath())).build()
+        : account;
+  }
 }

@@ -1,7 +1,5 @@
 package roost.meta;
 
-import roost.meta.jobs.Accounts;
-import roost.meta.jobs.QuotaCheck;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -21,10 +19,12 @@ import roost.meta.blocks.Openings;
 import roost.meta.blocks.Registrations;
 import roost.meta.blocks.Relocation;
 import roost.meta.blocks.Topology;
+import roost.meta.jobs.Accounts;
 import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.JobRights;
 import roost.meta.jobs.Jobs;
 import roost.meta.jobs.Pins;
+import roost.meta.jobs.QuotaCheck;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderShares;
@@ -222,7 +222,7 @@ public final class MetaState implements StateMachine {
               Registrations.apply(command.getRegisterWorker(), cluster, topology, groups, index));
       case SHARE -> FolderShares.apply(store, actor, command.getShare());
       case SET_QUOTA -> Accounts.setQuota(store, index, command.getSetQuota());
-case RECORD_AUDIT -> {}
+      case RECORD_AUDIT -> {}
       case CHANGE_GROUP -> Members.change(store, command.getChangeGroup());
       case WITHDRAW -> Withdrawals.apply(store, command.getWithdraw());
       case SUBMIT_JOB -> {

@@ -1,8 +1,5 @@
 package roost.meta;
 
-import roost.meta.jobs.Accounts;
-import java.util.Set;
-import roost.wire.proto.Use;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.TestLog.by;
@@ -19,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -27,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import roost.meta.jobs.Accounts;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Rights;
@@ -43,6 +42,7 @@ import roost.wire.proto.RemovedPart;
 import roost.wire.proto.Reply;
 import roost.wire.proto.Totals;
 import roost.wire.proto.Upkeep;
+import roost.wire.proto.Use;
 
 /**
  * Random commands of several people against a plain map of paths, with the trash and running jobs.
@@ -201,7 +201,9 @@ class OwnersModelTest {
               }
             });
     assertThat(listed).isEqualTo(model);
-if (log.format >= Rights.SINCE_FORMAT && FolderTotals.areComplete(log.store)) { checkUse(); }
+    if (log.format >= Rights.SINCE_FORMAT && FolderTotals.areComplete(log.store)) {
+      checkUse();
+    }
     assertThat(log.trash("/").stream().map(RemovedPart::getId))
         .isEqualTo(bins.stream().map(Bin::id).toList());
     List<Item> removed = bins.stream().flatMap(bin -> bin.items.values().stream()).toList();
@@ -217,15 +219,20 @@ if (log.format >= Rights.SINCE_FORMAT && FolderTotals.areComplete(log.store)) { 
   }
 
   private void checkUse() {
-for (String owner : Set.copyOf(PEOPLE)) {
-List<Item> hers = Stream.concat(model.values().stream(), bins.stream().flatMap(bin -> bin.items.values().stream())).filter(item -> item.owner.equals(owner)).toList();
-Use use = new Accounts(log.store).ofOwner(owner);
-assertThat(use.getBytes()).isEqualTo(totals(hers).getBytes());
-assertThat(use.getFiles()).isEqualTo(hers.size());
-}
-}
+    for (String owner : Set.copyOf(PEOPLE)) {
+      List<Item> hers =
+          Stream.concat(
+                  model.values().stream(),
+                  bins.stream().flatMap(bin -> bin.items.values().stream()))
+              .filter(item -> item.owner.equals(owner))
+              .toList();
+      Use use = new Accounts(log.store).ofOwner(owner);
+      assertThat(use.getBytes()).isEqualTo(totals(hers).getBytes());
+      assertThat(use.getFiles()).isEqualTo(hers.size());
+    }
+  }
 
-private boolean mayChange(NavigableMap<String, Item> items, String path) {
+  private boolean mayChange(NavigableMap<String, Item> items, String path) {
     Item top = items.get(path);
     return top != null
         && (who.equals("admin")

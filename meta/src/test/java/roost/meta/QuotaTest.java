@@ -1,20 +1,5 @@
 package roost.meta;
 
-import roost.wire.proto.Account;
-import roost.meta.jobs.Accounts;
-import roost.wire.proto.AttemptId;
-import roost.meta.namespace.FilePath;
-import roost.wire.Frames;
-import java.io.IOException;
-import roost.wire.proto.JobSpec;
-import roost.wire.proto.JobState;
-import roost.wire.proto.Phase;
-import roost.wire.proto.Quota;
-import roost.wire.proto.RecordResults;
-import roost.wire.RoostException;
-import roost.wire.proto.SetQuota;
-import roost.wire.proto.SubmitJob;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.Refusals.assertRefused;
 import static roost.meta.TestLog.by;
@@ -24,7 +9,23 @@ import static roost.meta.TestLog.purge;
 import static roost.meta.TestLog.restore;
 import static roost.meta.TestLog.toTrash;
 import static roost.wire.proto.ErrorCode.DENIED;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import roost.meta.jobs.Accounts;
+import roost.meta.namespace.FilePath;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.Account;
+import roost.wire.proto.AttemptId;
 import roost.wire.proto.Command;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
+import roost.wire.proto.Phase;
+import roost.wire.proto.Quota;
+import roost.wire.proto.RecordResults;
+import roost.wire.proto.SetQuota;
+import roost.wire.proto.SubmitJob;
 
 class QuotaTest {
   private final TestLog log = TestLog.withBlock();
@@ -44,7 +45,8 @@ class QuotaTest {
 
     assertRefused(DENIED, "/q past its quota of 100 bytes", () -> put("/q/new/c", 41));
     assertRefused(DENIED, "quota", () -> log.run(by("ann", move("/other", "/q/other"))));
-    assertRefused(DENIED, "quota", () -> log.run(by("ann", restore(log.trash("/").getFirst(), "/q/c"))));
+    assertRefused(
+        DENIED, "quota", () -> log.run(by("ann", restore(log.trash("/").getFirst(), "/q/c"))));
     put("/q/c", 40);
     put("/q/d", 0);
     assertRefused(DENIED, "4 files", () -> put("/q/e", 0));
@@ -102,7 +104,11 @@ class QuotaTest {
   }
 
   private void limit(Account.Builder account, Quota.Builder quota) throws RoostException {
-    log.run(by("admin", Command.newBuilder().setSetQuota(SetQuota.newBuilder().setAccount(account).setChange(quota))));
+    log.run(
+        by(
+            "admin",
+            Command.newBuilder()
+                .setSetQuota(SetQuota.newBuilder().setAccount(account).setChange(quota))));
   }
 
   private long used(String path) throws RoostException {
@@ -110,12 +116,22 @@ class QuotaTest {
   }
 
   private long submit(String output) throws RoostException {
-    return log.run(by("ann", Command.newBuilder().setSubmitJob(SubmitJob.newBuilder().setSpec(JobSpec.newBuilder().setOutput(output))))).getJob().getId();
+    return log.run(
+            by(
+                "ann",
+                Command.newBuilder()
+                    .setSubmitJob(
+                        SubmitJob.newBuilder().setSpec(JobSpec.newBuilder().setOutput(output)))))
+        .getJob()
+        .getId();
   }
 
   private void record(long job, int task, long bytes) throws RoostException {
     RecordResults.Builder results = RecordResults.newBuilder().setJob(job).setEpoch(log.term);
-    results.addResultsBuilder().setAttempt(AttemptId.newBuilder().setJob(job).setPhase(Phase.MAP).setTask(task)).addFiles(log.file("part-" + task, bytes));
+    results
+        .addResultsBuilder()
+        .setAttempt(AttemptId.newBuilder().setJob(job).setPhase(Phase.MAP).setTask(task))
+        .addFiles(log.file("part-" + task, bytes));
     log.run(Command.newBuilder().setRecordResults(results));
   }
 }

@@ -1,7 +1,5 @@
 package roost.system;
 
-import java.util.function.Function;
-import roost.system.TestCluster.Outcome;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -42,6 +41,7 @@ import roost.client.RoostInputStream;
 import roost.client.Upload;
 import roost.client.cluster.Namespace;
 import roost.client.jobs.JobClient;
+import roost.system.TestCluster.Outcome;
 import roost.web.Tokens;
 import roost.web.WebAddresses;
 import roost.wire.RoostException;
@@ -184,34 +184,54 @@ class AccessTest {
   }
 
   @Test
-void aJobsCodeOpensWhatItsOwnerMayAndFailsOnTheRest() throws Exception {
-Function<String, Outcome> opening = path -> cluster.roost("run", as("bob"), TestCluster.CHECKOUT.resolve("build/roost-examples.jar"),
-  "roost.examples.ReadEverywhere", "--maps=1", "--output=/bob/opened" + path, "--", path);
+  void aJobsCodeOpensWhatItsOwnerMayAndFailsOnTheRest() throws Exception {
+    Function<String, Outcome> opening =
+        path ->
+            cluster.roost(
+                "run",
+                as("bob"),
+                TestCluster.CHECKOUT.resolve("build/roost-examples.jar"),
+                "roost.examples.ReadEverywhere",
+                "--maps=1",
+                "--output=/bob/opened" + path,
+                "--",
+                path);
 
-assertThat(opening.apply("/bob/in/c").exitCode()).isZero();
-assertThat(opening.apply("/ann/private/a").err()).contains("lack that right");
-await(() -> trail("ann", "bob", "/ann/private/a").stream().anyMatch(entry -> entry.getRefused() && entry.getJob() != 0));
-}
+    assertThat(opening.apply("/bob/in/c").exitCode()).isZero();
+    assertThat(opening.apply("/ann/private/a").err()).contains("lack that right");
+    await(
+        () ->
+            trail("ann", "bob", "/ann/private/a").stream()
+                .anyMatch(entry -> entry.getRefused() && entry.getJob() != 0));
+  }
 
-@Test
-void aQuotaRefusesAWriteAndFailsAJob() throws Exception {
-put("bob", "/limited/a", "12345");
-assertThat(cluster.roost("quota", as("bob"), "/limited", "--bytes=1g").exitCode()).isEqualTo(5);
-cluster.ok("quota", "/limited", "--bytes=1k");
-Path large = Files.write(scratch.resolve("large"), new byte[1020]);
+  @Test
+  void aQuotaRefusesAWriteAndFailsAJob() throws Exception {
+    put("bob", "/limited/a", "12345");
+    assertThat(cluster.roost("quota", as("bob"), "/limited", "--bytes=1g").exitCode()).isEqualTo(5);
+    cluster.ok("quota", "/limited", "--bytes=1k");
+    Path large = Files.write(scratch.resolve("large"), new byte[1020]);
 
-assertThat(cluster.roost("put", as("bob"), large, "/limited/b").exitCode()).isEqualTo(5);
-Outcome job = cluster.roost("stream", as("bob"), "--input=/bob/in", "--output=/limited/out", "--reduces=0", "--mapper=seq 1000");
-assertThat(job.exitCode()).as(job.err()).isEqualTo(5);
-assertThat(job.err()).contains("quota of 1,024 bytes");
-Path source = Files.createDirectories(scratch.resolve("source"));
-Files.copy(large, source.resolve("large"));
-assertThat(cluster.roost("import", as("bob"), source, "/limited/in").err()).contains("quota of 1,024 bytes");
-assertThat(cluster.ok("quota", as("bob"), "/limited").out()).startsWith("5 of 1,024 bytes");
-assertThat(page("bob", "metrics").body()).contains("roost_owner_bytes{owner=\"ann\"}");
-}
+    assertThat(cluster.roost("put", as("bob"), large, "/limited/b").exitCode()).isEqualTo(5);
+    Outcome job =
+        cluster.roost(
+            "stream",
+            as("bob"),
+            "--input=/bob/in",
+            "--output=/limited/out",
+            "--reduces=0",
+            "--mapper=seq 1000");
+    assertThat(job.exitCode()).as(job.err()).isEqualTo(5);
+    assertThat(job.err()).contains("quota of 1,024 bytes");
+    Path source = Files.createDirectories(scratch.resolve("source"));
+    Files.copy(large, source.resolve("large"));
+    assertThat(cluster.roost("import", as("bob"), source, "/limited/in").err())
+        .contains("quota of 1,024 bytes");
+    assertThat(cluster.ok("quota", as("bob"), "/limited").out()).startsWith("5 of 1,024 bytes");
+    assertThat(page("bob", "metrics").body()).contains("roost_owner_bytes{owner=\"ann\"}");
+  }
 
-@Test
+  @Test
   void thePageShowsAVisitorOnlyWhatIsHers() throws Exception {
     assertThat(page("ann", "api/folder?path=/ann/private").body()).contains("/ann/private/a");
     assertThat(page("bob", "api/folder?path=/ann/private").statusCode()).isEqualTo(403);
@@ -257,7 +277,10 @@ assertThat(page("bob", "metrics").body()).contains("roost_owner_bytes{owner=\"an
     client("ann").access().share("/ann/lasting", List.of("bob"), List.of());
     assertThat(client("bob").open("/ann/lasting/f")).hasContent("lasts\n");
     assertDenied(() -> client("bob").open("/ann/private/a"));
-    await(() -> trail("ann", "bob", "/ann/lasting/f").stream().anyMatch(entry -> entry.getAction().equals("read")));
+    await(
+        () ->
+            trail("ann", "bob", "/ann/lasting/f").stream()
+                .anyMatch(entry -> entry.getAction().equals("read")));
 
     TestCluster.kill(
         cluster.processes(

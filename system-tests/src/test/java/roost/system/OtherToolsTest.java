@@ -44,6 +44,7 @@ class OtherToolsTest {
   static void start() throws Exception {
     cluster = TestCluster.start(scratch, "--racks=1", "--workers-per-rack=3", "--block-size=16m");
     shell = new Shell(scratch, cluster);
+    cluster.ok("share", "/", "--read=@everyone", "--write=@everyone");
     cluster.ok("credential", "ann", scratch.resolve("ann.conf"));
     cluster.ok("credential", "bob", scratch.resolve("bob.conf"));
     byte[] big = new byte[40_000_003];

@@ -1,8 +1,5 @@
 package roost.web;
 
-import java.util.Map;
-import java.util.TreeMap;
-import roost.wire.proto.Use;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -14,12 +11,15 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import roost.wire.proto.Health;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobState;
 import roost.wire.proto.Overview;
+import roost.wire.proto.Use;
 import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerState;
 
@@ -102,7 +102,7 @@ final class Metrics {
         "Saves that no worker witnessed, since the leader's election.",
         (double) list.getUnwitnessedSaves());
     addOwners(list.getOwnersList());
-Function<WorkerState, Labels> byName =
+    Function<WorkerState, Labels> byName =
         w -> Labels.of("node", w.getWorker().getName(), "rack", w.getWorker().getRack());
     var workers = new Each<>(list.getWorkersList(), byName);
     workers.gauge(
@@ -121,17 +121,21 @@ Function<WorkerState, Labels> byName =
   }
 
   private void addOwners(List<Use> uses) {
-Function<Use, Labels> byName = use -> Labels.of("owner", use.getAccount().getOwner());
-var owners = new Each<>(uses, byName);
-owners.gauge("owner_bytes", "The size of an owner's files, with the trash and jobs' output.", use -> (double) use.getBytes());
-owners.gauge("owner_trash_bytes", "The part of it in the trash.", use -> (double) use.getRemovedBytes());
-owners.gauge("owner_files", "An owner's files and folders.", use -> (double) use.getFiles());
-owners.gauge("owner_jobs_running", "An owner's jobs that have not ended.", Use::getRunningJobs);
-new Each<>(uses.stream().filter(use -> use.getQuota().hasBytes()).toList(), byName)
-.gauge("owner_quota_bytes", "An owner's quota.", use -> (double) use.getQuota().getBytes());
-}
+    Function<Use, Labels> byName = use -> Labels.of("owner", use.getAccount().getOwner());
+    var owners = new Each<>(uses, byName);
+    owners.gauge(
+        "owner_bytes",
+        "The size of an owner's files, with the trash and jobs' output.",
+        use -> (double) use.getBytes());
+    owners.gauge(
+        "owner_trash_bytes", "The part of it in the trash.", use -> (double) use.getRemovedBytes());
+    owners.gauge("owner_files", "An owner's files and folders.", use -> (double) use.getFiles());
+    owners.gauge("owner_jobs_running", "An owner's jobs that have not ended.", Use::getRunningJobs);
+    new Each<>(uses.stream().filter(use -> use.getQuota().hasBytes()).toList(), byName)
+        .gauge("owner_quota_bytes", "An owner's quota.", use -> (double) use.getQuota().getBytes());
+  }
 
-/** Jobs are summed up, as a label for each would grow without bound. */
+  /** Jobs are summed up, as a label for each would grow without bound. */
   void addJobs(List<JobRecord> jobs, Instant now) {
     List<JobRecord> running = inState(jobs, JobState.RUNNING);
     long oldest =
@@ -150,10 +154,14 @@ new Each<>(uses.stream().filter(use -> use.getQuota().hasBytes()).toList(), byNa
         "Attempts of running jobs that have failed.",
         running.stream().mapToInt(job -> job.getReport().getAttemptsFailed()).sum());
     Map<String, Integer> attempts = new TreeMap<>();
-running.forEach(job -> attempts.merge(job.getOwner(), job.getReport().getAttemptsRunning(), Integer::sum));
-new Each<>(List.copyOf(attempts.entrySet()), owner -> Labels.of("owner", owner.getKey()))
-.gauge("owner_attempts_running", "Attempts that an owner's jobs have on workers.", Map.Entry::getValue);
-new Each<>(
+    running.forEach(
+        job -> attempts.merge(job.getOwner(), job.getReport().getAttemptsRunning(), Integer::sum));
+    new Each<>(List.copyOf(attempts.entrySet()), owner -> Labels.of("owner", owner.getKey()))
+        .gauge(
+            "owner_attempts_running",
+            "Attempts that an owner's jobs have on workers.",
+            Map.Entry::getValue);
+    new Each<>(
             List.of(JobState.SUCCEEDED, JobState.FAILED, JobState.CANCELLED),
             state -> Labels.of("state", state.name().toLowerCase(Locale.ROOT)))
         .gauge(

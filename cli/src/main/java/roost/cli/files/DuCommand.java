@@ -58,7 +58,9 @@ public final class DuCommand implements Callable<Integer> {
     ListRequest request = ListRequest.newBuilder().setPath(folder).setWithTotals(true).build();
     try (EntryStream entries = new EntryStream(client.meta(), request)) {
       for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
-        if (!entry.getRestricted()) { print(entry.getPath(), Namespace.totals(entry), out); }
+        if (!entry.getRestricted()) {
+          print(entry.getPath(), Namespace.totals(entry), out);
+        }
       }
     }
   }

@@ -31,7 +31,9 @@ final class JobWait {
       return isFlawedImport(job) ? 1 : 0;
     }
     ErrorCode cause = job.getReport().getErrorCode();
-return cause == ErrorCode.ALREADY_EXISTS || cause == ErrorCode.DENIED ? Main.exitCode(cause) : 1;
+    return cause == ErrorCode.ALREADY_EXISTS || cause == ErrorCode.DENIED
+        ? Main.exitCode(cause)
+        : 1;
   }
 
   /** A job outlives any outage of the metadata nodes, so the wait does too. */

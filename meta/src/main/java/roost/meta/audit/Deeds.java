@@ -1,12 +1,10 @@
 package roost.meta.audit;
 
-import roost.wire.proto.Account;
-import roost.wire.proto.Quota;
-import roost.wire.proto.SetQuota;
 import java.util.List;
 import java.util.stream.Stream;
 import roost.wire.JobInputs;
 import roost.wire.JobTrust;
+import roost.wire.proto.Account;
 import roost.wire.proto.AuditEntry;
 import roost.wire.proto.ChangeGroup;
 import roost.wire.proto.ChangeObject;
@@ -16,7 +14,9 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Quota;
 import roost.wire.proto.Reply;
+import roost.wire.proto.SetQuota;
 import roost.wire.proto.Share;
 
 /** Says what a command adds to the audit trail. */
@@ -87,7 +87,7 @@ public final class Deeds {
                   deed(command.getWithdraw().getUndo() ? "readmit" : "withdraw"),
                   command.getWithdraw().getAnalyst()));
       case SET_QUOTA -> List.of(quota(command.getSetQuota()));
-case SUBMIT_JOB -> List.of(job(command.getSubmitJob().getSpec()));
+      case SUBMIT_JOB -> List.of(job(command.getSubmitJob().getSpec()));
       case END_JOB -> List.of(deed("cancel").setJob(command.getEndJob().getJob()));
       default -> List.of();
     };
@@ -149,13 +149,16 @@ case SUBMIT_JOB -> List.of(job(command.getSubmitJob().getSpec()));
   }
 
   private static AuditEntry.Builder quota(SetQuota set) {
-Account account = set.getAccount();
-Quota change = set.getChange();
-return detailed(account.hasPath() ? deed("quota", account.getPath()).setShallow(true) : deed("quota"),
-account.getOwner() + (change.hasBytes() ? " --bytes " + change.getBytes() : "") + (change.hasFiles() ? " --files " + change.getFiles() : ""));
-}
+    Account account = set.getAccount();
+    Quota change = set.getChange();
+    return detailed(
+        account.hasPath() ? deed("quota", account.getPath()).setShallow(true) : deed("quota"),
+        account.getOwner()
+            + (change.hasBytes() ? " --bytes " + change.getBytes() : "")
+            + (change.hasFiles() ? " --files " + change.getFiles() : ""));
+  }
 
-private static AuditEntry.Builder group(ChangeGroup change) {
+  private static AuditEntry.Builder group(ChangeGroup change) {
     return detailed(
         deed("group"),
         change.getName()

@@ -1,35 +1,41 @@
 package roost.meta.jobs;
 
-import roost.wire.proto.Account;
-import roost.wire.proto.ErrorCode;
-import roost.meta.namespace.FilePath;
-import roost.meta.stored.FolderQuota;
-import roost.meta.namespace.FolderQuotas;
-import roost.meta.stored.FolderRecord;
-import roost.meta.namespace.FolderTotals;
-import roost.meta.stored.Link;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
-import roost.meta.access.Members;
 import java.util.Objects;
-import roost.wire.proto.Quota;
-import roost.wire.RoostException;
-import roost.meta.stored.RunningJob;
 import java.util.Set;
-import roost.wire.proto.SetQuota;
+import java.util.TreeSet;
 import java.util.stream.Stream;
-import roost.meta.tables.Table;
-import roost.wire.proto.Totals;
 import roost.consensus.Transaction;
+import roost.consensus.View;
+import roost.meta.access.Members;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.FolderQuotas;
+import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Trash;
 import roost.meta.namespace.Tree;
-import java.util.TreeSet;
-import roost.wire.proto.Use;
+import roost.meta.stored.FolderQuota;
+import roost.meta.stored.FolderRecord;
+import roost.meta.stored.Link;
+import roost.meta.stored.RunningJob;
+import roost.meta.tables.Table;
 import roost.meta.tables.Values;
-import roost.consensus.View;
-import static java.nio.charset.StandardCharsets.UTF_8;
-/** What folders and owners use, from their totals, the trash and the running jobs. No tree is walked. */
+import roost.wire.RoostException;
+import roost.wire.proto.Account;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Quota;
+import roost.wire.proto.SetQuota;
+import roost.wire.proto.Totals;
+import roost.wire.proto.Use;
+
+/**
+ * What folders and owners use, from their totals, the trash and the running jobs. No tree is
+ * walked.
+ */
 public record Accounts(View view) {
-  public static void setQuota(Transaction store, long index, SetQuota request) throws RoostException {
+  public static void setQuota(Transaction store, long index, SetQuota request)
+      throws RoostException {
     FolderTotals.requireComplete(store);
     Account account = request.getAccount();
     if (account.hasOwner()) {
@@ -40,9 +46,13 @@ public record Accounts(View view) {
     }
     Link link = Tree.current(store).get(FilePath.parse(account.getPath()));
     if (link.hasFile()) {
-      throw new RoostException(ErrorCode.INVALID, account.getPath() + " is a file. Only a folder has a quota");
+      throw new RoostException(
+          ErrorCode.INVALID, account.getPath() + " is a file. Only a folder has a quota");
     }
-    FolderQuota stored = Objects.requireNonNullElse(FolderQuotas.of(store, link.getFolder()), FolderQuota.newBuilder().setSince(index).build());
+    FolderQuota stored =
+        Objects.requireNonNullElse(
+            FolderQuotas.of(store, link.getFolder()),
+            FolderQuota.newBuilder().setSince(index).build());
     Quota quota = changed(stored.getQuota(), request.getChange());
     if (limits(quota)) {
       FolderQuotas.save(store, link.getFolder(), stored.toBuilder().setQuota(quota));
@@ -53,7 +63,9 @@ public record Accounts(View view) {
 
   /** Each folder with a quota on the way to a path, from the root down. */
   public List<Use> onTheWayTo(FilePath path) {
-    return FolderQuotas.onTheWayTo(view, path).entrySet().stream().map(folder -> ofFolder(folder.getKey(), folder.getValue())).toList();
+    return FolderQuotas.onTheWayTo(view, path).entrySet().stream()
+        .map(folder -> ofFolder(folder.getKey(), folder.getValue()))
+        .toList();
   }
 
   /** All who have a file, a running job or a quota, in name order. */
@@ -76,34 +88,55 @@ public record Accounts(View view) {
   }
 
   public Use ofOwner(String owner) {
-    return ofOwner(owner, FolderTotals.read(view, Tree.ROOT), FolderTotals.read(view, Trash.FOLDER), running());
+    return ofOwner(
+        owner,
+        FolderTotals.read(view, Tree.ROOT),
+        FolderTotals.read(view, Trash.FOLDER),
+        running());
   }
 
-  private Use ofOwner(String owner, FolderRecord named, FolderRecord removed, List<RunningJob> running) {
+  private Use ofOwner(
+      String owner, FolderRecord named, FolderRecord removed, List<RunningJob> running) {
     long removedBytes = removed.getOwnedBytesOrDefault(owner, 0);
-    Use.Builder use = Use.newBuilder().setAccount(Account.newBuilder().setOwner(owner)).setQuota(quotaOf(owner))
-        .setBytes(named.getOwnedBytesOrDefault(owner, 0) + removedBytes)
-        .setFiles(named.getOwnedOrDefault(owner, 0) + removed.getOwnedOrDefault(owner, 0))
-        .setRemovedBytes(removedBytes);
+    Use.Builder use =
+        Use.newBuilder()
+            .setAccount(Account.newBuilder().setOwner(owner))
+            .setQuota(quotaOf(owner))
+            .setBytes(named.getOwnedBytesOrDefault(owner, 0) + removedBytes)
+            .setFiles(named.getOwnedOrDefault(owner, 0) + removed.getOwnedOrDefault(owner, 0))
+            .setRemovedBytes(removedBytes);
     List<RunningJob> hers = running.stream().filter(job -> job.getOwner().equals(owner)).toList();
     return withOutputs(use.setRunningJobs(hers.size()), hers);
   }
 
   Use ofFolder(long folder, FilePath path) {
-    FolderQuota stored = Objects.requireNonNullElse(FolderQuotas.of(view, folder), FolderQuota.getDefaultInstance());
+    FolderQuota stored =
+        Objects.requireNonNullElse(FolderQuotas.of(view, folder), FolderQuota.getDefaultInstance());
     Totals below = FolderTotals.read(view, folder).getTotals();
-    Use.Builder use = Use.newBuilder().setAccount(Account.newBuilder().setPath(path.toString())).setQuota(stored.getQuota())
-        .setBytes(below.getBytes() + stored.getRemovedBytes())
-        .setFiles(below.getFiles() + stored.getRemovedFiles())
-        .setRemovedBytes(stored.getRemovedBytes());
-    return withOutputs(use, stored.getJobsCount() == 0 ? List.of() : running().stream().filter(job -> stored.getJobsList().contains(job.getId())).toList());
+    Use.Builder use =
+        Use.newBuilder()
+            .setAccount(Account.newBuilder().setPath(path.toString()))
+            .setQuota(stored.getQuota())
+            .setBytes(below.getBytes() + stored.getRemovedBytes())
+            .setFiles(below.getFiles() + stored.getRemovedFiles())
+            .setRemovedBytes(stored.getRemovedBytes());
+    return withOutputs(
+        use,
+        stored.getJobsCount() == 0
+            ? List.of()
+            : running().stream()
+                .filter(job -> stored.getJobsList().contains(job.getId()))
+                .toList());
   }
 
   private Use withOutputs(Use.Builder use, List<RunningJob> jobs) {
     for (RunningJob job : jobs) {
-      for (long folder : Stream.concat(Stream.of(job.getFolder()), job.getTemporaryFoldersList().stream()).toList()) {
+      for (long folder :
+          Stream.concat(Stream.of(job.getFolder()), job.getTemporaryFoldersList().stream())
+              .toList()) {
         Totals written = FolderTotals.read(view, folder).getTotals();
-        use.setBytes(use.getBytes() + written.getBytes()).setFiles(use.getFiles() + written.getFiles());
+        use.setBytes(use.getBytes() + written.getBytes())
+            .setFiles(use.getFiles() + written.getFiles());
       }
     }
     return use.build();

@@ -1,6 +1,5 @@
 package roost.meta.jobs;
 
-import roost.meta.namespace.Rights;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -107,7 +106,7 @@ public final class Pins {
       }
       FilePath path = FilePath.parseNew(file.getPath());
       Rights.of(store, actor).requireWritable(path);
-Link old = Tree.current(store).find(path);
+      Link old = Tree.current(store).find(path);
       if (old == null || !old.hasFile()) {
         continue;
       }

@@ -1,34 +1,34 @@
 package roost.meta.jobs;
 
-import roost.meta.namespace.Actor;
 import java.util.ArrayList;
-import roost.wire.proto.CreateFiles;
-import roost.wire.proto.EndJob;
-import roost.wire.proto.ErrorCode;
-import roost.meta.namespace.FilePath;
-import roost.meta.stored.FolderQuota;
-import roost.meta.namespace.FolderQuotas;
-import roost.wire.proto.JobState;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import roost.wire.proto.NamedFile;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import roost.wire.proto.Quota;
-import roost.wire.proto.RecordResults;
-import roost.meta.namespace.Rights;
-import roost.wire.RoostException;
-import roost.meta.stored.RunningJob;
-import roost.wire.Runs;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
-import roost.wire.proto.Use;
+import roost.meta.namespace.Actor;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.FolderQuotas;
+import roost.meta.namespace.Rights;
+import roost.meta.stored.FolderQuota;
+import roost.meta.stored.RunningJob;
+import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.proto.Command;
+import roost.wire.proto.CreateFiles;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobState;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.Quota;
+import roost.wire.proto.RecordResults;
+import roost.wire.proto.Use;
 
 /**
  * Compares what a command's accounts use before and after it. It objects only to one that has grown
@@ -58,7 +58,8 @@ public final class QuotaCheck {
     switch (command.getKindCase()) {
       case CREATE_FILES -> {
         CreateFiles create = command.getCreateFiles();
-        RunningJob job = actor.isTask() ? new JobRecords(store).findRunning(Runs.jobOf(create.getJob())) : null;
+        RunningJob job =
+            actor.isTask() ? new JobRecords(store).findRunning(Runs.jobOf(create.getJob())) : null;
         watchOwner(job == null ? actor.owner() : job.getOwner());
         if (FolderQuotas.anyEver(store)) {
           Set<FilePath> parents = new LinkedHashSet<>();
@@ -88,7 +89,8 @@ public final class QuotaCheck {
 
   private void watchOutput(RecordResults results) throws RoostException {
     JobRecords jobs = new JobRecords(store);
-    boolean hasFiles = results.getResultsList().stream().anyMatch(result -> result.getFilesCount() > 0);
+    boolean hasFiles =
+        results.getResultsList().stream().anyMatch(result -> result.getFilesCount() > 0);
     RunningJob job = hasFiles ? jobs.findRunning(Runs.jobOf(results.getJob())) : null;
     if (job == null) {
       return;
@@ -101,8 +103,13 @@ public final class QuotaCheck {
     for (long folder : folders.keySet()) {
       FolderQuota quota = Objects.requireNonNull(FolderQuotas.of(store, folder));
       if (!quota.getJobsList().contains(job.getId())) {
-        List<Long> running = jobs.index().getRunningList().stream().map(RunningJob::getId).filter(quota.getJobsList()::contains).toList();
-        FolderQuotas.save(store, folder, quota.toBuilder().clearJobs().addAllJobs(running).addJobs(job.getId()));
+        List<Long> running =
+            jobs.index().getRunningList().stream()
+                .map(RunningJob::getId)
+                .filter(quota.getJobsList()::contains)
+                .toList();
+        FolderQuotas.save(
+            store, folder, quota.toBuilder().clearJobs().addAllJobs(running).addJobs(job.getId()));
       }
     }
   }
@@ -123,7 +130,10 @@ public final class QuotaCheck {
     watched.add(new Watched(use.get(), use));
   }
 
-  /** Call it after the command. Refuses a user's, and returns the end of a job that has written too much. */
+  /**
+   * Call it after the command. Refuses a user's, and returns the end of a job that has written too
+   * much.
+   */
   public Optional<EndJob> enforce(long epoch) throws RoostException {
     for (Watched account : watched) {
       String excess = excess(account.before, account.now.get());
@@ -132,7 +142,11 @@ public final class QuotaCheck {
       }
       if (excess != null && writer != null) {
         EndJob.Builder end = EndJob.newBuilder().setJob(JobRecords.runOf(writer)).setEpoch(epoch);
-        end.setReport(new JobRecords(store).progress(writer.getId()).getReport().toBuilder().setErrorCode(ErrorCode.DENIED).setError(excess));
+        end.setReport(
+            new JobRecords(store)
+                .progress(writer.getId()).getReport().toBuilder()
+                    .setErrorCode(ErrorCode.DENIED)
+                    .setError(excess));
         return Optional.of(end.setState(JobState.FAILED).build());
       }
     }
@@ -148,9 +162,13 @@ public final class QuotaCheck {
     if (!ofBytes && !(quota.hasFiles() && files > Math.max(quota.getFiles(), before.getFiles()))) {
       return null;
     }
-    return String.format(Locale.ROOT,
+    return String.format(
+        Locale.ROOT,
         "This would take %s past its quota of %,d %s, which counts the trash and running jobs' output. Free some with `roost rm --purge`, or ask an admin for more.",
-        after.getAccount().hasOwner() ? "the account of " + after.getAccount().getOwner() : after.getAccount().getPath(),
-        ofBytes ? quota.getBytes() : quota.getFiles(), ofBytes ? "bytes" : "files");
+        after.getAccount().hasOwner()
+            ? "the account of " + after.getAccount().getOwner()
+            : after.getAccount().getPath(),
+        ofBytes ? quota.getBytes() : quota.getFiles(),
+        ofBytes ? "bytes" : "files");
   }
 }

@@ -48,6 +48,9 @@ public record Actor(String owner, boolean admin, long millis, int format) {
   }
 
   Link.Builder newLink() {
-    return Link.newBuilder().setOwner(owner).setWeighed(!owner.isEmpty() && format >= Rights.SINCE_FORMAT).setSavedMillis(owner.isEmpty() ? 0 : millis);
+    return Link.newBuilder()
+        .setOwner(owner)
+        .setWeighed(!owner.isEmpty() && format >= Rights.SINCE_FORMAT)
+        .setSavedMillis(owner.isEmpty() ? 0 : millis);
   }
 }

@@ -1,16 +1,16 @@
 package roost.meta.namespace;
 
-import roost.meta.stored.FolderQuota;
-import roost.meta.stored.Link;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import roost.meta.tables.Table;
-import roost.wire.proto.Totals;
 import roost.consensus.Transaction;
-import roost.meta.tables.Values;
 import roost.consensus.View;
+import roost.meta.stored.FolderQuota;
+import roost.meta.stored.Link;
 import roost.meta.stored.RemovalOrBuilder;
+import roost.meta.tables.Table;
+import roost.meta.tables.Values;
+import roost.wire.proto.Totals;
 
 /** Stores folders' quotas, and what the trash holds against each. A quota follows its folder. */
 public final class FolderQuotas {
@@ -35,7 +35,9 @@ public final class FolderQuotas {
     }
   }
 
-  /** The paths of the folders with quotas by their ids, from the root down as far as the path leads. */
+  /**
+   * The paths of the folders with quotas by their ids, from the root down as far as the path leads.
+   */
   public static Map<Long, FilePath> onTheWayTo(View view, FilePath path) {
     Map<Long, FilePath> found = new LinkedHashMap<>();
     Tree tree = Tree.current(view);
@@ -44,7 +46,10 @@ public final class FolderQuotas {
       if (of(view, link.getFolder()) != null) {
         found.put(link.getFolder(), path.prefix(depth));
       }
-      link = depth < path.names().size() ? tree.storedChild(link.getFolder(), path.names().get(depth)) : null;
+      link =
+          depth < path.names().size()
+              ? tree.storedChild(link.getFolder(), path.names().get(depth))
+              : null;
     }
     return found;
   }
@@ -55,9 +60,12 @@ public final class FolderQuotas {
       FolderQuota quota = of(store, folder);
       if (quota != null && quota.getSince() < id) {
         Totals size = FolderTotals.of(store, part).orElseThrow();
-        save(store, folder, quota.toBuilder()
-            .setRemovedBytes(quota.getRemovedBytes() + sign * size.getBytes())
-            .setRemovedFiles(quota.getRemovedFiles() + sign * size.getFiles()));
+        save(
+            store,
+            folder,
+            quota.toBuilder()
+                .setRemovedBytes(quota.getRemovedBytes() + sign * size.getBytes())
+                .setRemovedFiles(quota.getRemovedFiles() + sign * size.getFiles()));
       }
     }
   }

@@ -37,14 +37,14 @@ public final class FolderTotals {
     long folders;
     long bytes;
     final Map<String, Long> owned = new TreeMap<>();
-final Map<String, Long> ownedBytes = new TreeMap<>();
+    final Map<String, Long> ownedBytes = new TreeMap<>();
 
     void add(Tally other, int sign) {
       files += sign * other.files;
       folders += sign * other.folders;
       bytes += sign * other.bytes;
       other.owned.forEach((owner, entries) -> owned.merge(owner, sign * entries, Long::sum));
-other.ownedBytes.forEach((owner, size) -> ownedBytes.merge(owner, sign * size, Long::sum));
+      other.ownedBytes.forEach((owner, size) -> ownedBytes.merge(owner, sign * size, Long::sum));
     }
   }
 
@@ -58,19 +58,20 @@ other.ownedBytes.forEach((owner, size) -> ownedBytes.merge(owner, sign * size, L
       below.folders = stored.getTotals().getFolders();
       below.bytes = stored.getTotals().getBytes();
       below.owned.putAll(stored.getOwnedMap());
-below.ownedBytes.putAll(stored.getOwnedBytesMap());
+      below.ownedBytes.putAll(stored.getOwnedBytesMap());
       parent = stored.hasParent() ? stored.getParent() : null;
       removal = stored.getRemoval();
     }
 
     FolderRecord stored(long changed) {
       below.owned.values().removeIf(entries -> entries == 0);
-below.ownedBytes.values().removeIf(size -> size == 0);
+      below.ownedBytes.values().removeIf(size -> size == 0);
       FolderRecord.Builder stored =
           FolderRecord.newBuilder()
               .setChanged(changed)
               .setRemoval(removal)
-              .putAllOwned(below.owned).putAllOwnedBytes(below.ownedBytes);
+              .putAllOwned(below.owned)
+              .putAllOwnedBytes(below.ownedBytes);
       stored
           .getTotalsBuilder()
           .setFiles(below.files)
@@ -140,7 +141,7 @@ below.ownedBytes.values().removeIf(size -> size == 0);
   static void forget(Transaction store, long folder) {
     store.delete(Table.FOLDERS.key(folder));
     FolderShares.forget(store, folder);
-FolderQuotas.forget(store, folder);
+    FolderQuotas.forget(store, folder);
   }
 
   /** Takes the pass over all links up to {@code most} links further. */
@@ -171,9 +172,11 @@ FolderQuotas.forget(store, folder);
   }
 
   /** All below the folder has its owner now. Folders above it are the caller's to correct. */
-  void grant(Link folder) { String owner = folder.getOwner(); Tally below = edit(folder.getFolder()).below;
-below.ownedBytes.clear();
-below.ownedBytes.put(owner, folder.getWeighed() ? below.bytes : 0);
+  void grant(Link folder) {
+    String owner = folder.getOwner();
+    Tally below = edit(folder.getFolder()).below;
+    below.ownedBytes.clear();
+    below.ownedBytes.put(owner, folder.getWeighed() ? below.bytes : 0);
     below.owned.clear();
     below.owned.put(owner, below.files + below.folders);
   }
@@ -225,7 +228,9 @@ below.ownedBytes.put(owner, folder.getWeighed() ? below.bytes : 0);
     } else {
       change.files += sign;
       change.bytes += sign * link.getFile().getSize();
-if (link.getWeighed()) { change.ownedBytes.merge(link.getOwner(), sign * link.getFile().getSize(), Long::sum); }
+      if (link.getWeighed()) {
+        change.ownedBytes.merge(link.getOwner(), sign * link.getFile().getSize(), Long::sum);
+      }
     }
     if (!link.getOwner().isEmpty()) {
       change.owned.merge(link.getOwner(), (long) sign, Long::sum);

@@ -14,7 +14,11 @@ final class Grants {
   /** The child with its true owner, given the parent with its own. The same object if unchanged. */
   static Link inherit(Link parent, Link child) {
     return parent.getGranted() > Math.max(child.getBorn(), child.getGranted())
-        ? child.toBuilder().setOwner(parent.getOwner()).setGranted(parent.getGranted()).setWeighed(parent.getWeighed()).build()
+        ? child.toBuilder()
+            .setOwner(parent.getOwner())
+            .setGranted(parent.getGranted())
+            .setWeighed(parent.getWeighed())
+            .build()
         : child;
   }
 

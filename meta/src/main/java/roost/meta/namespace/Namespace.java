@@ -219,7 +219,12 @@ public final class Namespace {
     }
     FolderTotals.requireComplete(store);
     Place place = find(path);
-    Link granted = place.link.toBuilder().setOwner(owner).setGranted(index).setWeighed(actor.format() >= Rights.SINCE_FORMAT).build();
+    Link granted =
+        place.link.toBuilder()
+            .setOwner(owner)
+            .setGranted(index)
+            .setWeighed(actor.format() >= Rights.SINCE_FORMAT)
+            .build();
     if (actor.format() >= Rights.SINCE_FORMAT && granted.hasFolder() && path.names().size() > 1) {
       FolderShares.changeOwner(store, granted.getFolder(), place.link.getOwner(), owner);
     }

@@ -63,8 +63,8 @@ public final class Trash {
           .setClockMillis(TrashClock.millis(store));
     }
     removal.addAllChargedTo(FolderQuotas.onTheWayTo(store, path.parent()).keySet());
-FolderQuotas.charge(store, removal, index, names.get(path), 1);
-removed.put(place(index, path, path), names.take(path).setRemoval(removal));
+    FolderQuotas.charge(store, removal, index, names.get(path), 1);
+    removed.put(place(index, path, path), names.take(path).setRemoval(removal));
   }
 
   public void restore(RemovedPart part, FilePath to) throws RoostException {
@@ -77,7 +77,7 @@ removed.put(place(index, path, path), names.take(path).setRemoval(removal));
     removed.requireOwn(place, "restore", FilePath.parse(part.getPath()));
     Rights.of(store, actor).requireWritable(to);
     discharge(part, place);
-names.put(to, removed.take(place).clearRemoval());
+    names.put(to, removed.take(place).clearRemoval());
   }
 
   public void requirePurgeable(RemovedPart part, boolean recursive) throws RoostException {
@@ -92,15 +92,16 @@ names.put(to, removed.take(place).clearRemoval());
     FilePath place = find(part);
     if (place != null) {
       discharge(part, place);
-removed.purge(place, readers);
+      removed.purge(place, readers);
     }
   }
 
   private void discharge(RemovedPart part, FilePath place) throws RoostException {
-FolderQuotas.charge(store, removed.get(place.prefix(1)).getRemoval(), part.getId(), removed.get(place), -1);
-}
+    FolderQuotas.charge(
+        store, removed.get(place.prefix(1)).getRemoval(), part.getId(), removed.get(place), -1);
+  }
 
-private @Nullable FilePath find(RemovedPart part) throws RoostException {
+  private @Nullable FilePath find(RemovedPart part) throws RoostException {
     Tree tree = Tree.current(store, FOLDER);
     Link top = tree.storedChild(FOLDER, name(part.getId()));
     if (top == null) {

@@ -1,9 +1,6 @@
 package roost.meta.node;
 
-import roost.wire.proto.Account;
-import roost.meta.jobs.Accounts;
 import java.util.List;
-import roost.wire.proto.Uses;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.access.Members;
@@ -11,6 +8,7 @@ import roost.meta.access.Withdrawals;
 import roost.meta.audit.AuditTrail;
 import roost.meta.audit.Deeds;
 import roost.meta.audit.ReadRecorder;
+import roost.meta.jobs.Accounts;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.Clearance;
 import roost.meta.namespace.FilePath;
@@ -26,6 +24,7 @@ import roost.wire.methods.AccessMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.methods.WatchMethods;
+import roost.wire.proto.Account;
 import roost.wire.proto.AuditEntry;
 import roost.wire.proto.AuditPage;
 import roost.wire.proto.AuditRequest;
@@ -44,6 +43,7 @@ import roost.wire.proto.RightHeld;
 import roost.wire.proto.RightsRequest;
 import roost.wire.proto.Timeline;
 import roost.wire.proto.TimelineRequest;
+import roost.wire.proto.Uses;
 import roost.wire.rpc.RpcServer;
 
 /** Tells of rights, and keeps what jobs read, write and log from other analysts. */
@@ -52,7 +52,7 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
     server.handleWithCaller(AccessMethods.RIGHTS, this::rights);
     server.handle(AccessMethods.PEOPLE, _ -> people());
     server.handleWithCaller(AccessMethods.USE, this::use);
-server.handle(AccessMethods.CHECK_RIGHT, this::check);
+    server.handle(AccessMethods.CHECK_RIGHT, this::check);
     server.handleWithCaller(AccessMethods.AUDIT, this::audit);
     server.screen(
         SchedulerMethods.FIND_INPUT_FILE,
@@ -108,19 +108,23 @@ server.handle(AccessMethods.CHECK_RIGHT, this::check);
   }
 
   private Uses use(Account account, Caller caller) throws RoostException {
-try (View.Snapshot snapshot = log.readLatest()) {
-Accounts accounts = new Accounts(snapshot);
-Uses.Builder uses = Uses.newBuilder();
-if (account.hasPath()) {
-FilePath path = FilePath.parse(account.getPath());
-var _ = new Sight(snapshot, Rights.of(snapshot, caller.owner())).get(path);
-return uses.addAllUses(accounts.onTheWayTo(path)).build();
-}
-return uses.addAllUses(account.hasOwner() ? List.of(accounts.ofOwner(account.getOwner())) : accounts.owners()).build();
-}
-}
+    try (View.Snapshot snapshot = log.readLatest()) {
+      Accounts accounts = new Accounts(snapshot);
+      Uses.Builder uses = Uses.newBuilder();
+      if (account.hasPath()) {
+        FilePath path = FilePath.parse(account.getPath());
+        var _ = new Sight(snapshot, Rights.of(snapshot, caller.owner())).get(path);
+        return uses.addAllUses(accounts.onTheWayTo(path)).build();
+      }
+      return uses.addAllUses(
+              account.hasOwner()
+                  ? List.of(accounts.ofOwner(account.getOwner()))
+                  : accounts.owners())
+          .build();
+    }
+  }
 
-private People people() throws RoostException {
+  private People people() throws RoostException {
     try (View.Snapshot snapshot = log.readLatest()) {
       return People.newBuilder()
           .addAllGroups(Members.groups(snapshot))

@@ -1,12 +1,12 @@
 package roost.meta.node;
 
-import roost.meta.jobs.Accounts;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.JobCodes;
 import roost.meta.MetaState;
 import roost.meta.Restoration;
 import roost.meta.blocks.Catalog;
+import roost.meta.jobs.Accounts;
 import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
 import roost.meta.namespace.TrashListing;
@@ -34,7 +34,7 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
       WorkerList.Builder workers = current.callWithLog(Controller::workers).toBuilder();
       workers.setUnwitnessedSaves(current.unwitnessedSaves());
       TrashListing.totals(snapshot).ifPresent(workers::setRemoved);
-workers.addAllOwners(new Accounts(snapshot).owners());
+      workers.addAllOwners(new Accounts(snapshot).owners());
       if (Restoration.mayHaveLostChanges(snapshot, log.lastRecovery())) {
         workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);
       }

@@ -42,10 +42,10 @@ public enum Table {
   /** Log index to AuditEntries. The letter alone leads to the AuditEnds. */
   AUDIT('a'),
   /** Folder id to FolderQuota. The letter alone is there once any folder has had one. */
-FOLDER_QUOTAS('q'),
-/** An owner's name to Quota. */
-OWNER_QUOTAS('o'),
-/** The one Revocations. */
+  FOLDER_QUOTAS('q'),
+  /** An owner's name to Quota. */
+  OWNER_QUOTAS('o'),
+  /** The one Revocations. */
   REVOCATIONS('w'),
   /** Name to WorkerRecord. */
   WORKERS('W'),

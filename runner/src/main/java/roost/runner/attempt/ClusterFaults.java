@@ -1,12 +1,12 @@
 package roost.runner.attempt;
 
-import roost.wire.proto.ErrorCode;
-import roost.wire.RoostException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 
 /**
  * Remembers the first failure of storage, a local disk or the shuffle that an attempt met. A job's
@@ -31,9 +31,15 @@ public final class ClusterFaults {
     this.progress = progress;
   }
 
-  /** A missing right or a full quota is recorded as INVALID, since no other try would get further. */
-public IOException record(IOException fault) {
-first.compareAndSet(null, fault instanceof RoostException refusal && refusal.code() == ErrorCode.DENIED ? new RoostException(ErrorCode.INVALID, refusal.failure().getMessage()) : fault);
+  /**
+   * A missing right or a full quota is recorded as INVALID, since no other try would get further.
+   */
+  public IOException record(IOException fault) {
+    first.compareAndSet(
+        null,
+        fault instanceof RoostException refusal && refusal.code() == ErrorCode.DENIED
+            ? new RoostException(ErrorCode.INVALID, refusal.failure().getMessage())
+            : fault);
     return fault;
   }
 

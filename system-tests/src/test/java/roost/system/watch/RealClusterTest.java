@@ -90,31 +90,32 @@ class RealClusterTest {
   }
 
   @Test
-void anAnalystSeesUseByOwnerButNoOtherOwnersFiles() throws IOException {
-Path conf = scratch.resolve("ann.conf");
-cluster.ok("credential", "ann", conf);
-cluster.ok("put", "--conf", conf, Files.write(scratch.resolve("own"), new byte[300_000]), "/anns/own");
-cluster.ok("put", scratch.resolve("own"), "/admins/secret");
-cluster.ok("quota", "--owner=ann", "--bytes=1m");
-browser.press("Sign out");
-browser.signIn(cluster.ok("token", "--conf", conf).out().strip());
-try {
-browser.open(urls.getFirst() + "#cluster");
-browser.awaitText("Use by owner", "ann", "admin");
-browser.screenshot("use-by-owner");
-browser.open(urls.getFirst() + "#files?path=/admins");
-browser.awaitText("you are ann, and lack that right");
-browser.press("Go to the top folder");
-browser.awaitText("anns/");
-assertThat(browser.text()).doesNotContain("admins");
-} finally {
-browser.press("Sign out");
-browser.signIn(token);
-browser.awaitText("Cluster");
-}
-}
+  void anAnalystSeesUseByOwnerButNoOtherOwnersFiles() throws IOException {
+    Path conf = scratch.resolve("ann.conf");
+    cluster.ok("credential", "ann", conf);
+    cluster.ok(
+        "put", "--conf", conf, Files.write(scratch.resolve("own"), new byte[300_000]), "/anns/own");
+    cluster.ok("put", scratch.resolve("own"), "/admins/secret");
+    cluster.ok("quota", "--owner=ann", "--bytes=1m");
+    browser.press("Sign out");
+    browser.signIn(cluster.ok("token", "--conf", conf).out().strip());
+    try {
+      browser.open(urls.getFirst() + "#cluster");
+      browser.awaitText("Use by owner", "ann", "admin");
+      browser.screenshot("use-by-owner");
+      browser.open(urls.getFirst() + "#files?path=/admins");
+      browser.awaitText("you are ann, and lack that right");
+      browser.press("Go to the top folder");
+      browser.awaitText("anns/");
+      assertThat(browser.text()).doesNotContain("admins");
+    } finally {
+      browser.press("Sign out");
+      browser.signIn(token);
+      browser.awaitText("Cluster");
+    }
+  }
 
-@Test
+  @Test
   void aFolderComesInPages() throws IOException {
     Path tree = Files.createDirectory(scratch.resolve("many"));
     for (int i = 0; i < 250; i++) {

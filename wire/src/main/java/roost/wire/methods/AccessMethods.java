@@ -1,8 +1,7 @@
 package roost.wire.methods;
 
-import roost.wire.proto.Account;
-import roost.wire.proto.Uses;
 import roost.wire.access.Role;
+import roost.wire.proto.Account;
 import roost.wire.proto.AuditPage;
 import roost.wire.proto.AuditRequest;
 import roost.wire.proto.Empty;
@@ -10,6 +9,7 @@ import roost.wire.proto.PathRights;
 import roost.wire.proto.People;
 import roost.wire.proto.RightHeld;
 import roost.wire.proto.RightsRequest;
+import roost.wire.proto.Uses;
 import roost.wire.rpc.Method;
 
 /** What any metadata node serves about rights. Ids 140 to 149. */
@@ -28,7 +28,8 @@ public final class AccessMethods {
       new Method<>(143, Role.ANALYST, AuditRequest::parser, AuditPage::parser);
 
   /** For a path, each folder on its way that has a quota. For no account, every owner. */
-public static final Method<Account, Uses> USE = new Method<>(144, Role.ANALYST, Account::parser, Uses::parser);
+  public static final Method<Account, Uses> USE =
+      new Method<>(144, Role.ANALYST, Account::parser, Uses::parser);
 
-private AccessMethods() {}
+  private AccessMethods() {}
 }
