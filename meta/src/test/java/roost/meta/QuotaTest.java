@@ -11,6 +11,7 @@ import static roost.meta.TestLog.toTrash;
 import static roost.wire.proto.ErrorCode.DENIED;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import roost.meta.jobs.Accounts;
 import roost.meta.namespace.FilePath;
@@ -51,6 +52,15 @@ class QuotaTest {
     put("/q/d", 0);
     assertRefused(DENIED, "4 files", () -> put("/q/e", 0));
     assertRefused(DENIED, "quota", () -> submit("/q/out"));
+  }
+
+  @Test
+  void savesThatShareALogEntryCountTogether() {
+    Command.Builder entry = Command.newBuilder();
+    for (String path : List.of("/q/c", "/q/d")) {
+      entry.getJoinedBuilder().addSaves(log.stamp(by("ann", createFiles(log.file(path, 30)))));
+    }
+    assertRefused(DENIED, "quota", () -> log.run(entry));
   }
 
   @Test

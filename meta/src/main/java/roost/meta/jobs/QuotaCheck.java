@@ -1,6 +1,7 @@
 package roost.meta.jobs;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class QuotaCheck {
   private final Accounts accounts;
   private final Map<Long, FilePath> folders = new LinkedHashMap<>();
   private final List<Watched> watched = new ArrayList<>();
+  private final Set<String> owners = new HashSet<>();
   private @Nullable RunningJob writer;
   private boolean needsRoom;
 
@@ -68,6 +70,11 @@ public final class QuotaCheck {
             parents.add(path.isRoot() ? path : path.parent());
           }
           parents.forEach(parent -> folders.putAll(FolderQuotas.onTheWayTo(store, parent)));
+        }
+      }
+      case JOINED -> {
+        for (Command save : command.getJoined().getSavesList()) {
+          watch(save, Actor.of(save, actor.format()));
         }
       }
       case CHANGE_OBJECT -> {
@@ -121,7 +128,7 @@ public final class QuotaCheck {
   }
 
   private void watchOwner(String owner) {
-    if (Accounts.limits(accounts.quotaOf(owner))) {
+    if (owners.add(owner) && Accounts.limits(accounts.quotaOf(owner))) {
       watch(() -> accounts.ofOwner(owner));
     }
   }
