@@ -43,4 +43,28 @@ So wide BGEN and BCF with dosages miss the factor, and a `.pgen` of calls misses
 - **VCF**, alternating with the release three times: BGZF calls took 1.21 to 1.25 times their inflating, against 1.15 to 1.23. Plain calls ran at 4.3 to 5.2 GB/s against 4.3 to 6.7, and plain dosages at 1.03 to 1.26 against 1.10 to 1.27.
   The noise is too large to show or rule out a loss of a tenth.
 
-Not tried: coding a `.pgen`'s sparse lists straight into pieces, and a vector `compress` for the carriers, which is fast only with AVX-512.
+## A second pass
+
+The wide files again, old and new alternating three times, on a machine that was three times overloaded. The kept bytes are the same.
+
+| File | Before | After |
+|---|---|---|
+| BCF, GT and DS | 1.56, 1.67, 1.59× | 1.32, 1.38, 1.24× |
+| BGEN, zlib, 8 bits | 2.50, 2.31, 2.40× | 1.72, 1.67, 1.77×; 1.48× over five times the variants |
+| BGEN, zstd, 16 bits | 1.85, 2.09, 2.33× | 1.47, 1.42, 1.56× |
+| `.pgen`, dosages | 0.30, 0.27, 0.30 GB/s | 0.43, 0.38, 0.37 |
+| `.pgen`, calls | 0.14, 0.15, 0.14; after a longer warm-up 0.16, 0.19, 0.19 | 0.17, 0.16, 0.22; 0.22, 0.26, 0.18 |
+
+So BCF meets the target. BGEN is at it once a file has enough variants to outweigh its 200,000 ids, and a `.pgen` of calls meets it in half the runs. With AVX2 alone, zlib went from 2.41× to 1.89×.
+
+The changes were timed together. These are their shares of the profile of the BGEN with zlib, in which decompressing alone has about 27:
+
+| Change | Before | After |
+|---|---|---|
+| A sieve before each split's search for a record | 8.2 | 1 to 2 |
+| Gathering the carriers' dosages with a vector `compress` of 32-bit lanes, which AVX2 can do too | 6.1 | 4.5 |
+| Dividing by the step as vectors of 16 bits, and packing four with one `pext` | 3.5 | 2.3 |
+| Ploidies as vectors | 4.8 | 2.8 |
+
+A `.pgen` gained by reading runs of one-byte gaps together, and by listing a set's members in a way that suits their number. Its vector code cost a new JVM about 0.15 s more, so small cohorts don't use it.
+Half of its time is still Rice's code, which takes the gaps one by one. Not tried: packing their low bits four at a time, and coding a `.pgen`'s sparse lists straight into pieces.

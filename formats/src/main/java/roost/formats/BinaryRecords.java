@@ -23,6 +23,16 @@ public final class BinaryRecords implements AutoCloseable {
     long lengthAt(BinaryRecords bytes, int offset) throws IOException;
   }
 
+  /** Makes the search quick, by passing over what the {@link Framing} would surely refuse. */
+  @FunctionalInterface
+  public interface Sieve {
+    /** How many bytes it may look at, from an index on. */
+    int BYTES = 64;
+
+    /** The first index in [from, to) at which a record may start, or else {@code to}. */
+    int first(byte[] bytes, int from, int to);
+  }
+
   public static final int NONE = -1;
   public static final int MAX_RECORD_BYTES = 256 << 20;
 
@@ -37,6 +47,7 @@ public final class BinaryRecords implements AutoCloseable {
   private byte[] bytes = new byte[2 * READ_BYTES + PADDING];
   private @Nullable TextSource source;
   private Framing framing = (_, _) -> NONE;
+  private Sieve sieve = (_, from, _) -> from;
   private String path = "";
   private int start;
   private int filled;
@@ -55,7 +66,8 @@ public final class BinaryRecords implements AutoCloseable {
   }
 
   /** Starts on the split's records. */
-  public void open(Split split, long headerBytes, Framing framing) throws IOException {
+  public void open(Split split, long headerBytes, Framing framing, Sieve sieve) throws IOException {
+    this.sieve = sieve;
     this.framing = framing;
     open(split, split.start(), Math.min(split.end(), split.fileSize()));
     length = split.start() == 0 ? headerBytes : 0;
@@ -92,11 +104,18 @@ public final class BinaryRecords implements AutoCloseable {
 
   private boolean findFirst() throws IOException {
     for (; ownsStart(); start++) {
+      start = sift(start, border - 1);
       if (framing.lengthAt(this, 0) != NONE) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Goes on from an index, but neither past the last nor near the end of what has been read. */
+  private int sift(int from, long last) {
+    int to = (int) Math.min(last, filled - Sieve.BYTES);
+    return from < to ? sieve.first(bytes, from, to) : from;
   }
 
   private boolean ownsStart() throws IOException {
@@ -112,6 +131,7 @@ public final class BinaryRecords implements AutoCloseable {
       return more;
     }
     for (int offset = (int) (border - start); offset < length; offset++) {
+      offset = sift(start + offset, start + length - 1) - start;
       if (framing.lengthAt(this, offset) != NONE) {
         throw bad("a record seems to start inside another, so it is damaged");
       }

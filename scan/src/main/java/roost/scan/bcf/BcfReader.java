@@ -42,7 +42,11 @@ public final class BcfReader implements GenotypeReader {
     try {
       BcfHeader top = top(split);
       rules.sightings().addAll(top.assemblies());
-      records.open(split, top.bytes(), (in, offset) -> record.lengthAt(in, offset, top));
+      records.open(
+          split,
+          top.bytes(),
+          (in, offset) -> record.lengthAt(in, offset, top),
+          BcfRecord.sieve(top));
       while (records.next()) {
         readRecord(split, top, sink);
       }

@@ -62,6 +62,18 @@ final class BcfRecord {
     }
   }
 
+  /** Finds the number of samples, which each record repeats. */
+  static BinaryRecords.Sieve sieve(BcfHeader header) {
+    int samples = header.samples().samples();
+    return (bytes, from, to) -> {
+      int at = from;
+      while (at < to && LittleEndian.number(bytes, at + SAMPLE_COUNT, 3) != samples) {
+        at++;
+      }
+      return at;
+    };
+  }
+
   private int afterSite() throws MalformedLine {
     int at = start + ID;
     for (int text = 0; text <= number(ALLELE_COUNT, 2); text++) {

@@ -50,7 +50,11 @@ public final class BgenReader implements GenotypeReader {
     }
     try {
       BgenHeader top = top(split);
-      records.open(split, top.bytes(), (in, offset) -> VariantBlock.lengthAt(in, offset, top));
+      records.open(
+          split,
+          top.bytes(),
+          (in, offset) -> VariantBlock.lengthAt(in, offset, top),
+          VariantBlock::sift);
       while (records.next()) {
         block.parse(records, top);
         byte[] site = block.site();

@@ -1,5 +1,8 @@
 package roost.scan.bgen;
 
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 import roost.api.Bytes;
 import roost.formats.LittleEndian;
 import roost.scan.genotype.Genotypes;
@@ -13,8 +16,7 @@ import roost.scan.vcf.RecordCalls;
  */
 final class Probabilities implements RecordCalls {
   private static final int PLOIDY = 0x3F;
-  private static final long MISSING_BITS = 0x8080808080808080L;
-  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final VectorSpecies<Byte> BYTES = Units.SHAPE.withLanes(byte.class);
 
   private final Genotypes result = new Genotypes();
   private final UsualProbabilities fastPath = new UsualProbabilities();
@@ -65,8 +67,10 @@ final class Probabilities implements RecordCalls {
 
   private long countValues() {
     long others = 0;
-    for (int sample = 0; sample < samples; sample += Long.BYTES) {
-      others |= ((ploidyBytes(sample) & PLOIDY * EACH_BYTE) ^ 2 * EACH_BYTE) & within(sample);
+    for (int sample = 0; sample < samples; sample += BYTES.length()) {
+      others |=
+          ploidies(sample).and((byte) PLOIDY).compare(VectorOperators.NE, (byte) 2).toLong()
+              & within(sample);
     }
     allDiploid = others == 0;
     long genotypes = 1;
@@ -84,21 +88,21 @@ final class Probabilities implements RecordCalls {
     return count;
   }
 
-  private long ploidyBytes(int firstSample) {
-    return LittleEndian.word(bytes, ploidiesAt + firstSample);
+  private ByteVector ploidies(int firstSample) {
+    return ByteVector.fromArray(BYTES, bytes, ploidiesAt + firstSample);
   }
 
-  /** The bytes of a word of ploidies that belong to samples. */
+  /** A bit for each sample from one on, as far as a word goes. */
   private long within(int firstSample) {
-    return -1L >>> (Byte.SIZE * Math.max(0, firstSample + Long.BYTES - samples));
+    return -1L >>> Math.max(0, firstSample + Long.SIZE - samples);
   }
 
   @Override
   public Genotypes of(int alt) throws MalformedLine {
     result.reset(samples);
     char[] units = result.useDosages();
-    for (int sample = 0; sample < samples; sample += Long.BYTES) {
-      long missing = Long.compress(ploidyBytes(sample) & within(sample), MISSING_BITS);
+    for (int sample = 0; sample < samples; sample += BYTES.length()) {
+      long missing = ploidies(sample).lt((byte) 0).toLong() & within(sample);
       result.missing()[sample >>> 6] |= missing << sample;
     }
     boolean usual =

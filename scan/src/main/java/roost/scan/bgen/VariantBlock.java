@@ -15,6 +15,8 @@ final class VariantBlock {
   private static final Bytes PROVISIONAL = Bytes.of("PR");
   private static final long ZSTD_MAGIC = 0xFD2FB528L;
   private static final int DEFLATE = 8;
+  private static final int JUDGED_BYTES = 32;
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   /** The probabilities have this many bytes around one for each sample's ploidy. */
   private static final int FIXED_BYTES = 10;
@@ -59,6 +61,24 @@ final class VariantBlock {
           case ZSTD -> next >= FIXED_BYTES + samples && in.number(at + 8, 4) == ZSTD_MAGIC;
         };
     return fits ? at + 4 + in.number(at, 4) - offset : NONE;
+  }
+
+  /** A block starts with the length of a name: a short one, or one that is long enough to judge. */
+  static int sift(byte[] bytes, int from, int to) {
+    int at = from;
+    while (at < to && bytes[at + 1] != 0 && hasControlCharacter(bytes, at + 2)) {
+      at++;
+    }
+    return at;
+  }
+
+  private static boolean hasControlCharacter(byte[] bytes, int from) {
+    long found = 0;
+    for (int i = 0; i < JUDGED_BYTES; i += Long.BYTES) {
+      long word = LittleEndian.word(bytes, from + i);
+      found |= (word - ' ' * EACH_BYTE) & ~word;
+    }
+    return (found & (EACH_BYTE << 7)) != 0;
   }
 
   /** The offset after a length and so many characters, none of which is a control character. */

@@ -1,5 +1,8 @@
 package roost.scan.genotype;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import roost.scan.text.ByteWriter;
 
@@ -24,11 +27,11 @@ final class BitString {
     int padded = Math.ceilDiv(count, 4) * 4;
     Arrays.fill(fields, count, padded, (char) 0);
     long[] into = reserve(Math.multiplyExact(padded, width));
+    MemorySegment all = MemorySegment.ofArray(fields);
+    long ownBits = ((1L << width) - 1) * 0x0001000100010001L;
     long word = 0;
     for (int i = 0, at = 0; i < padded; i += 4, at += 4 * width) {
-      long low = fields[i] | (long) fields[i + 1] << width;
-      long high = fields[i + 2] | (long) fields[i + 3] << width;
-      long four = low | high << (2 * width);
+      long four = Long.compress(all.getAtIndex(JAVA_LONG_UNALIGNED, i >>> 2), ownBits);
       word |= four << at;
       into[at >>> 6] = word;
       int hasRoom = ((at & 63) + 4 * width - Long.SIZE) >> 31;

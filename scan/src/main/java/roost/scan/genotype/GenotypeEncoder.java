@@ -1,5 +1,14 @@
 package roost.scan.genotype;
 
+import static jdk.incubator.vector.VectorOperators.I2S;
+import static jdk.incubator.vector.VectorOperators.S2I;
+import static roost.scan.genotype.Units.INTS;
+import static roost.scan.genotype.Units.NARROW;
+
+import java.util.Arrays;
+import java.util.List;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
 import roost.scan.text.ByteWriter;
 
 /**
@@ -12,11 +21,12 @@ import roost.scan.text.ByteWriter;
  * any.
  */
 public final class GenotypeEncoder {
-  private static final int HUNDREDTH = Piece.UNITS_PER_COPY / 100;
-  private static final int THOUSANDTH = Piece.UNITS_PER_COPY / 1000;
+  /** Most text has two or three decimals, which need fewer bits than units would. */
+  private static final List<Step> STEPS =
+      List.of(Step.of(Piece.UNITS_PER_COPY / 100), Step.of(Piece.UNITS_PER_COPY / 1000));
 
-  /** So many dosages are checked at a time, which lets the compiler use vectors. */
-  private static final int STRETCH = 256;
+  /** With no more carriers in a word, they are quicker to take one by one. */
+  private static final int FEW = 4;
 
   private final SetCoder sets = new SetCoder();
   private final BitString carriers = new BitString();
@@ -76,7 +86,7 @@ public final class GenotypeEncoder {
   private void encodeDosages(Genotypes genotypes, ByteWriter out) {
     long[] carrying = carriers.reserve(genotypes.samples());
     char[] all = genotypes.dosages();
-    units = units.length < all.length ? new char[all.length] : units;
+    units = units.length <= all.length ? new char[all.length + Long.SIZE] : units;
     int count = 0;
     for (int word = 0; word < genotypes.words(); word++) {
       carrying[word] = genotypes.above(word, 0);
@@ -90,11 +100,19 @@ public final class GenotypeEncoder {
 
   /** Appends the chosen ones of 64 values, and returns the new end. */
   private static int gather(char[] from, int first, long chosen, char[] into, int start) {
-    if (chosen == -1) {
-      System.arraycopy(from, first, into, start, Long.SIZE);
-      return start + Long.SIZE;
-    }
     int end = start;
+    if (Units.COMPRESSES && Long.bitCount(chosen) > FEW) {
+      for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+        long bits = (chosen >>> lane) & ((1L << INTS.length()) - 1);
+        VectorMask<Integer> mask = VectorMask.fromLong(INTS, bits);
+        ShortVector values = ShortVector.fromCharArray(NARROW, from, first + lane);
+        ((ShortVector)
+                values.convertShape(S2I, INTS, 0).compress(mask).convertShape(I2S, NARROW, 0))
+            .intoCharArray(into, end);
+        end += Long.bitCount(bits);
+      }
+      return end;
+    }
     for (long left = chosen; left != 0; left &= left - 1) {
       into[end++] = from[first + Long.numberOfTrailingZeros(left)];
     }
@@ -102,38 +120,13 @@ public final class GenotypeEncoder {
   }
 
   private void writeSteps(int count, ByteWriter out) {
-    int step = stepOf(count);
-    long inverse = (1L << Integer.SIZE) / step + 1;
-    char[] steps = units;
-    for (int i = 0; step > 1 && i < count; i++) {
-      steps[i] = (char) ((steps[i] * inverse) >>> Integer.SIZE);
+    Arrays.fill(units, count, count + Long.SIZE, (char) 0);
+    Step step = Step.UNIT;
+    for (int i = 0; i < STEPS.size() && step.size() == 1; i++) {
+      step = STEPS.get(i).dividesAll(units, count) ? STEPS.get(i) : step;
     }
-    int anyBits = 0;
-    for (int i = 0; i < count; i++) {
-      anyBits |= steps[i];
-    }
-    int width = Integer.SIZE - Integer.numberOfLeadingZeros(anyBits);
+    int width = Integer.SIZE - Integer.numberOfLeadingZeros(step.divide(units, count));
     BitString.write(
-        copies.pack(steps, count, width), count * width, out.putVarint(step).put(width));
-  }
-
-  /** Most text has two or three decimals, which need fewer bits than units would. */
-  private int stepOf(int count) {
-    if (areMultiplesOf(HUNDREDTH, count)) {
-      return HUNDREDTH;
-    }
-    return areMultiplesOf(THOUSANDTH, count) ? THOUSANDTH : 1;
-  }
-
-  /** The product with the inverse holds the quotient's fraction in its low half. */
-  private boolean areMultiplesOf(int step, int count) {
-    int inverse = (int) ((1L << Integer.SIZE) / step + 1);
-    int fractions = 0;
-    for (int from = 0; from < count && fractions == 0; from += STRETCH) {
-      for (int i = from, end = Math.min(count, from + STRETCH); i < end; i++) {
-        fractions |= (units[i] * inverse) >>> Character.SIZE;
-      }
-    }
-    return fractions == 0;
+        copies.pack(units, count, width), count * width, out.putVarint(step.size()).put(width));
   }
 }

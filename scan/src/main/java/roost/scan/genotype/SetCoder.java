@@ -23,7 +23,7 @@ final class SetCoder {
     if (isDense(count, universe)) {
       BitString.write(set, universe, out);
     } else if (count > 0) {
-      members.setTo(set, Genotypes.wordsFor(universe));
+      members.setTo(set, Genotypes.wordsFor(universe), count);
       writeGaps(members.indexes(), count, lowBits(count, universe), out);
     }
   }

@@ -26,6 +26,11 @@ public final class Units {
   public static final VectorSpecies<Short> NARROW =
       VectorShape.forBitSize(SHAPE.vectorBitSize() / 2).withLanes(short.class);
 
+  static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
+
+  /** Processors with narrower vectors can't gather chosen lanes, and Java's stand-in is slow. */
+  static final boolean COMPRESSES = SHAPE.vectorBitSize() >= 256;
+
   private Units() {}
 
   public static char of(double copies) {

@@ -113,9 +113,11 @@ final class MainTrack {
   private static void patch(RecordBytes in, long[] low, long[] high) throws MalformedLine {
     int count = in.readList(true);
     int[] listed = in.listed();
+    long values = 0;
     for (int i = 0; i < count; i++) {
+      values = (i & 31) == 0 ? in.listedValues(i) : values >>> 2;
       int sample = listed[i];
-      long value = in.listedValue(i);
+      long value = values & 3;
       low[sample >>> 6] = (low[sample >>> 6] & ~(1L << sample)) | (value & 1) << sample;
       high[sample >>> 6] = (high[sample >>> 6] & ~(1L << sample)) | value >>> 1 << sample;
     }

@@ -6,6 +6,7 @@ import roost.scan.vcf.MalformedLine;
 /** Reads the parts of one record of a .pgen in order, and never past its end. It is reused. */
 final class RecordBytes {
   private static final int GROUP = 64;
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   private byte[] bytes = {};
   private int at;
@@ -75,7 +76,7 @@ final class RecordBytes {
   /**
    * Reads ascending samples, which the specification calls a difflist, and returns their number.
    *
-   * @param withValues whether each has a {@link #listedValue}
+   * @param withValues whether each has one of the {@link #listedValues}
    */
   int readList(boolean withValues) throws MalformedLine {
     int count = nextVarint();
@@ -89,16 +90,37 @@ final class RecordBytes {
     int firstsAt = take((long) groups * (sampleBytes + 1) - 1);
     valuesAt = takeBits(withValues ? 2L * count : 0);
     long last = -1;
-    for (int i = 0; i < count; i++) {
-      long sample =
-          i % GROUP == 0
-              ? LittleEndian.number(bytes, firstsAt + i / GROUP * sampleBytes, sampleBytes)
-              : last + nextVarint();
-      require(sample > last && sample < samples);
-      listed[i] = (int) sample;
-      last = sample;
+    for (int group = 0; group < groups; group++) {
+      long first = LittleEndian.number(bytes, firstsAt + group * sampleBytes, sampleBytes);
+      require(first > last);
+      last = readGaps(first, group * GROUP, Math.min(count, (group + 1) * GROUP));
+      require(last < samples);
     }
     return count;
+  }
+
+  /** Lists a group's samples, and returns the last. */
+  private long readGaps(long first, int from, int to) throws MalformedLine {
+    long sample = first;
+    listed[from] = (int) sample;
+    for (int i = from + 1; i < to; ) {
+      long word = LittleEndian.word(bytes, at);
+      int run = Math.min(Long.BYTES, to - i);
+      // Gaps of 1 to 127 take a byte each, so none of a run waits for the length of the one before.
+      if ((((word - EACH_BYTE) | word) & (EACH_BYTE << 7)) == 0) {
+        take(run);
+        for (int end = i + run; i < end; i++, word >>>= Byte.SIZE) {
+          sample += word & 0xFF;
+          listed[i] = (int) sample;
+        }
+      } else {
+        int gap = nextVarint();
+        require(gap > 0);
+        sample += gap;
+        listed[i++] = (int) sample;
+      }
+    }
+    return sample;
   }
 
   /** The samples of the last list. */
@@ -106,8 +128,9 @@ final class RecordBytes {
     return listed;
   }
 
-  int listedValue(int index) {
-    return element(valuesAt, index, 2);
+  /** Two bits for each of 32 samples of the last list, from one whose index is a multiple of 4. */
+  long listedValues(int index) {
+    return LittleEndian.word(bytes, valuesAt + index / 4);
   }
 
   /** None in a sound file is larger than its number of samples. */
