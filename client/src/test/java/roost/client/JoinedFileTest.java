@@ -19,7 +19,7 @@ class JoinedFileTest extends ClusterTestBase {
     FileData.Builder joined = FileData.newBuilder();
     try (Upload upload = client.upload()) {
       for (int frames : new int[] {2, 9}) {
-        byte[] piece = bytes(frames * Frames.DATA_BYTES + 20_000);
+        byte[] piece = bytes(frames * Frames.DATA_BYTES + 40_000);
         content.write(piece);
         try (OutputStream out = upload.create("/piece" + frames)) {
           out.write(piece);
