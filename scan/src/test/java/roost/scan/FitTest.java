@@ -187,6 +187,40 @@ class FitTest {
     }
   }
 
+  @Test
+  void aPhenotypeAmongHundredsHasTheBytesThatItHasAlone() throws IOException {
+    double[] y = phenotypes.get("Y");
+    IntStream.range(0, 260).forEach(i -> phenotypes.put("P" + i, each(s -> y[(s + i) % SAMPLES])));
+    MemoryJob all = fit(String.join(",", phenotypes.keySet()), Plan.SIMPLE);
+    assertThat(fit("Y", Plan.SIMPLE).file("Y.loco")).isEqualTo(all.file("Y.loco"));
+  }
+
+  @Test
+  void narrowVectorsGiveTheSameBytes() throws Exception {
+    Process child =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-modules=jdk.incubator.vector",
+                "-XX:MaxVectorSize=16",
+                "-cp",
+                System.getProperty("java.class.path"),
+                FitTest.class.getName(),
+                Files.createDirectory(folder.resolve("child")).toString())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    byte[] expected = fit("CASE", Plan.SIMPLE).bytes("CASE.weights");
+    assertThat(child.getInputStream().readAllBytes()).isEqualTo(expected);
+    assertThat(child.waitFor()).isZero();
+  }
+
+  public static void main(String[] args) throws IOException {
+    FitTest test = new FitTest();
+    test.folder = Path.of(args[0]);
+    test.threeContigs();
+    System.out.write(test.fit("CASE", Plan.SIMPLE).bytes("CASE.weights"));
+    System.out.flush();
+  }
+
   /** Fits, and then has the files of a later night. */
   private PredictionList model() throws IOException {
     MemoryJob job = fit("Y,CASE", SCATTERED);
@@ -253,6 +287,8 @@ class FitTest {
     Path weights = folder.resolve("Y.weights");
     Files.write(weights, Arrays.copyOf(Files.readAllBytes(weights), 500));
     assertRefused(() -> scan(flags, model, SCATTERED), "Y.weights is not as");
+    Files.delete(weights);
+    assertRefused(() -> scan(flags, model, SCATTERED), "Y.weights is missing");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FileInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -439,7 +440,9 @@ final class MemoryJob implements Finisher.Results {
     @Override
     public Split pinnedFile(String path) throws IOException {
       Path local = path.lastIndexOf('/') == 0 ? reference(path.substring(1)) : Path.of(path);
-      return MemorySplit.whole(path, Files.readAllBytes(local));
+      try (InputStream in = new FileInputStream(local.toFile())) {
+        return MemorySplit.whole(path, in.readAllBytes());
+      }
     }
 
     @Override

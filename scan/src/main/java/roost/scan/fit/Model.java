@@ -3,6 +3,7 @@ package roost.scan.fit;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -36,7 +37,17 @@ record Model(List<String> covariates, Recipe recipe, int variants, List<String> 
 
   /** Read once on each machine. */
   static Model of(TaskContext context, PredictionList list) throws IOException {
-    return context.shared(Model.class, () -> read(context.pinnedFile(list.beside(FILE))));
+    return context.shared(Model.class, () -> read(file(context, list.beside(FILE))));
+  }
+
+  static Split file(TaskContext context, String path) throws IOException {
+    try {
+      return context.pinnedFile(path);
+    } catch (FileNotFoundException _) {
+      throw new BadInputException(
+          path
+              + " is missing. --model needs all that roost fit wrote; for REGENIE's predictions, give --loco.");
+    }
   }
 
   private static Model read(Split file) throws IOException {

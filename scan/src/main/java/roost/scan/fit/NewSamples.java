@@ -11,6 +11,7 @@ import roost.api.BadInputException;
 import roost.api.Finisher;
 import roost.api.TaskContext;
 import roost.scan.rows.VariantSink;
+import roost.scan.table.Phenotype;
 import roost.scan.table.PredictionList;
 import roost.scan.table.Table;
 
@@ -45,9 +46,12 @@ public final class NewSamples {
     this.lists = new PlacedLists(Places.of(table, rows), table, lists);
   }
 
-  /** Refuses a table without the model's covariates. */
+  /** Refuses a table that lacks one of the model's covariates, or has a phenotype that it lacks. */
   public static void check(TaskContext context, PredictionList list, Table table)
       throws IOException {
+    for (Phenotype phenotype : table.phenotypes()) {
+      var _ = list.placeOf(phenotype.name());
+    }
     Model model = Model.of(context, list);
     if (!table.covariates().names().containsAll(model.covariates())) {
       throw new BadInputException(
@@ -77,7 +81,7 @@ public final class NewSamples {
         ModelVariants.class,
         () ->
             new ModelVariants(
-                context.pinnedFile(list.beside(ModelVariants.FILE)), model.variants()));
+                Model.file(context, list.beside(ModelVariants.FILE)), model.variants()));
   }
 
   /** Writes their calls at the model's variants, and drops all others. */

@@ -87,7 +87,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
     for (String phenotype : list.phenotypes().subList(first, end)) {
       String path = list.beside(PredictionList.modelsName(phenotype) + Weights.SUFFIX);
       boolean needed = !scorer.names().isEmpty();
-      weights.add(needed ? Weights.read(context.pinnedFile(path), model) : new Weights(0, 0));
+      weights.add(needed ? Weights.read(Model.file(context, path), model) : new Weights(0, 0));
     }
     List<ContigSums> predicted = scorer.predict(weights, context);
     for (int phenotype = first; phenotype < end; phenotype++) {
@@ -99,7 +99,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
     String path = list.files().get(phenotype);
     context.status("Reading " + path);
     Path local = context.workFolder().resolve("predictions");
-    try (InputStream in = Binary.from(new SplitStream(context.pinnedFile(path)))) {
+    try (InputStream in = Binary.from(new SplitStream(Model.file(context, path)))) {
       Files.copy(in, local);
     }
     try (LocoText text = new LocoText(new TableFile(path, local))) {
