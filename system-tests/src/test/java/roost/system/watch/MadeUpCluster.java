@@ -21,6 +21,8 @@ import roost.wire.proto.Locality;
 import roost.wire.proto.Mark;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.Phase;
+import roost.wire.proto.Priority;
+import roost.wire.proto.StageReport;
 import roost.wire.proto.Timeline;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerList;
@@ -115,7 +117,13 @@ final class MadeUpCluster implements AutoCloseable {
             .setId(7)
             .setSpec(JobSpec.newBuilder().setName("scan").setInput("/cohort").setOutput("/out"))
             .setSubmittedMillis(System.currentTimeMillis() - JOB_MILLIS);
+    job.setStage(1).getSpecBuilder().setPriority(Priority.HIGH);
+    for (String stage : List.of("<b>choose</b>", "test", "sum up")) {
+      job.getSpecBuilder().addStagesBuilder().setName(stage);
+    }
     job.getReportBuilder()
+        .addEndedStages(
+            StageReport.newBuilder().setMaps(321).setWrittenBytes(1 << 30).setEndMillis(9000))
         .setMaps(15_000)
         .setMapsDone(15_000)
         .setReduces(2_000)

@@ -68,6 +68,8 @@ class MadeUpClusterTest {
 
       timed("job", () -> browser.open(url + "#jobs?id=7"), browser, "Attempts in all: 17,017");
       assertThat(browser.text()).contains("99.0% local", "0.9% same rack", "for a free slot");
+      assertThat(browser.text())
+          .contains("with high priority", "<b>choose</b>", "321", "not begun");
       browser.screenshot("large-job");
       System.out.println(
           "redraw: "
