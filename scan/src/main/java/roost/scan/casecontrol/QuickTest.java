@@ -40,6 +40,8 @@ final class QuickTest {
   /** A try whose excess is under this is a good start for the next. */
   private static final double CLOSE = 20;
 
+  private static final double MODEST_Z = 4;
+
   /** Stands for the V of carriers who could have had no other outcome. */
   private static final double NO_INFORMATION = 1e-16;
 
@@ -128,9 +130,7 @@ final class QuickTest {
         return hasRank(row);
       }
       if (seeksCarriers || !draw.canSeekCarriers(row, size)) {
-        // Figures fall about as the size to the power of 2/3.
-        int doublings =
-            excess > 1 ? Math.min(4, Math.getExponent(2.5 * excess * Math.sqrt(excess))) : 2;
+        int doublings = doublings(excess, size);
         size = sound.nextSetBit(Math.max(size + 1, Math.min(size + doublings, sound.length() - 1)));
       }
       seeksCarriers = true;
@@ -138,6 +138,13 @@ final class QuickTest {
     tier = Tier.EVERYONE;
     return samples.raw.withRoom(draw.bytesOfEveryone(), progress, () -> tryEveryone(row, attempt))
         && hasRank(row);
+  }
+
+  /** Figures fall about as the size to the power of 2/3. A try that gave none costs little. */
+  private static int doublings(double excess, int size) {
+    return excess > 1
+        ? Math.min(4, Math.getExponent(2.5 * excess * Math.sqrt(excess)))
+        : size < 4 ? 2 : 1;
   }
 
   private int firstSize(Row row) {
@@ -297,9 +304,12 @@ final class QuickTest {
     }
   }
 
-  /** Where V is not small, Firth's fit can start most of the way there. */
+  /**
+   * Where V is not small, Firth's fit can start most of the way there. For a strong effect, that
+   * could lead to another peak than the full fits find.
+   */
   private void guessEffect() {
-    if (variance > 1) {
+    if (variance > 1 && score * score < MODEST_Z * MODEST_Z * variance) {
       double[] direction = samples.newVector();
       fit.solver.adjusted(samples.slopes, direction);
       double guess = Math.copySign(StrictMath.log1p(Math.abs(score) / variance), score);

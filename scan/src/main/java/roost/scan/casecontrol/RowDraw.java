@@ -1,5 +1,7 @@
 package roost.scan.casecontrol;
 
+import java.util.function.Supplier;
+
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.ArrayList;
@@ -16,8 +18,10 @@ import roost.scan.sums.CarrierLister;
  * that draw, may come from a wider one. It is reused.
  */
 final class RowDraw {
-  /** So many {@link Terms} are kept from one row to the next. */
-  private static final int KEPT = 48;
+  /** So many are kept from one row to the next. The largest draw takes about 130 terms. */
+  private static final int KEPT_TERMS = 160;
+
+  private static final int KEPT_MEMBERS = 48;
 
   /** In units. Smaller dosages are not worth a wider draw. */
   private static final int NOTABLE = 1 << 12;
@@ -33,8 +37,8 @@ final class RowDraw {
 
   private static final double MOST_SCALING = 4;
 
-  /** Room for one stretch of members. */
-  private record Spare(Terms terms, Members members, People people) {}
+  /** Room for members that no draw holds. */
+  private record Spare(Members members, People people) {}
 
   /** The listed carriers come first. */
   final List<Terms> terms = new ArrayList<>();
@@ -43,6 +47,7 @@ final class RowDraw {
   private final CallBits bits;
   private final RowSums sums;
   private final CarrierLister lister = new CarrierLister();
+  private final List<Terms> spareTerms = new ArrayList<>();
   private final List<Spare> spares = new ArrayList<>();
   private final int[] candidates = new int[People.MOST];
   private final float[] units = new float[People.MOST];
@@ -93,7 +98,7 @@ final class RowDraw {
     }
     for (int smaller = 0; smaller <= draw; smaller++) {
       for (Members members : row.lane().addedBy(smaller)) {
-        addDrawn(row, members, nextSpare().terms());
+        addDrawn(row, members);
       }
     }
     if (samples.levels > 1 && !sums.holdsUncalled) {
@@ -152,7 +157,7 @@ final class RowDraw {
         count += Odds.varies(odds[slot]) ? 1 : 0;
       }
       spare.members().load(spare.people().gather(samples, count), row.model(), odds);
-      addDrawn(row, spare.members(), spare.terms());
+      addDrawn(row, spare.members());
     }
   }
 
@@ -173,11 +178,11 @@ final class RowDraw {
     terms.clear();
     cut = wanted;
     for (Genotype.Carrying carrying : row.genotype().reaching(cut, lister)) {
-      Spare spare = nextSpare();
-      spare.members().load(carrying.people(), row.model(), row.lane().odds);
-      spare.terms().start(spare.members(), Role.LISTED, 0);
-      spare.terms().markListed(carrying.copies());
-      silence(spare.terms());
+      Members members = nextSpare().members();
+      members.load(carrying.people(), row.model(), row.lane().odds);
+      Terms added = nextTerms(members, Role.LISTED, 0);
+      added.markListed(carrying.copies());
+      silence(added);
     }
   }
 
@@ -217,30 +222,37 @@ final class RowDraw {
 
   private void addCarriers(Row row, Spare spare, int count, float drawSize) {
     spare.members().load(spare.people().gather(samples, count), row.model(), row.lane().odds);
-    spare.terms().start(spare.members(), Role.CARRIER, copiesUnder(cut));
-    mark(row, spare.terms(), drawSize, cut);
+    mark(row, nextTerms(spare.members(), Role.CARRIER, copiesUnder(cut)), drawSize, cut);
   }
 
-  /** Its terms join the row's. */
+  /** For the next terms. */
   private Spare nextSpare() {
-    int place = terms.size();
-    if (place < spares.size()) {
-      terms.add(spares.get(place).terms());
-      return spares.get(place);
-    }
-    People people = new People(samples, People.MOST);
-    Members members = new Members(people);
-    Spare made = new Spare(new Terms(samples, members), members, people);
-    if (place < KEPT) {
-      spares.add(made);
-    }
-    terms.add(made.terms());
-    return made;
+    return next(
+        spares,
+        KEPT_MEMBERS,
+        () -> {
+          People people = new People(samples, People.MOST);
+          return new Spare(new Members(people), people);
+        });
   }
 
-  private void addDrawn(Row row, Members members, Terms added) {
-    added.start(members, Role.OTHER, copiesUnder(widerCut));
-    mark(row, added, (float) size, widerCut);
+  /** Adds them to the row's, at the null model. */
+  private Terms nextTerms(Members members, Role role, float copies) {
+    Terms added = next(spareTerms, KEPT_TERMS, () -> new Terms(samples, members));
+    added.start(members, role, copies);
+    terms.add(added);
+    return added;
+  }
+
+  private <T> T next(List<T> kept, int most, Supplier<T> maker) {
+    if (terms.size() == kept.size() && kept.size() < most) {
+      kept.add(maker.get());
+    }
+    return terms.size() < kept.size() ? kept.get(terms.size()) : maker.get();
+  }
+
+  private void addDrawn(Row row, Members members) {
+    mark(row, nextTerms(members, Role.OTHER, copiesUnder(widerCut)), (float) size, widerCut);
   }
 
   /** Leaves out the members who have so many units, since other terms stand for them. */

@@ -24,11 +24,21 @@ final class RawRegression implements Regression {
     }
     basis = new Basis(levels);
     for (Column column : columns) {
-      if (add(column)) {
-        kept.add(column);
+      Column own = copies(design, slots) > 1 ? copied(column.of(slots)) : column;
+      if (add(own)) {
+        kept.add(own);
       }
     }
     rank = basis.rank();
+  }
+
+  /** How many copies of the columns it holds. Few slots' values are slow to fetch, and so stay. */
+  static int copies(Design design, int[] slots) {
+    return 2 * slots.length <= design.slots() ? 2 : 1;
+  }
+
+  private static Column copied(double[] values) {
+    return _ -> values.clone();
   }
 
   private boolean add(Column column) {
