@@ -1,13 +1,12 @@
 package roost.scan.casecontrol;
 
-import java.util.function.Supplier;
-
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import roost.scan.casecontrol.Terms.Role;
 import roost.scan.stats.FewCarriers;
 import roost.scan.sums.CarrierLister;

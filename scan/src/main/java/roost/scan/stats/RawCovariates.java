@@ -71,7 +71,8 @@ public final class RawCovariates {
 
   /** Lends a regression that is made from some slots' values alone, once there is room for it. */
   <T> T onSlots(int[] slots, Runnable progress, Function<RawRegression, T> work) {
-    long bytes = (long) Double.BYTES * slots.length * columns.size() * RawRegression.copies(design, slots);
+    long bytes =
+        (long) Double.BYTES * slots.length * columns.size() * RawRegression.copies(design, slots);
     return withRoom(
         bytes, progress, () -> work.apply(new RawRegression(design, columns, slots, progress)));
   }
