@@ -15,6 +15,8 @@ public final class Entitlement {
   /** Charged ahead, so that a large job is known for one before it has taken its time. */
   private static final double NANOS_PER_COST = 10;
 
+  private static final double SHORTEST_TASK_NANOS = (double) Duration.ofMillis(10).toNanos();
+
   /** Where tasks are short, slots come free within this, and no work need be lost. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -38,7 +40,7 @@ public final class Entitlement {
   }
 
   public void charge(long taskCost) {
-    usedNanos += NANOS_PER_COST * (double) taskCost;
+    usedNanos += Math.max(SHORTEST_TASK_NANOS, NANOS_PER_COST * (double) taskCost);
   }
 
   public void pass(Duration time, boolean hasWaitingTasks) {
@@ -63,6 +65,10 @@ public final class Entitlement {
   /** Whether it has had far more than the other. */
   boolean outweighs(Entitlement other) {
     return usedNanos > 2 * other.usedNanos + ALIKE_NANOS;
+  }
+
+  boolean isSmall() {
+    return usedNanos < ALLOWANCE_NANOS;
   }
 
   boolean isLow() {

@@ -46,7 +46,12 @@ public final class FairShares {
   /** Whether a job with a larger share has these slots, and there is a place beside them. */
   public boolean givesExpress(Slots slots, Entitlement job) {
     // The last place is kept for the smallest jobs, which need one again for each phase.
-    int kept = smallest.filter(job::outweighs).isPresent() ? 1 : 0;
+    int kept =
+        smallest
+                .filter(least -> job.outweighs(least) || (least.isSmall() && !job.isSmall()))
+                .isPresent()
+            ? 1
+            : 0;
     return (slots.room(Lane.EXPRESS) > kept || Preemption.offersExpress(slots, job, now))
         && slots.has(Lane.SLOT, attempt -> crowds(attempt.entitlement(), job));
   }
