@@ -65,6 +65,8 @@ plain gzip files gives few keys and uneven reduces. The answer is still right.
 
 ## Later nights
 
+[The catalogue](catalogue.md) has since replaced this.
+
 A profile of the walk is flat: about 0.9 µs of CPU for each file, spread over RocksDB's iterator, JNI and parsing. So no tuning gets 30 million under 5 s, and a later night must not walk.
 
 Each folder's record now has the index of the last change below it, which costs nothing, since its totals are rewritten anyway. The leader keeps what each read of a span found, as packed runs, under the span

@@ -21,7 +21,7 @@ final class PlanMaker implements AutoCloseable {
   PlanMaker(JobLedger ledger, Planner planner, BooleanSupplier leading) {
     this.ledger = ledger;
     this.planner = planner;
-    standby = new StandbyPlans(ledger, this::make, leading);
+    standby = new StandbyPlans(ledger::runningJobsSeenHere, this::make, leading);
     standby.start();
   }
 

@@ -37,6 +37,10 @@ final class StandbyPlans implements AutoCloseable {
     Plan plan(JobRecord job, BooleanSupplier wanted) throws IOException;
   }
 
+  interface Running {
+    List<JobRecord> jobs() throws IOException;
+  }
+
   /** All of a record that can differ between two plans of one job. */
   private record Key(long job, long submittedMillis, KeptInput input) {
     Key(JobRecord job) {
@@ -44,7 +48,7 @@ final class StandbyPlans implements AutoCloseable {
     }
   }
 
-  private final JobLedger ledger;
+  private final Running running;
   private final Maker maker;
   private final BooleanSupplier leading;
   private final Map<Key, CompletableFuture<Plan>> plans = new ConcurrentHashMap<>();
@@ -52,8 +56,8 @@ final class StandbyPlans implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("standby-planner").factory());
 
-  StandbyPlans(JobLedger ledger, Maker maker, BooleanSupplier leading) {
-    this.ledger = ledger;
+  StandbyPlans(Running running, Maker maker, BooleanSupplier leading) {
+    this.running = running;
     this.maker = maker;
     this.leading = leading;
   }
@@ -66,10 +70,9 @@ final class StandbyPlans implements AutoCloseable {
 
   void catchUp() {
     try {
-      List<JobRecord> slow =
-          ledger.runningJobsSeenHere().stream().filter(StandbyPlans::isSlowToPlan).toList();
-      Set<Key> running = slow.stream().map(Key::new).collect(Collectors.toSet());
-      plans.keySet().stream().filter(key -> !running.contains(key)).forEach(this::discard);
+      List<JobRecord> slow = running.jobs().stream().filter(StandbyPlans::isSlowToPlan).toList();
+      Set<Key> wanted = slow.stream().map(Key::new).collect(Collectors.toSet());
+      plans.keySet().stream().filter(key -> !wanted.contains(key)).forEach(this::discard);
       for (JobRecord job : slow) {
         if (!leading.getAsBoolean() && !plans.containsKey(new Key(job))) {
           make(job);

@@ -278,8 +278,11 @@ final class Job {
   void start() {
     started = true;
     context.note(
-        "Job %s starts, with %d of %d maps done"
-            .formatted(Runs.name(id), tasks.maps.done(), tasks.maps.tasks.size()));
+        shuffle.isRecalling()
+            ? "Job %s starts, on the maps of job %d"
+                .formatted(Runs.name(id), record.getKeptInput().getBase())
+            : "Job %s starts, with %d of %d maps done"
+                .formatted(Runs.name(id), tasks.maps.done(), tasks.maps.tasks.size()));
     shuffle.start();
   }
 

@@ -66,7 +66,7 @@ final class Reports {
                 .formatted(forSlots, phase, ahead(job, all)));
       }
     }
-    if (job.digest().isPresent() && !job.tasks.maps.complete() && !job.partsDone()) {
+    if (job.digest().isPresent() && job.tasks.maps.isOpen() && !job.tasks.maps.complete()) {
       reasons.add(
           "Maps to run again for the reducers: "
               + (job.tasks.maps.tasks.size() - job.tasks.maps.done()));

@@ -12,7 +12,7 @@
  *   <li>Where tasks run: Dispatcher, Backlog, HolderQueue, Spillover, Stragglers, Launcher. Whose
  *       turn it is, is decided in {@code roost.scheduler.slots}.
  *   <li>The shuffle: ShuffleTracker, Homes, MapSources, Overlaps, Briefings.
- *   <li>Boundaries and reuse: Ranges, KeptSurvey, KeptChoice.
+ *   <li>Boundaries and reuse: Ranges, Succession, KeptSurvey, KeptChoice.
  *   <li>Full disks: Space, Overflow, FullDisks, FullWorkers, Room.
  *   <li>The log and the leader's memory: Recorder, Intake, Condensed, Footprint.
  *   <li>What users see: Reports, Chronicle, Tally, Forecast, Counters.

@@ -118,7 +118,10 @@ public final class ChangePlanner {
             && (before.getLeansOnMirrors()
                 || job.getSubmittedMillis() - generation.getMillis() > LONGEST_RECALL_MILLIS);
     GenerationSummary summary = base.summary();
-    boolean recalls = summary != null && summary.getKeyShare() == keyShare && !needsUpkeep;
+    boolean sameSize =
+        before.getFiles() == input.getFiles() && before.getBytes() == input.getBytes();
+    boolean recalls =
+        summary != null && sameSize && summary.getKeyShare() == keyShare && !needsUpkeep;
     Plan.Start start =
         new Plan.Start(
             generation.getLayout(),

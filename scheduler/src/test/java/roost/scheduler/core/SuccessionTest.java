@@ -70,6 +70,7 @@ class SuccessionTest {
     }
     assertThat(requireNonNull(script.core.report(Script.JOB)).getCountersList())
         .contains(counter());
+    assertThat(requireNonNull(script.core.report(Script.JOB)).getWaitingList()).isEmpty();
   }
 
   @Test

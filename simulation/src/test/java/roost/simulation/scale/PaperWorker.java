@@ -5,6 +5,7 @@ import static roost.simulation.world.World.SECOND;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -73,6 +74,10 @@ final class PaperWorker implements SchedulerLink.Party {
   final Node node;
   final WorkerInfo info;
   final long incarnation;
+
+  /** The sizes of the orders about homes and map outputs, which every worker gets. */
+  final Map<Long, LongSummaryStatistics> briefingsByJob = new HashMap<>();
+
   private final MetaCaller meta;
   private final SchedulerLink link;
   private final List<Attempt> attempts = new ArrayList<>();
@@ -107,6 +112,21 @@ final class PaperWorker implements SchedulerLink.Party {
 
   @Override
   public void obey(SchedulerOrder sent) {
+    if (sent.hasSetup()
+        || sent.hasHomesChanged()
+        || sent.hasMapOutputs()
+        || sent.hasSourcesChanged()) {
+      long job =
+          Stream.of(
+                  sent.getSetup().getJob().getId(),
+                  sent.getHomesChanged().getJob(),
+                  sent.getMapOutputs().getJob(),
+                  sent.getSourcesChanged().getJob())
+              .reduce(0L, Math::max);
+      briefingsByJob
+          .computeIfAbsent(job, _ -> new LongSummaryStatistics())
+          .accept(sent.getSerializedSize());
+    }
     SchedulerOrder order = amendments.expand(sent);
     switch (order.getKindCase()) {
       case SETUP -> {

@@ -46,6 +46,9 @@ public final class ScaleRun {
   private static final int REDUCES_PER_WORKER = 2;
   private static final int SMALL_JOBS = 19;
   private static final int SMALL_JOB_FILES = 500;
+  private static final long MOST_BRIEFINGS = 60;
+  private static final long BRIEFED_BYTES_PER_MAP = 30;
+  private static final long BRIEFED_BYTES_PER_WORKER = 300;
   private static final double SCANNED_SHARE = 0.3;
   private static final double SHUFFLED_SHARE = 0.2;
 
@@ -162,7 +165,29 @@ public final class ScaleRun {
     out.accept(
         "%,d small jobs ended beside it, in %.0f s on average and %d s at most"
             .formatted(small.getCount(), small.getAverage() / 1000, small.getMax() / 1000));
+    checkBriefings(report);
     Arrays.stream(Meter.Work.values()).map(work -> meter.describe(work, start)).forEach(out);
+  }
+
+  /** Each worker hears of each map and each worker a few times, however many changes there are. */
+  private void checkBriefings(JobReport report) {
+    List<LongSummaryStatistics> heard =
+        workers.stream()
+            .flatMap(worker -> Stream.ofNullable(worker.briefingsByJob.get(night.getId())))
+            .toList();
+    long messages = heard.stream().mapToLong(LongSummaryStatistics::getCount).max().orElseThrow();
+    long bytes = heard.stream().mapToLong(LongSummaryStatistics::getSum).max().orElseThrow();
+    out.accept(
+        "A worker was briefed on it in %,d messages and %,d bytes at most"
+            .formatted(messages, bytes));
+    long budget =
+        BRIEFED_BYTES_PER_MAP * report.getMaps() + BRIEFED_BYTES_PER_WORKER * workers.size();
+    require(
+        messages <= MOST_BRIEFINGS && bytes <= budget,
+        "Briefings stay within their budget",
+        messages,
+        bytes,
+        budget);
   }
 
   private void change(int racks) {
