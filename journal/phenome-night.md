@@ -1,0 +1,70 @@
+# The phenome night
+
+**Problem.** 1,000 phenotypes, 800 of them diseases, against 10⁹ variants of 500,000 samples, in two hours on 600 workers of eight cores, with a death.
+Nobody had scanned that table with `--min-mac 20` in the default memory. A job has at most 100,000 [pieces](pieces.md), so each would last six minutes.
+
+All times are of a shared AMD EPYC, under a load of 15 to 100 on 32 cores. Runs of the same code differ by a fifth or more.
+
+## One piece at a time
+
+Eight pieces side by side lose half of six minutes of a whole worker when it dies.
+
+| Option | Verdict |
+|---|---|
+| 600,000 pieces | Six times the log, notes and extents. A piece would have 400 variants, and fetching each disease's model and draws, about 7 ms a block, would cost 17 µs a row |
+| Tasks of eight slots | Changes the scheduler, priorities and memory shares, and leaves cores idle while a piece reads and writes |
+| Each task's thread helps the oldest piece | Takes no more cores than slots. But threads leave as pieces end, so the last eight would take 16 minutes by arithmetic |
+| **A machine's cores go to its oldest piece** | Chosen. It lies wholly inside the scan |
+
+A block's phenotypes are cut into shares of 64 diseases or 128 linear traits. `Cores` runs each share on a thread, as many at once as the machine has slots, and the oldest piece's first.
+The other pieces hold one block each and wait, which also fills every gap that the oldest leaves. So a piece of six core-minutes ends in 45 s, and a death loses one piece and a block or so of the next.
+The lost pieces are run again eight times as fast too. Testers belong to the cores, so the heap holds no more of them than before. On 2.6 million rows the Parquet files were the same, byte for byte.
+
+**The price.** A scan with few slots on a machine may use all of its cores, and then shares them with other jobs by the kernel's scheduler. Each share repeats some work for each variant, so under 128 diseases stay one share.
+Pieces differ in length, since the largest jobs have four sampled keys for each. The longest will lose more than a minute.
+
+## Blocks and notes
+
+| Change | Gain by itself |
+|---|---|
+| `--min-mac` tested a first block of 16 variants in each piece, to learn that every phenotype has a call. Now those variants' calls are only looked at | One pass over all models a piece. It was 13% of a profile's samples, with pieces of 150 variants |
+| Parquet's waiting rows and the sums share an eighth of a task's memory, where each had a sixteenth | Blocks of 1,900 variants for 1,170, by arithmetic. A block's fixed cost is then under 4 µs a row, whether models are on the heap or in files |
+| The summary's passes over the phenotypes are parallel | They took 8 s on one core, after everything else had ended |
+| A note's counts are put kind by kind and compressed, and calls are no longer counted | A made-up note of this night has 10 KB for 28, most of it the bins of the inflation |
+
+Adding up notes in the joins was not built. The finisher still reads 1 GB, and adds it up in 15 s. Joins would spare it that, but not the log.
+
+## The table and the models
+
+In one process with a default worker's heap, seconds and core-seconds, one run each:
+
+| 1,000 phenotypes | Before, eight cores | After, six cores |
+|---|---|---|
+| Reading and checking 1.9 GB | 12.7; 72 | 12.4; 53 |
+| Matching the samples | 2.2; 6 | 0.8; 3 |
+| Covariates and models | 41.1; 276 | 32.5; 162 |
+
+A disease's column was read to its end twice, in search of a third value. It now knows its values when it is packed. Linear models are fitted beside the diseases'. Most of the last row's gain is the kernel's.
+
+**Fitting once for the cluster was not built.** The models come to 3 GB, more than the table. Each worker would need 15 s to write them, after a stage of its own and three stored copies, to save 25 s.
+That is at best 0.2% of the night. Parsing once is the same: 0.8 GB in binary, to save 10 s that already pass beside the maps.
+
+A holder that is alone in its rack no longer stages through its own cache, which wrote the table a second time. In a rack of 30 the cache holds a thirtieth of it on each worker, so that was only ever a cost of small clusters.
+
+**Ten phenotypes,** as in a follow-up, take 1.9 to 2.8 s on six warm cores: 0.5 to 0.9 for the table, 0.5 for the covariates, and the rest for the models. A new process takes 7.4 s.
+With two cores a worker, a whole scan of one region took 3.6 to 5.6 s.
+
+## Output
+
+A row costs 0.3 µs to print and 1.0 to 1.2 µs as Parquet, on one warm thread. I had expected more, and left both alone.
+
+| Bytes a row, by pyarrow on this scan's rows | Dictionary | Plain | Deltas |
+|---|---|---|---|
+| OBS_CT | 2.69 | 2.17 | 2.13 |
+| MAC | 1.47 | 1.25 | |
+| CASE_CT | 2.20 | 2.00 | 1.91 |
+
+The first two are now plain. zstd's levels 2 to 7 gained under 4% on any column but the counts. Numbers could lose another bit or two where their first digit is small, but would then be further than 10⁻⁶ from the text's.
+
+**A lookup** in `PhenomeResult`, at the end of a full group, took 1.37 to 1.41 s and now takes 1.09 to 1.15, of which 0.3 is any command's start. Pages before the row are skipped, the first part's row groups are not built,
+and zstd is loaded while the client connects; these were not timed apart. What is left is flat: listing 2,000 parts, two long footers, eleven short ones, and code that runs once. Without the optimising compiler it is a tenth quicker, which exports can't afford.
