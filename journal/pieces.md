@@ -30,7 +30,7 @@ A note has about 16 KB, and text has 1,000 files for each piece, at about 50 byt
 | **Pieces, up to 100,000** | 100,000 | 6 min | 1.6 GB | 100 million, 5 GB | Chosen |
 
 So a death loses under a minute of a worker only up to 100,000 core-minutes, which is about 170 phenotypes of that size. On the phenome night it loses three minutes on average.
-Threads are the way to close that gap, and would leave the rest of this design as it is.
+[Threads now close that gap](phenome-night.md#one-piece-at-a-time), and leave the rest of this design as it is.
 
 The scheduler then holds about 50 MB of tasks, the job's record has 1 MB of keys, and the log takes 14 results a second. A file has 50 extents. As Parquet, the extents come to 100,000 in all.
 The finisher still reads all notes by itself, which should take half a minute. Joins could add up their parts' notes first.
