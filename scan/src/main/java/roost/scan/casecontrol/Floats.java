@@ -203,10 +203,11 @@ final class Floats {
       c = fromArray(FLOATS, third, i).fma(value, c);
       d = fromArray(FLOATS, fourth, i).fma(value, d);
     }
-    a.intoArray(partial, lane);
-    b.intoArray(partial, STRIP + lane);
-    c.intoArray(partial, 2 * STRIP + lane);
-    d.intoArray(partial, 3 * STRIP + lane);
+    // The compiler may not know a loop's sum's class, and would then box it at every step.
+    FloatVector.zero(FLOATS).add(a).intoArray(partial, lane);
+    FloatVector.zero(FLOATS).add(b).intoArray(partial, STRIP + lane);
+    FloatVector.zero(FLOATS).add(c).intoArray(partial, 2 * STRIP + lane);
+    FloatVector.zero(FLOATS).add(d).intoArray(partial, 3 * STRIP + lane);
   }
 
   static double dot(float[] left, float[] right, int length, float[] partial) {
