@@ -5,6 +5,7 @@ import static roost.meta.Refusals.assertRefused;
 import static roost.meta.TestLog.by;
 import static roost.meta.TestLog.createFiles;
 import static roost.wire.proto.ErrorCode.ALREADY_EXISTS;
+import static roost.wire.proto.ErrorCode.DENIED;
 import static roost.wire.proto.ErrorCode.INVALID;
 import static roost.wire.proto.ErrorCode.NOT_FOUND;
 
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import roost.meta.jobs.Accounts;
 import roost.meta.objects.OpenUploads;
 import roost.meta.tables.Table;
 import roost.wire.Frames;
@@ -23,6 +25,7 @@ import roost.wire.proto.Extent;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.ObjectFacts;
 import roost.wire.proto.Reply;
+import roost.wire.proto.SetQuota;
 
 class UploadsTest {
   private static final String PATH = "/ann/big";
@@ -77,6 +80,20 @@ class UploadsTest {
 
     assertThat(log.liveBytes()).isZero();
     assertThat(log.rows(Table.UPLOADS) + log.rows(Table.PARTS)).isZero();
+  }
+
+  @Test
+  void partsCountInTheirOwnersQuotaUntilTheyGo() throws IOException {
+    SetQuota.Builder quota = SetQuota.newBuilder();
+    quota.getAccountBuilder().setOwner("ann");
+    quota.getChangeBuilder().setBytes(100);
+    log.run(by("admin", Command.newBuilder().setSetQuota(quota)));
+
+    assertRefused(DENIED, "quota", () -> addPart(4, 41));
+    addPart(4, 40);
+    complete(1, 2);
+
+    assertThat(new Accounts(log.store).ofOwner("ann").getBytes()).isEqualTo(30);
   }
 
   private void addPart(int number, long size) throws RoostException {

@@ -15,6 +15,7 @@ import roost.meta.namespace.FolderQuotas;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Trash;
 import roost.meta.namespace.Tree;
+import roost.meta.objects.OpenUploads;
 import roost.meta.stored.FolderQuota;
 import roost.meta.stored.FolderRecord;
 import roost.meta.stored.Link;
@@ -102,7 +103,10 @@ public record Accounts(View view) {
         Use.newBuilder()
             .setAccount(Account.newBuilder().setOwner(owner))
             .setQuota(quotaOf(owner))
-            .setBytes(named.getOwnedBytesOrDefault(owner, 0) + removedBytes)
+            .setBytes(
+                named.getOwnedBytesOrDefault(owner, 0)
+                    + removedBytes
+                    + OpenUploads.bytesOf(view, owner))
             .setFiles(named.getOwnedOrDefault(owner, 0) + removed.getOwnedOrDefault(owner, 0))
             .setRemovedBytes(removedBytes);
     List<RunningJob> hers = running.stream().filter(job -> job.getOwner().equals(owner)).toList();

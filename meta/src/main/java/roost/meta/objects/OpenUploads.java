@@ -1,5 +1,7 @@
 package roost.meta.objects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.OpenUpload;
 import roost.wire.proto.PartList;
 import roost.wire.proto.PartsRequest;
+import roost.wire.proto.Totals;
 import roost.wire.proto.UploadPage;
 import roost.wire.proto.UploadsRequest;
 
@@ -52,6 +55,15 @@ public record OpenUploads(View view, String reader, boolean admin) {
       }
     }
     return aborts;
+  }
+
+  /** What an owner's parts hold. It counts in her quota. */
+  public static long bytesOf(View view, String owner) {
+    return Values.orEmpty(view, bytesKey(owner), Totals.parser()).getBytes();
+  }
+
+  static byte[] bytesKey(String owner) {
+    return Table.UPLOADED.key(owner.getBytes(UTF_8));
   }
 
   public UploadPage page(UploadsRequest request) {

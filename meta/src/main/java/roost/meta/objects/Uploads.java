@@ -24,6 +24,7 @@ import roost.wire.proto.NamedFile;
 import roost.wire.proto.ObjectFacts;
 import roost.wire.proto.OpenUpload;
 import roost.wire.proto.PartSummary;
+import roost.wire.proto.Totals;
 
 /**
  * One log entry's changes to uploads in parts. A part's bytes are live and repaired like a file's,
@@ -84,6 +85,7 @@ public final class Uploads {
     if (earlier != null) {
       free(earlier.getFile());
     }
+    charge(upload, part.getData().getSize() - (earlier == null ? 0 : earlier.getFile().getSize()));
     Link.Builder link = Link.newBuilder().setBorn(index).setSavedMillis(actor.millis());
     store.put(key, link.setFile(part.getData()).build().toByteArray());
     save(upload.toBuilder());
@@ -136,7 +138,15 @@ public final class Uploads {
               store.delete(OpenUploads.partKey(upload.getId(), number));
             });
     store.delete(Table.UPLOADS.key(upload.getId()));
+    charge(upload, -parts.values().stream().mapToLong(FileData::getSize).sum());
     return parts;
+  }
+
+  private void charge(OpenUpload upload, long bytes) {
+    long total = OpenUploads.bytesOf(store, upload.getOwner()) + bytes;
+    store.put(
+        OpenUploads.bytesKey(upload.getOwner()),
+        Totals.newBuilder().setBytes(total).build().toByteArray());
   }
 
   private void free(FileData part) {

@@ -35,6 +35,8 @@ public enum Table {
   UPLOADS('u'),
   /** Upload id and a part's number, to Link. */
   PARTS('p'),
+  /** An owner's name to the Totals of the parts of her open uploads. */
+  UPLOADED('v'),
   /** Folder id to Shares, for folders that have any, and for a root that has been changed. */
   SHARES('r'),
   /** A group's name, a zero byte and an analyst's name, to nothing. */
