@@ -27,6 +27,9 @@ public final class ModelFitter {
   /** A fit is perfect if it leaves less than this share of the phenotype's squares. */
   private static final double PERFECT = 1e-22;
 
+  /** The heap that a fit takes while it runs. */
+  private static final int BYTES_PER_SLOT = 160;
+
   private final Slots slots;
   private final List<Phenotype> phenotypes;
   private final RawCovariates covariates;
@@ -68,7 +71,8 @@ public final class ModelFitter {
     for (int i = 0; i < share.length; i++) {
       files[i] = Binary.to(context.create(fileOf(share[i])));
     }
-    int atOnce = Runtime.getRuntime().availableProcessors();
+    long fitting = context.memory() / (BYTES_PER_SLOT * (slots.rows().length + 1L));
+    int atOnce = Math.clamp(fitting, 1, Runtime.getRuntime().availableProcessors());
     for (int first = 0; first < share.length; first += atOnce) {
       context.status("Fitting the model of " + phenotypes.get(share[first]).name());
       List<Fitting> some =
