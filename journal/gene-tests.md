@@ -25,6 +25,7 @@ The machine was overloaded three to ten times, so only CPU times are given, and 
 - **Fitting once.** At first every machine fitted every phenotype, as the scan does. That was 40% of the CPU of 100 phenotypes on three workers, and with predictions each machine would have done it for 23 contigs.
   Now the first stage's reducers share the fits out, and the second stage fetches them and reads no table. Fits fell to 17% of the CPU, and no longer grow with the workers.
 - **Vectors for Σwx,** in chunks that stay in the nearest cache: from 19% of the samples of a profile to 10%.
+- **Memory for the fits.** A reducer fitted as many phenotypes at once as the machine has cores, and so did its neighbours. Workers of 2 GiB ran out of heap and retried, for 313 and 468 s of CPU in place of 141 and 169. Each now keeps to its task's share.
 - **A wrong guess.** The covariates of a gene's carriers are copied side by side, in a window. For a gene of 30,191 variants and 471,000 carriers, each tail moved that window for every group, which took 61% of the time.
   Tails now read rows outside the window from the design, with the same bits.
 
@@ -36,11 +37,20 @@ One thread, `--vc-tests skat,acatv`, and approximate Firth. It runs SKAT and ACA
 |---|---|---|
 | Each gene, 8 linear phenotypes | 2.3 s | |
 | Each gene, 8 diseases | 3.3 s | |
-| 200 genes, 8 linear phenotypes | 465 s, by arithmetic | ROOST_Q |
-| 200 genes, 8 diseases | 690 s, by arithmetic | ROOST_D |
+| 200 genes, 8 linear phenotypes | 465 s, by arithmetic | 39 and 54 s from kept genotypes; 117 s on a first night with cold workers |
+| 200 genes, 8 diseases | 690 s, by arithmetic | 45 and 46 s from kept genotypes |
 
 In the one gene that was compared, a linear burden's BETA had the same six digits in both, and SKAT's log₁₀ P was −21.26 against −21.23, and −2.801 against −2.803.
 ACAT-V differed by up to 0.003.
+
+Roost's times are those of all processes of three workers, and include reading the tables. With one phenotype REGENIE took 62 s for 25 genes, and Roost 33 to 64 s for 200.
+
+## The whole phenome, by arithmetic
+
+With 100 phenotypes and workers of only 2 GiB, 200 genes took 141 and 169 s of CPU, and 50 genes 69 and 87 s. That is 5 ms a pair, with each gene's own costs shared among only 100 phenotypes, and 45 to 60 s that don't depend on the genes.
+So 2 × 10⁷ pairs take 28 core-hours. Predictions add 23 fits of about 0.3 s for each disease, or 1.5 core-hours. In 500 reduces that is about four minutes, beside the first stage's pass over what is kept.
+
+Scaling from 3 to 12 workers was not measured, since the machine had no idle cores. The only work that grows with the workers is reading the table and the three files, and compiling.
 
 ## What is left
 
