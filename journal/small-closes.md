@@ -41,5 +41,28 @@ One client is three to five times cheaper, because its files share a pipeline an
 
 **A wrong guess.** Nodes optimise a method only after 30,000 calls, which these runs never reach. Lowering that made it worse, since the compiler then competes for the same cores.
 
-**Next.** No single step is worth tuning, so the number of steps must fall. The leader could join the saves that wait together into one log entry, and a head could join small sessions into one pass through the pipeline.
-One client's rate is what both together could reach.
+No single step is worth tuning, so the number of steps had to fall.
+
+## Joining separate clients
+
+| Step | Chosen | What lost |
+|---|---|---|
+| The pipeline | A head keeps one pass of small writes in flight. It borrows a block from itself, deals the room out, and sends all the frames in one step | Writers send first and the head gives the frames their addresses: no waiting for writers, but one that gives up doesn't know where its bytes went, so no purge could hasten them |
+| A slow writer | After 50 ms its room is filled with zeros. It writes again alone, and blames nobody | Waiting for it would let one paused client hold up a head |
+| A slow pass | The next starts beside it after three times the usual time, between 10 and 100 ms | A fixed 20 ms, which a loaded machine always exceeds |
+| The log | The leader keeps one entry of small saves in flight. Each save keeps its id, sender and remembered reply. A refusal or a repeat undoes the entry, and each is logged by itself | A savepoint for each save: the changes to groups are kept in memory, and would need one too |
+
+A lone writer waits for nobody at either step. The two changes were not timed apart, but the workers' column is the first's, and the metadata's the second's.
+
+64 clients, 8 s each, in turns, on four workers or DataNodes, at a load of 95 to 110 on 32 cores. The first round was cold. HDFS 3.5 had `SYNC_BLOCK` and one NameNode.
+
+| | Closes a second | Metadata nodes' CPU for a close, ms | Workers' |
+|---|---|---|---|
+| Before | 253, 767, 650 | 8.0, 5.4, 4.7 | 5.4, 4.2, 3.6 |
+| **After** | 767, 1,600, 1,035 | 2.7, 1.9, 2.0 | 2.4, 1.6, 1.6 |
+| HDFS | 194, 259, 163 | | |
+
+That is twice the rate for 40% of the CPU, and four to six times HDFS. **4,000 a second is not shown,** since the machine was never quiet. At 3.5 ms a close it needs 14 cores for the nodes.
+With a worker paused for 7 s, the worst close took 3.5 to 4.3 s, before and after. With a pause and then the deaths of a worker and the leader it took 12 s, and every acknowledged file was there.
+
+The profile is still flat. In a worker, syncs are 12% and sockets 9%. In a follower, RocksDB's reads are 14%. The leader spends 10% on receipts, half of it in making a new HMAC for each.
