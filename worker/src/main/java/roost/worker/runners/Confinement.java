@@ -104,8 +104,13 @@ public record Confinement(
       List<String> runner, WorkerFolder worker, Path budgetFile, List<Path> own, Runner.Code code)
       throws IOException {
     Map<Path, String> rules = commonRules(level);
+    List<Path> covered = new ArrayList<>(secrets);
     if (replacesTemporaryFolders(code)) {
-      replaceTemporaryFolders(rules, worker, own);
+      replaceTemporaryFolders(rules, own);
+      TEMPORARY.forEach(folder -> covered.add(Path.of(folder)));
+    }
+    for (Path given : worker.disks()) {
+      restoreCoveredLinks(rules, covered, given.toAbsolutePath());
     }
     for (Path folder : installation) {
       rules.put(real(folder), "read-only");
@@ -138,8 +143,7 @@ public record Confinement(
     return level == Level.FULL && code.analyst() != null;
   }
 
-  private void replaceTemporaryFolders(Map<Path, String> rules, WorkerFolder worker, List<Path> own)
-      throws IOException {
+  private void replaceTemporaryFolders(Map<Path, String> rules, List<Path> own) throws IOException {
     rules.put(real(Path.of(SHARED_MEMORY)), "size=50%");
     Path home = own.isEmpty() ? null : Room.inTurn(own, own.hashCode());
     for (String folder : RunnerFolders.TEMPORARY) {
@@ -148,21 +152,19 @@ public record Confinement(
           real(Path.of(folder)),
           standIn != null && standIn.toFile().mkdir() ? "from=" + real(standIn) : NEARLY_FULL);
     }
-    for (Path given : worker.disks()) {
-      restoreCoveredLinks(rules, given.toAbsolutePath());
-    }
   }
 
   /** Follows the path as the kernel does, since any link on the way may lie in a covered folder. */
-  private static void restoreCoveredLinks(Map<Path, String> rules, Path path) throws IOException {
+  private static void restoreCoveredLinks(Map<Path, String> rules, List<Path> covered, Path path)
+      throws IOException {
     Path reached = Path.of("/");
     for (Path name : path) {
       Path next = reached.resolve(name);
       if (Files.isSymbolicLink(next) && Files.exists(next)) {
-        if (TEMPORARY.stream().anyMatch(reached::startsWith)) {
+        if (covered.stream().anyMatch(reached::startsWith)) {
           rules.put(next, "link=" + real(next));
         } else {
-          restoreCoveredLinks(rules, Links.targetOf(next));
+          restoreCoveredLinks(rules, covered, Links.targetOf(next));
         }
       }
       reached = real(next);

@@ -24,4 +24,17 @@ class ConfinementTest {
 
     assertThat(line).containsSequence("link=" + disk, link.toString());
   }
+
+  @Test
+  void aLinkBesideTheSecretIsRestoredToo(@TempDir Path temporary) throws IOException {
+    Path disk = Files.createDirectory(temporary.resolve("disk")).toRealPath();
+    Path secrets = Files.createDirectory(disk.resolveSibling("cluster"));
+    Path link = Files.createSymbolicLink(secrets.resolve("worker"), disk);
+
+    List<String> line =
+        new Confinement(Confinement.Level.FILES, List.of(secrets), List.of(), null)
+            .around(List.of("true"), new WorkerFolder(link), disk, List.of(), Runner.Code.ROOSTS);
+
+    assertThat(line).containsSequence("link=" + disk, link.toString());
+  }
 }
