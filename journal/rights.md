@@ -47,7 +47,7 @@ Found by reading, before any run: a task that was refused a file blamed the clus
 |---|---|
 | In the log, before the answer | Each open would wait for a commit |
 | In a file on each member | A lost member loses its part, and no backup has it |
-| **In the log, in batches behind the answer** | Ten entries a second for each member at most. A member's death loses its last batch |
+| **In the log, in batches behind the answer** | A member logs a lone read at once, and one batch a second when it is busy. Its death loses its last batch |
 
 Changes are recorded as they are applied, at one look-up and two writes for each command.
 
@@ -61,7 +61,26 @@ carry a mark. Old links lack it, so that no pass over all links is needed, and m
 
 ## What it costs
 
-COSTS
+Two local clusters of three workers: the commit before tickets and the trail as an admin, and the one with them as an analyst. The machine was shared, at a load of 80 to 180 on
+32 cores, and much of the CPU went to compiling. So these only indicate, and should be taken again on a quiet machine.
+
+| CPU of all nodes, s; three turns each after a first | Before | After |
+|---|---|---|
+| A scan of 320 MB | 12.9, 15.4, 11.9 | 14.2, 14.1, 12.0 |
+| `wc -l` streamed over 390 MB | 9.1, 9.4, 8.8 | 10.4, 10.8, 9.6 |
+| A jar's sort of 300 MB | 13.1, 11.8, 9.5 | 13.0, 11.7, 13.6 |
+
+All input stayed local. The streamed job, which does nothing but read, takes 13% more: its bytes now pass a socket and a second checksum. That is the price of hiding the blocks.
+
+| Files of 4 KiB a second from 64 threads, both clusters at once for 15 s | Before | After |
+|---|---|---|
+| Reads, with ten batches of the trail a second | 849, 1,290, 1,419, 2,016 | 649, 1,009, 1,163, 1,538 |
+| Reads, with one | 1,953, 2,155, 2,571 | 1,715, 1,984, 2,083 |
+| Closes | 530, 674, 626, 768, 815, 1,058, 1,189 | 470, 562, 633, 689, 637, 902, 1,237 |
+
+I had guessed that batches behind the answers cost the reads nothing. Ten a second cost 22%, and one a second 13%, with the tickets and the checks. The likely cause is that a read
+waits until its member has applied all that is committed. Closes lost 10% on average, between a loss of 22% and a gain of 4%. Both miss the aim of a tenth in their worst runs. Next to try:
+end the walk of a write's check at the first folder that gives the right, and keep the root's shares and the withdrawals in memory, which together are about half of the added look-ups.
 
 ## Snapshots: a plan
 

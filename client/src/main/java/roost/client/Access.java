@@ -89,7 +89,7 @@ public final class Access {
   }
 
   /**
-   * Lists who did what, oldest first. A read shows within a second. An admin sees all. An analyst
+   * Lists who did what, oldest first. A read shows a moment later. An admin sees all. An analyst
    * sees her own entries, and everybody's for a path that she owns.
    *
    * @param who only this owner's, unless it is empty

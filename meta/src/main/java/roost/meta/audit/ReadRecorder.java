@@ -27,6 +27,13 @@ import roost.wire.proto.ErrorCode;
 public final class ReadRecorder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadRecorder.class);
   private static final Duration BETWEEN_BATCHES = Duration.ofMillis(100);
+
+  /**
+   * Each commit holds up the reads around it, so a busy member makes few. See journal/rights.md.
+   */
+  private static final int MOST_PAUSES = 10;
+
+  private static final int ENTRIES_FOR_A_PAUSE = 5;
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final int MOST_WAITING = 20_000;
   private static final int MOST_BATCH_BYTES = 1 << 20;
@@ -96,7 +103,8 @@ public final class ReadRecorder implements AutoCloseable {
         while (!logged(batch.build())) {
           Thread.sleep(BETWEEN_BATCHES);
         }
-        if (bytes < MOST_BATCH_BYTES) {
+        int pauses = Math.min(MOST_PAUSES, 1 + batch.getEntriesCount() / ENTRIES_FOR_A_PAUSE);
+        while (bytes < MOST_BATCH_BYTES && waiting.size() < MOST_WAITING / 2 && pauses-- > 0) {
           Thread.sleep(BETWEEN_BATCHES);
         }
       }
