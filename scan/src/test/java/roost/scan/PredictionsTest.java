@@ -87,6 +87,18 @@ class PredictionsTest extends ScanFixture {
   }
 
   @Test
+  void aRowWithoutGenotypesThatHidesTheCodingCostsNoPredictions() throws IOException {
+    files.clear();
+    records(record(1, "GT 0/1 0/0 1/1 0/0 0/1 0/1"));
+    Files.writeString(folder.resolve("Y.loco"), "FID_IID A B C D E F\n1 1 -1 0.5 0 2 0\n");
+    flags = "--pheno-name Y --loco";
+    table = "IID Y\nA 1\nB 0\nC 1\nD 1\nE 0\nF 0\n";
+    String clean = run().table("");
+    table += "STRAY 7\n";
+    assertThat(run().table("")).isEqualTo(clean);
+  }
+
+  @Test
   void theListsFilesLieBesideIt() throws IOException {
     String text = "A /home/my runs/s_1.loco.gz\r\nB /other/s_1.loco.gz\n\nC\ts_3.loco\n";
     assertThat(PredictionList.parse("/in/list", text, name -> !name.equals("B")).files())
