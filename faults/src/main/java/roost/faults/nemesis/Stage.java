@@ -152,7 +152,7 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
     int reducesLeft = report.getReduces() - report.getReducesDone();
     return job.getState() == JobState.RUNNING
         && !isImport(job)
-        && report.getMapsDone() > 0
+        && (report.getMapsDone() > 0 || report.getMapShare() == 1)
         && switch (moment) {
           case MAPPING -> mapsLeft > 0;
           case HALF_REDUCED ->
@@ -245,7 +245,8 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
   private void recordReruns(Map<Long, Integer> before) throws IOException {
     for (JobRecord job : jobs()) {
       int reruns = job.getReport().getMapsRerun() - before.getOrDefault(job.getId(), 0);
-      if (reruns > 0) {
+      // A scan of unchanged input has no maps, unless a fault has made it need them.
+      if (reruns > 0 && job.getReport().getMaps() > 0) {
         int percent = Math.ceilDiv(100 * reruns, job.getReport().getMaps());
         history.record(Kind.RERUNS, "job " + job.getId(), "" + percent, () -> Result.OK);
       }
