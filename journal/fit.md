@@ -57,6 +57,14 @@ On 10,000 samples and 4,400 variants without missing values, with three phenotyp
 - Linear T is within 0.02 + 1% in all but 14 of 13,200 rows. Those have |T| over 14, and are larger by up to 2.4%. REGENIE's is a score statistic, with the null model's variance: T·√((df + 1)/(df + T²)) agrees with it to 0.0006 in every row.
 - With each program's own model the statistics correlate at 0.988 to 0.994. The folds differ, and REGENIE's kept siblings together.
 
+## Three workers and twelve
+
+Wall time could not be compared, with no idle cores. The ten diseases of 50,000 samples took 61 s of CPU on three workers, and 125 and then 106 s on twelve, with the same bytes.
+So each worker added about 5 s, mostly outside the arithmetic. If that is a fixed cost, it is under a tenth for a fit of eight core-minutes or more.
+
 ## What went wrong
+
+A disease with 15 cases among 3,000 samples and 110,000 variants took 59 passes, and seemed to lose 31% of its held-out deviance. With 6 cases among 1,200, the method in doubles gave the same large predictions, to 0.00001.
+So that is the method's. The likely cause is that a fold's outcomes shape the other folds' columns, from which level 1 learns.
 
 The first fit of 50,000 samples never ended. It was [a bug in the client's reads](bugs/read-past-a-short-frame.md), which the smaller checks had not met.
