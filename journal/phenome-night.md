@@ -3,7 +3,25 @@
 **Problem.** 1,000 phenotypes, 800 of them diseases, against 10⁹ variants of 500,000 samples, in two hours on 600 workers of eight cores, with a death.
 Nobody had scanned that table with `--min-mac 20` in the default memory. A job has at most 100,000 [pieces](pieces.md), so each would last six minutes.
 
-All times are of a shared AMD EPYC, under a load of 15 to 100 on 32 cores. Runs of the same code differ by a fifth or more.
+All times are of a shared AMD EPYC, under a load of 15 to 160 on 32 cores. Runs of the same code differ by a fifth or more.
+
+## The night, scaled down
+
+`bench/phenotypes mixed:1000` on `genomes`: 15,832 variants, 2.6 million rows, and four workers of two cores with 3 GiB a core. One run each, as Parquet, with twelve rows fitted again.
+
+| | Seconds | Workers ready, s | Their core-seconds until then | All other CPU, µs a row | Bytes a row |
+|---|---|---|---|---|---|
+| Clean, on new runners | 190 | 121 to 154 | 208 each | 125 | 23.7 |
+| A worker stopped at 150 s | 177 | 115 to 137 | 183 each | 110 | The same bytes |
+
+As text, an earlier build took 176 s, and its rows were not checked. Text was checked with 400 phenotypes of 20,000 samples.
+
+**By arithmetic,** 2.3 × 10¹¹ rows at 110 to 125 µs take 4,800 cores 88 to 100 minutes. Add a minute for the table and models, half for the finisher, and one for the death: **91 to 103 minutes.**
+That leaves out the maps of the new samples and refilling the dead home, and takes every core to be busy. Against that, these blocks had 110 variants, and about a quarter of a profile was their fixed cost.
+The run's pieces lasted seconds, so it shows that a death changes no byte, and not what a death costs.
+
+**A trap.** One build ran two and a half times as slowly, and only on a cluster. In a runner that had scanned before, the compiler didn't know the class of `Floats.dotFour`'s sums after their loop, and boxed them at every step: 5 GB of garbage a second.
+Storing them through a vector of a known class ended it, in three runners of three. My wrong guess was the lower thresholds for compiling. Other kernels have the same shape, so look at a runner's allocation after any change.
 
 ## One piece at a time
 
