@@ -30,13 +30,21 @@ final class RandomMessages {
           Long.MAX_VALUE,
           Long.MIN_VALUE);
 
+  /** Some messages can hold their own kind. */
+  private static final int MOST_DEPTH = 8;
+
   private final Random random;
+  private int depth;
 
   RandomMessages(long seed) {
     random = new Random(seed);
   }
 
   Message fill(Message.Builder message) {
+    if (depth == MOST_DEPTH) {
+      return message.build();
+    }
+    depth++;
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
       for (int times = random.nextInt(3); times > 0; times--) {
         if (field.isRepeated()) {
@@ -46,6 +54,7 @@ final class RandomMessages {
         }
       }
     }
+    depth--;
     return message.build();
   }
 
