@@ -1,4 +1,4 @@
-# Case/control rows at half the cost, and the slow ones
+# Quicker case/control rows, and the slow ones
 
 **Problem.** The phenome night is rows with 20 copies or more, and those cost 125 µs in [the first design](case-control-tiers.md).
 Y, and covariates with hundreds of levels, cost 0.1 s a row, which would rule the mean on real data.
@@ -11,6 +11,31 @@ The AVX-512 machine was shared, under a load of 5 to 190 on 32 cores. Runs of th
 With 20 copies or more, a mean row has 19,000 carriers and 9,000 uncalled samples. A sixth of the variants are common, and have nearly all of those carriers.
 This core does a multiply-add of 16 floats in 0.149 ns, so the sums need **6 µs**. From the second cache it does one in 0.68 ns, and there the row's own fit works:
 six passes over about 700 members' covariates are **4 µs**. With the small matrices and the 5% of rows in the tails, the floor is about 15.
+
+## Results
+
+Warm passes, for 32 diseases unless it says otherwise. These are not whole scans.
+
+| | Before | After |
+|---|---|---|
+| 20 copies or more, at different times | 117, 126, 138 | 57, 64, 65 |
+| The same, both versions at once on one core, under a load of 160 | 126, 144, 151, 160 | 74, 82, 86, 88 |
+| All variants, in that run | 45, 46, 56 | 42, 48, 52 |
+
+**Rare rows gained little,** since their cost is the draw. The harder designs ran once or twice each, under a load of over 100. Their figures from before are mostly [the earlier entry's](case-control-tiers.md), on other data.
+
+| All variants, unless it says otherwise | Before | After |
+|---|---|---|
+| Y with both sexes; with 20 copies or more | 100,000 | 330; 840 |
+| Up to 70% of one disease's cases uncalled: that disease alone; all 32 | 1,230 | 760; 80 |
+| Half of the calls missing at random, 20 copies or more | Not timed | 2,150 |
+| Dense dosages; one disease alone | 790 | 450 to 600; 3,900 to 6,000 |
+| 22 levels, 16 diseases | 133 | 142 |
+| 400 levels, 4 or 8 diseases | 100,000 | 4,300 to 9,000 |
+| Variants of two batches alone, where some diseases have four cases; 16 diseases | Not timed | 1,040 |
+| **Worse:** a covariate 1,000 standard deviations out, in a batch that a third of the variants lack; 16 diseases, timed on the same data | 300 | 370 |
+| A lone disease; a lone linear phenotype | 180 to 240; 200 | 150 to 230; 150 to 170 |
+| One of 32 linear phenotypes; with 20 copies or more | 29; 43 to 50 | 27; 48 to 58, which shows no gain |
 
 ## What each change gained
 
@@ -41,7 +66,7 @@ So once the uncalled are out, each level's members are scaled to its exact weigh
 
 | Tried | Result |
 |---|---|
-| Predicting with four vectors in registers, over all columns | No quicker alone, and three times slower in place. Taken out, with the cause not found |
+| Predicting with four vectors in registers, over all columns | No quicker alone, and three times slower in place. Taken out. It was probably [boxed](cold-runners.md) |
 | Tiles of 0.6, 1.1 and 2.4 MB | Within the noise. **I had guessed again that the second cache would decide** |
 | One scalar loop for a lone disease's weights and products | 7 ns a slot for 4.6. Replaced by the vectors across slots |
 | Taking out the uncalled once a draw had a third as many members | Scattered samples cost 35 ns each, and not the 9 of their arithmetic. It took a fifth of the time of rare rows, which are limited by curvature anyway. Now it waits for as many |
@@ -50,6 +75,13 @@ So once the uncalled are out, each level's members are scaled to its exact weigh
 | Aligned arrays | At most 1.5 times in a loop by itself, and only off the heap. Not built |
 
 **My wrong guess** was that the passes over the draw ran at a fifteenth of the machine's speed. They run at about half: rare diseases take more steps and larger draws than I had counted.
+
+## Checks
+
+`TierCheck` held the quick rows of random designs to the full fits. Half of the designs now also have the sexes, variants that call one of them, and up to 60 small levels.
+That made **280,000 rows of 2,041 designs, short of the million that was wanted.** 82,000 of them were on the final code. Designs of 16,000 to 500,000 samples, drawn for their size, gave only 1,500.
+
+The worst difference was 0.77 of the accuracy. Apart from that, 32 rows differed from the full fits and were accepted by `CaseControlJudge`, which allows any of Firth's peaks. One was not, and is in the table above.
 
 ## Left
 

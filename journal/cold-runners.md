@@ -27,6 +27,11 @@ Not inlining also guards the speed. Once, `Tiles.Walk.visit` took a quarter of a
 | No bounds checks on vectors; no unrolling | Within the noise |
 | Huge pages | 5 to 8% in two runs, which is the noise. They would also change what a runner's memory counts |
 
+## A loop's sum can stay boxed
+
+Runners that had decoded genotypes first then compiled `Floats.dotFour` with an object for each step, and ran 2.5 times slower for good. The compiler did not know the class of a sum that was stored after its loop.
+Adding the sum to a zero vector first cures that. Other loops have the same form. None of them showed it, in runners or after vectors of three lengths had been used on purpose, but the sign to look for is gigabytes of allocation a second.
+
 ## Left
 
 - About 14 core-seconds remain for both kinds together. The start-up cache could hold the profiles, but `bin/train` rehearses no case/control scan.
