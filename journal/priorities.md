@@ -44,7 +44,7 @@ Reads for another machine's task, homes' writes of runs, new blocks and uplinks 
 
 ## Measured
 
-`bench/run crowd` on six local workers with 24 slots, on 20 cores of a machine whose load was 100 to 170. So the small scan alone varied from 0.7 to 5 s, and a difference of one second can't be seen.
+`bench/run crowd` on six local workers with 24 slots, on 20 cores of a machine whose load was 90 to 170. So the small scan alone varied from 0.4 to 6 s, and a difference of one second can't be seen.
 The runs were not alternated. Every finished scan had the same bytes.
 
 | Small scan, in seconds | Alone | Beside 64 scans | Beside 64 jobs that hang |
@@ -53,7 +53,8 @@ The runs were not alternated. Every finished scan had the same bytes.
 | With the new order, in two runs | 0.7 to 6.2 | 1.2 to 6.0, with up to 64 running | Over 30 |
 | The final rule, first run | 1.1 to 5.3 | 2.5, with 32 still running | Over 30 |
 | The final rule, second run | 0.7 to 4.3 | 0.4, with 31 still running | 0.5 to 2.4 |
+| The final rule, third run, at a load of 90 | 0.4 to 2.7 | 1.0, with 59 still running | 0.5 to 2.8 |
 
 I did not find why that first run was slow. My guess is that a scan which is starved of cores uses up its 10 s, and then must wait as long as it has run before it takes a place. Charging CPU time would cure that.
 
-A high job had all 24 slots after 1.4, 1.6, 2.0 and 2.0 s, and the job that gave way had no failed attempt.
+A high job had all 24 slots after 1.4 to 2.0 s in five runs, and the job that gave way had no failed attempt.
