@@ -81,7 +81,6 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [Checking a streamed command's pipelines](stream-stages.md)
 - [Refusing cohorts whose files don't fit together](unsound-cohorts.md)
 - [Case/control rows in tiers](case-control-tiers.md)
-- [A plan for a catalogue of kept output](catalogue-plan.md)
 - [The cost of exactness](cost-of-exactness.md)
 - [The Hadoop connector](hadoop-connector.md)
 - [Ploidy in the pieces](haploid-calls.md)
@@ -97,3 +96,17 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [Logs in segments, and one pass for late homes](segments.md)
 - [Small closes](small-closes.md)
 - [Versions that work side by side](versions-side-by-side.md)
+- [Quicker case/control rows, and the slow ones](case-control-speed.md)
+- [A catalogue of kept output](catalogue.md)
+- [Why a cold runner's first reduce costs so much](cold-runners.md)
+- [A checksum for each file](file-checksums.md)
+- [The whole-genome regression](fit.md)
+- [Gene tests](gene-tests.md)
+- [The phenome night](phenome-night.md)
+- [Predictions on a night of 1,000 phenotypes](predictions.md)
+- [Priorities and fair shares](priorities.md)
+- [Rights, tickets, the audit trail and quotas](rights.md)
+- [Writing through S3](s3-writes.md)
+- [The segments on 600 workers](six-hundred-workers.md)
+- [A plan for a ledger of space](space-ledger.md)
+- [Jobs in stages](stages.md)

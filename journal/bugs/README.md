@@ -278,3 +278,6 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [`verify` accepted any P where its own was too small for a double](verify-tiny-p.md)
 - [gVCFs with a record for each base were scanned as called VCFs](gvcf-for-each-base.md)
 - [pandas' default column names were refused](columns-numbered-from-zero.md)
+- [A joined file could not be read straight through](read-past-a-short-frame.md)
+- [A disease lost its predictions when a stray row hid its coding](recoded-phenotype-lost-predictions.md)
+- [Without covariates, Z² was not quite the trend test's](trend-test-from-a-draw.md)
