@@ -60,7 +60,21 @@ TLS. The systems took turns, after one round of warming up. The machine was over
 | **Read, in sweeps where one call asks for 2 MiB or more** | 1.24, 0.77, 0.63 | 0.74, 0.61, 0.45 | 1.5 |
 | Write, in those six rounds | 2.76, 2.69, 2.61, 3.15, 2.41, 1.84 | 2.84, 2.44, 1.82, 2.75, 1.63, 1.72 | 1.2 |
 
-The rest of the gap has not been profiled, and many small files have not been timed.
+The rest of the gap has not been profiled.
+
+**Many small files are slower too, where the target is twice as fast.** Spark 4.3.0 read text files of 4 KiB with six threads, on four nodes of each system, in turns, at a load of 110 to 200 on 32 cores.
+
+| | Roost, s | HDFS, s |
+|---|---|---|
+| 9,460 files, three rounds | 44, 21, 21 | 21, 10, 13 |
+| 94,600 files, once, beside other benchmarks | 433 | 140 |
+
+HDFS lost its pipelines while it was filled, so there are not quite 100,000. The likely cause of the gap, not profiled: each open is a look-up that asks a quorum, and a task opens one file after another.
+A cure would be for an open to look up the next names of its folder too, and to fetch their bytes, which lie side by side. Each later open would still have to be linearizable and audited.
+
+## Two analysts and one table
+
+A second writer's job added its rows and then failed on `_SUCCESS`, which was the first writer's. Now any writer of the folder may replace an empty file by an empty one, and somebody who may not write fails before the first row.
 
 Two wrong guesses, both now in the manual:
 
