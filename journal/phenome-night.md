@@ -86,3 +86,26 @@ The first two are now plain. zstd's levels 2 to 7 gained under 4% on any column 
 
 **A lookup** in `PhenomeResult`, at the end of a full group, took 1.37 to 1.41 s and now takes 1.09 to 1.15, of which 0.3 is any command's start. Pages before the row are skipped, the first part's row groups are not built,
 and zstd is loaded while the client connects; these were not timed apart. What is left is flat: listing 2,000 parts, two long footers, eleven short ones, and code that runs once. Without the optimising compiler it is a tenth quicker, which exports can't afford.
+
+## Beside the peers
+
+On `genomes` with 100,000 samples, since REGENIE's null fits are slow at 500,000. The peers ran on one thread, 40 minutes before Roost and not in turns with it.
+On eight threads REGENIE spent most of its CPU spinning in OpenBLAS, and seemed twenty times as dear for each sample. Its figures are its own times for its blocks; the others are differences between two sizes.
+Roost's calls are later nights of VCF, and its dosages first scans of the peers' PGEN, with decoding and the shuffle. Its first runs at 1 and 10 include compiling in the smaller size, and mean nothing.
+
+| µs of a core for a row | Roost | REGENIE 4.1, approximate Firth | plink2's `--glm` |
+|---|---|---|---|
+| Calls, 1 disease | −17, 76, 115; with the fixed part 336, 268, 261 | 3,133, 2,925, 3,117 | 69,900, 48,750, 60,600 |
+| Calls, 10 | 13, 102, 86; with the fixed part 180, 126, 113 | 2,698, 2,608, 2,320 | 56,600, 57,275, 57,525 |
+| Calls, 100 | 85, 82, 86 | 2,490, 2,336, 2,508 | Not run |
+| Dense dosages, 1 | 3,245, 4,370, 4,660 | 2,592, 2,917, 2,833 | 27,000, 24,650, 22,450 |
+| Dense dosages, 10 | −1,811, 1,010, 1,144 | 2,830, 3,000, 2,150 | 22,375, 22,225, 23,350 |
+| Dense dosages, 100 | 361, 195 | 2,326, 1,946, 2,210 | Not run |
+
+So calls are over 20 times as quick as REGENIE's. Dosages are 5 times as quick at 100 diseases and 1.9 at ten, and **a lone disease is up to 1.8 times as slow.**
+
+## Left
+
+- A lone disease on dosages. Decoding and the shuffle are about half of it, and the reducer lists every sample as a carrier.
+- 100 diseases cost as much a row as ten, on a cohort whose pieces have 180 variants. `ScanCost` probably puts a disease's start too low below 500,000 samples.
+- A death during pieces of minutes, on workers of eight cores, has not been timed.
