@@ -22,11 +22,13 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
+import roost.wire.proto.KeptInput;
 import roost.wire.proto.LogGeneration;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.RemovedPart;
+import roost.wire.proto.SubmitJob;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.Upkeep;
 
@@ -115,6 +117,29 @@ class CatalogueTest {
     night();
     log.reap(1);
     assertThat(log.rows(Table.CHANGES)).isZero();
+  }
+
+  @Test
+  void whoMayNotReadAFilesSideFilesRecallsNothingThatWasMadeWithThem() throws RoostException {
+    log.put("/in/a/g.fam");
+    log.run(TestLog.by("admin", TestLog.share("/in/a", folder -> folder.addWrite("bob"))));
+    log.run(TestLog.by("bob", TestLog.createFiles(log.file("/in/a/g.bed", 10))));
+    assertThat(scanOfBedBy("admin").getRecalls()).isFalse();
+
+    assertThat(scanOfBedBy("bob").getRecalls()).isFalse();
+
+    log.run(TestLog.by("admin", TestLog.share("/in/a", folder -> folder.addRead("bob"))));
+    assertThat(scanOfBedBy("bob").getRecalls()).isTrue();
+  }
+
+  private KeptInput scanOfBedBy(String owner) throws RoostException {
+    JobSpec.Builder scan = spec().setInput("/in/a/g.bed").setJobClass("roost.scan.ScanJob");
+    Command.Builder submit =
+        Command.newBuilder().setSubmitJob(SubmitJob.newBuilder().setSpec(scan));
+    JobRecord job = log.run(TestLog.by(owner, submit)).getJob();
+    logGeneration(job);
+    log.cancel(job.getId());
+    return job.getKeptInput();
   }
 
   @Test

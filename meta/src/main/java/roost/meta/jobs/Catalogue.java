@@ -13,6 +13,7 @@ import roost.meta.namespace.Actor;
 import roost.meta.namespace.ChangeFeed;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderTotals;
+import roost.meta.namespace.Rights;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
 import roost.meta.stored.Series;
@@ -76,7 +77,8 @@ final class Catalogue {
         || spec.getNoReuse()
         || spec.getInput().isEmpty()
         || String.join("", JobInputs.of(spec)).length() > MOST_CHARS_OF_INPUTS
-        || !FolderTotals.areComplete(store)) {
+        || !FolderTotals.areComplete(store)
+        || !mayReadAllSideFiles(spec)) {
       return;
     }
     KeptInput.Builder kept = job.getKeptInputBuilder();
@@ -119,6 +121,18 @@ final class Catalogue {
       kept.setAwaits(mapping);
     }
     save(all);
+  }
+
+  /** A file's side files lie in its folder, and only maps check the right to read them. */
+  private boolean mayReadAllSideFiles(JobSpec spec) throws RoostException {
+    Rights rights = Rights.of(store, actor);
+    for (String input : JobInputs.of(spec)) {
+      Rights.Step step = rights.reach(FilePath.parse(input)).last();
+      if (step.link().hasFile() && !step.inFolder().read()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean isLessUrgent(JobRecord job, JobRecord other) {
