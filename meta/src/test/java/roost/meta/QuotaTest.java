@@ -19,7 +19,9 @@ import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Account;
 import roost.wire.proto.AttemptId;
+import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.Phase;
@@ -52,6 +54,19 @@ class QuotaTest {
     put("/q/d", 0);
     assertRefused(DENIED, "4 files", () -> put("/q/e", 0));
     assertRefused(DENIED, "quota", () -> submit("/q/out"));
+  }
+
+  @Test
+  void aFolderThatAnS3KeyImpliedKeepsItsQuotaWhenItsLastObjectGoes() throws IOException {
+    String key = "/ann/incoming/batch/a";
+    log.run(by("ann", createFiles(log.file(key, 1).toBuilder().setImpliesFolders(true).build())));
+    limit(Account.newBuilder().setPath("/ann/incoming"), Quota.newBuilder().setBytes(100));
+
+    ChangeObject.Builder delete =
+        ChangeObject.newBuilder().setPath(key).setDeleteFile(Empty.getDefaultInstance());
+    log.run(by("ann", Command.newBuilder().setChangeObject(delete)));
+
+    assertRefused(DENIED, "/ann/incoming past its quota", () -> put("/ann/incoming/b", 101));
   }
 
   @Test

@@ -5,6 +5,7 @@ import roost.meta.blocks.Blocks;
 import roost.meta.jobs.Pins;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.FolderQuotas;
 import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Rights;
@@ -82,12 +83,13 @@ public final class ObjectChanges {
         .remove(remove.setToTrash(true).setUnlistedIfNoFiles(true).build());
   }
 
-  /** A top folder stays, and so does a shared one, since they carry rights. */
+  /** A top folder, a shared one and one with a quota stay, since their rules would go with them. */
   private boolean goesWithItsLastEntry(FilePath folder) throws RoostException {
     Link link = names.get(folder);
     if (link.getKind() != FolderKind.IMPLIED
         || folder.parent().isRoot()
         || FolderShares.isShared(store, link.getFolder())
+        || FolderQuotas.of(store, link.getFolder()) != null
         || Tree.current(store).countUpTo(2, link.getFolder()) > 1) {
       return false;
     }
