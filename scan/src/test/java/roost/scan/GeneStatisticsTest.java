@@ -11,6 +11,9 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.apache.commons.math3.distribution.TDistribution;
@@ -80,6 +83,45 @@ class GeneStatisticsTest extends ScanFixture {
         assertAlike(genes.get(gene), variants.get(gene), slack);
       }
     }
+  }
+
+  @Test
+  void roundingIsNoCovariateOfASetThatOneSexLacks() throws IOException {
+    // AGE hardly differs between the sexes, so what it leaves of SEX hardly varies within one.
+    assertOneBurdenIsAsItsVariant(
+        "AGE,SEX",
+        i -> i % 2 == 0 ? i % 1994 == 700 : i % 140 > 120,
+        i -> "%d %d".formatted(i == 0 ? 41 : 40 + i % 140 / 2, i % 2),
+        i -> i % 2 == 1 ? "./." : i % 22 == 0 ? "0/0" : "0/1");
+  }
+
+  @Test
+  void firthsEffectCountsCarriersInAGroupWithoutCases() throws IOException {
+    assertOneBurdenIsAsItsVariant(
+        "SEX",
+        i -> i % 200 == 0,
+        i -> i % 5 == 0 ? "0" : "1",
+        i -> i < 10 && i != 5 ? "0/1" : "0/0");
+  }
+
+  private void assertOneBurdenIsAsItsVariant(
+      String covariates, IntPredicate isCase, IntFunction<String> cells, IntFunction<String> call)
+      throws IOException {
+    StringBuilder text = new StringBuilder("IID CASE " + covariates.replace(',', ' ') + "\n");
+    StringJoiner names = new StringJoiner(" ");
+    StringJoiner calls = new StringJoiner(" ").add("GT");
+    for (int i = 0; i < 14_000; i++) {
+      text.append("S%d %d %s\n".formatted(i, isCase.test(i) ? 1 : 0, cells.apply(i)));
+      names.add("S" + i);
+      calls.add(call.apply(i));
+    }
+    table = text.toString();
+    files.clear();
+    file("a.vcf", vcf(names.toString(), record(1, calls.toString())));
+    Files.writeString(folder.resolve("sets.txt"), "G 1 1 1:1:A:C");
+    List<String> gene = rowsOf("CASE", "--covar-name " + covariates).getFirst();
+    flags = "--pheno-name CASE --covar-name " + covariates;
+    assertAlike(gene, Scans.rows(run(Plan.SIMPLE).table("")).getFirst(), 0.3);
   }
 
   private static void assertAlike(List<String> gene, List<String> variant, double slack) {

@@ -1,6 +1,7 @@
 package roost.scan.genes;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import roost.scan.genes.GroupSums.Score;
 import roost.scan.stats.Exponential;
 import roost.scan.stats.FewCarriers;
@@ -27,6 +28,12 @@ final class DiseaseColumn {
 
   /** The share of the information that the covariates may take, once they move too. */
   private static final double MOST_SHARED = 0.1;
+
+  /** A sample with less weight may be in a group without cases. */
+  private static final double CERTAIN = 1e-12;
+
+  /** The share of the information that such carriers may add. */
+  private static final double MOST_REVIVED = 0.05;
 
   private static final int MOST_STEPS = 100;
 
@@ -170,13 +177,42 @@ final class DiseaseColumn {
             / 2;
     double ofOthers = terms.errorAt(beta) * 3 / Math.max(1e-9, Math.abs(beta)) / information;
     double error = 1 / Math.sqrt(information * (1 - taken));
+    double revived = revivedInformation(subject, column, beta) / information;
     if (!(taken <= MOST_SHARED
-        && Math.abs(correction) / 2 + ofPenalty + ofOthers
+        && revived <= MOST_REVIVED
+        && Math.abs(correction) / 2 + ofPenalty + ofOthers + revived
             <= Math.max(BETA_ERROR * error, BETA_ERROR_SHARE * Math.abs(beta)))) {
       return false;
     }
     result.setEffect(beta + correction, error, score.score());
     return true;
+  }
+
+  /**
+   * Firth's fit gives a group without cases half a case, which the quick fit leaves out. This is
+   * about what its carriers would then add, with a level's certain samples taken as one group.
+   */
+  private double revivedInformation(Subject subject, Gene.Column column, double beta) {
+    double[] byLevel = new double[design.layout().levels()];
+    int[] carriers = subject.gene().slots();
+    forCarriers(
+        subject,
+        column,
+        (i, g) -> {
+          if (sums.weights[i] < CERTAIN) {
+            byLevel[design.level(carriers[i])] += g * g * Exponential.of(Math.abs(beta) * g) / 2;
+          }
+        });
+    if (Arrays.stream(byLevel).allMatch(sum -> sum == 0)) {
+      return 0;
+    }
+    int[] sizes = new int[byLevel.length];
+    for (int slot : subject.model().slotsOf(subject.gene())) {
+      sizes[design.level(slot)] += Odds.weight(subject.values()[slot]) < CERTAIN ? 1 : 0;
+    }
+    return IntStream.range(0, sizes.length)
+        .mapToDouble(level -> byLevel[level] / Math.max(1, sizes[level]))
+        .sum();
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import roost.scan.fit.Binary;
 import roost.scan.rows.Budget;
+import roost.scan.stats.Basis;
 import roost.scan.stats.RawCovariates;
 import roost.scan.sums.Design;
 import roost.scan.sums.SampleLists;
@@ -42,7 +43,7 @@ public final class GeneStudy {
       DataOutput out)
       throws IOException {
     Binary.writeInts(lines, out);
-    writeDesign(covariates.design(), out);
+    writeCovariates(covariates, out);
     out.writeInt(covariates.lists().size());
     for (int list = 0; list < covariates.lists().size(); list++) {
       Binary.writeInts(covariates.lists().slotOfColumn(list), out);
@@ -64,12 +65,13 @@ public final class GeneStudy {
     }
   }
 
-  private static void writeDesign(Design design, DataOutput out) throws IOException {
-    Binary.writeInts(IntStream.range(0, design.slots()).map(design::level).toArray(), out);
-    out.writeInt(design.layout().slopes());
-    int[] all = IntStream.range(0, design.slots()).toArray();
-    for (RawCovariates.Column column : columnsOf(design)) {
-      Binary.writeDoubles(column.of(all), out);
+  /** The table's values, since the design's rounding would pass for a covariate in a set's fit. */
+  private static void writeCovariates(RawCovariates covariates, DataOutput out) throws IOException {
+    int[] all = IntStream.range(0, covariates.design().slots()).toArray();
+    Binary.writeInts(Arrays.stream(all).map(covariates.design()::level).toArray(), out);
+    out.writeInt(covariates.columns());
+    for (int column = 0; column < covariates.columns(); column++) {
+      Binary.writeDoubles(covariates.column(column).of(all), out);
     }
   }
 
@@ -77,7 +79,14 @@ public final class GeneStudy {
   public GeneStudy(DataInput in, Budget budget) throws IOException {
     this.budget = budget;
     lines = Binary.readInts(in);
-    Design design = readDesign(in);
+    Basis basis = new Basis(readLevels(in));
+    List<RawCovariates.Column> columns = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      double[] values = Binary.readDoubles(in);
+      columns.add(slots -> Arrays.stream(slots).mapToDouble(slot -> values[slot]).toArray());
+      basis.add(values.clone());
+    }
+    Design design = basis.design();
     List<int[]> lists = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
       lists.add(Binary.readInts(in));
@@ -86,7 +95,7 @@ public final class GeneStudy {
         new RawCovariates(
             design,
             new SampleLists(design.slots(), lists),
-            columnsOf(design),
+            columns,
             budget.design(),
             budget.ranks());
     reach = reachOf(design);
@@ -98,26 +107,13 @@ public final class GeneStudy {
     }
   }
 
-  private static Design readDesign(DataInput in) throws IOException {
+  private static char[] readLevels(DataInput in) throws IOException {
     int[] numbers = Binary.readInts(in);
     char[] levels = new char[numbers.length];
     for (int slot = 0; slot < levels.length; slot++) {
       levels[slot] = (char) numbers[slot];
     }
-    List<double[]> columns = new ArrayList<>();
-    for (int left = in.readInt(); left > 0; left--) {
-      columns.add(Binary.readDoubles(in));
-    }
-    return new Design(columns, levels);
-  }
-
-  private static List<RawCovariates.Column> columnsOf(Design design) {
-    return IntStream.range(0, design.layout().slopes())
-        .<RawCovariates.Column>mapToObj(
-            j ->
-                slots ->
-                    Arrays.stream(slots).mapToDouble(slot -> design.covariate(slot, j)).toArray())
-        .toList();
+    return levels;
   }
 
   private static double reachOf(Design design) {
