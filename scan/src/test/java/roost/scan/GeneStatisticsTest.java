@@ -1,6 +1,7 @@
 package roost.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static roost.scan.GeneCohort.CLINIC;
 import static roost.scan.GeneCohort.GENES;
@@ -26,6 +27,7 @@ import org.apache.commons.math3.linear.SingularValueDecomposition;
 import org.apache.commons.math3.special.Gamma;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import roost.api.BadInputException;
 import roost.scan.MemoryJob.Plan;
 
 /** Holds gene tests to the scan of single variants, and to plain matrices. -Dseed=N varies it. */
@@ -102,6 +104,17 @@ class GeneStatisticsTest extends ScanFixture {
         i -> i % 200 == 0,
         i -> i % 5 == 0 ? "0" : "1",
         i -> i < 10 && i != 5 ? "0/1" : "0/0");
+  }
+
+  @Test
+  void aCovariateThatASetsSumsWouldLoseIsRefused() {
+    // Dates stand for ten ages in the clinic, which lacks some of the sets.
+    table = table.replaceAll("(\nS120\\d \\S+ \\S+) \\S+", "$1 195703120");
+    for (String phenotype : List.of("Y", "CASE")) {
+      assertThatThrownBy(() -> rowsOf(phenotype, "--covar-name AGE"))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContainingAll("outside a set's samples", phenotype);
+    }
   }
 
   private void assertOneBurdenIsAsItsVariant(

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import roost.api.BadInputException;
 import roost.scan.genes.GroupSums.Score;
 import roost.scan.stats.PValues;
 import roost.scan.stats.Reporting;
@@ -41,20 +42,29 @@ final class GeneTester {
 
   private final GroupSums sums;
   private final DiseaseColumn disease;
+  private final GeneStudy study;
+  private final Runnable progress;
   private double[] covariance = {};
 
+  /** The covariates that aren't redundant among the gene's samples, or −1 until it is needed. */
+  private int slopes;
+
   GeneTester(GeneStudy study, Runnable progress) {
+    this.study = study;
+    this.progress = progress;
     sums = new GroupSums(new CarrierRows(study.covariates().design(), study.budget().task() / 8));
     disease = new DiseaseColumn(study, sums, progress);
   }
 
   void take(Gene gene) {
     sums.take(gene);
+    slopes = -1;
   }
 
   /** Takes the gene that was taken, and the model's values. */
-  Tested test(Gene gene, NullFit model, float[] values) {
+  Tested test(Gene gene, NullFit model, float[] values) throws BadInputException {
     Subject subject = new Subject(gene, model, values, model.on(gene, values));
+    refuseLostDigits(subject);
     List<Score> scores = scoresOf(subject);
     if (whyUntestable(subject) != Outcome.NO_CASE_OR_CONTROL
         && !scores.stream().allMatch(GeneTester::isAccurate)) {
@@ -69,6 +79,33 @@ final class GeneTester {
       results.add(alike.computeIfAbsent(columns, _ -> rows.test(row)));
     }
     return new Tested(subject.fit(), results);
+  }
+
+  /** Sums can't tell a covariate that hardly varies from one that is redundant. */
+  private void refuseLostDigits(Subject subject) throws BadInputException {
+    int kept = subject.fit().equations.keptSlopes();
+    if (kept >= subject.model().slopes() || kept >= slopesOf(subject.gene())) {
+      return;
+    }
+    // Without weights, since a group without cases loses its column rightly.
+    int[] slots = subject.model().slotsOf(subject.gene());
+    SetFit plain =
+        new Regressions(study.covariates(), slots).leastSquares(new double[slots.length]);
+    if (slots.length > 0
+        && plain.equations.keptSlopes() < study.covariates().slopesAmong(slots, progress)) {
+      throw new BadInputException(
+          "A covariate varies thousands of times more outside a set's samples than among those that have %s, so gene tests can't adjust for it. Make its far-out values missing."
+              .formatted(study.traits().get(subject.model().index).name()));
+    }
+  }
+
+  private int slopesOf(Gene gene) {
+    if (slopes < 0) {
+      int[] covered =
+          IntStream.range(0, study.lists().slots()).filter(s -> !gene.uncovered().get(s)).toArray();
+      slopes = study.covariates().slopesAmong(covered, progress);
+    }
+    return slopes;
   }
 
   private List<Score> scoresOf(Subject subject) {

@@ -150,6 +150,11 @@ final class NullFit {
     return slot -> bySlot[slot];
   }
 
+  /** The covariates that the fit on all samples keeps. */
+  int slopes() {
+    return whole.equations.keptSlopes();
+  }
+
   boolean isPerfect(SetFit fit) {
     return linear ? !(fit.squares > PERFECT * sums.squares) : fit.weight < SEPARATED;
   }
