@@ -30,7 +30,7 @@ record Statuses(URI cluster, Namespace namespace) {
   private static final FsPermission FOLDER = FsPermission.createImmutable((short) 0777);
 
   FileStatus of(String path) throws IOException {
-    return status(namespace.stat(path).getEntry());
+    return status(namespace.look(path).getEntry());
   }
 
   /** Spark asks for each file's locations in turn, unless the listing has them. */

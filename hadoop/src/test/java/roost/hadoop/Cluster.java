@@ -1,5 +1,6 @@
 package roost.hadoop;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -49,6 +50,12 @@ final class Cluster {
     return roost(words).onExit().join().exitValue() == 0;
   }
 
+  /** The audit trail of a path, as the analyst sees it. */
+  static String audit(String path) throws IOException {
+    return new String(
+        command("audit", "--path=" + path).start().getInputStream().readAllBytes(), UTF_8);
+  }
+
   private static void start() throws IOException {
     FileUtil.fullyDelete(FOLDER.toFile());
     Files.createDirectories(FOLDER);
@@ -89,14 +96,15 @@ final class Cluster {
   }
 
   private static Process roost(String... words) throws IOException {
+    return command(words).redirectOutput(Redirect.appendTo(LOG.toFile())).start();
+  }
+
+  private static ProcessBuilder command(String... words) {
     List<String> line = new ArrayList<>(List.of(words));
     line.add(0, Path.of("../bin/roost").toAbsolutePath().toString());
     ProcessBuilder command = new ProcessBuilder(line).directory(FOLDER.toFile());
     command.environment().put("ROOST_CONF", clientFile("analyst").toString());
-    return command
-        .redirectErrorStream(true)
-        .redirectOutput(Redirect.appendTo(LOG.toFile()))
-        .start();
+    return command.redirectErrorStream(true);
   }
 
   private static void stop() {

@@ -31,6 +31,7 @@ import org.apache.hadoop.tools.DistCp;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What docs/hadoop.md promises beyond Hadoop's contract. */
@@ -118,6 +119,22 @@ class ConnectorTest {
     for (Future<Path> outcome : outcomes) {
       assertHolds(outcome.get(), newer);
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void aLookAtAFileIsNotAuditedAsARead() throws IOException {
+    write(fs, path("seen"), SMALL);
+    write(fs, path("opened"), SMALL);
+    assertThat(fs.getFileStatus(path("seen")).getLen()).isEqualTo(SMALL.length);
+    assertHolds(path("opened"), SMALL);
+
+    String trail;
+    do {
+      trail = Cluster.audit(path("opened").getParent().toUri().getPath());
+    } while (trail.lines().noneMatch(line -> line.matches(".* read +/.*/opened"))
+        && !Thread.interrupted());
+    assertThat(trail).containsPattern(" read +/.*/opened").doesNotContainPattern(" read +/.*/seen");
   }
 
   @Test

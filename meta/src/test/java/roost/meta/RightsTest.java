@@ -18,6 +18,7 @@ import static roost.wire.proto.ErrorCode.NOT_FOUND;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ import roost.meta.namespace.Rights;
 import roost.meta.namespace.Sight;
 import roost.meta.namespace.TrashListing;
 import roost.meta.tables.Table;
+import roost.wire.JobTrust;
 import roost.wire.RoostException;
 import roost.wire.proto.ChangeGroup;
 import roost.wire.proto.Command;
@@ -91,6 +93,38 @@ class RightsTest {
         .doesNotContain("/ann/private/b");
     group(it -> it.addRemove("bob"));
     assertThat(seenBy("bob", "/")).containsExactly("/bob", "/bob/c");
+  }
+
+  @Test
+  void aMoveToTheTopGivesNobodyElseTheFolder() throws IOException {
+    log.run(by("ann", share("/ann/cohort", it -> it.addWrite("bob"))));
+    put("bob", "/ann/cohort/batch/bobs");
+    put("ann", "/ann/cohort/batch/anns");
+    log.run(by("ann", share("/ann", it -> it.addRevoke("bob"))));
+
+    assertRefused(
+        DENIED, "a folder of yours", () -> log.run(by("ann", move("/ann/cohort/batch", "/batch"))));
+    log.run(by("ann", toTrash("/ann/cohort/batch")));
+    RemovedPart removed = log.trash("/").getFirst();
+    assertRefused(
+        DENIED, "a folder of yours", () -> log.run(by("ann", restore(removed, "/batch"))));
+    log.run(by("ann", restore(removed, "/new/batch")));
+    log.run(by("ann", move("/ann/private", "/private")));
+    assertThat(seenBy("bob", "/")).containsExactly("/bob", "/bob/c");
+  }
+
+  @Test
+  void anImportNeedsTheRightToWriteForAsLongAsItRuns() throws IOException {
+    JobSpec.Builder spec =
+        JobSpec.newBuilder().setJobClass(JobTrust.IMPORT).addArgs("/mnt").addArgs("/ann/cohort");
+    Supplier<Command.Builder> submit =
+        () -> by("bob", Command.newBuilder().setSubmitJob(SubmitJob.newBuilder().setSpec(spec)));
+    assertRefused(DENIED, "write to /ann/cohort", () -> log.run(submit.get()));
+    log.run(by("ann", share("/ann/cohort", it -> it.addWrite("bob"))));
+    long id = log.run(submit.get()).getJob().getId();
+
+    log.run(by("ann", share("/ann", it -> it.addRevoke("bob"))));
+    assertThat(new JobRecords(log.store).get(id).getState()).isEqualTo(JobState.FAILED);
   }
 
   @Test

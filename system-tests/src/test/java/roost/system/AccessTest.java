@@ -106,6 +106,21 @@ class AccessTest {
   }
 
   @Test
+  void aFetchOfAPartlySharedTreeIsAuditedAsWhatItGot() throws Exception {
+    put("ann", "/partly/open/a", "open");
+    put("ann", "/partly/shut/b", "shut");
+    cluster.ok("share", as("ann"), "/partly/open", "--read=bob");
+    client("bob").get("/partly", scratch.resolve("partly"));
+
+    await(
+        () ->
+            trail("ann", "bob", "/partly/open/a").stream()
+                .anyMatch(entry -> entry.getAction().equals("read")));
+    assertThat(trail("ann", "bob", "/partly/shut/b"))
+        .noneMatch(entry -> entry.getAction().equals("read"));
+  }
+
+  @Test
   void aWorkerServesOnlyWhatTheCallersOwnTicketsCover() throws IOException {
     StatReply anns = new Namespace(client("ann").meta()).stat("/ann/private/a");
     FileData file = anns.getEntry().getData();

@@ -2,6 +2,7 @@ package roost.meta.audit;
 
 import java.util.List;
 import java.util.stream.Stream;
+import roost.meta.jobs.JobRights;
 import roost.wire.JobInputs;
 import roost.wire.JobTrust;
 import roost.wire.proto.Account;
@@ -167,10 +168,10 @@ public final class Deeds {
   }
 
   private static AuditEntry.Builder job(JobSpec spec) {
-    boolean imports = spec.getJobClass().equals(JobTrust.IMPORT) && spec.getArgsCount() > 1;
+    String imported = JobRights.importTarget(spec);
     List<String> paths =
         Stream.of(
-                imports ? List.of(spec.getArgs(1)) : JobInputs.of(spec),
+                imported != null ? List.of(imported) : JobInputs.of(spec),
                 spec.getReferencesList(),
                 spec.getPinnedList(),
                 List.of(spec.getOutput()))
@@ -178,7 +179,7 @@ public final class Deeds {
             .filter(path -> !path.isEmpty())
             .toList();
     boolean builtIn = JobTrust.runsOnlyRoostsCode(JobRecord.newBuilder().setSpec(spec).build());
-    String action = imports ? "import" : builtIn ? "scan" : "job";
+    String action = imported != null ? "import" : builtIn ? "scan" : "job";
     return detailed(
         paths.size() <= MOST_JOB_PATHS
             ? deed(action, paths.toArray(String[]::new))

@@ -2,12 +2,14 @@ package roost.meta.jobs;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Tree;
 import roost.wire.JobInputs;
+import roost.wire.JobTrust;
 import roost.wire.RoostException;
 import roost.wire.Runs;
 import roost.wire.proto.EndJob;
@@ -66,6 +68,15 @@ public final class JobRights {
     return Rights.in(view, Tree.pinned(view, job), owner);
   }
 
+  /**
+   * Where an import's tasks save their files, which is not the job's output. Null for other jobs.
+   */
+  public static @Nullable String importTarget(JobSpec spec) {
+    return spec.getJobClass().equals(JobTrust.IMPORT) && spec.getArgsCount() > 1
+        ? spec.getArgs(1)
+        : null;
+  }
+
   private static void requireInputs(Rights rights, JobSpec spec) throws RoostException {
     for (List<String> paths :
         List.of(JobInputs.of(spec), spec.getReferencesList(), spec.getPinnedList())) {
@@ -78,6 +89,10 @@ public final class JobRights {
   private static void requireOutput(Rights rights, JobSpec spec) throws RoostException {
     if (!spec.getOutput().isEmpty()) {
       rights.requireWritable(FilePath.parse(spec.getOutput()));
+    }
+    String imported = importTarget(spec);
+    if (imported != null) {
+      rights.requireWritable(FilePath.parse(imported));
     }
   }
 

@@ -203,7 +203,7 @@ public final class Namespace {
     }
     requireFree(to);
     requireOwn(from, "move", from);
-    put(to, take(from));
+    arrive(to, take(from));
   }
 
   /** Gives an entry, and all that lies below it now, to an owner. */
@@ -297,6 +297,12 @@ public final class Namespace {
     Place place = detach(path);
     keepInHistory(place, false);
     return place.link.toBuilder();
+  }
+
+  /** Gives a moved or restored entry its new name. */
+  void arrive(FilePath path, Link.Builder link) throws RoostException {
+    put(path, link);
+    Rights.of(store, actor).requireNotGivenAway(link.getOwner(), path);
   }
 
   void put(FilePath path, Link.Builder link) throws RoostException {

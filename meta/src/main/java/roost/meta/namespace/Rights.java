@@ -114,6 +114,18 @@ public final class Rights {
     }
   }
 
+  /**
+   * An entry in the root is its owner's alone, so moving another's there gives away all it holds.
+   */
+  void requireNotGivenAway(String owner, FilePath to) throws RoostException {
+    if (to.names().size() == 1 && !owner.equals(who) && !(atRoot().read() && atRoot().write())) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "Cannot put it at %s: it is not your own, and at the top only its owner would have rights to it. Nothing was changed. Put it inside a folder of yours, such as a new one"
+              .formatted(to));
+    }
+  }
+
   /** As {@link #requireWritable}, but a folder that she can read is there already. */
   void requireMakeable(FilePath folder) throws RoostException {
     if (everywhere == null) {

@@ -77,7 +77,7 @@ public final class Trash {
     removed.requireOwn(place, "restore", FilePath.parse(part.getPath()));
     Rights.of(store, actor).requireWritable(to);
     discharge(part, place);
-    names.put(to, removed.take(place).clearRemoval());
+    names.arrive(to, removed.take(place).clearRemoval());
   }
 
   public void requirePurgeable(RemovedPart part, boolean recursive) throws RoostException {

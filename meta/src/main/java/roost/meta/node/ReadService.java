@@ -209,15 +209,23 @@ final class ReadService {
       Pager pager = new Pager(snapshot, request, caller, exchange);
       Sight sight = sight(snapshot, caller);
       String action = request.getToRead() ? "read" : "list";
-      var _ = enter(sight, path, caller, action);
+      boolean whole = enter(sight, path, caller, action).clearance().read();
+      boolean deep = request.getRecursive() || request.getToRead();
       recorder.note(
-          caller,
-          Deeds.deed(action, path.toString())
-              .setShallow(!request.getRecursive() && !request.getToRead()));
+          caller, Deeds.deed(whole ? action : "list", path.toString()).setShallow(!whole || !deep));
+      // Of a folder that she may not read, the trail names only the parts that she gets.
+      Sight.Visitor visitor =
+          (below, link, right) -> {
+            boolean entered = link.hasFile() ? request.getToRead() : request.getRecursive();
+            if (!whole && entered && right.clearance().read() && right.link().equals(link)) {
+              recorder.note(caller, Deeds.deed(action, below));
+            }
+            pager.visit(below, link, right);
+          };
       if (request.getMostEntries() > 0) {
-        sight.page(path, request.getFrom(), request.getMostEntries(), pager);
+        sight.page(path, request.getFrom(), request.getMostEntries(), visitor);
       } else {
-        sight.walk(path, request.getRecursive(), pager);
+        sight.walk(path, request.getRecursive(), visitor);
       }
       exchange.send(pager.page.setLast(true).build());
     }
