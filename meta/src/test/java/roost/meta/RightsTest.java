@@ -96,6 +96,27 @@ class RightsTest {
   }
 
   @Test
+  void aGuestCannotMakeHerRightToWriteOutlastHerGroup() throws IOException {
+    group(it -> it.addAdd("bob"));
+    log.run(by("ann", share("/ann/cohort", it -> it.addWrite("@lab"))));
+    put("bob", "/ann/cohort/bobs/d");
+    for (String who : List.of("bob", "@everyone")) {
+      assertRefused(
+          DENIED,
+          "only for reading",
+          () -> log.run(by("bob", share("/ann/cohort/bobs", it -> it.addWrite(who)))));
+    }
+    log.run(by("bob", share("/ann/cohort/bobs", it -> it.addRead("carl"))));
+    group(it -> it.addRemove("bob"));
+    assertRefused(DENIED, "lack that right", () -> seenBy("bob", "/ann/cohort/bobs/d"));
+
+    log.run(by("admin", chown("bob", "/ann/cohort/bobs")));
+    put("bob", "/ann/cohort/bobs/sub/e");
+    log.run(by("bob", share("/ann/cohort/bobs/sub", it -> it.addWrite("carl"))));
+    put("carl", "/ann/cohort/bobs/sub/f");
+  }
+
+  @Test
   void aMoveToTheTopGivesNobodyElseTheFolder() throws IOException {
     log.run(by("ann", share("/ann/cohort", it -> it.addWrite("bob"))));
     put("bob", "/ann/cohort/batch/bobs");
@@ -131,7 +152,7 @@ class RightsTest {
   void aGuestHasHerOwnFilesOnlyWhileSheMayWrite() throws IOException {
     log.run(by("ann", share("/ann/cohort", it -> it.addWrite("bob"))));
     put("bob", "/ann/cohort/bobs/d");
-    log.run(by("bob", share("/ann/cohort/bobs", it -> it.addWrite("bob"))));
+    log.run(by("ann", share("/ann/cohort/bobs", it -> it.addWrite("bob"))));
     assertThat(seenBy("bob", "/ann/cohort"))
         .containsExactly("/ann/cohort/bobs", "/ann/cohort/bobs/d");
     assertRefused(

@@ -84,6 +84,14 @@ public final class FolderShares {
           ErrorCode.INVALID,
           path + " is a file, and only folders are shared. Share a folder that holds it");
     }
+    if (request.getWriteCount() > 0
+        && !actor.admin()
+        && isGuest(store, rights.way(path), actor.owner())) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "You can share %s only for reading, since it lies in another's folder. Nothing was changed. Ask that folder's owner or an admin"
+              .formatted(path));
+    }
     long folder = link.getFolder();
     if (!path.isRoot()) {
       FolderTotals.requireComplete(store);
@@ -106,6 +114,16 @@ public final class FolderShares {
           "A folder may have " + MOST_NAMES + " readers and as many writers. Use a group");
     }
     save(store, folder, changed);
+  }
+
+  /** A guest owns only through a share further up, which a share of her own would outlast. */
+  private static boolean isGuest(View view, List<Rights.Step> way, String who) {
+    return way.stream()
+        .filter(step -> step.link().getOwner().equals(who))
+        .noneMatch(
+            step ->
+                step.folder() == Tree.ROOT
+                    || of(view, step.link().getFolder()).getWritersList().contains(who));
   }
 
   /** An owner inside another's folder has her rights only while she may write. */
