@@ -281,6 +281,11 @@ public final class Attempt {
     context.referencesWithheld = true;
   }
 
+  /** Whether the job's code has called {@link TaskContext#open}. */
+  public boolean hasOpenedFiles() {
+    return context.openedByName;
+  }
+
   /** Shows each later count to a watcher too. */
   public void watchCounts(ObjLongConsumer<String> watcher) {
     context.countWatcher = watcher;

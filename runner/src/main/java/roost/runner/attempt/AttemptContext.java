@@ -47,6 +47,7 @@ final class AttemptContext implements TaskContext {
   final InputFiles inputFiles = new InputFiles(this::findInput);
   volatile ByteString note = ByteString.EMPTY;
   volatile ObjLongConsumer<String> countWatcher = (_, _) -> {};
+  volatile boolean openedByName;
   volatile boolean referencesWithheld;
   volatile boolean referencesReadOnce;
   @Nullable FileId file;
@@ -144,6 +145,7 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public InputStream open(String path) throws IOException {
+    openedByName = true;
     opens.incrementAndGet();
     try {
       return watched(attempt.machine().client().open(path, openedBytes));

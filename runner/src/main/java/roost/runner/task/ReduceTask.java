@@ -82,7 +82,10 @@ final class ReduceTask {
           gatherer.gather(notice.key(), least.id());
         });
     gatherer.finish();
-    attempt.result().setDigest(request.getDigest());
+    attempt
+        .result()
+        .setDigest(request.getDigest())
+        .setOpenedFiles(attempt.job().setup().getJob().hasKeptInput() && attempt.hasOpenedFiles());
   }
 
   private static ReadPartition.Builder request(Attempt attempt) {

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.plan.Base;
 import roost.scheduler.plan.ChangePlanner;
@@ -26,6 +28,7 @@ import roost.wire.proto.JobSpec;
 import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.KeptInput;
 import roost.wire.proto.KeptLayout;
+import roost.wire.proto.LogGeneration;
 import roost.wire.proto.MapInput;
 import roost.wire.proto.PartitionHome;
 import roost.wire.proto.PartitionsReady;
@@ -146,6 +149,23 @@ class SuccessionTest {
     assertThat(script.runs).isEmpty();
     assertThat(requireNonNull(script.core.report(Script.JOB)).getWaitingList())
         .containsExactly("Planning");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobLogsASummaryUnlessItsGathererHasOpenedFiles(boolean opened) throws IOException {
+    begin(spec(), false);
+    finishMaps(HALF);
+    log();
+    script.collect();
+    Script.Run gatherer = script.only(Phase.GATHER);
+
+    script.finish(gatherer, Script.resultOf(gatherer).setOpenedFiles(opened));
+    script.reply(Reply.newBuilder());
+
+    assertThat(script.proposed.element().getLogGeneration())
+        .matches(LogGeneration::hasGeneration)
+        .returns(!opened, LogGeneration::hasSummary);
   }
 
   private static JobSpec.Builder spec() {
