@@ -1,6 +1,7 @@
 package roost.system;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.system.UserJars.tool;
 
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -149,6 +151,18 @@ class ReuseTest {
 
     cluster.ok("rm", "--purge", "-r", "/batch");
     await(() -> copiesOf("first") + copiesOf("second") + copiesOf("twice") == 0);
+  }
+
+  @Test
+  void nothingStaysOfAnInputThatIsPurgedWhole() throws Exception {
+    Set<Path> others = keptFiles().stream().map(Path::getParent).collect(toSet());
+    put(vcf(1, "only", "0/1"), "/whole/1.vcf");
+    // The option gives it a shuffle of its own.
+    scan("--input=/whole --pheno=/table --half-call=h");
+    await(() -> copiesOf("only") >= COPIES);
+
+    cluster.ok("rm", "--purge", "-r", "/whole");
+    await(() -> keptFiles().stream().map(Path::getParent).allMatch(others::contains));
   }
 
   @Test

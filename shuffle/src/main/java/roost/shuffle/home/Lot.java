@@ -143,6 +143,10 @@ public final class Lot {
     return receipts.isEmpty();
   }
 
+  public synchronized boolean hasRuns() {
+    return !runs.isEmpty();
+  }
+
   boolean discarded() {
     return discarded;
   }

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.task.BlockRanges;
 import roost.wire.Frames;
+import roost.wire.proto.Bundles;
 import roost.wire.proto.FileStart;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptCells;
@@ -60,6 +61,14 @@ record KeptOutput(
   /** Whether it has nothing to offer a later job. */
   boolean isUseless() {
     return inventory == null && ranges.blocks() == 0;
+  }
+
+  /** Whether it has a cell, or lists a file that has bytes. */
+  boolean coversAFile() throws InvalidProtocolBufferException {
+    return ranges.blocks() > 0
+        || (inventory != null
+            && Bundles.parseFrom(inventory.getBundles()).getBundlesList().stream()
+                .anyMatch(bundle -> bundle.getInput().getBytes() > 0));
   }
 
   /** A KeptCells message with only the inventory. */

@@ -196,11 +196,29 @@ public final class Sweeper implements AutoCloseable {
           }
         }
       }
+      changed |= dropIfSpent(shuffle);
     } finally {
       if (changed) {
         shuffles.saveSoon(shuffle);
       }
     }
+  }
+
+  /**
+   * An emptied inventory spares the next job a whole plan, so it stays until nothing else is left.
+   */
+  private boolean dropIfSpent(KeptShuffle shuffle) throws IOException {
+    if (shuffle.jobs.get() > 0 || shuffle.lots().all().stream().anyMatch(Lot::hasRuns)) {
+      return false;
+    }
+    Map<Long, KeptOutput> kept = Map.copyOf(shuffle.liveOutputs());
+    for (KeptOutput output : kept.values()) {
+      if (output.coversAFile()) {
+        return false;
+      }
+    }
+    kept.keySet().stream().map(outputs::get).filter(Objects::nonNull).forEach(outputs::drop);
+    return !kept.isEmpty();
   }
 
   private static boolean sweepInventory(
