@@ -99,16 +99,7 @@ final class DiseaseColumn {
     terms.clear();
     forCarriers(
         subject, column, (i, g) -> terms.add(g - sums.rows.predict(i, coefficients), sums.odds[i]));
-    double squares = 0;
-    double intercept = 0;
-    for (int j = 0; j < coefficients.length; j++) {
-      if (j < design.layout().slopes()) {
-        squares += coefficients[j] * coefficients[j];
-      } else {
-        intercept = Math.max(intercept, Math.abs(coefficients[j]));
-      }
-    }
-    terms.setRest(score.variance(), intercept + study.reach() * Math.sqrt(squares));
+    terms.setRest(score.variance(), study.mostPredicted(coefficients));
     return coefficients;
   }
 

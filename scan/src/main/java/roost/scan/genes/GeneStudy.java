@@ -150,9 +150,18 @@ public final class GeneStudy {
     return budget;
   }
 
-  /** The greatest length of a slot's covariates in the design. */
-  double reach() {
-    return reach;
+  /** A bound on the size of what some coefficients predict for any slot. */
+  double mostPredicted(double[] coefficients) {
+    double squares = 0;
+    double intercept = 0;
+    for (int j = 0; j < coefficients.length; j++) {
+      if (j < covariates.design().layout().slopes()) {
+        squares += coefficients[j] * coefficients[j];
+      } else {
+        intercept = Math.max(intercept, Math.abs(coefficients[j]));
+      }
+    }
+    return intercept + reach * Math.sqrt(squares);
   }
 
   RawCovariates covariates() {

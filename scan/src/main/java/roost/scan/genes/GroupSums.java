@@ -48,7 +48,6 @@ final class GroupSums {
   private int[] counts = {};
   private double[] groupWeights = {};
   private double[] groupResiduals = {};
-  private double[] groupMoves = {};
   private double[] products = {};
 
   GroupSums(CarrierRows rows) {
@@ -67,7 +66,6 @@ final class GroupSums {
       counts = new int[groups + groups / 4];
       groupWeights = new double[counts.length];
       groupResiduals = new double[counts.length];
-      groupMoves = new double[counts.length];
       products = new double[Math.multiplyExact(counts.length, terms)];
     }
   }
@@ -86,7 +84,7 @@ final class GroupSums {
       if (linear) {
         sumLinear(group, from, to);
       } else {
-        groupMoves[group] = fit.shift.length == 0 ? 0 : shift(from, to, fit.shift);
+        shift(from, to, fit.shift);
         sumDisease(group, from, to);
       }
       rows.addWeighted(from, to, weights, products, group * terms);
@@ -107,17 +105,12 @@ final class GroupSums {
     groupResiduals[group] = residuals;
   }
 
-  /** Returns the weighted squares of the moves. */
-  private double shift(int from, int to, double[] coefficients) {
-    double squares = 0;
-    for (int i = from; i < to; i++) {
+  private void shift(int from, int to, double[] coefficients) {
+    for (int i = from; coefficients.length > 0 && i < to; i++) {
       if (!Double.isNaN(odds[i])) {
-        double move = rows.predict(i, coefficients);
-        squares += Odds.weight(odds[i]) * move * move;
-        odds[i] *= Exponential.of(move);
+        odds[i] *= Exponential.of(rows.predict(i, coefficients));
       }
     }
-    return squares;
   }
 
   private void sumDisease(int group, int from, int to) {
@@ -147,7 +140,6 @@ final class GroupSums {
     double score = 0;
     double weight = 0;
     double squares = 0;
-    double moves = 0;
     double[] whitened = new double[terms];
     for (int i = 0; i < column.groups().length; i++) {
       int group = column.groups()[i];
@@ -156,7 +148,6 @@ final class GroupSums {
       score += value * groupResiduals[group];
       weight += value * groupWeights[group];
       squares += value * value * groupWeights[group];
-      moves += value * groupMoves[group];
       for (int j = 0, at = group * terms; j < terms; j++) {
         whitened[j] += value * products[at + j];
       }
@@ -168,12 +159,13 @@ final class GroupSums {
       score -= Vectors.dot(whitened, fit.score);
       return new Score(carriers, score, variance, weight, squares, whitened, 0);
     }
-    // The step leaves half its square in each log odds, and the equations' weights are a step old.
-    double squaredMove = Math.max(fit.squaredMove(), moves / weight);
+    // No weight is off by a larger share, so the covariates' whitened score is at most `left`.
+    double stale = StrictMath.expm1(fit.farthestMove);
+    double left = stale * Math.sqrt(Vectors.dot(fit.score, fit.score)) / 2;
+    double ofScore = Math.sqrt(explained) * left;
+    double ofVariance = ofScore * squares / weight + explained * stale;
     double root = Math.sqrt(variance);
-    double error =
-        squaredMove * weight / (2 * root)
-            + Math.sqrt(squaredMove) * explained / variance * (1 + Math.abs(score) / root) / 2;
+    double error = ofScore / root + ofVariance / variance * (1 + Math.abs(score) / root) / 2;
     return new Score(carriers, score, variance, weight, squares, whitened, error);
   }
 }

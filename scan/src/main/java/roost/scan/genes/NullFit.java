@@ -41,11 +41,15 @@ final class NullFit {
   /** A linear phenotype is, if less than this share of its residuals' squares is left. */
   private static final double PERFECT = 1e-10;
 
+  /** A bound on a step's moves that is larger is worth a pass over the samples. */
+  private static final double LOOSE_MOVE = 0.25;
+
   final int index;
   final boolean linear;
   final double unit;
   final DoubleStore.StoredFloats values;
 
+  private final GeneStudy study;
   private final RawCovariates covariates;
   private final boolean predicted;
   private final Usable usable;
@@ -58,6 +62,7 @@ final class NullFit {
   /** Reads what {@link Fitted} wrote. */
   NullFit(GeneStudy study, int index, byte[] written, DoubleStore store, long cacheBytes)
       throws IOException {
+    this.study = study;
     this.index = index;
     linear = study.traits().get(index).linear();
     usable = study.usables().get(study.traits().get(index).usable());
@@ -84,7 +89,18 @@ final class NullFit {
     return SetFit.stepFrom(
         2 * gone.cardinality() > sums.samples
             ? sumsOf(slotsOf(gene), fetched)
-            : new SampleSums(sums, sumsOf(gone.stream().toArray(), fetched)));
+            : new SampleSums(sums, sumsOf(gone.stream().toArray(), fetched)),
+        shift -> linear ? 0 : farthestMove(gene, shift));
+  }
+
+  private double farthestMove(Gene gene, double[] shift) {
+    double bound = study.mostPredicted(shift);
+    return bound <= LOOSE_MOVE
+        ? bound
+        : Arrays.stream(slotsOf(gene))
+            .mapToDouble(slot -> Math.abs(covariates.design().predict(slot, shift)))
+            .max()
+            .orElse(0);
   }
 
   private SampleSums sumsOf(int[] slots, float[] fetched) {

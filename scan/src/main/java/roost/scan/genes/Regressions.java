@@ -19,7 +19,7 @@ final class Regressions {
   }
 
   SetFit leastSquares(double[] values) {
-    return SetFit.stepFrom(sums(true, values));
+    return SetFit.stepFrom(sums(true, values), _ -> 0);
   }
 
   /** Leaves the residuals in the array. */

@@ -1,5 +1,6 @@
 package roost.scan.genes;
 
+import java.util.function.ToDoubleFunction;
 import roost.scan.stats.Equations;
 import roost.scan.stats.Vectors;
 
@@ -24,19 +25,25 @@ final class SetFit {
   /** Whether the equations have the weights from before the shift. */
   final boolean isOneStep;
 
-  /** A step of Newton's method, which is all that a linear fit needs. */
-  static SetFit stepFrom(SampleSums sums) {
-    SetFit fit = new SetFit(sums, new double[sums.terms()], true);
-    fit.equations.solve(fit.score, fit.shift);
-    return fit;
+  /** The most that such a step adds to any sample's log odds, or takes from them. */
+  final double farthestMove;
+
+  /**
+   * A step of Newton's method, which is all that a linear fit needs.
+   *
+   * @param farthest bounds the moves that a shift makes
+   */
+  static SetFit stepFrom(SampleSums sums, ToDoubleFunction<double[]> farthest) {
+    return new SetFit(sums, new double[sums.terms()], true, farthest);
   }
 
   /** From the sums of a fit that has been shifted so. */
   static SetFit settled(SampleSums sums, double[] shift) {
-    return new SetFit(sums, shift, false);
+    return new SetFit(sums, shift, false, _ -> 0);
   }
 
-  private SetFit(SampleSums sums, double[] shift, boolean isOneStep) {
+  private SetFit(
+      SampleSums sums, double[] shift, boolean isOneStep, ToDoubleFunction<double[]> farthest) {
     this.shift = shift;
     this.isOneStep = isOneStep;
     equations = sums.factor();
@@ -45,10 +52,9 @@ final class SetFit {
     weight = sums.weight;
     score = sums.whitenedScore(equations);
     squares = sums.squares - Vectors.dot(score, score);
-  }
-
-  /** The mean square of what the step does to the log odds. */
-  double squaredMove() {
-    return Vectors.dot(score, score) / weight;
+    if (isOneStep) {
+      equations.solve(score, shift);
+    }
+    farthestMove = farthest.applyAsDouble(shift);
   }
 }
