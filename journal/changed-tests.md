@@ -268,3 +268,13 @@ A model that did not write the changes read those from `63b80d99` to `daa6a200`.
 
 A second such model read the same changes. `ImporterTest.norByAHardLinkToAnExcludedLink` now names its second problem, as that one asked.
 It also counted `waitFindsAJobThatHasEnded` as looser for having lost its busy loop. The loop stays out, since plain bash's `wait -n` can itself miss a quick job by chance.
+
+Models that did not write the changes read those from `534f5ecd` to `c4a55b06`.
+
+| Test | Verdict |
+|---|---|
+| `SpaceTest`, `OtherToolsTest`, `SameBytesTest`, `TiersTest`, `LogisticOracle`, `RandomDesignsTest`, `RandomFaultsTest`, `LotTest`, `AdoptionTest`, `CellKeysTest`, `KeptMapTaskTest` | As strict or stricter. The replay test of `RandomFaultsTest` now runs only with priorities |
+| The scheduler's `KeptShuffleTest` | Its assertion on homes moved to `SuccessionTest`, for follow-ups that run no maps |
+| `OwnersModelTest`, `PurgeTest` | **Looser at format 5.** The first skips restores and purges that it expects to be refused, and three cases of the second run only at format 4 |
+| The fault runner, in `af4d1f10` | Loosens no check that worked. But reruns of a job with 0 maps go unchecked, and a fault meant for the commit may strike before any map exists |
+| `RowChoiceTest`, `PiecesTest`, and `RightsTest` in `32fb1ca6` | Not yet read by another |

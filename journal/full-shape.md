@@ -159,7 +159,49 @@ the file, so that worker's attempts failed in the two scans above. No figure in 
 
 ## Thirty million files on 200 machines
 
-The figures are in [docs/performance.md](../docs/performance.md#the-full-shape). [An earlier try](real-machines.md#what-broke-at-each-size) could not load them.
+[An earlier try](real-machines.md#what-broke-at-each-size) could not load them.
+
+### The figures
+
+600 workers in 20 racks of 30, with 15,000 maps and 2,000 reduces. Five metadata nodes and the clients each have a machine of 8 cores. Scans of the second night's input all gave the same bytes.
+
+```sh
+bench/run full --direct --shape night --seed 18 --cohort-flags='--bytes 400000000000 --files 30000000' --job-flags='--maps 15000 --reduces 2000' \
+  --workers-per-machine 3 --worker-flags='--shuffle-memory=32m --memory=2200m --slots=1' --disk-mib-s 50 --link-mib-s 10 --dir DIR --driver HOST --meta HOSTS --rack HOSTS ...
+```
+
+| In this order | Seconds | Planning | First map done | Maps run again |
+|---|---|---|---|---|
+| First night | 272 | 18.4 | 31 | 0 |
+| Later night | 46 | 4.7 | 15 | 1 |
+| The same input again; two machines die silently at the start | 45 | 3.4 | 9 | 241 |
+| Every file is decoded again, with `--no-reuse`; a third machine dies as the last maps run† | 96 | 3.2 | 9 | 62 |
+| A later night whose leader dies as the last maps run† | 84 | 3.5, then 44 on the new leader | | 86 |
+
+† With no cap on the disks' operations. Repair begins 5 s after a death. In the first of these two nights one live worker was also given up, for no known reason.
+
+**The first night is bound by seeks.** Its maps were done after about 90 s, and the shuffle took 160 s more. With so few bytes, each map has 2.5 KB for each worker,
+and those 9 million slices are read from disks that allow 125 operations a second. The logs have since been [laid out for large reads](segments.md), which has not been run at this size.
+
+The load named 110,000 files a second while all machines were at it, which filled the leader's apply thread. No call failed. The leader used at most 2.6 GB of memory.
+
+| Other work | Seconds | Least possible |
+|---|---|---|
+| Every worker reads a reference of 175 MB, which takes its third of a disk 10 s | 32 | 6.5 with an empty one |
+| `import` of 60 GB in 30,000 files, from memory on each machine | 59 | 29, by the uplinks; 17, by the disks |
+
+#### The slowest requests
+
+Another client calls on a timer throughout. Figures are p99 and the worst, in seconds, and no call failed. Files have 4 KiB. The job scans 1 MB, and ran 11 to 60 times in each row, so only its median and worst are given.
+
+| During | `ls` | Read | Close | Small job |
+|---|---|---|---|---|
+| The load | 0.37, 0.91 | 0.40, 0.91 | 2.1, 4.0 | |
+| The first night | 0.03, 1.1 | 0.23, 1.1 | 2.8, 7.5 | 2.3, 12 |
+| The later night | 0.07, 0.29 | 0.16, 0.27 | 1.1, 1.4 | 2.1, 6.3 |
+| The night with two deaths | 0.05, 0.34 | 0.38, 0.67 | 3.4, 3.8 | 1.8, 4.8 |
+| The night with one death† | 0.03, 1.0 | 0.14, 0.37 | 1.0, 2.0 | 2.4, 4.9 |
+| The leader's death† | 3.1, 3.3 | 3.4, 3.7 | 4.1, 4.8 | |
 
 ### What a load cost the leader
 

@@ -37,3 +37,30 @@ So the expected first night is 165 to 180 s, a miss, unless planning gets quicke
 
 **A sum that I had not done.** These machines have 24 GB free, and three copies of 6.1 GB leave under 6. With less than 4 GiB free, workers evict kept output between jobs, so some follow-ups decoded files again.
 The large run therefore has 5.3 GB a machine, and a cap of 42 MiB/s, which keeps one read at two minutes.
+
+## Two hundred machines
+
+The figures are in [docs/performance.md](../docs/performance.md#the-full-shape), and the timelines in `bench/results/mixed-200-machines.jsonl`. **The collapse is gone:** the maps kept every disk at its cap, and no home read a log. That is with the default buffer.
+A borrowed machine was lost after the night with a death, and the benchmark waited for it. So the small buffer and the leader's death were not run, and that night's check was never printed.
+
+| Night | Where the time went |
+|---|---|
+| First, 190 s | 20 to plan on a cold leader, 8 for the sample and the table, 124 of maps, 9 from the last map to the first reduce with cores and disks idle, and 26 of reduces on all cores |
+| Later, 45 s | The plan took 0.6. But 29,870 maps ran, 14,900 of them for 2% of new files, and the cores were full until 22 s, 8 s after the last one. That is maps × homes: 18 million ends. The disks were also saving the first night's output |
+| Nothing new, 27 s | The first piece ended at 7 s. The disks were at their cap throughout, and read 159 GB where the runs have 78: they were still saving and mirroring |
+| 100 phenotypes, 226 s | 12 for the table, 35 for the models, and from 140 s on the cores fell idle while pieces crossed racks. 2,000 partitions give a worker three or four. 38 such pieces failed with `Connection reset`, three workers of a machine at a time |
+| The same with a machine's death at 80%, 256 s | Warm runners, but 15,455 maps ran though no file had changed. 213 ran again, and 47 attempts failed |
+| A follow-up, 8 to 10 s | Not profiled. A table of 55 MB crosses a link of 8.4 MiB/s, which alone is 6 s, and then one slot fits eight models |
+
+- While the 100 phenotypes' output was being purged, `ls` had a median of 315 ms, for 13 otherwise, and the leader used two cores. I suspect the manifests of blocks with many small ranges.
+- During the load `ls` had a median of 225 ms, and the apply thread took 11 µs a file where it had taken 8. Rights, quotas, checksums and the feed had all come since.
+- Closes took up to 14 s in the first night, and 17 s beside the 100 phenotypes. My guess is that they wait for disks that the kernel is flushing.
+- A job that has no maps to run says "Maps to run again for the reducers", which misled me.
+- I could not attach a profiler: the nodes had been started in the background, which ignores SIGQUIT. Start them with `env --default-signal=QUIT`.
+
+## Next, largest first
+
+1. A later night's maps: as many as its new bytes need, and one manifest for each source.
+2. The first plan, and the 9 s before the first reduce.
+3. Partitions in a multiple of the workers, and pieces that leave their home only when that is quicker.
+4. Follow-ups: reduce where the table is stored, or send it compressed.

@@ -281,3 +281,15 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A joined file could not be read straight through](read-past-a-short-frame.md)
 - [A disease lost its predictions when a stray row hid its coding](recoded-phenotype-lost-predictions.md)
 - [Without covariates, Z² was not quite the trend test's](trend-test-from-a-draw.md)
+- [The audit trail reported reads that had not happened](audit-claims-unread-files.md)
+- [A burden's effect ignored carriers in a group without cases](burden-beside-a-group-without-cases.md)
+- [A kept shuffle stayed after all its input was purged](emptied-inventory-stays.md)
+- [A kept job used what its gatherer had read from a file that was since replaced](gatherer-opens-changed-file.md)
+- [A gene test fitted rounding as a covariate](gene-fit-on-rounding.md)
+- [A guest kept her subfolder after she left the group](guest-outlasts-her-group.md)
+- [`hadoop fs -ls FILE` was audited as a read](hadoop-status-audited-as-read.md)
+- [An import ran on after its owner had lost the right to write](import-outlasts-revocation.md)
+- [A move to the top gave a folder to a former guest](move-to-top-gives-folder-away.md)
+- [A folder's quota went with its last S3 object](quota-goes-with-last-object.md)
+- [A set lost a covariate whose outliers lay outside it](set-lost-a-covariate.md)
+- [A scan used side files that its owner could not read](summary-skips-side-file-rights.md)
