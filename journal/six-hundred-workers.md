@@ -40,7 +40,7 @@ The large run therefore has 5.3 GB a machine, and a cap of 42 MiB/s, which keeps
 
 ## Two hundred machines
 
-The figures are in [docs/performance.md](../docs/performance.md#the-full-shape), and the timelines in `bench/results/mixed-200-machines.jsonl`. **The collapse is gone:** the maps kept every disk at its cap, and no home read a log. That is with the default buffer.
+The figures are in [docs/performance.md](../docs/performance.md#the-full-shape), and the timelines in `bench/results/mixed-200-machines.jsonl`. **The collapse is gone:** the maps kept every disk at its cap, at a third of its operations. That is with the default buffer.
 A borrowed machine was lost after the night with a death, and the benchmark waited for it. So the small buffer and the leader's death were not run, and that night's check was never printed.
 
 | Night | Where the time went |
@@ -50,7 +50,7 @@ A borrowed machine was lost after the night with a death, and the benchmark wait
 | Nothing new, 27 s | The first piece ended at 7 s. The disks were at their cap throughout, and read 159 GB where the runs have 78: they were still saving and mirroring |
 | 100 phenotypes, 226 s | 12 for the table, 35 for the models, and from 140 s on the cores fell idle while pieces crossed racks. 2,000 partitions give a worker three or four. 38 such pieces failed with `Connection reset`, three workers of a machine at a time |
 | The same with a machine's death at 80%, 256 s | Warm runners, but 15,455 maps ran though no file had changed. 213 ran again, and 47 attempts failed |
-| A follow-up, 8 to 10 s | Not profiled. A table of 55 MB crosses a link of 8.4 MiB/s, which alone is 6 s, and then one slot fits eight models |
+| A follow-up, 8 to 10 s | Not profiled. 55 MB of table crossed racks, on links of 8.4 MiB/s, and then one slot fits eight models |
 
 - While the 100 phenotypes' output was being purged, `ls` had a median of 315 ms, for 13 otherwise, and the leader used two cores. I suspect the manifests of blocks with many small ranges.
 - During the load `ls` had a median of 225 ms, and the apply thread took 11 µs a file where it had taken 8. Rights, quotas, checksums and the feed had all come since.
