@@ -10,4 +10,4 @@ Found by an independent model tester (`stats`).
 
 **Test.** `GeneSubsetTest`. **Cost.** Sets that many samples lack are refitted more often, once for each pattern of samples and phenotype. That was not timed.
 
-**Still open.** `Odds` cuts log odds off at ±60, and a set's fit starts from those. Where a covariate gives some samples log odds of hundreds, Z was off by 2.4 times the accuracy (`logOddsOfHundredsLeaveZAccurate`). The stored model has to keep the uncut log odds.
+**A second cause.** `Odds` cut log odds off at ±60, and a set's fit starts from those. Where a covariate gave some samples log odds of hundreds, even the refit's Z was off by 2.4 times the accuracy. It now holds the logarithm of the excess, from which the log odds come back.

@@ -12,7 +12,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import roost.scan.MemoryJob.Plan;
-import roost.testing.KnownBug;
 
 /** Holds sets that only one sex has to the same sets with a table of that sex. */
 class GeneSubsetTest extends ScanFixture {
@@ -25,27 +24,21 @@ class GeneSubsetTest extends ScanFixture {
 
   @Test
   void aSmallBatchLeavesZAccurate() throws IOException {
-    assertZIsAccurate(0.35, 0, Double.POSITIVE_INFINITY);
+    assertZIsAccurate(0.35, 0);
   }
 
   @Test
   void aCovariateWithFarOutValuesLeavesZAccurate() throws IOException {
-    assertZIsAccurate(1, 0, Double.POSITIVE_INFINITY);
+    assertZIsAccurate(1, 0);
   }
 
   @Test
-  void logOddsOfDozensLeaveZAccurate() throws IOException {
-    assertZIsAccurate(1, 0.3, 150);
-  }
-
-  @Test
-  @KnownBug("A set's fit starts from log odds that were cut off at 60")
   void logOddsOfHundredsLeaveZAccurate() throws IOException {
-    assertZIsAccurate(1, 0.3, Double.POSITIVE_INFINITY);
+    assertZIsAccurate(1, 0.3);
   }
 
-  /** The covariate PC has heavier tails with a larger {@code tail}, up to ±{@code most}. */
-  private void assertZIsAccurate(double tail, double effect, double most) throws IOException {
+  /** The covariate PC has heavier tails with a larger {@code tail}. */
+  private void assertZIsAccurate(double tail, double effect) throws IOException {
     file("a.vcf", vcf(each(SAMPLES, i -> "S" + i, " "), records()));
     Files.writeString(
         folder.resolve("sets.txt"),
@@ -54,8 +47,7 @@ class GeneSubsetTest extends ScanFixture {
     Files.writeString(folder.resolve("masks.txt"), "M NULL");
     String names = each(DISEASES, disease -> "D" + disease, ",");
     String header = "IID SEX PC BATCH " + names.replace(',', ' ') + "\n";
-    List<String> lines =
-        IntStream.range(0, SAMPLES).mapToObj(i -> line(i, tail, effect, most)).toList();
+    List<String> lines = IntStream.range(0, SAMPLES).mapToObj(i -> line(i, tail, effect)).toList();
     String common = "--sets sets.txt --aaf-bins 0.5 --pheno-name " + names;
 
     table = header + String.join("\n", lines);
@@ -94,10 +86,8 @@ class GeneSubsetTest extends ScanFixture {
     return sample < SAMPLES / 400;
   }
 
-  private String line(int sample, double tail, double effect, double most) {
-    double pc =
-        Math.clamp(
-            random.nextGaussian() / Math.pow(-Math.log(random.nextDouble()), tail), -most, most);
+  private String line(int sample, double tail, double effect) {
+    double pc = random.nextGaussian() / Math.pow(-Math.log(random.nextDouble()), tail);
     double risk = 1 / (1 + Math.exp(3.2 - effect * pc));
     return "S%d %d %s %d %s"
         .formatted(

@@ -70,7 +70,7 @@ final class DiseaseColumn {
       double move = shift.length == 0 ? 0 : design.predict(slots[i], shift);
       terms.add(
           copies[i] - design.predict(slots[i], slopes),
-          subject.values()[slots[i]] * Exponential.of(move));
+          Odds.moved(subject.values()[slots[i]], move));
     }
     return new Saddlepoint(terms, score.variance()).tails(score.score()).log10P();
   }

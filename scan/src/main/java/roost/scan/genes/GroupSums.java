@@ -1,7 +1,6 @@
 package roost.scan.genes;
 
 import java.util.Arrays;
-import roost.scan.stats.Exponential;
 import roost.scan.stats.Vectors;
 
 /** One phenotype's sums over each of a gene's groups, and from those any column's score. */
@@ -108,7 +107,7 @@ final class GroupSums {
   private void shift(int from, int to, double[] coefficients) {
     for (int i = from; coefficients.length > 0 && i < to; i++) {
       if (!Double.isNaN(odds[i])) {
-        odds[i] *= Exponential.of(rows.predict(i, coefficients));
+        odds[i] = Odds.moved(odds[i], rows.predict(i, coefficients));
       }
     }
   }

@@ -4,17 +4,39 @@ import roost.scan.stats.Exponential;
 
 /** A sample's odds of being a case, with a minus sign if it is a control. */
 final class Odds {
-  /** Beyond these log odds a float would lose the weight. */
+  /** Beyond these log odds a float would lose the weight, so it holds the excess's logarithm. */
   private static final double DEPTH = 60;
+
+  /** The largest such logarithm. */
+  private static final double MOST_EXCESS = 25;
+
+  private static final double HIGHEST = StrictMath.exp(DEPTH);
 
   private Odds() {}
 
   static double of(boolean isCase, double logOdds) {
-    return (isCase ? 1 : -1) * Exponential.of(Math.clamp(logOdds, -DEPTH, DEPTH));
+    double excess = Math.abs(logOdds) - DEPTH;
+    double held =
+        excess > 0
+            ? Math.copySign(DEPTH + Math.min(MOST_EXCESS, StrictMath.log1p(excess)), logOdds)
+            : logOdds;
+    return (isCase ? 1 : -1) * Exponential.of(held);
   }
 
   static double logOf(double signed) {
-    return StrictMath.log(Math.abs(signed));
+    double held = StrictMath.log(Math.abs(signed));
+    double excess = Math.abs(held) - DEPTH;
+    return excess > 0 ? Math.copySign(DEPTH + StrictMath.expm1(excess), held) : held;
+  }
+
+  /** Adds to the log odds. */
+  static double moved(double signed, double move) {
+    double product = signed * Exponential.of(move);
+    return isPlain(signed) && isPlain(product) ? product : of(signed > 0, logOf(signed) + move);
+  }
+
+  private static boolean isPlain(double signed) {
+    return Math.abs(signed) < HIGHEST && Math.abs(signed) > 1 / HIGHEST;
   }
 
   /** μ(1 − μ). */
