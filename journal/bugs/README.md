@@ -293,3 +293,4 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A folder's quota went with its last S3 object](quota-goes-with-last-object.md)
 - [A set lost a covariate whose outliers lay outside it](set-lost-a-covariate.md)
 - [A scan used side files that its owner could not read](summary-skips-side-file-rights.md)
+- [A set that many samples lack could have a wrong Z](gene-step-error-too-small.md)
