@@ -70,6 +70,7 @@ public final class MetaState implements StateMachine {
 
   private @Nullable Groups changedGroups;
   private List<JobRecord> changedJobs = List.of();
+  private @Nullable Revocations changedRevocations;
   private volatile Revocations revocations = Revocations.getDefaultInstance();
 
   /** Tells {@code jobChanged} of each submission and end, once it is visible. */
@@ -169,6 +170,10 @@ public final class MetaState implements StateMachine {
     if (changedGroups != null) {
       changedGroups.publish();
       changedGroups = null;
+    }
+    if (changedRevocations != null) {
+      revocations = changedRevocations;
+      changedRevocations = null;
     }
     changedJobs.forEach(jobChanged);
     changedJobs = List.of();
@@ -282,9 +287,10 @@ public final class MetaState implements StateMachine {
       changed.add(reply.getJob());
     }
     List<EndJob> forced = new ArrayList<>(quotas.enforce(epoch).stream().toList());
+    Revocations revoked = null;
     if (actor.format() >= Rights.SINCE_FORMAT && Withdrawals.follow(command)) {
       forced.addAll(JobRights.forfeited(store, epoch));
-      revocations = Withdrawals.note(store, index);
+      revoked = Withdrawals.note(store, index);
     }
     if (!forced.isEmpty()) {
       Actor leader = new Actor("", true, actor.millis(), actor.format());
@@ -297,6 +303,7 @@ public final class MetaState implements StateMachine {
     blocks.save();
     groups.save(store);
     changedGroups = groups;
+    changedRevocations = revoked;
     changed.addAll(jobs.released());
     changedJobs = changed;
     return reply.build();

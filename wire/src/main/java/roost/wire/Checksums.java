@@ -31,16 +31,23 @@ public final class Checksums {
             Integer.toUnsignedLong(first), Integer.toUnsignedLong(second), secondBytes);
   }
 
-  /** Adds a piece to a file's end. The file has a CRC32C if all its pieces do. */
+  /** Adds a piece to a file's end. */
   public static void append(FileData piece, FileData.Builder file) {
-    if (piece.hasCrc32C() && (file.hasCrc32C() || file.getSize() == 0)) {
+    extendCrc(file, file.getSize(), piece);
+    file.setSize(file.getSize() + piece.getSize())
+        .addAllExtents(piece.getExtentsList())
+        .addAllStrays(piece.getStraysList());
+  }
+
+  /**
+   * For a piece that follows a file's first {@code bytes}. It has a CRC32C if all its pieces do.
+   */
+  public static void extendCrc(FileData.Builder file, long bytes, FileData piece) {
+    if (piece.hasCrc32C() && (file.hasCrc32C() || bytes == 0)) {
       file.setCrc32C(join(file.getCrc32C(), piece.getCrc32C(), piece.getSize()));
     } else if (piece.getSize() > 0) {
       file.clearCrc32C();
     }
-    file.setSize(file.getSize() + piece.getSize())
-        .addAllExtents(piece.getExtentsList())
-        .addAllStrays(piece.getStraysList());
   }
 
   public static int of(byte[] array, int offset, int length) {

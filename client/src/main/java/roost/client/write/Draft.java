@@ -32,10 +32,10 @@ public final class Draft {
 
   /** Adds a synced piece to the file's end. */
   public void append(FileData piece) {
+    Checksums.extendCrc(data, data.getSize() + length, piece);
     piece.getExtentsList().forEach(this::append);
     piece.getReceiptsList().forEach(this::keep);
     strays.addAll(piece.getStraysList());
-    data.setCrc32C(Checksums.join(data.getCrc32C(), piece.getCrc32C(), piece.getSize()));
   }
 
   void add(StrayCopy stray) {
