@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import roost.api.BadInputException;
 import roost.api.Bytes;
@@ -49,10 +48,8 @@ final class Conditioning {
   private Conditioning(ScanOptions scan) {
     given = scan.condition();
     wanted = given.stream().map(name -> VariantNames.usual(Names.raw(name))).toList();
-    // An ID may be anywhere, but places need only their own stretches of what is kept.
-    List<String> regions =
-        given.stream().map(VariantNames::regionOf).flatMap(Optional::stream).toList();
-    options = scan.forWholeGenome().in(regions.size() == given.size() ? regions : List.of());
+    // Even a name that spells a place may be an ID anywhere, as after a liftover.
+    options = scan.forWholeGenome();
   }
 
   static List<Stage> stagesBefore(ScanOptions scan) {
@@ -159,7 +156,7 @@ final class Conditioning {
     }
     if (places.size() > 1) {
       throw new BadInputException(
-          "--condition names %s, which is %d variants, such as %s and %s. Name each as CONTIG:POS:REF:ALT."
+          "--condition names %s, which is %d variants, such as %s and %s. Name each by an ID or a CONTIG:POS:REF:ALT that no other has."
               .formatted(
                   name, places.size(), Names.shown(places.get(0)), Names.shown(places.get(1))));
     }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.Codec;
 import roost.api.Finisher;
@@ -87,18 +86,18 @@ final class ScanPredictions {
             SampleClasses.class,
             () -> new SampleClasses(matched.lists().rows(), ScanReducer.usableRows(table)));
     NewSamples samples = samples(context);
-    @Nullable ModelVariants variants = samples.count() > 0 ? samples.variants(context, list) : null;
+    ModelVariants variants = samples.variants(context, list);
     ScanReducer joiner =
         new ScanReducer(context, options, matched, classes, samples.writer(context, variants));
     return new Reducer<>() {
       @Override
       public boolean needsInput() {
-        return variants != null;
+        return samples.count() > 0;
       }
 
       @Override
       public void reduce(Bytes key, Iterable<Bytes> values) throws IOException {
-        if (variants != null && variants.mayBeAt(key)) {
+        if (variants.mayBeAt(key)) {
           joiner.reduce(key, values);
         }
       }

@@ -66,4 +66,18 @@ class ConditionTest extends ScanFixture {
     flags = plain + " --condition rs2";
     assertFails("2 variants, such as 1:2:A:C and 1:2:A:G");
   }
+
+  @Test
+  void anIdMayLookLikeAnotherPlace() throws IOException {
+    file("lifted.vcf", vcf("A B C D", "2 9 1:1:A:C A C . . . GT 0/0 0/1 1/1 0/1"));
+    flags += " --condition 1:1:A:C";
+    assertFails("2 variants, such as 1:1:A:C and 2:9:A:C");
+  }
+
+  @Test
+  void anIdOfAnotherBuildIsFound() throws IOException {
+    file("lifted.vcf", vcf("A B C D E F", "2 9 1:77:A:C A C . . . GT 0/0 0/1 1/1 0/1 0/0 0/1"));
+    flags += " --condition 1:77:A:C";
+    assertThat(run().summary()).contains("Covariates: 2:9:A:C\n");
+  }
 }

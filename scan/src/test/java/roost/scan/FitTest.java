@@ -270,6 +270,28 @@ class FitTest {
     }
   }
 
+  @Test
+  void aSnpStandsInForItsOppositeOnlyWhereThatIsAbsent() throws IOException {
+    PredictionList model = model();
+    String flags = "--pheno-name Y --region 2" + COVARIATES;
+    String plain = scan(flags, model, Plan.SIMPLE).table("");
+    String opposite = record("1 1", FITTED, SAMPLES, i -> i % 3).replace(" A C ", " C A ");
+    String header = String.join(" ", iids.subList(FITTED, SAMPLES));
+    files.put("opposite.vcf", ScanFixture.vcf(header, opposite).getBytes(UTF_8));
+    assertThat(scan(flags, model, Plan.SIMPLE).table("")).isEqualTo(plain);
+
+    files.remove("opposite.vcf");
+    double[] calls = contigs.getFirst().getFirst();
+    Arrays.setAll(calls, i -> 2 - calls[i]);
+    batch("b.vcf", WITHDRAWN, FITTED);
+    batch("new.vcf", FITTED, SAMPLES);
+    files.replaceAll(
+        (_, text) ->
+            new String(text, UTF_8).replace("\n1\t1\t.\tA\tC", "\n1\t1\t.\tC\tA").getBytes(UTF_8));
+    assertThat(statistics(Scans.rows(scan(flags, model, Plan.SIMPLE).table(""))))
+        .containsExactly(statistics(Scans.rows(plain)), within(1e-4));
+  }
+
   private static double[] statistics(List<List<String>> rows) {
     return rows.stream()
         .filter(row -> !row.get(Scans.STATISTIC).equals("NA"))

@@ -154,4 +154,17 @@ class GeneRulesTest extends ScanFixture {
     flags += " --min-mac 3";
     assertThatThrownBy(this::run).hasMessageContaining("leave out --min-mac");
   }
+
+  @Test
+  void aNameMayNotBeOneVariantsPlaceAndAnothersId() {
+    file("lifted.vcf", vcf("A B", "1 9 chr1:2:A:C A C . . . GT 0/0 0/1"));
+    assertFails("lists 1:2:A:C, which is the place of one variant and the ID of another");
+  }
+
+  @Test
+  void anIdOfAnotherBuildIsANameLikeAnyOther() throws IOException {
+    file("lifted.vcf", vcf("A B", "1 9 1:77:A:C A C . . . GT 0/0 0/1"));
+    save("sets.txt", SETS.replace("nowhere", "1:77:A:C"));
+    assertThat(counted("Names listed in sets that match no variant")).isZero();
+  }
 }

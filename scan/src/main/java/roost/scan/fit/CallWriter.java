@@ -45,18 +45,30 @@ abstract class CallWriter implements VariantSink {
   /** May decode the variant, and {@link #write} it. */
   abstract void consider(ModelVariants.Site site, CallDecoder calls) throws IOException;
 
-  /** It has no calls. */
-  @Override
-  public final void repeatedVariant(Bytes site, long end) {}
+  /** Hears of a variant that a file repeats, and that so has no calls. */
+  void skip(ModelVariants.Site site) throws IOException {}
 
-  final void write(int number, double mean, long[] planes) throws IOException {
+  /** May write what it has held back. */
+  void flush() throws IOException {}
+
+  @Override
+  public final void repeatedVariant(Bytes site, long end) throws IOException {
+    skip(ModelVariants.Site.of(site, end));
+  }
+
+  final int contig() {
+    return contig;
+  }
+
+  final void write(int ofContig, int number, double mean, long[] planes) throws IOException {
     record.clear().putLong(number).putDouble(mean).asLongBuffer().put(planes);
     context.output().write(record.array());
-    counts[contig - 1]++;
+    counts[ofContig - 1]++;
   }
 
   @Override
-  public final void finish(ByteWriter note) {
+  public final void finish(ByteWriter note) throws IOException {
+    flush();
     note.put(context.startsPart() ? 1 : 0);
     for (int count : counts) {
       note.putVarint(count);

@@ -45,7 +45,7 @@ public final class ChosenCalls extends CallWriter {
     } else {
       FitPlan.checkVariants(++written);
       double mean = (double) calls.copies() / called;
-      write(0, mean, planes);
+      write(contig(), 0, mean, planes);
       site.line(mean).writeTo(context.output(SITES_FOLDER));
     }
   }

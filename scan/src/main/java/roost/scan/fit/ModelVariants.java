@@ -23,6 +23,7 @@ public final class ModelVariants {
   static final String FILE = "variants.tsv";
   static final String HEADER = "#CHROM\tPOS\tID\tREF\tALT\tEND\tMEAN\n";
   static final int ABSENT = -1;
+  static final ModelVariants NONE = new ModelVariants();
 
   /** A variant's cells, as {@link Names raw} text. */
   record Site(String contig, String position, String id, String ref, String alt, String end) {
@@ -57,6 +58,11 @@ public final class ModelVariants {
   private final Map<Long, Integer> numbers = new HashMap<>();
   private final long[] loci;
   private final double[] means;
+
+  private ModelVariants() {
+    loci = new long[0];
+    means = new double[0];
+  }
 
   ModelVariants(Split file, int count) throws IOException {
     DoubleStream.Builder found = DoubleStream.builder();

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.Finisher;
 import roost.api.TaskContext;
@@ -75,30 +74,20 @@ public final class NewSamples {
     return withdrawn;
   }
 
-  /** Read once on each machine. */
+  /** Read once on each machine, and only if some sample is new. */
   public ModelVariants variants(TaskContext context, PredictionList list) throws IOException {
-    return context.shared(
-        ModelVariants.class,
-        () ->
-            new ModelVariants(
-                Model.file(context, list.beside(ModelVariants.FILE)), model.variants()));
+    return count() == 0
+        ? ModelVariants.NONE
+        : context.shared(
+            ModelVariants.class,
+            () ->
+                new ModelVariants(
+                    Model.file(context, list.beside(ModelVariants.FILE)), model.variants()));
   }
 
   /** Writes their calls at the model's variants, and drops all others. */
-  public VariantSink writer(TaskContext context, @Nullable ModelVariants variants) {
-    return new CallWriter(context, lists) {
-      @Override
-      void consider(ModelVariants.Site site, CallDecoder calls) throws IOException {
-        if (variants == null) {
-          return;
-        }
-        boolean swapped = variants.numberOf(site) == ModelVariants.ABSENT;
-        int number = variants.numberOf(swapped ? site.swapped() : site);
-        if (number != ModelVariants.ABSENT) {
-          write(number, variants.mean(number), calls.decode(swapped));
-        }
-      }
-    };
+  public VariantSink writer(TaskContext context, ModelVariants variants) {
+    return new NewCalls(context, lists, variants);
   }
 
   /** Leaves the next stage all that it needs to predict them, so that it reads no table. */
@@ -109,9 +98,7 @@ public final class NewSamples {
       Binary.writeInts(IntStream.range(0, Ridge.FOLDS).map(places::foldSize).toArray(), out);
       Binary.writeTexts(Arrays.stream(places.rows()).mapToObj(table::fullId).toList(), out);
       for (double[] column : model.recipe().apply(table.covariates(), places)) {
-        for (double value : column) {
-          out.writeDouble(value);
-        }
+        Binary.writeDoubles(column, out);
       }
     }
   }

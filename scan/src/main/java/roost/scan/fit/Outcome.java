@@ -2,33 +2,25 @@ package roost.scan.fit;
 
 import java.util.Arrays;
 import roost.scan.stats.Exponential;
+import roost.scan.stats.LogSum;
 import roost.scan.table.Phenotype;
 
 /** What level 1 predicts of one phenotype, and the loss that it lowers. */
 final class Outcome {
   /** Sums of losses. Logarithms are slow, so a disease's are taken of many samples' product. */
   static final class Losses {
-    private static final double LARGE = 1e200;
 
     private final double[] sums;
-    private final double[] products;
+    private final LogSum[] logs;
 
     Losses(int count) {
       sums = new double[count];
-      products = new double[count];
-      Arrays.fill(products, 1);
-    }
-
-    private void addLogOf(int index, double factor) {
-      products[index] *= factor;
-      if (products[index] > LARGE) {
-        sums[index] += StrictMath.log(products[index]);
-        products[index] = 1;
-      }
+      logs = new LogSum[count];
+      Arrays.setAll(logs, _ -> new LogSum());
     }
 
     double total(int index) {
-      return sums[index] + StrictMath.log(products[index]);
+      return sums[index] + logs[index].value();
     }
   }
 
@@ -75,7 +67,7 @@ final class Outcome {
     }
     double sign = 1 - 2 * values[place];
     double oddsOfTheOther = Exponential.of(sign * (offsets[place] + predicted));
-    losses.addLogOf(index, 1 + oddsOfTheOther);
+    losses.logs[index].addLogOf(1 + oddsOfTheOther);
     return sign * oddsOfTheOther / (1 + oddsOfTheOther);
   }
 }

@@ -28,11 +28,9 @@ final class Scorer {
       calls = CallFiles.read(in);
       places = new Places(new int[0], Binary.readInts(in));
       names = Binary.readTexts(in);
-      covariates = new double[model.recipe().columns()][places.size()];
-      for (double[] column : covariates) {
-        for (int place = 0; place < column.length; place++) {
-          column[place] = in.readDouble();
-        }
+      covariates = new double[model.recipe().columns()][];
+      for (int k = 0; k < covariates.length; k++) {
+        covariates[k] = Binary.readDoubles(in);
       }
     }
   }

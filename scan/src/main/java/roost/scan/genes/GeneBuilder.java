@@ -2,11 +2,9 @@ package roost.scan.genes;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.Bytes;
@@ -48,13 +46,13 @@ final class GeneBuilder {
     cells.clear();
     variants.clear();
     Coverage coverage = new Coverage(study.lists());
-    Set<Long> names = new HashSet<>();
+    FoundNames names = new FoundNames();
     // Missing calls are not held, but those of a variant whose bin depends on who is yet to come.
     List<Member> undecided = new ArrayList<>();
     long held = 0;
     for (Bytes value : members) {
       Member member = Member.read(value);
-      names.addAll(member.listedAs());
+      names.add(member);
       coverage.add(member.calls());
       BitSet rows = member.rowsAmong(study.lists().slots(), masks);
       if (rows.equals(member.rowsAmong(coverage.count(), masks))) {
@@ -67,7 +65,8 @@ final class GeneBuilder {
       refuseTooLarge(BYTES_PER_CALL * held, key);
     }
     undecided.forEach(member -> add(member.calls(), member.rowsAmong(coverage.count(), masks)));
-    namesFound += names.size();
+    names.refuseAmbiguous(SetKey.name(key));
+    namesFound += names.count();
     return variants.isEmpty() ? null : assemble(key, coverage);
   }
 

@@ -7,14 +7,16 @@ import roost.api.Bytes;
 import roost.scan.rows.WholeCalls.Joined;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
+import roost.scan.text.Names;
 
 /**
  * One variant of one set, as it is shuffled.
  *
  * @param listedAs the hashes of its names in the set
+ * @param misplaced its IDs that spell another position
  * @param calls without their carriers if it is in no row, and only shows who was sequenced
  */
-record Member(List<Long> listedAs, int category, Joined calls) {
+record Member(List<Long> listedAs, List<String> misplaced, int category, Joined calls) {
   /** Σg. */
   long copies() {
     long sum = 0;
@@ -30,12 +32,17 @@ record Member(List<Long> listedAs, int category, Joined calls) {
 
   Member withoutCarriers() {
     return new Member(
-        listedAs, category, new Joined(calls.lists(), calls.missing(), new int[0], new byte[0], 0));
+        listedAs,
+        misplaced,
+        category,
+        new Joined(calls.lists(), calls.missing(), new int[0], new byte[0], 0));
   }
 
   void write(ByteWriter out) {
     out.putVarint(listedAs.size());
     listedAs.forEach(out::putLong);
+    out.putVarint(misplaced.size());
+    misplaced.forEach(id -> out.putSized(Names.bytes(id)));
     out.putVarint(category).putSized(Bytes.of(calls.lists().toByteArray()));
     writeSlots(calls.missing(), out);
     writeSlots(calls.carriers(), out);
@@ -57,8 +64,14 @@ record Member(List<Long> listedAs, int category, Joined calls) {
     for (int left = in.getCount(); left > 0; left--) {
       listedAs.add(in.getLong());
     }
+    List<String> misplaced = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      byte[] id = in.getSized(new Bytes()).copy();
+      misplaced.add(Names.raw(id, 0, id.length));
+    }
     return new Member(
         listedAs,
+        misplaced,
         in.getCount(),
         new Joined(
             BitSet.valueOf(in.getSized(new Bytes()).copy()),

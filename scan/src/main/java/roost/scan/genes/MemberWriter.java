@@ -9,6 +9,7 @@ import roost.scan.genes.Definitions.Membership;
 import roost.scan.rows.ChosenVariants;
 import roost.scan.rows.QualityFilters;
 import roost.scan.rows.WholeCalls;
+import roost.scan.selection.VariantNames;
 import roost.scan.text.ByteWriter;
 
 /**
@@ -22,6 +23,7 @@ public final class MemberWriter extends ChosenVariants {
   private final OutputStream out;
   private final ByteWriter value = new ByteWriter();
   private Map<Integer, Membership> sets = Map.of();
+  private List<String> names = List.of();
   private long members;
   private long unannotated;
 
@@ -37,6 +39,7 @@ public final class MemberWriter extends ChosenVariants {
 
   @Override
   protected boolean wants(List<String> names) throws IOException {
+    this.names = names;
     sets = definitions.setsOf(names);
     return !sets.isEmpty();
   }
@@ -54,7 +57,8 @@ public final class MemberWriter extends ChosenVariants {
         category = masks.numberOf(Masks.NO_CATEGORY);
         unannotated++;
       }
-      Member member = new Member(set.getValue().listedAs, category, calls);
+      Member member =
+          new Member(set.getValue().listedAs, VariantNames.misplaced(names), category, calls);
       // Among a set's samples, its frequency is no lower than among all.
       boolean inNoRow = member.rowsAmong(fitter.lists().slots(), masks).isEmpty();
       (inNoRow ? member.withoutCarriers() : member).write(value.clear());

@@ -3,7 +3,6 @@ package roost.scan.selection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -68,10 +67,16 @@ public final class VariantNames {
         && Character.isUpperCase(name.charAt(second + 3));
   }
 
-  /** The position of a name that is a place, as --region takes it. */
-  public static Optional<String> regionOf(String name) {
-    return Optional.ofNullable(placeIn(name))
-        .map(place -> place.replaceFirst(":([0-9]+):[A-Z]+:.*", ":$1-$1"));
+  /** Those of a variant's {@link #of names} that spell another position, as after a liftover. */
+  public static List<String> misplaced(List<String> names) {
+    return names.stream()
+        .skip(1)
+        .filter(id -> placeIn(id) != null && !positionOf(id).equals(positionOf(names.getFirst())))
+        .toList();
+  }
+
+  private static String positionOf(String place) {
+    return place.replaceFirst("(:[0-9]+):[A-Z]+:.*", "$1");
   }
 
   /** Where a colon ends some characters of a range and more follows, or else −1. */
