@@ -1,5 +1,6 @@
 package roost.meta;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.TestLog.by;
@@ -51,10 +52,11 @@ import roost.wire.proto.Use;
 class OwnersModelTest {
   private static final List<String> PEOPLE = List.of("ann", "ann", "bob", "admin");
 
-  private record Item(String owner, @Nullable FileData file) {}
+  /** Its id lasts through moves. */
+  private record Item(int id, String owner, @Nullable FileData file) {}
 
-  /** A removal, and what it still holds by the paths that those had. */
-  private record Bin(long id, NavigableMap<String, Item> items) {}
+  /** A removal, the folder that it left, and what it still holds by the paths that those had. */
+  private record Bin(long id, @Nullable Item from, NavigableMap<String, Item> items) {}
 
   private record Pin(JobRecord job, List<NamedFile> files) {}
 
@@ -64,6 +66,7 @@ class OwnersModelTest {
   private final List<Bin> bins = new ArrayList<>();
   private final List<Pin> pins = new ArrayList<>();
   private String who = "";
+  private int ids;
 
   OwnersModelTest() throws IOException {}
 
@@ -121,7 +124,7 @@ class OwnersModelTest {
   private void create(String path) {
     NamedFile file = log.file(path, 1 + random.nextInt(100_000));
     if (send(createFiles(file), isFree(path))) {
-      add(path, new Item(who, file.getData()));
+      add(path, new Item(++ids, who, file.getData()));
     }
   }
 
@@ -139,7 +142,11 @@ class OwnersModelTest {
         mayChange(model, path) && (toTrash || mayPurge(model, path)))) {
       NavigableMap<String, Item> items = cut(model, path);
       if (toTrash) {
-        bins.add(new Bin(log.trash(path).getLast().getId(), items));
+        bins.add(
+            new Bin(
+                log.trash(path).getLast().getId(),
+                model.get(path.substring(0, path.lastIndexOf('/'))),
+                items));
       }
     }
   }
@@ -153,15 +160,13 @@ class OwnersModelTest {
     RemovedPart part = RemovedPart.newBuilder().setId(bin.id).setPath(from).build();
     assertThat(log.trash(from)).contains(part);
     String to = random.nextBoolean() ? from : path();
-    if (log.format >= Rights.SINCE_FORMAT && !mayChange(bin.items, from)) {
-      // It may have come from a folder of hers, which this model does not follow. RightsTest does.
-      return;
-    }
+    boolean may =
+        mayChange(bin.items, from) || (log.format >= Rights.SINCE_FORMAT && leftAFolderOfHers(bin));
     if (random.nextInt(3) == 0) {
-      if (send(purge(part), mayChange(bin.items, from) && mayPurge(bin.items, from))) {
+      if (send(purge(part), may && mayPurge(bin.items, from))) {
         cut(bin.items, from);
       }
-    } else if (send(restore(part, to), mayChange(bin.items, from) && isFree(to))) {
+    } else if (send(restore(part, to), may && isFree(to))) {
       graft(cut(bin.items, from), from, to);
     }
     bins.removeIf(each -> each.items.isEmpty());
@@ -170,7 +175,8 @@ class OwnersModelTest {
   private void give(String path, String owner) {
     who = "admin";
     if (send(chown(owner, path), model.containsKey(path) && FolderTotals.areComplete(log.store))) {
-      subtree(model, path).forEach((below, item) -> model.put(below, new Item(owner, item.file)));
+      subtree(model, path)
+          .forEach((below, item) -> model.put(below, new Item(item.id, owner, item.file)));
     }
   }
 
@@ -190,7 +196,13 @@ class OwnersModelTest {
             FilePath.parse("/"),
             true,
             (path, link) -> {
-              listed.put(path, new Item(link.getOwner(), link.hasFile() ? link.getFile() : null));
+              assertThat(model).containsKey(path);
+              listed.put(
+                  path,
+                  new Item(
+                      requireNonNull(model.get(path)).id,
+                      link.getOwner(),
+                      link.hasFile() ? link.getFile() : null));
               assertThat(log.link(path)).isEqualTo(link);
               if (link.hasFolder()) {
                 FolderTotals.of(log.store, link)
@@ -242,6 +254,22 @@ class OwnersModelTest {
                     .allMatch(item -> item.owner.isEmpty() || item.owner.equals(who))));
   }
 
+  private boolean leftAFolderOfHers(Bin bin) {
+    return placesOf(bin.from, model).anyMatch(path -> ownsItOrAbove(model, path))
+        || bins.stream()
+            .anyMatch(
+                other ->
+                    placesOf(bin.from, other.items)
+                        .anyMatch(
+                            path -> ownsItOrAbove(other.items, path) || leftAFolderOfHers(other)));
+  }
+
+  private static Stream<String> placesOf(@Nullable Item item, Map<String, Item> items) {
+    return items.entrySet().stream()
+        .filter(each -> item != null && each.getValue().id == item.id)
+        .map(Map.Entry::getKey);
+  }
+
   private boolean ownsItOrAbove(Map<String, Item> items, String path) {
     return items.entrySet().stream()
         .anyMatch(
@@ -273,7 +301,7 @@ class OwnersModelTest {
 
   private void add(String path, Item item) {
     for (int end = path.indexOf('/', 1); end > 0; end = path.indexOf('/', end + 1)) {
-      model.putIfAbsent(path.substring(0, end), new Item(who, null));
+      model.putIfAbsent(path.substring(0, end), new Item(++ids, who, null));
     }
     model.put(path, item);
   }

@@ -16,6 +16,9 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import roost.meta.namespace.Rights;
 import roost.meta.tables.Table;
 import roost.wire.Frames;
 import roost.wire.RoostException;
@@ -154,31 +157,45 @@ class PurgeTest {
     assertThat(inTrash()).containsExactly("/x");
   }
 
-  @Test
-  void aFolderStaysWhileARefusedRemovalCanBeFoundOnlyThroughIt() throws IOException {
-    log.format = BEFORE_RIGHTS;
+  @ParameterizedTest
+  @ValueSource(ints = {BEFORE_RIGHTS, Rights.SINCE_FORMAT})
+  void aFolderStaysWhileARefusedRemovalCanBeFoundOnlyThroughIt(int format) throws IOException {
+    log.format = format;
     log.run(by("ann", createFiles(log.file("/in/ann", 1))));
-    log.run(by("bob", createFiles(log.file("/in/bob", 1))));
-    discard("/in/bob");
+    String reason = discardWhatAnnMayNotPurge("/in/bob");
     log.run(move("/in", "/cohort"));
 
-    assertRefused(DENIED, "belongs to bob", () -> log.run(by("ann", purge("/cohort"))));
+    assertRefused(DENIED, reason, () -> log.run(by("ann", purge("/cohort"))));
+    log.run(by("admin", purge("/cohort")));
+    assertThat(inTrash()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {BEFORE_RIGHTS, Rights.SINCE_FORMAT})
+  void aFolderStaysWhileAnothersRemovalNeedsItToFollowAMove(int format) throws IOException {
+    log.format = format;
+    log.run(by("ann", createFiles(log.file("/in/b7/sub/ann", 1))));
+    String reason = discardWhatAnnMayNotPurge("/in/b7/sub/bob");
+
+    assertRefused(DENIED, reason, () -> log.run(by("ann", guardedPurge("/in/b7"))));
+
+    log.run(by("admin", move("/in", "/cohort")));
     log.run(by("admin", purge("/cohort")));
     assertThat(inTrash()).isEmpty();
   }
 
   @Test
-  void aFolderStaysWhileAnothersRemovalNeedsItToFollowAMove() throws IOException {
-    log.format = BEFORE_RIGHTS;
-    log.run(by("ann", createFiles(log.file("/in/b7/sub/ann", 1))));
-    log.run(by("bob", createFiles(log.file("/in/b7/sub/bob", 1))));
-    discard("/in/b7/sub/bob");
+  void aFoldersOwnerPurgesOthersRemovalsFromItAlsoAfterAMove() throws IOException {
+    log.run(by("ann", createFiles(log.file("/in/b7/ann", 1))));
+    log.run(by("bob", createFiles(log.file("/in/b7/bob", 1), log.file("/in/bob", 1))));
+    discard("/in/b7/bob", "/in/bob");
 
-    assertRefused(DENIED, "belongs to bob", () -> log.run(by("ann", guardedPurge("/in/b7"))));
-
-    log.run(by("admin", move("/in", "/cohort")));
-    log.run(by("admin", purge("/cohort")));
+    assertThat(log.run(by("ann", guardedPurge("/in/b7"))).getPurged().getRefusal()).isEmpty();
+    assertThat(inTrash()).containsExactly("/in/bob");
+    log.run(move("/in", "/cohort"));
+    log.run(by("ann", purge("/cohort")));
     assertThat(inTrash()).isEmpty();
+    assertThat(log.paths()).isEmpty();
   }
 
   @Test
@@ -191,14 +208,14 @@ class PurgeTest {
     assertThat(log.paths()).isEmpty();
   }
 
-  @Test
-  void anOlderEntryStillTakesTheFolderOfAnothersRemoval() throws IOException {
-    log.format = BEFORE_RIGHTS;
+  @ParameterizedTest
+  @ValueSource(ints = {BEFORE_RIGHTS, Rights.SINCE_FORMAT})
+  void anOlderEntryStillTakesTheFolderOfAnothersRemoval(int format) throws IOException {
+    log.format = format;
     log.run(by("ann", createFiles(log.file("/x/ann", 1))));
-    log.run(by("bob", createFiles(log.file("/x/bob", 1))));
-    discard("/x/bob");
+    String reason = discardWhatAnnMayNotPurge("/x/bob");
 
-    assertThat(log.run(by("ann", purge("/x"))).getPurged().getRefusal()).contains("bob");
+    assertThat(log.run(by("ann", purge("/x"))).getPurged().getRefusal()).contains(reason);
     assertThat(log.paths()).isEmpty();
   }
 
@@ -266,6 +283,14 @@ class PurgeTest {
     log.run(move("/b", "/c"));
     log.run(purge("/c"));
     assertThat(inTrash()).isEmpty();
+  }
+
+  /** Returns the reason that a refusal gives. */
+  private String discardWhatAnnMayNotPurge(String path) throws RoostException {
+    Command.Builder create = createFiles(log.file(path, 1));
+    log.run(log.format == BEFORE_RIGHTS ? by("bob", create) : create);
+    discard(path);
+    return log.format == BEFORE_RIGHTS ? "belongs to bob" : "no owner";
   }
 
   private void discard(String... paths) throws RoostException {

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import roost.meta.jobs.JobRecords;
@@ -73,6 +74,17 @@ class RightsTest {
       assertRefused(DENIED, "lack that right", () -> seenBy("bob", path));
     }
     assertRefused(NOT_FOUND, "does not exist", () -> seenBy("bob", "/none"));
+  }
+
+  @Test
+  void aFoldersOwnerIsFoundAmongAnyNumberOfSiblings() throws IOException {
+    log.put(IntStream.range(0, 10_001).mapToObj(i -> "/" + i).toArray(String[]::new));
+    log.run(by("ann", toTrash("/ann/cohort/a")));
+    log.run(by("ann", move("/ann", "/anna")));
+
+    assertThat(Rights.of(log.store, "ann").ofFolder(log.link("/anna").getFolder(), "").read())
+        .isTrue();
+    log.run(by("ann", restore(log.trash("/").getFirst(), "/anna/a")));
   }
 
   @Test

@@ -52,6 +52,7 @@ public final class FolderTotals {
     final Tally below = new Tally();
     @Nullable Long parent;
     long removal;
+    String name;
 
     Folder(FolderRecord stored) {
       below.files = stored.getTotals().getFiles();
@@ -61,6 +62,7 @@ public final class FolderTotals {
       below.ownedBytes.putAll(stored.getOwnedBytesMap());
       parent = stored.hasParent() ? stored.getParent() : null;
       removal = stored.getRemoval();
+      name = stored.getName();
     }
 
     FolderRecord stored(long changed) {
@@ -70,6 +72,7 @@ public final class FolderTotals {
           FolderRecord.newBuilder()
               .setChanged(changed)
               .setRemoval(removal)
+              .setName(name)
               .putAllOwned(below.owned)
               .putAllOwnedBytes(below.ownedBytes);
       stored
@@ -181,6 +184,12 @@ public final class FolderTotals {
     below.owned.put(owner, below.files + below.folders);
   }
 
+  void noteName(byte[] key, long folder, String name) {
+    if (isCounted(key)) {
+      edit(folder).name = name;
+    }
+  }
+
   void noteRemoval(long folder, long removal) {
     edit(folder).removal = removal;
   }
@@ -206,11 +215,15 @@ public final class FolderTotals {
     changed.clear();
   }
 
-  private void changeIfCounted(byte[] key, Link link, int sign) {
+  private boolean isCounted(byte[] key) {
     if (countedUntil == null) {
       countedUntil = countedUntil(store);
     }
-    if (Arrays.compareUnsigned(key, countedUntil) < 0) {
+    return Arrays.compareUnsigned(key, countedUntil) < 0;
+  }
+
+  private void changeIfCounted(byte[] key, Link link, int sign) {
+    if (isCounted(key)) {
       change(Table.number(key), link, sign);
     } else if (store.get(Table.FOLDERS.key(Table.number(key))) != null) {
       // Only the time of change moves. A folder without a record gets one when the pass comes.

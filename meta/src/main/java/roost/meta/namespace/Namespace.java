@@ -354,7 +354,14 @@ public final class Namespace {
     if (link.getGranted() != stored.getGranted()) {
       storeGranted(key(folder.getFolder(), name), link);
     }
+    noteName(key(folder.getFolder(), name), link, name);
     return link;
+  }
+
+  private void noteName(byte[] key, Link link, String name) {
+    if (link.hasFolder() && actor.format() >= Rights.SINCE_FORMAT) {
+      totals.noteName(key, link.getFolder(), name);
+    }
   }
 
   private void storeGranted(byte[] key, Link link) {
@@ -389,6 +396,7 @@ public final class Namespace {
         ? link
         : add(
             key(parent.getFolder(), name),
+            name,
             actor.newLink().setFolder(newHiddenFolder()).setKind(kind));
   }
 
@@ -400,16 +408,17 @@ public final class Namespace {
     if (store.get(key) != null) {
       throw exists(path);
     }
-    add(key, target);
+    add(key, path.name(), target);
     if (root == Tree.ROOT) {
       feed.came(path);
     }
   }
 
-  private Link add(byte[] key, Link.Builder target) {
+  private Link add(byte[] key, String name, Link.Builder target) {
     Link link = target.setBorn(index).build();
     store.put(key, link.toByteArray());
     totals.came(key, link);
+    noteName(key, link, name);
     return link;
   }
 

@@ -31,8 +31,6 @@ public final class Rights {
   /** Earlier formats knew only the owners of single entries. */
   private static final Clearance BEFORE_RIGHTS = new Clearance(true, true, false, false);
 
-  private static final int MOST_SIBLINGS_SEARCHED = 10_000;
-
   /** An entry, with the clearance for it and for the folder that it is in. */
   public record Step(Link link, Clearance clearance, long folder, Clearance inFolder) {
     /** What reading it rests on, if she may. */
@@ -219,6 +217,12 @@ public final class Rights {
       byFolder.put(next, Clearance.NONE);
       next = Lineage.above(view, next);
     }
+    // A purged folder gives no right, whether or not it has been reaped.
+    while (next == null
+        && !unknown.isEmpty()
+        && FolderTotals.read(view, unknown.element()).getParent() != Trash.FOLDER) {
+      byFolder.remove(unknown.pop());
+    }
     // What has lost its place has only the rights of the root.
     Clearance clearance =
         next == null
@@ -230,31 +234,28 @@ public final class Rights {
       boolean ownerMatters =
           !clearance.owns()
               && (clearance.mayAdd() || isNamed(FolderShares.of(view, id).getWritersList()));
-      link =
-          Grants.inherit(
-              link, ownerMatters ? linkTo(id, names) : Link.newBuilder().setFolder(id).build());
+      Link stored = ownerMatters ? linkTo(id, names) : Link.newBuilder().setFolder(id).build();
+      link = stored.hasRemoval() ? stored : Grants.inherit(link, stored);
       clearance = into(clearance, link);
       byFolder.put(id, clearance);
     }
     return clearance;
   }
 
-  /** A folder doesn't know its name. One that isn't found has no owner, which gives nobody more. */
+  /** A folder that only earlier formats have changed doesn't know its name. */
   private Link linkTo(long id, List<String> likelyNames) {
     FolderRecord folder = FolderTotals.read(view, id);
-    List<String> names =
-        folder.getParent() == Trash.FOLDER ? List.of(Trash.name(folder.getRemoval())) : likelyNames;
-    for (String name : names) {
-      Link link = tree.storedChild(folder.getParent(), name);
+    String own =
+        folder.getParent() == Trash.FOLDER ? Trash.name(folder.getRemoval()) : folder.getName();
+    Tree now = Tree.current(view);
+    for (String name : own.isEmpty() ? likelyNames : List.of(own)) {
+      Link link = now.storedChild(folder.getParent(), name);
       if (link != null && link.getFolder() == id) {
         return link;
       }
     }
-    try (Children siblings = tree.children(folder.getParent(), Tree.FIRST_NAME)) {
-      Children.Child next = siblings.next();
-      for (int seen = 0;
-          next != null && seen < MOST_SIBLINGS_SEARCHED;
-          seen++, next = siblings.next()) {
+    try (Children siblings = now.children(folder.getParent(), Tree.FIRST_NAME)) {
+      for (Children.Child next = siblings.next(); next != null; next = siblings.next()) {
         if (next.link.isFolder && next.link.parse().getFolder() == id) {
           return next.link.parse();
         }

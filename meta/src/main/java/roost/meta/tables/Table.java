@@ -1,6 +1,8 @@
 package roost.meta.tables;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import roost.consensus.View;
 
 /** A key is its table's letter, then big-endian numbers or a UTF-8 name. */
@@ -44,7 +46,7 @@ public enum Table {
   /** Log index to AuditEntries. The letter alone leads to the AuditEnds. */
   AUDIT('a'),
   /** Folder id to FolderQuota. The letter alone is there once any folder has had one. */
-  FOLDER_QUOTAS('q'),
+  FOLDER_QUOTAS('f'),
   /** An owner's name to Quota. */
   OWNER_QUOTAS('o'),
   /** The one Revocations. */
@@ -86,6 +88,16 @@ public enum Table {
 
   /** Where the rest of a key starts, after the letter and one number. */
   public static final int SUFFIX_AT = 1 + Long.BYTES;
+
+  static {
+    Map<Byte, Table> byLetter = new HashMap<>();
+    for (Table table : values()) {
+      Table other = byLetter.put(table.letter, table);
+      if (other != null) {
+        throw new IllegalStateException(table + " and " + other + " share a letter");
+      }
+    }
+  }
 
   private final byte letter;
 
