@@ -281,9 +281,12 @@ public final class Attempt {
     context.referencesWithheld = true;
   }
 
-  /** Whether the job's code has called {@link TaskContext#open}. */
+  /**
+   * Whether the job's code has called {@link TaskContext#open}, or taken a shared value whose
+   * builder did.
+   */
   public boolean hasOpenedFiles() {
-    return context.openedByName;
+    return context.opensByName.get() > 0;
   }
 
   /** Shows each later count to a watcher too. */

@@ -40,6 +40,9 @@ final class AttemptContext implements TaskContext {
   /** Every map of a larger file reads its side files, so they go through the rack's cache. */
   private static final long MANY_MAPS_BYTES = 1 << 30;
 
+  /** A shared value, and what its builder read. Whoever takes the value has read that too. */
+  private record Built(Object value, boolean fromReferences, boolean fromOpenedFiles) {}
+
   final Attempt attempt;
   final Counters counters = new Counters();
   final ReadMeter openedBytes = new ReadMeter();
@@ -47,7 +50,7 @@ final class AttemptContext implements TaskContext {
   final InputFiles inputFiles = new InputFiles(this::findInput);
   volatile ByteString note = ByteString.EMPTY;
   volatile ObjLongConsumer<String> countWatcher = (_, _) -> {};
-  volatile boolean openedByName;
+  final AtomicLong opensByName = new AtomicLong();
   volatile boolean referencesWithheld;
   volatile boolean referencesReadOnce;
   @Nullable FileId file;
@@ -56,6 +59,7 @@ final class AttemptContext implements TaskContext {
   String suffix = "";
   private @Nullable String partName;
   private final AtomicInteger building = new AtomicInteger();
+  private final AtomicLong referenceReads = new AtomicLong();
   private final RunnerJob setup;
   private final Phase phase;
   private final List<String> inputs;
@@ -103,10 +107,7 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public Path reference(String name) {
-    if (referencesWithheld) {
-      throw new IllegalStateException(
-          "The mapper and the gatherer of a kept pipeline may not read references: their work must depend on the input files alone");
-    }
+    useReference("a reference");
     if (referencesReadOnce && building.get() == 0) {
       throw new IllegalStateException(
           "With readReferencesOnce, only the builder of a shared value may read references");
@@ -119,22 +120,39 @@ final class AttemptContext implements TaskContext {
     return Path.of(setup.getStagedFolder(), name);
   }
 
+  private void useReference(String what) {
+    if (referencesWithheld) {
+      throw new IllegalStateException(
+          "The mapper and the gatherer of a kept pipeline may not read references: their work must depend on the input files alone. This one asked for "
+              + what);
+    }
+    referenceReads.incrementAndGet();
+  }
+
   @Override
   public <T> T shared(Class<T> type, Builder<T> builder) throws IOException {
     // While another attempt builds the value, that one answers for the time.
     attempt.progress().beginWait();
     try {
-      return attempt.job().shared(type, () -> build(builder));
+      Built built = (Built) attempt.job().shared(type, () -> build(builder));
+      if (built.fromReferences) {
+        useReference("the shared %s, which was built from a reference".formatted(type.getName()));
+      }
+      opensByName.addAndGet(built.fromOpenedFiles ? 1 : 0);
+      return type.cast(built.value);
     } finally {
       attempt.progress().endWait();
     }
   }
 
-  private <T> T build(Builder<T> builder) throws IOException {
+  private Built build(Builder<?> builder) throws IOException {
+    long references = referenceReads.get();
+    long opened = opensByName.get();
     attempt.progress().endWait();
     building.incrementAndGet();
     try {
-      return builder.build();
+      Object value = builder.build();
+      return new Built(value, referenceReads.get() > references, opensByName.get() > opened);
     } finally {
       building.decrementAndGet();
       attempt.progress().beginWait();
@@ -145,7 +163,7 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public InputStream open(String path) throws IOException {
-    openedByName = true;
+    opensByName.incrementAndGet();
     opens.incrementAndGet();
     try {
       return watched(attempt.machine().client().open(path, openedBytes));
@@ -189,10 +207,7 @@ final class AttemptContext implements TaskContext {
 
   /** Maps tend to read a share each, and reducers all the same, so those use the rack's cache. */
   private Split byPath(FindInputFile.Builder request) throws IOException {
-    if (referencesWithheld) {
-      throw new IllegalStateException(
-          "The work of a kept pipeline's mapper and gatherer must depend on the input files alone");
-    }
+    useReference("a pinned or temporary file");
     return whole(find(request), phase == Phase.REDUCE);
   }
 

@@ -52,20 +52,21 @@ public final class RunningJob {
   /** Defines the job on first use, and lends its class loader to the calling thread. */
   Pipeline<?, ?, ?> enter(ClusterFaults faults) throws IOException {
     Definition definition =
-        shared(
-            Definition.class,
-            () -> {
-              Job job = faults.call(() -> loader.load(setup));
-              List<String> args = List.copyOf(setup.getJob().getSpec().getArgsList());
-              Stage stage = job.stages(args).get(Runs.stageOf(setup.getJob().getId()));
-              return new Definition(stage.pipeline(), job.getClass().getClassLoader());
-            });
+        (Definition)
+            shared(
+                Definition.class,
+                () -> {
+                  Job job = faults.call(() -> loader.load(setup));
+                  List<String> args = List.copyOf(setup.getJob().getSpec().getArgsList());
+                  Stage stage = job.stages(args).get(Runs.stageOf(setup.getJob().getId()));
+                  return new Definition(stage.pipeline(), job.getClass().getClassLoader());
+                });
     Thread.currentThread().setContextClassLoader(definition.classLoader());
     return definition.pipeline();
   }
 
-  <T> T shared(Class<T> type, TaskContext.Builder<T> builder) throws IOException {
-    return type.cast(shared.computeIfAbsent(type, _ -> new Once()).get(() -> build(builder)));
+  Object shared(Class<?> type, TaskContext.Builder<?> builder) throws IOException {
+    return shared.computeIfAbsent(type, _ -> new Once()).get(() -> build(builder));
   }
 
   private <T> T build(TaskContext.Builder<T> builder) throws IOException {

@@ -146,12 +146,17 @@ final class ShuffleWriter implements AutoCloseable {
     }
   }
 
-  /** The digest covers what the attempt adopted, too. */
+  /**
+   * The digest covers what the attempt adopted, too. Nothing is kept if the mapper has opened a
+   * file, as no later job would hear of a change to that.
+   */
   void finishKept(long digest, List<Claim> claims, KeptCells cells) throws IOException {
     sendNotices();
+    boolean opened = attempt.hasOpenedFiles();
+    attempt.result().setOpenedFiles(opened);
     end(
         OutputEnd.newBuilder().setDigest(digest).addAllClaims(claims),
-        layout.isKept() ? cells : KeptCells.getDefaultInstance());
+        layout.isKept() && !opened ? cells : KeptCells.getDefaultInstance());
   }
 
   private void end(OutputEnd.Builder end, KeptCells cells) throws IOException {

@@ -2,6 +2,7 @@ package roost.runner.attempt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -202,6 +203,54 @@ class AttemptTest {
 
   private static AttemptFailure verdict(IOException error, WorkDisk disk) {
     return Verdict.inViewOf(List.of(disk), Verdict.of(error, null, ""), error);
+  }
+
+  @Test
+  void keptWorkIsRefusedAValueThatAnotherTaskBuiltFromAReference() {
+    RunnerJob.Builder setup = job.setup().toBuilder();
+    setup.getJobBuilder().addStagedBuilder().setPath("table");
+    job.update(setup.build());
+    Attempt.Work table = (a, _) -> tableOf(a.context());
+    Attempt.Work derived =
+        (a, _) -> a.context().shared(Integer.class, () -> tableOf(a.context()).length());
+    Attempt.Work plain = (a, _) -> a.context().shared(Long.class, () -> 1L);
+    for (Attempt.Work check : List.of(table, derived, plain)) {
+      assertThat(attempt().run(check).hasResult()).isTrue();
+    }
+
+    assertThat(runKept(table).getFailure().getMessage()).contains("built from a reference");
+    assertThat(runKept(derived).getFailure().getMessage()).contains("built from a reference");
+    assertThat(runKept(plain).hasResult()).isTrue();
+  }
+
+  @Test
+  void aTaskThatTakesAValueBuiltFromAnOpenedFileHasOpenedItToo() {
+    List<Boolean> opened = new ArrayList<>();
+    for (int task = 0; task < 2; task++) {
+      runKept(
+          (a, _) -> {
+            a.context().shared(String.class, () -> "plain");
+            opened.add(a.hasOpenedFiles());
+            // That the file can't be read is something learned from it, too.
+            a.context()
+                .shared(Throwable.class, () -> catchThrowable(() -> a.context().open("/list")));
+            opened.add(a.hasOpenedFiles());
+          });
+    }
+    assertThat(opened).containsExactly(false, true, false, true);
+  }
+
+  private static String tableOf(TaskContext context) throws IOException {
+    return context.shared(String.class, () -> "" + context.reference("table"));
+  }
+
+  private AttemptEnded runKept(Attempt.Work work) {
+    return attempt()
+        .run(
+            (attempt, pipeline) -> {
+              attempt.withholdReferences();
+              work.run(attempt, pipeline);
+            });
   }
 
   @Test

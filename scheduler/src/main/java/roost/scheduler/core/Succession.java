@@ -116,7 +116,8 @@ final class Succession {
     List<TaskResult> results = tasks.maps.results();
     List<Counter> counters = tasks.maps.counters.toList();
     long digest = sources.digest().orElseThrow();
-    if (tasks.gatherer.results().stream().anyMatch(TaskResult::getOpenedFiles)) {
+    if (Stream.concat(results.stream(), tasks.gatherer.results().stream())
+        .anyMatch(TaskResult::getOpenedFiles)) {
       // No later job would hear that those have changed.
       return () -> LogGeneration.newBuilder().setGeneration(generation);
     }
