@@ -140,6 +140,11 @@ class Nights:
             result |= {"ready_seconds": sorted(seconds for seconds, _ in ready.values()), "ready_cpu_seconds": round(sum(cpu for _, cpu in ready.values()), 1)}
         return result | {"variants": done["counters"]["variants"], "pieces": done["pieces"]}
 
+    def warm_up(self, size: str, kind: str, count: int, missing: str) -> None:
+        """Otherwise the first size alone would pay for compiling, and the difference would be too small."""
+        self.new_table(size, kind, count, missing)
+        self.scan(f"/cohort{size}/vcf", TABLE, names(kind, count), ROWS, *self.options.filters)
+
     def later_night(self, size: str, phenotypes: list[str], form: str, death: bool = False) -> Result:
         result = self.timed_scan(f"/cohort{size}/vcf", TABLE, phenotypes, ROWS, f"--format={form}", *self.options.filters, death=death)
         summary = self.roost("cat", f"{ROWS}/_summary.txt").splitlines()

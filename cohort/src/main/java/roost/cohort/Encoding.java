@@ -14,6 +14,9 @@ enum Encoding {
 
   /** Of a cohort's stored bytes. */
   double share(Kind kind) {
+    if (kind == Kind.CALLS) {
+      return this == BGZIP ? 1 : 0;
+    }
     return switch (this) {
       case PLAIN -> kind.mixed() ? 0.5 : 1;
       case BGZIP_WITH_DEPTH -> kind.mixed() ? 0.4 : 0;

@@ -33,7 +33,7 @@ record Genome(long seed, int variants, int samples, Kind kind) {
   }
 
   static boolean listsOnlyItsOwnSites(Kind kind, Batch batch) {
-    return kind == Kind.GENOMES && batch.index() % 2 == 1;
+    return kind.sequenced() && kind != Kind.REGIONS && batch.index() % 2 == 1;
   }
 
   Site site(int variant) {

@@ -12,6 +12,8 @@ enum Kind {
   MANY(12L << 30, 10_000, 0),
   NIGHT(8L << 30, 200_000, 10),
   GENOMES(16L << 30, 500_000, 20),
+  /** As GENOMES, but all in bgzip without depths, so that a byte holds ten times the variants. */
+  CALLS(2L << 30, 500_000, 20),
   REGIONS(16L << 30, 500_000, 20),
   /** Only the bytes are scaled down, so a file holds a few variants of a few samples. */
   FULL(12L << 30, 2_000, 2);
@@ -52,7 +54,7 @@ enum Kind {
       case DEMO, FAMILIES -> 500;
       case SMALL -> 20_000;
       case MANY -> 150_000;
-      case NIGHT, GENOMES -> (int) Math.max(threeForEachBatch, bytes / MEAN_FILE_BYTES);
+      case NIGHT, GENOMES, CALLS -> (int) Math.max(threeForEachBatch, bytes / MEAN_FILE_BYTES);
       case REGIONS -> (int) Math.max(12, bytes / MEAN_REGION_BYTES);
       case FULL -> 30_000_000;
     };
@@ -65,7 +67,7 @@ enum Kind {
   int largestBatch() {
     return switch (this) {
       case DEMO, FAMILIES -> 1_000;
-      case SMALL, MANY, NIGHT, GENOMES -> 2_000;
+      case SMALL, MANY, NIGHT, GENOMES, CALLS -> 2_000;
       case REGIONS -> Integer.MAX_VALUE - 1;
       case FULL -> 30;
     };
@@ -87,6 +89,6 @@ enum Kind {
 
   /** Whether most variants are very rare, and every other batch lists only its own. */
   boolean sequenced() {
-    return this == GENOMES || this == REGIONS;
+    return this == GENOMES || this == CALLS || this == REGIONS;
   }
 }

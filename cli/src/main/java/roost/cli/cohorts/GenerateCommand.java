@@ -33,7 +33,8 @@ public final class GenerateCommand implements Callable<Integer> {
 
   @Option(
       names = "--shape",
-      description = "demo, families, small, many, night, genomes, regions or full. Default: demo.")
+      description =
+          "demo, families, small, many, night, genomes, calls, regions or full. Default: demo.")
   String shape = "demo";
 
   @Option(names = "--seed", description = "The same seed gives the same files. Default: 1.")

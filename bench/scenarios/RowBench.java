@@ -1,0 +1,268 @@
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.Writer;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedOutputStream;
+import roost.api.Bytes;
+import roost.api.TaskContext;
+import roost.scan.genotype.GenotypeEncoder;
+import roost.scan.genotype.Genotypes;
+import roost.scan.output.Format;
+import roost.scan.rows.Budget;
+import roost.scan.rows.RowFilters;
+import roost.scan.rows.RowTally;
+import roost.scan.rows.RowWriter;
+import roost.scan.rows.Study;
+import roost.scan.table.MissingCodes;
+import roost.scan.table.SampleChoice;
+import roost.scan.table.Table;
+import roost.scan.table.TableOptions;
+import roost.scan.table.TableRoom;
+import roost.scan.text.ByteReader;
+import roost.scan.text.ByteWriter;
+import roost.scan.vcf.Variant;
+
+/**
+ * Times a reducer's rows at 500,000 samples, from coded pieces in memory to text. Its arguments are
+ * a folder, a {@link Design}, the numbers of diseases and of linear phenotypes, and then any number
+ * of CALLING:VARIANTS.
+ */
+final class RowBench {
+  static final int SAMPLES = 500_000;
+  static final int BATCH = 1000;
+  static final int COVARIATES = 20;
+  static final int PASSES = 4;
+
+  /** The covariates: as in the generator's phenome, with one far value, or with 400 levels too. */
+  enum Design {
+    PLAIN,
+    OUTLIER,
+    LEVELS
+  }
+
+  /** The variants. All but the first have 20 copies or more. */
+  enum Calling {
+    ALL,
+    USUAL,
+    /** Up to 70% of the first disease's cases have no call. */
+    STATUS,
+    /** Only two batches list them. */
+    CLINIC,
+    /** Half of the calls are missing. */
+    HALF,
+    Y,
+    DOSAGES
+  }
+
+  record Piece(int batch, byte[] bytes) {}
+
+  final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
+  final boolean[] isFirstCase = new boolean[SAMPLES];
+  final boolean[] isMale = new boolean[SAMPLES];
+  final Map<String, CRC32> digests = new TreeMap<>();
+
+  void main(String[] args) throws IOException {
+    Path folder = Files.createDirectories(Path.of(args[0]));
+    Design design = Design.valueOf(args[1].toUpperCase(Locale.ROOT));
+    Table table = table(folder, design, Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+    List<int[]> lists =
+        IntStream.range(0, SAMPLES / BATCH)
+            .mapToObj(batch -> IntStream.range(batch * BATCH, (batch + 1) * BATCH).toArray())
+            .toList();
+    TaskContext context = context(folder);
+    double start = cpuSeconds();
+    Study study = Study.build(table, lists, new Budget(2L << 30, 4L << 30), context);
+    System.out.printf("Study: %.1f core-seconds%n", cpuSeconds() - start);
+    for (String run : Arrays.asList(args).subList(4, args.length)) {
+      String[] parts = run.toUpperCase(Locale.ROOT).split(":");
+      time(study, table, context, Calling.valueOf(parts[0]), Integer.parseInt(parts[1]));
+    }
+  }
+
+  void time(Study study, Table table, TaskContext context, Calling calling, int count)
+      throws IOException {
+    List<List<Piece>> variants =
+        IntStream.range(0, count).mapToObj(number -> variant(calling, number)).toList();
+    int phenotypes = table.phenotypes().size();
+    ByteWriter note = new ByteWriter();
+    System.out.printf("%s, us a row:", calling);
+    for (int pass = 0; pass < PASSES; pass++) {
+      digests.clear();
+      double start = cpuSeconds();
+      RowWriter rows = new RowWriter(study, RowFilters.NONE, Format.TSV, context);
+      for (int i = 0; i < count; i++) {
+        for (Piece piece : variants.get(i)) {
+          rows.add(piece.batch(), new ByteReader().open(piece.bytes(), 0), false);
+        }
+        rows.endVariant(Bytes.of("1\t" + i + "\t.\tA\tC\tC"), Variant.NO_END, false);
+      }
+      rows.finish(note.clear());
+      System.out.printf(" %.1f", 1e6 * (cpuSeconds() - start) / count / phenotypes);
+    }
+    RowTally tally = new RowTally(phenotypes);
+    tally.add(new ByteReader().open(note.view()));
+    Map<String, Long> counts = new TreeMap<>();
+    for (int i = 0; i < phenotypes; i++) {
+      tally.counts(i).forEach((label, rows) -> counts.merge(label, rows, Long::sum));
+    }
+    long digest = digests.values().stream().mapToLong(CRC32::getValue).sum();
+    System.out.printf("; digest %x; %s%n", digest, counts);
+  }
+
+  Table table(Path folder, Design design, int diseases, int linear) throws IOException {
+    List<String> phenotypes = Stream.concat(names("CASE", diseases), names("Y", linear)).toList();
+    List<String> levels = design == Design.LEVELS ? List.of("PLATE") : List.of();
+    List<String> covariates = Stream.concat(names("C", COVARIATES), levels.stream()).toList();
+    Path file = Files.createTempFile(folder, "table", ".tsv");
+    try (Writer out = Files.newBufferedWriter(file)) {
+      out.write("IID\t%s\t%s\n".formatted(String.join("\t", covariates), String.join("\t", phenotypes)));
+      for (int sample = 0; sample < SAMPLES; sample++) {
+        out.append(line(design, sample, diseases, linear));
+      }
+    }
+    TableOptions options =
+        new TableOptions(
+            "table",
+            null,
+            phenotypes,
+            covariates,
+            levels,
+            TableOptions.ZeroOneTwo.UNKNOWN,
+            new MissingCodes(
+                List.of(), Stream.concat(phenotypes.stream(), covariates.stream()).toList(), true),
+            SampleChoice.ALL,
+            false,
+            null);
+    Table table = Table.read(List.of(file), options, folder, TableRoom.AMPLE);
+    Files.delete(file);
+    return table;
+  }
+
+  StringBuilder line(Design design, int sample, int diseases, int linear) {
+    StringBuilder line = new StringBuilder("S").append(sample);
+    isMale[sample] = random.nextBoolean();
+    double risk = 0;
+    for (int j = 1; j <= COVARIATES; j++) {
+      double value = j != 2 ? random.nextGaussian() : isMale[sample] ? 1 : -1;
+      risk += value / j;
+      boolean far = design == Design.OUTLIER && sample == BATCH && j == COVARIATES;
+      line.append('\t').append(Math.round(1000 * (far ? 1000 : value)));
+    }
+    if (design == Design.LEVELS) {
+      line.append('\t').append(random.nextInt(400));
+    }
+    double odds = Math.exp(risk / 2 - 0.2);
+    for (int i = 0; i < diseases; i++) {
+      double own = odds * 0.43 * Math.exp(-0.268 * ((10 + 13 * i) % 21));
+      boolean isCase = random.nextDouble() < own / (1 + own);
+      isFirstCase[sample] |= i == 0 && isCase;
+      boolean lacks = random.nextDouble() < 0.03 || (i % 10 == 9 && isMale[sample]);
+      line.append(lacks ? "\tNA" : isCase ? "\t2" : "\t1");
+    }
+    for (int i = 0; i < linear; i++) {
+      long value = Math.round(1000 * (100 + risk + random.nextGaussian()));
+      line.append('\t').append(random.nextDouble() < 0.03 ? "NA" : value);
+    }
+    return line.append('\n');
+  }
+
+  static Stream<String> names(String prefix, int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(i -> prefix + i);
+  }
+
+  /** Any few of them cover the spectrum of the generator's genomes evenly. */
+  static double frequency(Calling calling, int number) {
+    double from = calling == Calling.ALL ? 0 : calling == Calling.DOSAGES ? 0.97 : 0.826;
+    double draw = from + (1 - from) * ((number + 0.5) * 0.6180339887 % 1);
+    double root = 0.7071 - 0.6971 * (draw - 0.5) / 0.47;
+    double copies = draw < 0.5 ? 1 : 1 / (root * root);
+    int samples = calling == Calling.CLINIC ? 2 * BATCH : SAMPLES;
+    return draw >= 0.97
+        ? 0.01 * Math.pow(50, (draw - 0.97) / 0.03)
+        : Math.min(0.5, copies / (2 * samples));
+  }
+
+  List<Piece> variant(Calling calling, int number) {
+    SplittableRandom own = new SplittableRandom(number).split();
+    boolean clinic = calling == Calling.CLINIC;
+    int first = clinic ? own.nextInt(SAMPLES / BATCH - 1) * BATCH : 0;
+    byte[] copies = new byte[clinic ? 2 * BATCH : SAMPLES];
+    for (long left = Math.round(frequency(calling, number) * 2 * copies.length); left > 0; ) {
+      int sample = own.nextInt(copies.length);
+      int gained = own.nextInt(2) >= copies[sample] ? 1 : 0;
+      copies[sample] += gained;
+      left -= gained;
+    }
+    double ofCases = calling == Calling.STATUS ? own.nextDouble(0.7) : 0;
+    List<Piece> pieces = new ArrayList<>();
+    Genotypes genotypes = new Genotypes();
+    GenotypeEncoder encoder = new GenotypeEncoder();
+    for (int from = 0; from < copies.length; from += BATCH) {
+      byte[] calls = Arrays.copyOfRange(copies, from, from + BATCH);
+      if (clinic || from / BATCH % 2 == 0 || !Arrays.equals(calls, new byte[BATCH])) {
+        fill(genotypes, calling, first + from, calls, ofCases, own);
+        ByteWriter out = new ByteWriter();
+        encoder.encode(genotypes, out);
+        pieces.add(new Piece((first + from) / BATCH, out.putLong(0).view().copy()));
+      }
+    }
+    return pieces;
+  }
+
+  void fill(
+      Genotypes into, Calling calling, int first, byte[] calls, double ofCases, SplittableRandom own) {
+    into.reset(BATCH);
+    if (calling == Calling.DOSAGES) {
+      double[] dosages = new double[BATCH];
+      Arrays.setAll(dosages, i -> Math.abs(calls[i] - own.nextInt(1, 90) / 1000.0));
+      into.setDosages(dosages);
+      return;
+    }
+    for (int i = 0; i < BATCH; i++) {
+      if (calls[i] > 0) {
+        into.setCopies(i, calls[i]);
+      }
+      if ((calling == Calling.Y && !isMale[first + i])
+          || (calling == Calling.HALF && own.nextBoolean())
+          || (ofCases > 0 && isFirstCase[first + i] && own.nextDouble() < ofCases)) {
+        into.takeAsMissing(i);
+      }
+    }
+    for (int i = 0; i < BATCH / 50; i++) {
+      into.takeAsMissing(own.nextInt(BATCH));
+    }
+  }
+
+  TaskContext context(Path folder) {
+    return (TaskContext)
+        Proxy.newProxyInstance(
+            TaskContext.class.getClassLoader(),
+            new Class<?>[] {TaskContext.class},
+            (_, method, args) ->
+                switch (method.getName()) {
+                  case "task" -> 0;
+                  case "workFolder" -> folder;
+                  case "output" ->
+                      new CheckedOutputStream(
+                          OutputStream.nullOutputStream(),
+                          digests.computeIfAbsent(Arrays.toString(args), _ -> new CRC32()));
+                  default -> null;
+                });
+  }
+
+  static double cpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
+  }
+}
