@@ -50,11 +50,11 @@ class CutsTest {
     TestCluster cluster = new TestCluster(3, 3, 1);
     cluster.workers.get("r2w2").hung = true;
     cluster.run(2);
-    assertThat(cluster.leader.unfitForJobs()).containsExactly("r2w2");
+    assertThat(cluster.leader.healthView().unfitForJobs()).containsExactly("r2w2");
 
     cluster.workers.values().forEach(worker -> worker.hung = true);
     cluster.run(2);
-    assertThat(cluster.leader.unfitForJobs()).isEmpty();
+    assertThat(cluster.leader.healthView().unfitForJobs()).isEmpty();
   }
 
   @Test

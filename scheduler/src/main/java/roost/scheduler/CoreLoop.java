@@ -11,6 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.Event;
 import roost.scheduler.core.SchedulerCore;
+import roost.wire.health.HealthView;
+import roost.wire.health.Vitals;
 import roost.wire.proto.Attach;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
@@ -32,7 +34,7 @@ final class CoreLoop {
   private final long epoch;
   private final SchedulerCore core;
   private final Effects effects;
-  private final QuietSessions quiet;
+  private final HealthView health;
   private final BlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
   private final AtomicLong sessionIds = new AtomicLong();
   private Set<String> draining = Set.of();
@@ -41,10 +43,10 @@ final class CoreLoop {
   CoreLoop(JobLedger ledger, PlanMaker planner, long epoch, int firstAttempt) {
     this.ledger = ledger;
     this.epoch = epoch;
-    this.core = new SchedulerCore(epoch, firstAttempt, System.nanoTime(), ledger::locate);
+    this.health = ledger.healthView();
+    this.core = new SchedulerCore(epoch, firstAttempt, System.nanoTime(), ledger::locate, health);
     this.plans = new Plans(ledger, planner, this::post);
     this.effects = new Effects(ledger, plans, epoch, this::post);
-    this.quiet = new QuietSessions(ledger);
   }
 
   /** Runs until {@link #stop}. When it returns or throws, nothing of this core is in flight. */
@@ -69,11 +71,7 @@ final class CoreLoop {
         next.run();
       }
       if (System.nanoTime() - nextTick >= 0) {
-        // Behind the signs of life that are queued already, so that a backlog kills no worker.
-        quiet
-            .stillAlive()
-            .forEach(id -> post(new Event.Heard(id, WorkerEvent.getDefaultInstance())));
-        post(new Event.CutOff(ledger.cutOff()));
+        post(new Event.CutOff(health.unfitForJobs()));
         post(new Event.Measured(ledger.room()));
         post(new Event.Tick());
         nextTick = System.nanoTime() + TICK_NANOS;
@@ -111,6 +109,7 @@ final class CoreLoop {
   /** Holds a worker's session until it breaks or the loop stops. */
   void serve(Attach attach, Exchange exchange) throws IOException, InterruptedException {
     long id = sessionIds.incrementAndGet();
+    Vitals vitals = health.of(attach.getWorker());
     Semaphore room = new Semaphore(MOST_QUEUED_PER_SESSION);
     try (Session session = new Session(exchange, epoch)) {
       effects.opened(id, session);
@@ -118,8 +117,7 @@ final class CoreLoop {
       Thread.startVirtualThread(session::write);
       while (!stopped) {
         if (room.tryAcquire(1, TimeUnit.SECONDS)) {
-          quiet.heard(id, attach.getWorker().getAddress());
-          Event heard = new Event.Heard(id, exchange.receive(WorkerEvent.parser()));
+          Event heard = new Event.Heard(id, nextNews(exchange, vitals));
           queue.add(
               () -> {
                 room.release();
@@ -128,10 +126,19 @@ final class CoreLoop {
         }
       }
     } finally {
-      quiet.ended(id);
       effects.ended(id);
       post(new Event.Detached(id));
     }
+  }
+
+  /** Mere signs of life go no further, so that they neither load the core nor wait for it. */
+  private WorkerEvent nextNews(Exchange exchange, Vitals vitals) throws IOException {
+    WorkerEvent event;
+    do {
+      event = exchange.receive(WorkerEvent.parser());
+      vitals.hearSession(health.advance(System.nanoTime()));
+    } while (event.getKindCase() == WorkerEvent.KindCase.KIND_NOT_SET && !stopped);
+    return event;
   }
 
   private void post(Event event) {

@@ -1,7 +1,6 @@
 package roost.scheduler;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +11,7 @@ import roost.scheduler.core.Room;
 import roost.scheduler.plan.Base;
 import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
+import roost.wire.health.HealthView;
 import roost.wire.proto.Command;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
@@ -64,17 +64,14 @@ public interface JobLedger {
   /** The names of the workers that are draining. Does no I/O. */
   Set<String> draining();
 
-  /** The names of the few workers without whom the others can reach each other. Does no I/O. */
-  Set<String> cutOff();
+  /** That of this term, which storage uses too. Does no I/O. */
+  HealthView healthView();
 
   /** Does no I/O. */
   Room room();
 
   /** Asks the trash for space for a stuck job that holds so much. Never blocks. */
   void wantRoom(long heldBytes);
-
-  /** See {@link roost.wire.rpc.Rpc#silence}. Never blocks. */
-  Duration silence(String address, Duration quiet);
 
   /**
    * Logs a command, giving it a time but no id, since nothing resends it. One whose epoch is not

@@ -18,6 +18,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -32,6 +35,7 @@ import roost.scheduler.plan.Base;
 import roost.scheduler.plan.FileSink;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
+import roost.wire.health.HealthView;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
@@ -227,7 +231,9 @@ class SchedulerHostTest {
   @Test
   void aQuietSessionLastsForAsLongAsItsWorkerAnswersPings() throws Exception {
     ledger.answersPings = true;
-    try (Exchange session = attach(0)) {
+    try (ScheduledExecutorService pings = Executors.newSingleThreadScheduledExecutor();
+        Exchange session = attach(0)) {
+      var _ = pings.scheduleAtFixedRate(ledger::ping, 0, 100, TimeUnit.MILLISECONDS);
       Thread.sleep(Duration.ofSeconds(5));
       submit(1);
       assertThat(nextLaunch(session).getAttempt().getJob()).isEqualTo(1);
@@ -280,6 +286,7 @@ class SchedulerHostTest {
 
   private final class Ledger implements JobLedger {
     final Map<Long, JobRecord> jobs = new ConcurrentSkipListMap<>();
+    final HealthView health = new HealthView(Duration.ZERO, System.nanoTime());
     volatile boolean answersPings;
     volatile List<NamedFile> input = List.of(INPUT);
     final Queue<Exception> walkFailures = new ConcurrentLinkedQueue<>();
@@ -337,8 +344,8 @@ class SchedulerHostTest {
     }
 
     @Override
-    public Set<String> cutOff() {
-      return Set.of();
+    public HealthView healthView() {
+      return health;
     }
 
     @Override
@@ -349,9 +356,8 @@ class SchedulerHostTest {
     @Override
     public void wantRoom(long heldBytes) {}
 
-    @Override
-    public Duration silence(String address, Duration quiet) {
-      return answersPings ? Duration.ZERO : quiet;
+    void ping() {
+      health.pingTheQuiet((_, quiet) -> answersPings ? Duration.ZERO : quiet);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package roost.meta.leader;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,11 +22,9 @@ import roost.meta.liveness.Departures;
 import roost.meta.liveness.Derived;
 import roost.meta.liveness.Forgetting;
 import roost.meta.liveness.Leases;
-import roost.meta.liveness.LinkChecks;
 import roost.meta.liveness.LogFacts;
 import roost.meta.liveness.OpenWrites;
 import roost.meta.liveness.Roster;
-import roost.meta.liveness.Roster.Status;
 import roost.meta.liveness.StopCheck;
 import roost.meta.liveness.WitnessPanel;
 import roost.meta.placement.Placement;
@@ -35,6 +35,9 @@ import roost.meta.stored.GroupRecord;
 import roost.scheduler.core.Room;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.health.HealthView;
+import roost.wire.health.Status;
+import roost.wire.health.Vitals;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupLocation;
@@ -69,9 +72,10 @@ public final class Controller {
   private final Topology topology;
   private final Settings settings;
   private final LongSupplier monotonicMillis;
+  private final RandomGenerator random;
+  private final HealthView healthView;
   private final Roster roster;
   private final Copies copies;
-  private final LinkChecks links;
   private final WitnessPanel panel;
   private final Leases leases;
   private final OpenWrites writes;
@@ -86,11 +90,10 @@ public final class Controller {
     this.topology = topology;
     this.settings = settings;
     this.monotonicMillis = monotonicMillis;
-    roster =
-        new Roster(
-            topology, 2 * settings.blockSize, settings.repairDelay, monotonicMillis.getAsLong());
+    this.random = random;
+    healthView = new HealthView(settings.repairDelay, monotonicNanos());
+    roster = new Roster(topology, 2 * settings.blockSize, settings.repairDelay, healthView);
     copies = new Copies(topology, roster);
-    links = new LinkChecks(topology, roster, random);
     panel = new WitnessPanel(topology, roster, random);
     leases = new Leases(topology, settings.deleteDelay);
     writes = new OpenWrites(topology, roster, leases.length());
@@ -124,7 +127,9 @@ public final class Controller {
     beat.getOpenBlocksList().stream()
         .filter(block -> commits.refuses(block) || leadsAcrossACut(block))
         .forEach(reply::addSealedBlocks);
-    return reply.addAllToCheck(links.next(beat.getWorker())).build();
+    return reply
+        .addAllToCheck(healthView.links().toCheck(beat.getWorker(), roster.nowMillis(), random))
+        .build();
   }
 
   /** Its head should lend it no more, as if it were sealed. */
@@ -133,10 +138,10 @@ public final class Controller {
     return group != null && !Collections.disjoint(roster.cutOff(), group.getHoldersList());
   }
 
-  /** Call it every {@link #TICK}, whatever the log is doing. See {@link Roster#pingOverdue}. */
+  /** See {@link HealthView#pingTheQuiet}. Any thread may call it. */
   public void pingOverdue(BiFunction<String, Duration, Duration> silence) {
-    readClock();
-    roster.pingOverdue(silence);
+    healthView.advance(monotonicNanos());
+    healthView.pingTheQuiet(silence);
   }
 
   /** The live workers that have lost their links to others. Any thread may ask. */
@@ -144,9 +149,9 @@ public final class Controller {
     return roster.cutOff();
   }
 
-  /** Those, and the ones whose disks hang. Any thread may ask. */
-  public Set<String> unfitForJobs() {
-    return roster.unfitForJobs();
+  /** To share with the scheduler. Any thread may ask. */
+  public HealthView healthView() {
+    return healthView;
   }
 
   public KeptBlocks keep(KeepBlocks kept) {
@@ -182,7 +187,7 @@ public final class Controller {
     try {
       return Optional.of(placement.choose(request).setCapacity(settings.blockSize).build());
     } catch (RoostException refusal) {
-      if (roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS)) {
+      if (roster.awaitsAny(Vitals.FIRST_CONTACT_MILLIS)) {
         return Optional.empty();
       }
       throw refusal;
@@ -285,7 +290,7 @@ public final class Controller {
 
   /** Empty while bad news may only mean that this leader is new. */
   public Optional<Health> health(LongPredicate hasLiveBytes) {
-    boolean settled = nowMillis() >= Roster.FIRST_CONTACT_MILLIS;
+    boolean settled = nowMillis() >= Vitals.FIRST_CONTACT_MILLIS;
     return Optional.of(
             copies.health(hasLiveBytes).toBuilder()
                 .setRepairObstacle(moves.repairObstacle())
@@ -303,7 +308,7 @@ public final class Controller {
     readClock();
     Departures departures = departures(log);
     WorkerList.Builder list = moves.summary().setBlockSize(settings.blockSize);
-    if (!roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS)) {
+    if (!roster.awaitsAny(Vitals.FIRST_CONTACT_MILLIS)) {
       placement.obstacle().ifPresent(list::setWriteObstacle);
     }
     for (WorkerInfo worker : topology.workers()) {
@@ -314,6 +319,7 @@ public final class Controller {
               .setCaughtUp(roster.seemsWell(name))
               .setHung(roster.isLive(name) && roster.isHung(name))
               .setUnsteady(roster.isUnsteady(name))
+              .setLosesLargePackets(healthView.links().losesLargePackets(name))
               .addAllLostDisks(roster.lostDisks(name))
               .setUsedBytes(roster.usedBytes(name))
               .setFreeBytes(roster.freeBytes(name));
@@ -374,6 +380,10 @@ public final class Controller {
   public List<String> witnesses(Set<String> slow) {
     readClock();
     return panel.addresses(slow);
+  }
+
+  private long monotonicNanos() {
+    return MILLISECONDS.toNanos(monotonicMillis.getAsLong());
   }
 
   private void readClock() {

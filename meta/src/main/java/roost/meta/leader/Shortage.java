@@ -8,6 +8,8 @@ import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Roster;
+import roost.wire.health.Status;
+import roost.wire.health.Vitals;
 import roost.wire.proto.WorkerInfo;
 
 /**
@@ -40,11 +42,10 @@ public record Shortage(long bytes, boolean movesNeedRoom, Duration timeToFree) {
     List<Long> lacking = onlySpaceHelps ? now : mostAreLow ? soon : List.of();
     boolean moves =
         staying.size() < all.size()
-            || (mostAreLow
-                && all.stream().anyMatch(name -> roster.status(name) == Roster.Status.SILENT));
+            || (mostAreLow && all.stream().anyMatch(name -> roster.status(name) == Status.SILENT));
     long bytes = lacking.stream().mapToLong(Long::longValue).sum() / Groups.COPIES;
     return new Shortage(
-        roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS) ? 0 : bytes, moves, timeToFree);
+        roster.awaitsAny(Vitals.FIRST_CONTACT_MILLIS) ? 0 : bytes, moves, timeToFree);
   }
 
   /**

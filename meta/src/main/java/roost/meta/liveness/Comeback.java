@@ -1,8 +1,8 @@
 package roost.meta.liveness;
 
-import java.util.List;
-import java.util.Set;
 import roost.meta.blocks.Topology;
+import roost.wire.health.HealthView;
+import roost.wire.health.Status;
 import roost.wire.proto.WorkerInfo;
 
 /**
@@ -17,12 +17,6 @@ public final class Comeback {
   private static final int FEWEST_AWAY = 3;
 
   private static final int FEWEST_AWAY_PERCENT = 10;
-
-  /** So many silent at once, in so many racks, more likely mean that the leader can't hear. */
-  private static final int FEWEST_UNHEARD = 20;
-
-  private static final int FEWEST_RACKS_UNHEARD = 3;
-  private static final long DEAFNESS_MILLIS = 30_000;
 
   private final Topology topology;
   private final Roster roster;
@@ -63,17 +57,15 @@ public final class Comeback {
     boolean deaf = many && seemsDeaf();
     if (deaf && !seemedDeaf) {
       endsAtMillis =
-          Math.max(endsAtMillis, roster.nowMillis() + Math.min(patienceMillis, DEAFNESS_MILLIS));
+          Math.max(
+              endsAtMillis,
+              roster.nowMillis() + Math.min(patienceMillis, HealthView.MASS_PATIENCE_MILLIS));
     }
     seemedDeaf = deaf;
   }
 
   private boolean seemsDeaf() {
-    List<String> racks =
-        topology.workers().stream()
-            .filter(worker -> roster.status(worker.getName()) == Roster.Status.SILENT)
-            .map(WorkerInfo::getRack)
-            .toList();
-    return racks.size() >= FEWEST_UNHEARD && Set.copyOf(racks).size() >= FEWEST_RACKS_UNHEARD;
+    return HealthView.isMass(
+        topology.workers().stream().filter(each -> roster.status(each.getName()) == Status.SILENT));
   }
 }

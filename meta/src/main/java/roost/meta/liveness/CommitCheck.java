@@ -8,6 +8,7 @@ import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
+import roost.wire.health.Status;
 import roost.wire.proto.KeepBlocks;
 import roost.wire.proto.KeptBlocks;
 
@@ -53,7 +54,7 @@ public final class CommitCheck {
   /** The open blocks that must refuse a command. Empty until their holders' fate is known. */
   public Optional<List<Long>> unsafeAmong(Set<Long> blocks) {
     List<Long> open = blocks.stream().filter(topology::isOpen).toList();
-    if (holdersOf(open).anyMatch(holder -> roster.status(holder) == Roster.Status.AWAITED)) {
+    if (holdersOf(open).anyMatch(holder -> roster.status(holder) == Status.AWAITED)) {
       return Optional.empty();
     }
     return Optional.of(open.stream().filter(this::refuses).toList());
@@ -73,7 +74,7 @@ public final class CommitCheck {
   }
 
   private boolean isLost(String holder) {
-    return roster.status(holder) == Roster.Status.SILENT || roster.isHung(holder);
+    return roster.status(holder) == Status.SILENT || roster.isHung(holder);
   }
 
   private Stream<String> holdersOf(List<Long> blocks) {

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import roost.meta.blocks.Topology;
-import roost.meta.liveness.Roster.Status;
 import roost.meta.stored.GroupRecord;
+import roost.wire.health.Status;
 import roost.wire.proto.Drain;
 
 /**

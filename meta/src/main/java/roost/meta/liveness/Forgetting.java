@@ -3,6 +3,7 @@ package roost.meta.liveness;
 import java.time.Duration;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
+import roost.wire.health.Status;
 import roost.wire.proto.Upkeep;
 import roost.wire.proto.WorkerInfo;
 
@@ -30,7 +31,7 @@ public final class Forgetting {
       // Read first, so that a restart in between voids the order.
       long incarnation = roster.incarnation(name);
       int delays = worker.getDraining() ? 1 : DELAYS_FOR_THE_DEAD;
-      if (roster.status(name) == Roster.Status.SILENT
+      if (roster.status(name) == Status.SILENT
           && roster.quietMillis(name) >= delays * repairDelay.toMillis()
           && topology.groupsOf(name).isEmpty()
           && departures.whyNeeded(name).isEmpty()) {

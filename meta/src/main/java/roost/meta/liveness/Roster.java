@@ -1,7 +1,6 @@
 package roost.meta.liveness;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -12,77 +11,39 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
-import roost.wire.AwakeClock;
-import roost.wire.Cuts;
 import roost.wire.Frames;
+import roost.wire.health.HealthView;
+import roost.wire.health.Status;
+import roost.wire.health.Vitals;
 import roost.wire.proto.GroupCopy;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.WorkerInfo;
 
 /**
- * What one leader has heard from each worker's current incarnation, and when. It keeps the leader's
- * clock, which counts from the election and skips the leader's own pauses. Not thread-safe.
+ * The copies and the space that each worker's current process has reported, and what its health
+ * makes them worth. Not thread-safe.
  */
 public final class Roster {
-  public static final long SILENT_AFTER_MILLIS = 3000;
-
-  /** A worker may spend a call's timeout on the old leader before it finds the new one. */
-  public static final long FIRST_CONTACT_MILLIS = 5000;
-
-  /** The leader looks at the time several times a second, so a longer gap was a pause. */
-  private static final Duration LONGEST_GAP = Duration.ofMillis(500);
-
-  /** A report's period and some slack. After it, the worker is pinged. */
-  private static final long OVERDUE_MILLIS = 1250;
-
-  /** Answering pings excuses a worker from reporting for no longer than this. */
-  private static final long LONGEST_OVERDUE_MILLIS = 30_000;
-
-  /** The others find out this soon that a worker which has come back is in reach again. */
-  private static final long SETTLING_MILLIS = 5000;
-
-  /** How a worker stands with this leader. */
-  public enum Status {
-    /** It has not reported yet, and has had little time to. */
-    AWAITED,
-    LIVE,
-    SILENT
-  }
-
   private static final class Contact {
     final long incarnation;
 
     /** These two outlast the incarnation. */
-    final Absence absence;
+    final Vitals vitals;
 
     final Stalls stalls;
     final Set<Integer> everReported = new HashSet<>();
-    boolean reported;
     boolean wasCaughtUp;
-
-    /** This leader knew an earlier process of the worker. */
-    boolean restarted;
-
-    long awaitedUntilMillis;
-    long lastMillis;
-    long lastAnswerMillis;
-    long backSinceMillis = -SETTLING_MILLIS;
     long measuredMillis;
-    Heartbeat last = Heartbeat.getDefaultInstance();
     Map<Integer, GroupCopy> complete = Map.of();
     Map<Integer, TreeSet<Long>> damagedByGroup = Map.of();
 
-    Contact(long incarnation, Absence absence, Stalls stalls, long nowMillis) {
+    Contact(long incarnation, Vitals vitals, Stalls stalls) {
       this.incarnation = incarnation;
-      this.absence = absence;
+      this.vitals = vitals;
       this.stalls = stalls;
-      this.awaitedUntilMillis = nowMillis + FIRST_CONTACT_MILLIS;
-      this.lastMillis = nowMillis;
     }
   }
 
@@ -91,9 +52,7 @@ public final class Roster {
   private final long delayMillis;
   private final int lastInheritedGroup;
   private final Map<String, Contact> contacts = new HashMap<>();
-  private final AwakeClock clock;
-  private volatile Set<String> cutOff = Set.of();
-  private volatile Set<String> unfitForJobs = Set.of();
+  private final HealthView health;
   private long nowMillis;
   private long returns;
   private long version;
@@ -101,17 +60,21 @@ public final class Roster {
   private long workerChangesSeen;
 
   /** A worker with less than {@code reserveBytes} free is given no more data. */
-  public Roster(Topology topology, long reserveBytes, Duration repairDelay, long monotonicMillis) {
+  public Roster(Topology topology, long reserveBytes, Duration repairDelay, HealthView health) {
     delayMillis = repairDelay.toMillis();
     this.topology = topology;
     this.reserveBytes = reserveBytes;
     this.lastInheritedGroup = topology.lastGroupId();
-    clock = new AwakeClock(LONGEST_GAP, MILLISECONDS.toNanos(monotonicMillis));
+    this.health = health;
+    noteRegistrations();
+  }
+
+  private void noteRegistrations() {
     topology.workers().forEach(worker -> contact(worker.getName()));
   }
 
   public void advance(long monotonicMillis) {
-    nowMillis = NANOSECONDS.toMillis(clock.advance(MILLISECONDS.toNanos(monotonicMillis)));
+    nowMillis = health.advance(MILLISECONDS.toNanos(monotonicMillis));
   }
 
   /** How long this leader has been awake. */
@@ -126,23 +89,13 @@ public final class Roster {
       return;
     }
     if (status(contact) != Status.LIVE
-        || beat.getHung() != contact.last.getHung()
+        || beat.getHung() != contact.vitals.report().getHung()
         || (beat.getFreeBytes() >= reserveBytes) != hasRoom(beat.getWorker())) {
       versionEndsMillis = nowMillis;
     }
-    if (status(contact) == Status.SILENT || (contact.restarted && !contact.reported)) {
+    if (contact.vitals.hearReport(beat, nowMillis)) {
       returns++;
-      contact.backSinceMillis = nowMillis;
     }
-    if (beat.getHung() || (contact.reported && status(contact) == Status.SILENT)) {
-      contact.absence.interrupt();
-    }
-    if (!beat.getHung()) {
-      contact.absence.serve(nowMillis);
-    }
-    contact.reported = true;
-    contact.lastMillis = nowMillis;
-    contact.last = beat;
     contact.measuredMillis = nowMillis - beat.getFreeAgeMillis();
     Map<Integer, GroupCopy> complete = HashMap.newHashMap(beat.getCompleteCount());
     beat.getCompleteList().forEach(copy -> complete.put(copy.getGroup(), copy));
@@ -169,37 +122,10 @@ public final class Roster {
                     || !damagedBlocks(source, group).containsAll(lacking));
   }
 
-  /** {@code silence} takes an address and how long it has not reported, and must not block. */
-  public void pingOverdue(BiFunction<String, Duration, Duration> silence) {
-    for (WorkerInfo worker : topology.workers()) {
-      Contact contact = contact(worker.getName());
-      long quiet = nowMillis - contact.lastMillis;
-      if (quiet >= OVERDUE_MILLIS && status(contact) == Status.LIVE) {
-        Duration unheard = silence.apply(worker.getAddress(), Duration.ofMillis(quiet));
-        contact.lastAnswerMillis = nowMillis - unheard.toMillis();
-      }
-    }
-  }
-
   /** Brings {@link #cutOff} up to date with the links that live workers have lost to each other. */
   public void findCuts() {
-    Map<String, String> liveByAddress = new HashMap<>();
-    for (WorkerInfo worker : topology.workers()) {
-      Contact contact = contact(worker.getName());
-      if (status(contact) == Status.LIVE
-          && nowMillis - contact.backSinceMillis >= SETTLING_MILLIS) {
-        liveByAddress.put(worker.getAddress(), worker.getName());
-      }
-    }
-    Map<String, List<String>> lost = new HashMap<>();
-    for (String worker : liveByAddress.values()) {
-      List<String> addresses = contact(worker).last.getOutOfReachList();
-      lost.put(
-          worker,
-          addresses.stream().filter(liveByAddress::containsKey).map(liveByAddress::get).toList());
-    }
-    cutOff = Cuts.cutOff(lost);
-    unfitForJobs = withTheHung(cutOff);
+    noteRegistrations();
+    health.weighReports();
     versionEndsMillis = nowMillis;
   }
 
@@ -214,7 +140,7 @@ public final class Roster {
       workerChangesSeen = workerChanges;
       versionEndsMillis =
           topology.workers().stream()
-              .mapToLong(worker -> silentFromMillis(contact(worker.getName())))
+              .mapToLong(worker -> contact(worker.getName()).vitals.silentFromMillis())
               .filter(millis -> millis > nowMillis)
               .min()
               .orElse(Long.MAX_VALUE);
@@ -222,24 +148,9 @@ public final class Roster {
     return version;
   }
 
-  /** If most disks hang, they are more likely busy than broken, and no others would do better. */
-  private Set<String> withTheHung(Set<String> others) {
-    List<String> live =
-        topology.workers().stream().map(WorkerInfo::getName).filter(this::isLive).toList();
-    List<String> hung = live.stream().filter(this::isHung).toList();
-    return 2 * hung.size() > live.size()
-        ? others
-        : Stream.concat(others.stream(), hung.stream()).collect(Collectors.toUnmodifiableSet());
-  }
-
-  /** Those that are {@link #cutOff}, and those whose disks hang. Any thread may ask. */
-  public Set<String> unfitForJobs() {
-    return unfitForJobs;
-  }
-
-  /** The live workers that the others should do without. Any thread may ask. */
+  /** The live workers that the others should do without. */
   public Set<String> cutOff() {
-    return cutOff;
+    return health.links().cutOff();
   }
 
   /** How often a worker has come back from silence or a restart. */
@@ -252,25 +163,14 @@ public final class Roster {
   }
 
   private Status status(Contact contact) {
-    if (nowMillis >= silentFromMillis(contact)) {
-      return Status.SILENT;
-    }
-    return contact.reported ? Status.LIVE : Status.AWAITED;
-  }
-
-  private static long silentFromMillis(Contact contact) {
-    if (!contact.reported) {
-      return contact.awaitedUntilMillis;
-    }
-    long heard = Math.max(contact.lastMillis, contact.lastAnswerMillis);
-    return Math.min(heard + SILENT_AFTER_MILLIS, contact.lastMillis + LONGEST_OVERDUE_MILLIS);
+    return contact.vitals.status(nowMillis);
   }
 
   /** Marks a worker that others should try last. */
   public WorkerInfo withHints(WorkerInfo worker) {
     return worker.toBuilder()
         .setSilent(status(worker.getName()) == Status.SILENT)
-        .setCutOff(cutOff.contains(worker.getName()))
+        .setCutOff(cutOff().contains(worker.getName()))
         .build();
   }
 
@@ -284,12 +184,12 @@ public final class Roster {
   }
 
   private boolean isWorking(Contact contact) {
-    return status(contact) == Status.LIVE && !contact.last.getHung();
+    return status(contact) == Status.LIVE && !contact.vitals.report().getHung();
   }
 
   /** The time since the worker last worked steadily, whatever it has done since. */
   public long absentMillis(String worker) {
-    return contact(worker).absence.millis(nowMillis);
+    return contact(worker).vitals.absentMillis(nowMillis);
   }
 
   /** Whether it isn't working, and the repair delay is not over for it. */
@@ -299,7 +199,7 @@ public final class Roster {
 
   /** Whether it has come and gone for the repair delay. It may be working at this moment. */
   public boolean isUnsteady(String worker) {
-    return contact(worker).absence.isLoop(nowMillis);
+    return contact(worker).vitals.isUnsteady(nowMillis);
   }
 
   /**
@@ -327,7 +227,7 @@ public final class Roster {
 
   /** The time since the worker's last report, or since this leader began to expect one. */
   public long quietMillis(String worker) {
-    return nowMillis - contact(worker).lastMillis;
+    return nowMillis - contact(worker).vitals.reportMillis();
   }
 
   /** Whether some worker has yet to report, and has been expected for less than this long. */
@@ -359,16 +259,16 @@ public final class Roster {
   }
 
   public long usedBytes(String worker) {
-    return contact(worker).last.getUsedBytes();
+    return report(worker).getUsedBytes();
   }
 
   /** Kept output that will count as free once the jobs that use it have ended. */
   public long keptInUseBytes(String worker) {
-    return contact(worker).last.getKeptInUseBytes();
+    return report(worker).getKeptInUseBytes();
   }
 
   public long freeBytes(String worker) {
-    return contact(worker).last.getFreeBytes();
+    return report(worker).getFreeBytes();
   }
 
   /** When the worker measured its {@link #freeBytes}. */
@@ -378,45 +278,45 @@ public final class Roster {
 
   /** Empty unless the worker is live. */
   public List<String> lostDisks(String worker) {
-    return isLive(worker) ? contact(worker).last.getLostDisksList() : List.of();
+    return isLive(worker) ? report(worker).getLostDisksList() : List.of();
   }
 
   /** What a worker kept, at its last report, of groups that it was no holder of. */
   public List<Long> strayBlocks(String worker) {
-    return contact(worker).last.getStrayBlocksList();
+    return report(worker).getStrayBlocksList();
   }
 
   /**
    * Whether this process of the worker has told this leader what lies on the disks that it uses.
    */
   boolean hasListed(String worker) {
-    return contact(worker).last.hasListing();
+    return report(worker).hasListing();
   }
 
   /**
    * All groups of which a worker may have files. Empty unless it has listed every one of its disks.
    */
   Optional<List<Integer>> groupsOnDisks(String worker) {
-    return Optional.of(contact(worker).last)
+    return Optional.of(report(worker))
         .filter(beat -> beat.hasListing() && beat.getLostDisksCount() == 0)
         .map(beat -> beat.getListing().getGroupsList());
   }
 
   /** The room that a worker is about to free. Empty while it can't tell. */
   public OptionalLong garbageBytes(String worker) {
-    Heartbeat last = contact(worker).last;
+    Heartbeat last = report(worker);
     return last.hasGarbageBytes() ? OptionalLong.of(last.getGarbageBytes()) : OptionalLong.empty();
   }
 
   /** What repair may write to a worker. It is negative if the worker lacks even the reserve. */
   public long repairRoom(String worker, boolean lastCopy) {
-    long reserve = repairReserveBytes() + contact(worker).last.getScatteredBytes();
+    long reserve = repairReserveBytes() + report(worker).getScatteredBytes();
     return freeBytes(worker) - (lastCopy ? 0 : reserve);
   }
 
   /** The live bytes of each block of the group of which a member lacks a good copy. */
   public Map<Long, Long> damagedSizes(String member, GroupRecord group) {
-    Heartbeat last = contact(member).last;
+    Heartbeat last = report(member);
     return damagedBlocks(member, group).stream()
         .collect(
             Collectors.toMap(block -> block, block -> last.getDamagedBytesOrDefault(block, 0)));
@@ -433,11 +333,11 @@ public final class Roster {
 
   /** If so, its free bytes say nothing of its space. */
   public boolean isHung(String worker) {
-    return contact(worker).last.getHung();
+    return report(worker).getHung();
   }
 
   public long capacityBytes(String worker) {
-    return contact(worker).last.getCapacityBytes();
+    return report(worker).getCapacityBytes();
   }
 
   /**
@@ -485,7 +385,7 @@ public final class Roster {
 
   private boolean isCaughtUp(String worker, List<GroupRecord> groups) {
     Contact contact = contact(worker);
-    if (contact.last.getHung() || isUnsteady(worker)) {
+    if (contact.vitals.report().getHung() || isUnsteady(worker)) {
       return false;
     }
     for (GroupRecord group : groups) {
@@ -546,28 +446,17 @@ public final class Roster {
     long incarnation = topology.worker(worker).getIncarnation();
     Contact contact = contacts.get(worker);
     if (contact == null || contact.incarnation != incarnation) {
-      contact =
-          contact == null
-              ? new Contact(
-                  incarnation,
-                  new Absence(delayMillis, nowMillis),
-                  new Stalls(delayMillis),
-                  nowMillis)
-              : successor(contact, incarnation);
+      WorkerInfo info = topology.info(worker);
+      Stalls stalls = contact == null ? new Stalls(delayMillis) : contact.stalls;
+      stalls.restart();
+      contact = new Contact(incarnation, health.of(info), stalls);
+      contact.vitals.expect(info, nowMillis);
       contacts.put(worker, contact);
     }
     return contact;
   }
 
-  /** Others wait only for a worker that was there until now, so a restart loop holds nothing up. */
-  private Contact successor(Contact earlier, long incarnation) {
-    Contact contact = new Contact(incarnation, earlier.absence, earlier.stalls, nowMillis);
-    contact.restarted = true;
-    if (status(earlier) != Status.LIVE || earlier.absence.isLoop(nowMillis)) {
-      contact.awaitedUntilMillis = earlier.reported ? nowMillis : earlier.awaitedUntilMillis;
-    }
-    contact.absence.interrupt();
-    contact.stalls.restart();
-    return contact;
+  private Heartbeat report(String worker) {
+    return contact(worker).vitals.report();
   }
 }

@@ -1,7 +1,6 @@
 package roost.meta.node;
 
 import java.security.SecureRandom;
-import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import roost.meta.IdGuard;
@@ -9,6 +8,7 @@ import roost.meta.MetaState;
 import roost.meta.leader.Controller;
 import roost.scheduler.core.Room;
 import roost.wire.RoostException;
+import roost.wire.health.HealthView;
 import roost.wire.proto.GroupLocation;
 import roost.wire.rpc.Rpc;
 
@@ -57,12 +57,12 @@ final class Leadership {
     return current == null ? location : current.call(leader -> leader.withHints(location));
   }
 
-  /**
-   * The live workers that have lost their links to others, or whose disks hang. It takes no lock.
-   */
-  Set<String> cutOff() {
+  /** An empty one if the term is over. It takes no lock. */
+  HealthView healthView() {
     Term current = term;
-    return current == null ? Set.of() : current.unfitForJobs();
+    return current == null
+        ? new HealthView(settings.repairDelay(), System.nanoTime())
+        : current.healthView();
   }
 
   Room room() {

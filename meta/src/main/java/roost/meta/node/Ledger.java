@@ -1,7 +1,6 @@
 package roost.meta.node;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +22,7 @@ import roost.scheduler.core.Room;
 import roost.scheduler.plan.Base;
 import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
+import roost.wire.health.HealthView;
 import roost.wire.proto.Command;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
@@ -31,11 +31,9 @@ import roost.wire.proto.NotePage;
 import roost.wire.proto.NotesRequest;
 import roost.wire.proto.Reply;
 import roost.wire.proto.TaskResult;
-import roost.wire.rpc.Rpc;
 
 /** The scheduler's view of the node that hosts it. */
-record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc)
-    implements JobLedger {
+record Ledger(Proposer proposer, MetaState state, Leadership leadership) implements JobLedger {
   /** Not all cores, as the node has other callers to answer. Idle threads end. */
   private static final Executor READERS =
       new ForkJoinPool(Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4, 2, 16));
@@ -133,8 +131,8 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc
   }
 
   @Override
-  public Set<String> cutOff() {
-    return leadership.cutOff();
+  public HealthView healthView() {
+    return leadership.healthView();
   }
 
   @Override
@@ -145,11 +143,6 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc
   @Override
   public void wantRoom(long heldBytes) {
     leadership.noteStuckJob(heldBytes);
-  }
-
-  @Override
-  public Duration silence(String address, Duration quiet) {
-    return rpc.silence(address, quiet);
   }
 
   /** The command gets no id: nothing sends it twice, so its reply need not be remembered. */

@@ -50,9 +50,7 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
     new UpgradeService(leadership, proposer, config.addressesByName(), rpc).serveOn(server);
     scheduler =
         new SchedulerHost(
-            new Ledger(proposer, state, leadership, rpc),
-            server,
-            config.folder().resolve("scratch"));
+            new Ledger(proposer, state, leadership), server, config.folder().resolve("scratch"));
   }
 
   @Override

@@ -26,12 +26,13 @@ import roost.meta.leader.Controller;
 import roost.meta.leader.RepairPurges;
 import roost.meta.leader.Shortage;
 import roost.meta.liveness.LogFacts;
-import roost.meta.liveness.Roster;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.repair.RoomNeeds;
 import roost.scheduler.core.Room;
 import roost.wire.RoostException;
 import roost.wire.Runs;
+import roost.wire.health.HealthView;
+import roost.wire.health.Vitals;
 import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Command;
 import roost.wire.proto.EndJob;
@@ -107,15 +108,18 @@ final class Term implements AutoCloseable {
     Thread.ofPlatform().daemon().name("meta-reaper").start(() -> repeat(this::reap));
     Thread.ofPlatform().daemon().name("meta-trash").start(() -> repeat(this::collectTrash));
     Thread.ofPlatform().daemon().name("meta-repair-room").start(() -> repeat(this::purgeForRepair));
-    Thread.ofPlatform().daemon().name("meta-pings").start(() -> repeat(this::ping));
+    Thread.ofPlatform()
+        .daemon()
+        .name("meta-pings")
+        .start(() -> repeat(this::ping, HealthView.PING_INTERVAL));
   }
 
   private Set<String> cutOff() {
     return controller.cutOff();
   }
 
-  Set<String> unfitForJobs() {
-    return controller.unfitForJobs();
+  HealthView healthView() {
+    return controller.healthView();
   }
 
   Saves saves() {
@@ -221,7 +225,7 @@ final class Term implements AutoCloseable {
 
   RoomReply makeRoom(RoomRequest request) throws RoostException, InterruptedException {
     long began = call(Controller::nowMillis) - request.getWaitedMillis();
-    if (call(Controller::nowMillis) < Roster.FIRST_CONTACT_MILLIS) {
+    if (call(Controller::nowMillis) < Vitals.FIRST_CONTACT_MILLIS) {
       awaitFreshReports();
     }
     if (!await(leader -> leader.knowsRoomSince(began))) {
@@ -317,11 +321,8 @@ final class Term implements AutoCloseable {
   }
 
   private boolean ping() {
-    return call(
-        leader -> {
-          leader.pingOverdue(rpc::silence);
-          return false;
-        });
+    controller.pingOverdue(rpc::silence);
+    return false;
   }
 
   private boolean reap() throws RoostException, InterruptedException {
@@ -372,9 +373,13 @@ final class Term implements AutoCloseable {
   }
 
   private void repeat(Chore chore) {
+    repeat(chore, Controller.TICK);
+  }
+
+  private void repeat(Chore chore, Duration period) {
     try {
       boolean more = false;
-      while (rest(more ? Duration.ZERO : Controller.TICK)) {
+      while (rest(more ? Duration.ZERO : period)) {
         more = false;
         try {
           more = chore.run();

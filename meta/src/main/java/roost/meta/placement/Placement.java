@@ -22,6 +22,7 @@ import roost.meta.liveness.Derived;
 import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
 import roost.wire.RoostException;
+import roost.wire.health.Status;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.WorkerInfo;
@@ -117,7 +118,7 @@ public final class Placement {
   private Pool findPool() {
     List<WorkerInfo> up =
         topology.workers().stream()
-            .filter(worker -> roster.status(worker.getName()) != Roster.Status.SILENT)
+            .filter(worker -> roster.status(worker.getName()) != Status.SILENT)
             .filter(worker -> !roster.isHung(worker.getName()))
             .filter(worker -> !worker.getDraining())
             .toList();

@@ -10,6 +10,8 @@ import roost.meta.liveness.Comeback;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
+import roost.wire.health.Status;
+import roost.wire.health.Vitals;
 import roost.wire.proto.Drain;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.WorkerList;
@@ -66,7 +68,7 @@ public final class Moves {
     }
     if (roster.nowMillis() >= nextChoiceMillis
         && !comeback.isUnderWay()
-        && !roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS)) {
+        && !roster.awaitsAny(Vitals.FIRST_CONTACT_MILLIS)) {
       nextChoiceMillis = roster.nowMillis() + BETWEEN_CHOICES_MILLIS;
       if (roster.nowMillis() >= nextBalanceMillis || isRelieving(round)) {
         startReliefs(round);
@@ -98,7 +100,7 @@ public final class Moves {
         && copies.isUrgent(group)
         && !comeback.isUnderWay()
         && group.getHoldersList().stream()
-            .noneMatch(holder -> roster.status(holder) == Roster.Status.AWAITED);
+            .noneMatch(holder -> roster.status(holder) == Status.AWAITED);
   }
 
   /** The moves under way, as of the last round. */

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
-import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
+import roost.wire.health.Status;
 
 /**
  * A move by choice, for a drain or for balance. It names its leaver from the start, ends only with
@@ -56,6 +56,6 @@ record Relief(GroupRecord group, String leaver, String joiner) {
     return round.roster.isWorking(joiner)
         ? !round.roster.hasRoom(joiner)
         : round.roster.absentMillis(joiner) >= round.delayMillis
-            && round.roster.status(joiner) != Roster.Status.AWAITED;
+            && round.roster.status(joiner) != Status.AWAITED;
   }
 }

@@ -17,9 +17,9 @@ import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Roster;
-import roost.meta.liveness.Roster.Status;
 import roost.meta.placement.Candidates;
 import roost.meta.stored.GroupRecord;
+import roost.wire.health.Status;
 import roost.wire.proto.WorkerInfo;
 
 /**

@@ -13,7 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import roost.wire.Cuts;
+import roost.wire.health.Cuts;
 
 /**
  * The workers that one job may use: the live ones that have its job code, less those that are cut

@@ -1,7 +1,6 @@
 package roost.scheduler.core;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,40 +11,48 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import roost.wire.health.HealthView;
 import roost.wire.proto.Attach;
+import roost.wire.proto.WorkerInfo;
 
-/** Which workers are alive, on which sessions, and which of them may be able to take a task. */
+/**
+ * Which workers jobs have, on which sessions, and which of them may be able to take a task. The
+ * {@link HealthView} says when one is given up.
+ */
 final class Roster {
-  private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final long QUIET_NANOS = Duration.ofMillis(750).toNanos();
-  private static final long REATTACH_NANOS = Duration.ofMillis(500).toNanos();
   private static final long CUT_SETTLING_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long CUT_PATIENCE_NANOS = Duration.ofMinutes(2).toNanos();
   private static final long GATHERING_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Context context;
+  private final HealthView health;
   private final SortedMap<String, Worker> inNameOrder = new TreeMap<>();
   private final Map<String, Worker> byName = new HashMap<>();
   private final Map<Long, Worker> bySession = new HashMap<>();
   private final SortedMap<String, Long> cutOffSince = new TreeMap<>();
-  private final Strain strain = new Strain();
   private Set<Worker> woken = new LinkedHashSet<>();
   private Set<String> draining = Set.of();
   private Room room = Room.unknown(Room.Trash.NOTHING);
   private boolean allWoken;
   private long lastNewcomerAt;
+  private long healthMillis;
 
-  Roster(Context context) {
+  Roster(Context context, HealthView health) {
     this.context = context;
+    this.health = health;
+  }
+
+  void advanceTo(long nowNanos) {
+    healthMillis = health.advance(nowNanos);
   }
 
   /** Returns null if the session is refused. */
   @Nullable Worker attach(long session, Attach attach) {
-    if (!byName.containsKey(attach.getWorker().getName())) {
+    WorkerInfo info = attach.getWorker();
+    if (!byName.containsKey(info.getName())) {
       lastNewcomerAt = context.now();
     }
-    Worker worker =
-        byName.computeIfAbsent(attach.getWorker().getName(), _ -> new Worker(attach.getWorker()));
+    Worker worker = byName.computeIfAbsent(info.getName(), _ -> new Worker(info, health.of(info)));
     if (attach.getEpoch() > context.epoch || attach.getIncarnation() < worker.incarnation) {
       context.act(new Action.Drop(session));
       return null;
@@ -55,14 +62,15 @@ final class Roster {
     inNameOrder.put(worker.name(), worker);
     bySession.put(session, worker);
     wake(worker);
-    return heard(session);
+    worker.vitals.attach(healthMillis);
+    return worker;
   }
 
   /** Returns the session's worker, or null if the session is no longer its current one. */
   @Nullable Worker heard(long session) {
     Worker worker = bySession.get(session);
     if (worker != null) {
-      worker.deadline = context.now() + SILENCE_NANOS;
+      worker.vitals.hearSession(healthMillis);
     }
     return worker;
   }
@@ -71,40 +79,33 @@ final class Roster {
     Worker worker = bySession.remove(session);
     if (worker != null) {
       worker.detach();
-      worker.deadline = Math.min(worker.deadline, context.now() + REATTACH_NANOS);
+      worker.vitals.detach(healthMillis);
     }
   }
 
   /** Gives up the workers whose time has run out, and returns them. */
   List<Worker> expire() {
-    long now = context.now();
-    List<Worker> overdue = live().stream().filter(worker -> worker.deadline <= now).toList();
-    overdue.forEach(strain::noteOverdue);
-    if (strain.update(now)) {
+    boolean wasStrained = health.isStrained();
+    health.weighSessions(healthMillis);
+    if (health.isStrained() && !wasStrained) {
       context.note("Workers in many racks are silent. They may be overloaded, and get more time");
     }
-    List<Worker> lost = new ArrayList<>();
-    for (Worker worker : overdue) {
-      if (!strain.isHigh() || now - worker.deadline >= Strain.PATIENCE_NANOS) {
-        context.note(
-            "Worker "
-                + worker.name()
-                + " is given up: it "
-                + (worker.attached() ? "is silent" : "did not attach again"));
-        drop(worker);
-        worker.live = false;
-        lost.add(worker);
-      }
+    List<Worker> lost =
+        live().stream().filter(worker -> health.isGone(worker.vitals, healthMillis)).toList();
+    for (Worker worker : lost) {
+      String why = worker.attached() ? "is silent" : "did not attach again";
+      context.note("Worker " + worker.name() + " is given up: it " + why);
+      drop(worker);
+      worker.live = false;
+      inNameOrder.remove(worker.name());
     }
-    lost.forEach(worker -> inNameOrder.remove(worker.name()));
     return lost;
   }
 
   private void drop(Worker worker) {
     if (worker.attached()) {
-      bySession.remove(worker.session());
       context.act(new Action.Drop(worker.session()));
-      worker.detach();
+      detach(worker.session());
     }
   }
 
@@ -121,12 +122,12 @@ final class Roster {
 
   /** Whether it has missed some signs of life, and may soon be given up. */
   boolean isQuiet(Worker worker) {
-    return worker.deadline - context.now() < SILENCE_NANOS - QUIET_NANOS;
+    return worker.vitals.isQuiet(healthMillis);
   }
 
   /** Whether the cluster seems overloaded, so that extra work would slow it further. */
   boolean isStrained() {
-    return strain.isHigh();
+    return health.isStrained();
   }
 
   /** Whether workers are here and have stopped arriving, as they do after a failover or a start. */

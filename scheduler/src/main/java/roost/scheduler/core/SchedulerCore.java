@@ -8,6 +8,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.slots.Lane;
 import roost.scheduler.slots.Preemption;
+import roost.wire.health.HealthView;
 import roost.wire.proto.Attach;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobReport;
@@ -43,9 +44,13 @@ public final class SchedulerCore {
    * @param locator gives a group's holders now, without I/O
    */
   public SchedulerCore(
-      long epoch, int firstAttempt, long nowNanos, IntFunction<GroupLocation> locator) {
+      long epoch,
+      int firstAttempt,
+      long nowNanos,
+      IntFunction<GroupLocation> locator,
+      HealthView health) {
     context = new Context(epoch, nowNanos, locator);
-    roster = new Roster(context);
+    roster = new Roster(context, health);
     jobs = new Jobs(context, roster);
     intake = new Intake(context, jobs);
     reconciler = new Reconciler(context);
@@ -58,6 +63,7 @@ public final class SchedulerCore {
 
   public List<Action> on(Event event, long nowNanos) {
     context.advanceTo(nowNanos);
+    roster.advanceTo(nowNanos);
     switch (event) {
       case Event.Tick _ -> tick();
       case Event.JobChanged e -> jobs.changed(e.job());

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.slots.Lane;
 import roost.scheduler.slots.Slots;
+import roost.wire.health.Vitals;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.WorkerInfo;
@@ -19,15 +20,13 @@ final class Worker {
   /** Equal for workers that share their disks, as those of a local cluster do. */
   record Volumes(String host, Set<Long> devices) {}
 
+  final Vitals vitals;
   final Slots lanes = new Slots();
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
   private WorkerInfo info;
   private long session = NO_SESSION;
   private long load;
   private Set<Long> devices = Set.of();
-
-  /** When it is given up, unless it is heard from first. */
-  long deadline;
 
   /** False once it has been given up. It may be live and yet between two sessions. */
   boolean live;
@@ -37,7 +36,8 @@ final class Worker {
   long diskBytes;
   int disks;
 
-  Worker(WorkerInfo info) {
+  Worker(WorkerInfo info, Vitals vitals) {
+    this.vitals = vitals;
     this.info = info;
   }
 

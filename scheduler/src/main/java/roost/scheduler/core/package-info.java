@@ -7,7 +7,7 @@
  * classes fall into these parts, each with its main class first:
  *
  * <ul>
- *   <li>Who is alive: Roster, Worker, Crew, Strain, Comebacks, Reconciler.
+ *   <li>Who is alive: Roster, Worker, Crew, Comebacks, Reconciler.
  *   <li>A job's tasks: Stage, Task, Attempt, TaskTable, Parts, Outcomes, FailedStarts.
  *   <li>Where tasks run: Dispatcher, Backlog, HolderQueue, Spillover, Stragglers, Launcher. Whose
  *       turn it is, is decided in {@code roost.scheduler.slots}.

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import roost.scheduler.Inputs;
 import roost.wire.Amendments;
+import roost.wire.health.HealthView;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
@@ -62,7 +63,8 @@ final class Script {
   final List<Long> roomWantedFor = new ArrayList<>();
   final List<String> dropped = new ArrayList<>();
   final Map<Integer, List<String>> groups = new HashMap<>();
-  final SchedulerCore core = new SchedulerCore(EPOCH, 1, 0, this::locate);
+  final SchedulerCore core =
+      new SchedulerCore(EPOCH, 1, 0, this::locate, new HealthView(Duration.ZERO, 0));
   private final Map<String, List<SchedulerOrder>> orders = new HashMap<>();
   private final Map<String, Long> speaking = new LinkedHashMap<>();
   private final List<String> workerBySession = new ArrayList<>();

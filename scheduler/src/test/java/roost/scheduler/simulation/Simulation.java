@@ -5,6 +5,7 @@ import static roost.scheduler.simulation.Timeline.MILLI;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import roost.scheduler.core.Action;
 import roost.scheduler.core.Event;
 import roost.scheduler.core.SchedulerCore;
 import roost.scheduler.plan.PlannedTask;
+import roost.wire.health.HealthView;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Command;
@@ -120,7 +122,13 @@ final class Simulation {
   void failOver() {
     sessions.clear();
     proposing.clear();
-    core = new SchedulerCore(++epoch, 1, time.now(), group -> groups.get(group - 1));
+    core =
+        new SchedulerCore(
+            ++epoch,
+            1,
+            time.now(),
+            group -> groups.get(group - 1),
+            new HealthView(Duration.ZERO, time.now()));
     log.jobs.values().forEach(job -> handle(new Event.JobChanged(job)));
   }
 

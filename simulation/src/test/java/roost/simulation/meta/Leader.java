@@ -55,7 +55,7 @@ public final class Leader {
             service.parts.settings(),
             () -> nanoTime() / MILLI,
             node.world.random.split());
-    scheduler = new SchedulerShell(this);
+    scheduler = new SchedulerShell(this, controller.healthView());
     repeat(() -> meter.time(Meter.Work.CONTROLLER, () -> controller.upkeep(logFacts())));
     repeat(this::reaping);
   }

@@ -22,6 +22,7 @@ import roost.scheduler.plan.Planner;
 import roost.simulation.world.World;
 import roost.wire.FileRuns;
 import roost.wire.RoostException;
+import roost.wire.health.HealthView;
 import roost.wire.proto.Attach;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.JobRecord;
@@ -42,11 +43,11 @@ final class SchedulerShell {
   private Set<String> draining = Set.of();
   private long lastSession;
 
-  SchedulerShell(Leader leader) {
+  SchedulerShell(Leader leader, HealthView health) {
     this.leader = leader;
     world = leader.node.world;
     parts = leader.service.parts;
-    core = new SchedulerCore(leader.term, 1, leader.nanoTime(), leader::locate);
+    core = new SchedulerCore(leader.term, 1, leader.nanoTime(), leader::locate, health);
     try {
       records().runs().forEach(job -> post(new Event.JobChanged(job)));
     } catch (IOException e) {

@@ -1,4 +1,4 @@
-package roost.meta.liveness;
+package roost.wire.health;
 
 /**
  * For how long one worker has failed to serve, across its restarts. A registration ends no absence,

@@ -1,4 +1,4 @@
-package roost.wire;
+package roost.wire.health;
 
 import static java.util.Comparator.comparingInt;
 

@@ -1,0 +1,130 @@
+package roost.wire.health;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import roost.wire.AwakeClock;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * The health of all workers, for one leader's term. It keeps the leader's clock, which counts from
+ * the election and skips the leader's own pauses. Thread-safe, and no lock covers more than one
+ * worker, so storage and the scheduler never wait for each other here.
+ */
+public final class HealthView {
+  public static final Duration PING_INTERVAL = Duration.ofMillis(100);
+
+  /** How long a mass silence is waited out. */
+  public static final long MASS_PATIENCE_MILLIS = 30_000;
+
+  private static final int FEWEST_IN_A_MASS = 8;
+  private static final int FEWEST_RACKS_IN_A_MASS = 3;
+  private static final int DEATHS_BESIDE_A_RACK = 2;
+
+  /** The leader looks at the time several times a second, so a longer gap was a pause. */
+  private static final Duration LONGEST_GAP = Duration.ofMillis(500);
+
+  private final long delayMillis;
+  private final AwakeClock clock;
+  private final Map<String, Vitals> workers = new ConcurrentSkipListMap<>();
+  private final Links links = new Links();
+  private volatile Set<String> unfitForJobs = Set.of();
+  private volatile boolean strained;
+
+  public HealthView(Duration repairDelay, long monotonicNanos) {
+    delayMillis = repairDelay.toMillis();
+    clock = new AwakeClock(LONGEST_GAP, monotonicNanos);
+  }
+
+  /** Returns for how many milliseconds this leader has been awake. */
+  public synchronized long advance(long monotonicNanos) {
+    return NANOSECONDS.toMillis(clock.advance(monotonicNanos));
+  }
+
+  public Vitals of(WorkerInfo worker) {
+    return workers.computeIfAbsent(
+        worker.getName(), unused -> new Vitals(worker, new Absence(delayMillis, now())));
+  }
+
+  /**
+   * Call it every {@link #PING_INTERVAL}.
+   *
+   * @param silence as {@link roost.wire.rpc.Rpc#silence}
+   */
+  public void pingTheQuiet(BiFunction<String, Duration, Duration> silence) {
+    workers.values().forEach(worker -> worker.pingIfQuiet(silence, now()));
+  }
+
+  /** Brings {@link #links} and {@link #unfitForJobs} up to date with the latest reports. */
+  public void weighReports() {
+    List<Vitals> live = those(worker -> worker.status(now()) == Status.LIVE).toList();
+    links.weigh(workers.values(), live, now());
+    List<String> hung =
+        live.stream().filter(worker -> worker.report().getHung()).map(Vitals::name).toList();
+    // If most disks hang, they are more likely busy than broken, and no others would do better.
+    unfitForJobs =
+        2 * hung.size() > live.size()
+            ? links.cutOff()
+            : Stream.concat(links.cutOff().stream(), hung.stream()).collect(toUnmodifiableSet());
+  }
+
+  public Links links() {
+    return links;
+  }
+
+  /** The live workers that are cut off, and those whose disks hang. */
+  public Set<String> unfitForJobs() {
+    return unfitForJobs;
+  }
+
+  /** Brings {@link #isStrained} up to date. Call it at each of the scheduler's ticks. */
+  public void weighSessions(long nowMillis) {
+    strained =
+        isMass(
+            those(each -> each.sinceLapseMillis(nowMillis) < MASS_PATIENCE_MILLIS)
+                .map(Vitals::info));
+  }
+
+  /** Whether so many sessions have lately lapsed that the cluster seems overloaded. */
+  public boolean isStrained() {
+    return strained;
+  }
+
+  /** Whether jobs should give a worker up. Under strain, its work would go to others as busy. */
+  public boolean isGone(Vitals worker, long nowMillis) {
+    return worker.lapseMillis(nowMillis) >= (strained ? MASS_PATIENCE_MILLIS : 0);
+  }
+
+  /**
+   * Machines die one by one, or a rack at a time. If more are silent than that explains, they are
+   * more likely overloaded, or the leader deaf.
+   */
+  public static boolean isMass(Stream<WorkerInfo> silent) {
+    LongSummaryStatistics racks =
+        silent.collect(groupingBy(WorkerInfo::getRack, counting())).values().stream()
+            .mapToLong(Long::longValue)
+            .summaryStatistics();
+    return racks.getSum() >= FEWEST_IN_A_MASS
+        && racks.getCount() >= FEWEST_RACKS_IN_A_MASS
+        && racks.getSum() - racks.getMax() > DEATHS_BESIDE_A_RACK;
+  }
+
+  private Stream<Vitals> those(Predicate<Vitals> test) {
+    return workers.values().stream().filter(test);
+  }
+
+  private long now() {
+    return NANOSECONDS.toMillis(clock.nanos());
+  }
+}

@@ -1,0 +1,103 @@
+package roost.wire.health;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * Which links between workers carry work, and which to try next. A report proves only that a worker
+ * can call out, and on a quiet cluster nothing else would call in. It belongs to whoever takes the
+ * reports, but any thread may ask for {@link #cutOff}.
+ */
+public final class Links {
+  /** In each round, every live worker is tried by one other. */
+  private static final long ROUND_MILLIS = 5000;
+
+  /** For each report while any link is lost, so that the whole cut is known within seconds. */
+  private static final int DURING_A_CUT = 2;
+
+  private final Map<String, String> dueByWorker = new HashMap<>();
+  private List<Vitals> live = List.of();
+  private volatile Set<String> cutOff = Set.of();
+  private Set<String> losingLargePackets = Set.of();
+  private long round;
+
+  Links() {}
+
+  void weigh(Collection<Vitals> all, List<Vitals> liveNow, long nowMillis) {
+    live = liveNow;
+    Map<String, String> names = new HashMap<>();
+    all.forEach(worker -> names.put(worker.info().getAddress(), worker.name()));
+    Set<String> settled = new HashSet<>();
+    for (Vitals worker : live) {
+      // It may have taken over a silent worker's address.
+      names.put(worker.info().getAddress(), worker.name());
+      if (worker.hasSettled(nowMillis)) {
+        settled.add(worker.name());
+      }
+    }
+    Map<String, List<String>> lost = new HashMap<>();
+    Set<String> narrow = new HashSet<>();
+    for (Vitals worker : live) {
+      if (settled.contains(worker.name()) && worker.report().getOutOfReachCount() > 0) {
+        List<String> others = named(worker.report().getOutOfReachList(), names);
+        lost.put(worker.name(), others.stream().filter(settled::contains).toList());
+        for (String other : named(worker.report().getSmallPacketsOnlyList(), names)) {
+          narrow.addAll(List.of(worker.name(), other));
+        }
+      }
+    }
+    cutOff = Cuts.cutOff(lost);
+    live.stream().map(Vitals::name).filter(name -> !cutOff.contains(name)).forEach(narrow::remove);
+    losingLargePackets = narrow;
+  }
+
+  private static List<String> named(List<String> addresses, Map<String, String> names) {
+    return addresses.stream().map(names::get).filter(Objects::nonNull).toList();
+  }
+
+  /** The live workers that the others should do without. */
+  public Set<String> cutOff() {
+    return cutOff;
+  }
+
+  /** Whether that is why a worker is cut off or silent. */
+  public boolean losesLargePackets(String worker) {
+    return losingLargePackets.contains(worker);
+  }
+
+  /** The addresses that a worker should try after its report. */
+  public List<String> toCheck(String worker, long nowMillis, RandomGenerator random) {
+    if (!cutOff.isEmpty()) {
+      return random
+          .ints(DURING_A_CUT, 0, live.size())
+          .mapToObj(live::get)
+          .filter(other -> !other.name().equals(worker))
+          .map(other -> other.info().getAddress())
+          .toList();
+    }
+    if (round != nowMillis / ROUND_MILLIS) {
+      round = nowMillis / ROUND_MILLIS;
+      deal();
+    }
+    String due = dueByWorker.remove(worker);
+    return due == null ? List.of() : List.of(due);
+  }
+
+  /** The distance grows with each round, so that all links have their turn. */
+  private void deal() {
+    dueByWorker.clear();
+    if (live.size() > 1) {
+      int distance = 1 + Math.floorMod(round, live.size() - 1);
+      for (int i = 0; i < live.size(); i++) {
+        Vitals other = live.get((i + distance) % live.size());
+        dueByWorker.put(live.get(i).name(), other.info().getAddress());
+      }
+    }
+  }
+}

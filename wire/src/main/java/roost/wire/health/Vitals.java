@@ -1,0 +1,197 @@
+package roost.wire.health;
+
+import java.time.Duration;
+import java.util.function.BiFunction;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * One worker's health, across its restarts. It owes storage a report each second, and the scheduler
+ * a session. Life in either, or an answer to a ping, excuses a delay in the other for a while.
+ * Times are those of {@link HealthView#advance}. Thread-safe.
+ */
+public final class Vitals {
+  /** A worker may spend a call's timeout on the old leader before it finds the new one. */
+  public static final long FIRST_CONTACT_MILLIS = 5000;
+
+  private static final long SILENT_AFTER_MILLIS = 3000;
+
+  /** Several of a session's signs of life. */
+  private static final long QUIET_MILLIS = 750;
+
+  /** A report's period and some slack. */
+  private static final long OVERDUE_MILLIS = 1250;
+
+  private static final long LONGEST_EXCUSE_MILLIS = 30_000;
+  private static final long REATTACH_MILLIS = 500;
+
+  /** The others find out this soon that a worker which has come back is in reach again. */
+  private static final long SETTLING_MILLIS = 5000;
+
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+  private final Absence absence;
+  private volatile WorkerInfo info;
+  private boolean expected;
+  private boolean restarted;
+  private long backSinceMillis = LONG_AGO;
+
+  private volatile boolean reported;
+  private volatile Heartbeat report = Heartbeat.getDefaultInstance();
+  private volatile long reportMillis;
+  private volatile long silentFromMillis;
+
+  private boolean attached;
+  private long sessionMillis = LONG_AGO;
+  private long sessionLapsesMillis = LONG_AGO;
+  private long lastLapseMillis = LONG_AGO;
+
+  Vitals(WorkerInfo info, Absence absence) {
+    this.info = info;
+    this.absence = absence;
+  }
+
+  /** A process of the worker has registered, which voids an earlier one's report. */
+  public synchronized void expect(WorkerInfo registered, long nowMillis) {
+    // Others wait only for a worker that was there until now, so a restart loop holds nothing up.
+    if (!expected || (status(nowMillis) == Status.LIVE && !isUnsteady(nowMillis))) {
+      silentFromMillis = nowMillis + FIRST_CONTACT_MILLIS;
+    } else if (reported) {
+      silentFromMillis = nowMillis;
+    }
+    if (expected) {
+      restarted = true;
+      absence.interrupt();
+    }
+    expected = true;
+    info = registered;
+    reported = false;
+    report = Heartbeat.getDefaultInstance();
+    reportMillis = nowMillis;
+  }
+
+  /** Returns whether the worker is back, from silence or a restart. */
+  public synchronized boolean hearReport(Heartbeat beat, long nowMillis) {
+    boolean wasSilent = status(nowMillis) == Status.SILENT;
+    boolean back = wasSilent || (restarted && !reported);
+    if (back) {
+      backSinceMillis = nowMillis;
+    }
+    if (beat.getHung() || (reported && wasSilent)) {
+      absence.interrupt();
+    }
+    if (!beat.getHung()) {
+      absence.serve(nowMillis);
+    }
+    reported = true;
+    report = beat;
+    reportMillis = nowMillis;
+    silentFromMillis = nowMillis + SILENT_AFTER_MILLIS;
+    excuseUntil(silentFromMillis, nowMillis);
+    return back;
+  }
+
+  /** Something has come in its session. */
+  public synchronized void hearSession(long nowMillis) {
+    sessionMillis = nowMillis;
+    excuseUntil(nowMillis + SILENT_AFTER_MILLIS, nowMillis);
+  }
+
+  public synchronized void attach(long nowMillis) {
+    attached = true;
+    hearSession(nowMillis);
+  }
+
+  /** Its session has ended, as at once when its process does. Nothing but a new one excuses it. */
+  public synchronized void detach(long nowMillis) {
+    attached = false;
+    sessionLapsesMillis = Math.min(sessionLapsesMillis, nowMillis + REATTACH_MILLIS);
+  }
+
+  synchronized void pingIfQuiet(BiFunction<String, Duration, Duration> silence, long nowMillis) {
+    long quiet = nowMillis - Math.max(sessionMillis, reportMillis);
+    if (attached ? quiet >= QUIET_MILLIS : isOverdue(nowMillis)) {
+      long unheard = silence.apply(info.getAddress(), Duration.ofMillis(quiet)).toMillis();
+      excuseUntil(nowMillis - unheard + SILENT_AFTER_MILLIS, nowMillis);
+    }
+  }
+
+  private void excuseUntil(long millis, long nowMillis) {
+    if (attached) {
+      sessionLapsesMillis =
+          Math.max(sessionLapsesMillis, Math.min(millis, sessionMillis + LONGEST_EXCUSE_MILLIS));
+    }
+    if (isOverdue(nowMillis)) {
+      silentFromMillis =
+          Math.max(silentFromMillis, Math.min(millis, reportMillis + LONGEST_EXCUSE_MILLIS));
+    }
+  }
+
+  private boolean isOverdue(long nowMillis) {
+    return status(nowMillis) == Status.LIVE && nowMillis - reportMillis >= OVERDUE_MILLIS;
+  }
+
+  /** Only a report ends a silence, so other threads don't change the answer for one moment. */
+  public Status status(long nowMillis) {
+    if (nowMillis >= silentFromMillis) {
+      return Status.SILENT;
+    }
+    return reported ? Status.LIVE : Status.AWAITED;
+  }
+
+  /** Unless it shows life before. */
+  public long silentFromMillis() {
+    return silentFromMillis;
+  }
+
+  /** Its current process's latest, or an empty one. */
+  public Heartbeat report() {
+    return report;
+  }
+
+  /** When it last reported, or when this leader began to expect it to. */
+  public long reportMillis() {
+    return reportMillis;
+  }
+
+  /** Whether it has missed some signs of life, and may soon be given up. */
+  public synchronized boolean isQuiet(long nowMillis) {
+    return sessionLapsesMillis - nowMillis < SILENT_AFTER_MILLIS - QUIET_MILLIS;
+  }
+
+  /** The time since it last worked steadily, whatever it has done since. */
+  public synchronized long absentMillis(long nowMillis) {
+    return absence.millis(nowMillis);
+  }
+
+  /** Whether it has come and gone for the repair delay. It may be working at this moment. */
+  public synchronized boolean isUnsteady(long nowMillis) {
+    return absence.isLoop(nowMillis);
+  }
+
+  /** For how long its session has been silent or ended beyond excuse. Negative if it isn't. */
+  synchronized long lapseMillis(long nowMillis) {
+    return nowMillis - sessionLapsesMillis;
+  }
+
+  /** The time since its last lapse began, though that may be over. Ask at each tick. */
+  synchronized long sinceLapseMillis(long nowMillis) {
+    if (nowMillis >= sessionLapsesMillis) {
+      lastLapseMillis = sessionLapsesMillis;
+    }
+    return nowMillis - lastLapseMillis;
+  }
+
+  /** Whether what others say of its links is newer than its last return. */
+  synchronized boolean hasSettled(long nowMillis) {
+    return nowMillis - backSinceMillis >= SETTLING_MILLIS;
+  }
+
+  WorkerInfo info() {
+    return info;
+  }
+
+  String name() {
+    return info.getName();
+  }
+}
