@@ -135,9 +135,10 @@ public final class FileRuns {
         return false;
       }
       int shared = in.readInt32();
-      byte[] rest = in.readByteArray();
-      path = Arrays.copyOf(path, shared + rest.length);
-      System.arraycopy(rest, 0, path, shared, rest.length);
+      path = Arrays.copyOf(path, shared + in.readInt32());
+      for (int i = shared; i < path.length; i++) {
+        path[i] = in.readRawByte();
+      }
       offset += Frames.storedLength(length);
       length = in.readInt64();
       return true;
@@ -145,6 +146,10 @@ public final class FileRuns {
 
     public byte[] path() {
       return path;
+    }
+
+    public long block() {
+      return block;
     }
 
     public long offset() {

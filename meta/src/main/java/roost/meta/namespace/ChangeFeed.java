@@ -83,7 +83,9 @@ public final class ChangeFeed {
   void came(FilePath path) throws RoostException {
     for (Watch watch : watching(path)) {
       if (watch.lastCame == null || !path.isAtOrBelow(watch.lastCame)) {
-        FilePath top = highestNew(path, watch.series.getEpoch());
+        boolean inOldFolder =
+            watch.lastCame != null && watch.lastCame.parent().equals(path.parent());
+        FilePath top = inOldFolder ? path : highestNew(path, watch.series.getEpoch());
         watch.lastCame = top;
         store.put(key(watch, CAME, top), new byte[0]);
       }

@@ -1,11 +1,13 @@
 package roost.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +15,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import roost.meta.stored.Link;
+import roost.meta.stored.Packing;
 import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
 import roost.wire.proto.NamedFile;
@@ -113,18 +116,39 @@ public final class FileScan {
   private Read read(Span span) {
     try {
       FileSink.Collector found = files.beginStretch();
-      Walk.Visitor collect =
-          (path, link) -> {
-            if (link.extents == 1) {
-              found.add(path, link.block, link.offset, link.length);
-            } else if (!link.isFolder) {
-              found.add(named(new String(path, UTF_8), link.parse()));
-            }
-          };
-      List<Span> rest = new Walk(tree, true, collect, STRETCH).run(span);
+      List<Span> rest = new Walk(tree, true, new Collecting(tree, found), STRETCH).run(span);
       return new Read(found.finish(), rest);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private record Collecting(Tree tree, FileSink.Collector found) implements Walk.Visitor {
+    @Override
+    public void visit(byte[] path, StoredLink link) {
+      if (link.extents == 1) {
+        found.add(path, link.block, link.offset, link.length);
+      } else if (!link.isFolder) {
+        found.add(named(new String(path, UTF_8), link.parse()));
+      }
+    }
+
+    @Override
+    public Packing takeWhole(Span folder) throws IOException {
+      byte[] route = folder.route.bytes();
+      return tree.visitPacked(
+          folder,
+          (name, block, offset, length) -> {
+            byte[] path = Arrays.copyOf(route, route.length + name.length);
+            System.arraycopy(name, 0, path, route.length, name.length);
+            FilePath.requireWithinReach(path);
+            if (block == PackedNames.SEE_LINK) {
+              Link link = tree.storedChild(folder.folder, new String(name, UTF_8));
+              found.add(named(new String(path, UTF_8), requireNonNull(link)));
+            } else {
+              found.add(path, block, offset, length);
+            }
+          });
     }
   }
 

@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +13,12 @@ import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.stored.FolderRecord;
 import roost.meta.stored.Link;
+import roost.meta.stored.Packing;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
 import roost.wire.proto.Totals;
 
 /**
@@ -50,11 +51,13 @@ public final class FolderTotals {
 
   private static final class Folder {
     final Tally below = new Tally();
+    final PackedNames packed;
     @Nullable Long parent;
     long removal;
     String name;
 
-    Folder(FolderRecord stored) {
+    Folder(long id, FolderRecord stored) {
+      packed = new PackedNames(id, stored.getPacking());
       below.files = stored.getTotals().getFiles();
       below.folders = stored.getTotals().getFolders();
       below.bytes = stored.getTotals().getBytes();
@@ -65,7 +68,7 @@ public final class FolderTotals {
       name = stored.getName();
     }
 
-    FolderRecord stored(long changed) {
+    FolderRecord save(Transaction store, long changed) {
       below.owned.values().removeIf(entries -> entries == 0);
       below.ownedBytes.values().removeIf(size -> size == 0);
       FolderRecord.Builder stored =
@@ -80,6 +83,10 @@ public final class FolderTotals {
           .setFiles(below.files)
           .setFolders(below.folders)
           .setBytes(below.bytes);
+      Packing packing = packed.save(store, below.files + below.folders);
+      if (packing.getFiles() > 0) {
+        stored.setPacking(packing);
+      }
       return (parent == null ? stored : stored.setParent(parent)).build();
     }
   }
@@ -113,13 +120,6 @@ public final class FolderTotals {
         : Optional.empty();
   }
 
-  /** The log index of the last change below a folder. Empty until the totals are complete. */
-  static OptionalLong lastChange(View view, long folder) {
-    return areComplete(view)
-        ? OptionalLong.of(read(view, folder).getChanged())
-        : OptionalLong.empty();
-  }
-
   /** How many entries below the folder each owner has. */
   static Map<String, Long> owners(View view, long folder) throws RoostException {
     requireComplete(view);
@@ -142,6 +142,7 @@ public final class FolderTotals {
 
   /** For a folder that is being freed. */
   static void forget(Transaction store, long folder) {
+    new PackedNames(folder, read(store, folder).getPacking()).drop(store);
     store.delete(Table.FOLDERS.key(folder));
     FolderShares.forget(store, folder);
     FolderQuotas.forget(store, folder);
@@ -168,6 +169,15 @@ public final class FolderTotals {
 
   void came(byte[] key, Link link) {
     changeIfCounted(key, link, 1);
+  }
+
+  /** For a file that {@link #came}, so that plans may find it in the {@link PackedNames}. */
+  void pack(byte[] key, FileData file) {
+    if (isCounted(key)) {
+      edit(Table.number(key))
+          .packed
+          .add(Arrays.copyOfRange(key, Table.SUFFIX_AT, key.length), file);
+    }
   }
 
   void went(byte[] key, Link link) {
@@ -211,7 +221,7 @@ public final class FolderTotals {
       }
     }
     changed.forEach(
-        (id, folder) -> store.put(Table.FOLDERS.key(id), folder.stored(index).toByteArray()));
+        (id, folder) -> store.put(Table.FOLDERS.key(id), folder.save(store, index).toByteArray()));
     changed.clear();
   }
 
@@ -233,6 +243,9 @@ public final class FolderTotals {
 
   private void change(long parent, Link link, int sign) {
     Tally change = pendingAt(parent);
+    if (sign < 0) {
+      edit(parent).packed.drop(store);
+    }
     if (link.hasFolder()) {
       Folder folder = edit(link.getFolder());
       folder.parent = sign > 0 ? parent : null;
@@ -255,7 +268,7 @@ public final class FolderTotals {
   }
 
   private Folder edit(long id) {
-    return changed.computeIfAbsent(id, _ -> new Folder(read(store, id)));
+    return changed.computeIfAbsent(id, _ -> new Folder(id, read(store, id)));
   }
 
   public static FolderRecord read(View view, long folder) {

@@ -65,21 +65,30 @@ public final class Namespace {
 
   /** Makes missing parents, and accepts folders that exist. Paths start at this one's root. */
   public void create(List<String> folders, List<NamedFile> files) throws RoostException {
+    List<FilePath> paths = new ArrayList<>(files.size());
+    for (NamedFile file : files) {
+      paths.add(parseNew(file.getPath()));
+    }
     if (root == Tree.ROOT && !actor.admin() && actor.format() >= Rights.SINCE_FORMAT) {
       Rights rights = Rights.of(store, actor);
       for (String folder : folders) {
         rights.requireMakeable(parseNew(folder));
       }
-      for (NamedFile file : files) {
-        rights.requireWritable(parseNew(file.getPath()));
+      for (FilePath path : paths) {
+        rights.requireWritable(path);
       }
     }
     for (String folder : folders) {
       makeFolder(parseNew(folder), FolderKind.PLAIN);
     }
-    for (NamedFile file : files) {
+    boolean packs = root == Tree.ROOT && actor.format() >= PackedNames.SINCE_FORMAT;
+    for (int i = 0; i < files.size(); i++) {
+      NamedFile file = files.get(i);
       FolderKind parents = file.getImpliesFolders() ? FolderKind.IMPLIED : FolderKind.PLAIN;
-      link(parseNew(file.getPath()), actor.newLink().setFile(file.getData()), parents);
+      byte[] key = link(paths.get(i), actor.newLink().setFile(file.getData()), parents);
+      if (packs) {
+        totals.pack(key, file.getData());
+      }
     }
     totals.save();
   }
@@ -400,7 +409,9 @@ public final class Namespace {
             actor.newLink().setFolder(newHiddenFolder()).setKind(kind));
   }
 
-  private void link(FilePath path, Link.Builder target, FolderKind parents) throws RoostException {
+  /** Returns the link's key. */
+  private byte[] link(FilePath path, Link.Builder target, FolderKind parents)
+      throws RoostException {
     if (path.isRoot()) {
       throw exists(path);
     }
@@ -412,6 +423,7 @@ public final class Namespace {
     if (root == Tree.ROOT) {
       feed.came(path);
     }
+    return key;
   }
 
   private Link add(byte[] key, String name, Link.Builder target) {

@@ -9,6 +9,7 @@ import roost.consensus.View;
 import roost.meta.namespace.Children.Child;
 import roost.meta.stored.Departure;
 import roost.meta.stored.Link;
+import roost.meta.stored.Packing;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
@@ -133,6 +134,10 @@ public final class Tree {
       }
       return count;
     }
+  }
+
+  Packing visitPacked(Span folder, PackedNames.Visitor visitor) throws IOException {
+    return PackedNames.visit(view, index, folder, visitor);
   }
 
   Children children(long folder, byte[] from) {

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.meta.namespace.Children.Child;
+import roost.meta.stored.Packing;
 
 /** One walk of a span: depth first, in bytewise name order, in bounded memory. */
 final class Walk {
@@ -19,6 +20,11 @@ final class Walk {
   /** Takes links as they are stored, with their paths in UTF-8. */
   interface Visitor {
     void visit(byte[] path, StoredLink link) throws IOException;
+
+    /** May take all that a folder holds at once, and says what that was. */
+    default Packing takeWhole(Span folder) throws IOException {
+      return Packing.getDefaultInstance();
+    }
   }
 
   /** A walk stops after this many links, or this many bytes of their paths. */
@@ -81,10 +87,19 @@ final class Walk {
     links++;
     pathBytes += path.length;
     if (recursive && child.link.isFolder) {
+      enter(level, Span.all(child.link.parse().getFolder(), route.into(child.name)));
+    }
+  }
+
+  private void enter(Level from, Span folder) throws IOException {
+    Packing taken = visitor.takeWhole(folder);
+    links += taken.getFiles();
+    pathBytes += PackedNames.pathBytes(taken, folder.route);
+    if (taken.getFiles() == 0) {
       if (levels.size() > MOST_OPEN_LEVELS) {
-        level.close();
+        from.close();
       }
-      levels.push(new Level(Span.all(child.link.parse().getFolder(), route.into(child.name))));
+      levels.push(new Level(folder));
     }
   }
 

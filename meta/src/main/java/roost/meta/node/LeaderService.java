@@ -47,7 +47,7 @@ final class LeaderService {
    * Loaders queue outside the log, so that other commands wait only for this many names. See
    * journal/full-shape.md.
    */
-  private static final int BULK_FILES_IN_LOG = 16_000;
+  private static final int BULK_FILES_IN_LOG = 4_000;
 
   private final Leadership leadership;
   private final Proposer proposer;

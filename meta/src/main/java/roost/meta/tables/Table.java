@@ -19,6 +19,8 @@ public enum Table {
   HISTORY('H'),
   /** Folder id to FolderRecord. */
   FOLDERS('Z'),
+  /** Folder id and a byte that counts up, to NamePacket. */
+  PACKED_NAMES('l'),
   /** The key of LINKS before which all are in their folders' totals. */
   COUNTED('X'),
   /** The last folder id given out. */
