@@ -36,6 +36,7 @@ class SlowRecoveryTest {
     try (TestGroup group = new TestGroup(root, 3, limits).startAll()) {
       loseAllButA(group);
       group.relay("a", "b").slowDown(STATE_BYTES / FILLING_SECONDS);
+      group.node("b").reloading = Duration.ofSeconds(3);
 
       CompletableFuture<RecoverReply> first = recoverVia(group, "b");
       long term = termOfFirstEntry(group);

@@ -44,6 +44,9 @@ final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoClos
   /** Whether it takes every snapshot for one of a newer format. */
   volatile boolean outdated;
 
+  /** How long it takes to take up a snapshot, as on a busy disk. */
+  volatile Duration reloading = Duration.ZERO;
+
   private final Rpc rpc = new Rpc(SECURITY);
 
   TestNode(MemberConfig config, Limits limits) throws IOException {
@@ -85,6 +88,11 @@ final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoClos
   @Override
   public void reload(View state) {
     reloads.incrementAndGet();
+    try {
+      Thread.sleep(reloading);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override

@@ -2,6 +2,10 @@ package roost.consensus.raft;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -21,6 +25,7 @@ import roost.wire.proto.ErrorCode;
  */
 final class Engine implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+  private static final Duration POLL = Duration.ofMillis(10);
 
   private final MemberFolder folder;
   private final Replica replica;
@@ -31,6 +36,9 @@ final class Engine implements AutoCloseable {
   private final ReadWriteLock restarting = new ReentrantReadWriteLock();
   private volatile @Nullable Ratis running;
   private volatile History historyAtClose = History.UNMARKED;
+
+  /** Set only during a restart, when no vote can raise the term. */
+  private volatile OptionalLong termOfRestart = OptionalLong.empty();
 
   /** Neither method may block. */
   interface Listener {
@@ -73,6 +81,21 @@ final class Engine implements AutoCloseable {
     restarting.readLock().lock();
     try {
       return use.apply(running());
+    } finally {
+      restarting.readLock().unlock();
+    }
+  }
+
+  /** As {@link #with}, but gives nothing if a restart keeps this member in {@code term}. */
+  <T> Optional<T> unlessRestartingIn(long term, Use<T> use) throws IOException {
+    while (!restarting.readLock().tryLock()) {
+      if (termOfRestart.equals(OptionalLong.of(term))) {
+        return Optional.empty();
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    try {
+      return Optional.of(use.apply(running()));
     } finally {
       restarting.readLock().unlock();
     }
@@ -152,6 +175,7 @@ final class Engine implements AutoCloseable {
   }
 
   private void restartFrom(Ratis old, MemberFolder.ReplicaFolder staged) throws IOException {
+    termOfRestart = OptionalLong.of(old.role().term());
     try {
       close();
       Path obsolete = folder.current().path();
@@ -164,6 +188,8 @@ final class Engine implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       listener.failed(e);
       throw e;
+    } finally {
+      termOfRestart = OptionalLong.empty();
     }
   }
 

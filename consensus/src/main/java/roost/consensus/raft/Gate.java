@@ -57,8 +57,7 @@ final class Gate {
         AppendEntriesRequestProto.parseFrom(call.getBody().asReadOnlyByteBuffer());
     LeaderHistory leader = call.getRoute().getLeader();
     if (!Ratis.namesEntries(request) && histories.isShared(leader)) {
-      // It names no entry, so it need not wait for an append that is being synced.
-      return answer.setBody(Transport.wrap(engine.with(ratis -> ratis.append(request)))).build();
+      return answer.setBody(Transport.wrap(heartbeat(request))).build();
     }
     synchronized (appending) {
       if (!histories.continues(leader)) {
@@ -75,6 +74,22 @@ final class Gate {
       }
       return answer.setBody(Transport.wrap(reply)).build();
     }
+  }
+
+  /**
+   * It names no entry, so it waits neither for a sync nor for a snapshot's installation. A leader
+   * that needs this member would take that wait for its death.
+   */
+  private AppendEntriesReplyProto heartbeat(AppendEntriesRequestProto request) throws IOException {
+    long term = request.getLeaderTerm();
+    return engine
+        .unlessRestartingIn(term, ratis -> ratis.append(request))
+        .orElseGet(
+            () ->
+                AppendEntriesReplyProto.newBuilder()
+                    .setTerm(term)
+                    .setResult(AppendResult.SUCCESS)
+                    .build());
   }
 
   /** Goes on from a leader's snapshot, which ends at {@code position}, if this log can't. */

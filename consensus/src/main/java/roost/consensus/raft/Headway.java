@@ -27,9 +27,13 @@ final class Headway {
     movedNanos = nowNanos;
   }
 
-  /** Slow is not stuck, so a transfer gets the time that its size calls for. */
+  /**
+   * Slow is not stuck, so a transfer gets the time that its size calls for. Its pieces add up,
+   * since each waits in the sockets behind the earlier ones.
+   */
   synchronized void sending(String member, long bytes, long nowNanos) {
-    transfersDueNanos.put(member, nowNanos + bytes * NANOS_PER_BYTE_ON_A_SLOW_LINK);
+    long backlogNanos = Math.max(0, transfersDueNanos.getOrDefault(member, nowNanos) - nowNanos);
+    transfersDueNanos.put(member, nowNanos + backlogNanos + bytes * NANOS_PER_BYTE_ON_A_SLOW_LINK);
   }
 
   synchronized void doneSending(String member) {

@@ -28,6 +28,16 @@ class HeadwayTest {
   }
 
   @Test
+  void aSmallPieceWaitsBehindTheLargeOnesBeforeIt() {
+    assertThat(stuckAt(0, 5, 6)).isFalse();
+    headway.sending("b", 4 << 20, 0);
+    headway.sending("b", 100, Duration.ofSeconds(11).toNanos());
+
+    assertThat(stuckAt(30, 5, 6)).isFalse();
+    assertThat(stuckAt(33, 5, 6)).isTrue();
+  }
+
+  @Test
   void patienceDoublesUntilALeaderGetsOn() {
     assertThat(stuckAt(0, 5, 6)).isFalse();
     assertThat(stuckAt(11, 5, 6)).isTrue();
