@@ -21,6 +21,11 @@ def one_dies(cluster: Cluster) -> None:
     cluster.silence([-1])
 
 
+def one_in_another_rack_dies(cluster: Cluster) -> None:
+    """No group spans three racks, so none is lost even if two earlier deaths are not yet repaired."""
+    cluster.silence([cluster.machines // 2])
+
+
 def two_die(cluster: Cluster) -> None:
     """They are in different racks."""
     cluster.silence([0, -1])

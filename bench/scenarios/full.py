@@ -1,4 +1,4 @@
-"""The consortium's whole shape in one sitting, with no restart, since hundreds of machines are dear. A bystander times its requests throughout."""
+"""The consortium's whole shape in one sitting, since hundreds of machines are dear. A bystander times its requests throughout."""
 
 import json
 import os
@@ -12,7 +12,7 @@ from pathlib import Path
 from harness.bystander import Bystander
 from harness.cluster import Cluster, Result
 from harness.control import ControlWatch, memory_bytes
-from harness.faults import AT_THE_LAST_MAPS, AT_THE_START, LATE_IN_THE_REDUCES, Fault, leader_dies, two_die
+from harness.faults import AT_THE_LAST_MAPS, AT_THE_START, Fault, leader_dies, two_die
 from harness.jobs import disk_seconds, time_job
 from harness.machines import Machines
 from harness.shell import run
@@ -24,7 +24,8 @@ IMPORT_SOURCE = Path("/dev/shm/roost-bench-import")
 IMPORT_FILES_PER_MACHINE, IMPORT_MEAN_BYTES, IMPORT_SIGMA, IMPORT_FILES_COMPARED = 150, 2_000_000, 1.0, 3
 CROWD_FILES_PER_MACHINE, CROWD_BYTES_PER_MACHINE = 15_000, 100_000_000
 SLOWEST_CALL_SECONDS = 10
-STEPS = "load", "nights", "again", "mixed", "reference", "import", "deaths", "decode", "late-death", "leader", "crowd"
+STEPS = "load", "nights", "again", "mixed", "reference", "import", "deaths", "decode", "late-death", "leader", "crowd", "small-buffer"
+SMALL_BUFFER = "--shuffle-memory=32m"
 
 
 def full(cluster: Cluster) -> Iterator[Result]:
@@ -35,10 +36,12 @@ def full(cluster: Cluster) -> Iterator[Result]:
         cluster.erase()
     cluster.start(nights.REPAIR_DELAY)
     sitting = Sitting(cluster)
-    for step in sitting.steps():
-        sitting.measure(step)
-        yield from sitting.checked(wait=False)
-    yield from sitting.checked(wait=True)
+    try:
+        for step in sitting.steps():
+            sitting.measure(step)
+            yield from sitting.checked(wait=False)
+    finally:
+        yield from sitting.checked(wait=True)
     if sitting.bystander:
         sitting.bystander.close()
 
@@ -61,35 +64,48 @@ class Sitting:
             cohort.deliver_next()
         cohort.warm_up()
         self.start_small_jobs()
-        if "nights" in options.steps:
-            yield lambda: self.night("first night")
-            yield lambda: cohort.advance() | self.night("later night")
-        if "again" in options.steps:
-            yield lambda: self.night("later night, nothing new")
-        if "mixed" in options.steps:
-            night = mixed.MixedNight(cohort)
-            yield lambda: night.check(night.scan(None, *self.large_job_flags))
-            yield lambda: night.follow_ups(mixed.IN_A_ROW, at_once=1)
-            yield lambda: night.follow_ups(mixed.AT_ONCE, at_once=mixed.AT_ONCE)
-            yield night.follow_ups_beside_a_night
-            yield lambda: night.check(night.scan(Fault(one_in_another_rack_dies, LATE_IN_THE_REDUCES), *self.large_job_flags))
-        if "reference" in options.steps:
-            yield lambda: self.reference(1000)
-            yield lambda: self.reference(int(REFERENCE_DISK_SECONDS * options.disk_mib_s * 2**20 / options.workers_per_machine))
-        if "import" in options.steps:
-            sizes = make_import_source(self.cluster)
-            yield lambda: self.import_tree(sizes)
-            shutil.rmtree(IMPORT_SOURCE)
-        if "deaths" in options.steps:
-            yield lambda: self.night("later night, two deaths at the start", Fault(two_die, AT_THE_START))
-        if "decode" in options.steps:
-            yield lambda: self.night("first night, again", None, "--no-reuse")
-        if "late-death" in options.steps:
-            yield lambda: self.night("first night, a death at the end", Fault(one_in_a_further_rack_dies, AT_THE_LAST_MAPS), "--no-reuse")
-        if "leader" in options.steps:
-            yield lambda: self.night("later night, the leader dies", Fault(leader_dies, AT_THE_LAST_MAPS))
-        if "crowd" in options.steps:
-            yield self.crowd
+        for name in options.steps:
+            yield from self.runs_of(name)
+
+    def runs_of(self, step: str) -> Iterator[Callable[[], Result]]:
+        options = self.cluster.options
+        match step:
+            case "nights":
+                yield lambda: self.night("first night")
+                yield lambda: self.cohort.advance() | self.night("later night")
+            case "again":
+                yield lambda: self.night("later night, nothing new")
+            case "mixed":
+                yield from mixed.MixedNight(self.cohort).runs(*self.large_job_flags)
+            case "reference":
+                yield lambda: self.reference(1000)
+                yield lambda: self.reference(int(REFERENCE_DISK_SECONDS * options.disk_mib_s * 2**20 / options.workers_per_machine))
+            case "import":
+                sizes = make_import_source(self.cluster)
+                yield lambda: self.import_tree(sizes)
+                shutil.rmtree(IMPORT_SOURCE)
+            case "deaths":
+                yield lambda: self.night("later night, two deaths at the start", Fault(two_die, AT_THE_START))
+            case "decode":
+                yield lambda: self.night("first night, again", None, "--no-reuse")
+            case "late-death":
+                yield lambda: self.night("first night, a death at the end", Fault(one_in_a_further_rack_dies, AT_THE_LAST_MAPS), "--no-reuse")
+            case "leader":
+                yield lambda: self.night("later night, the leader dies", Fault(leader_dies, AT_THE_LAST_MAPS))
+            case "crowd":
+                yield self.crowd
+            case "small-buffer":
+                self.restart_workers(SMALL_BUFFER)
+                yield lambda: self.night("first night, a small buffer")
+
+    def restart_workers(self, flag: str) -> None:
+        """Without what they have kept."""
+        if self.cluster.is_worker:
+            self.cluster.forget_kept_input()
+        self.cluster.team.gather()
+        self.cluster.options.worker_flags = [*self.cluster.options.worker_flags, flag]
+        self.cluster.start(nights.REPAIR_DELAY)
+        self.cohort.warm_up()
 
     def measure(self, step: Callable[[], Result]) -> None:
         nodes = self.cluster.nodes
@@ -157,11 +173,6 @@ class Sitting:
                 f"--bytes={CROWD_BYTES_PER_MACHINE * machines}", "--part", cluster.part, "--put=/crowd", env=cluster.env)
         cluster.team.gather()
         return {"run": "crowd", "seconds": round(time.monotonic() - start, 1)} | (self.cohort.size("/crowd") if cluster.is_driver else {})
-
-
-def one_in_another_rack_dies(cluster: Cluster) -> None:
-    """No group spans three racks, so none is lost even if the first two deaths are not yet repaired."""
-    cluster.silence([cluster.machines // 2])
 
 
 def one_in_a_further_rack_dies(cluster: Cluster) -> None:

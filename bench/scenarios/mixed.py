@@ -5,11 +5,11 @@ import random
 import shutil
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.cluster import Cluster, Result
-from harness.faults import LATE_IN_THE_REDUCES, Fault, one_dies
+from harness.faults import LATE_IN_THE_REDUCES, Fault, one_in_another_rack_dies
 from harness.jobs import time_job
 from scenarios.cohort import INPUT, Cohort
 from scenarios.nights import REPAIR_DELAY
@@ -28,12 +28,7 @@ def mixed(cluster: Cluster) -> Iterator[Result]:
     cluster.start(REPAIR_DELAY)
     cohort = Cohort(cluster)
     cohort.warm_up()
-    night = MixedNight(cohort)
-    yield night.check(night.scan())
-    yield night.follow_ups(IN_A_ROW, at_once=1)
-    yield night.follow_ups(AT_ONCE, at_once=AT_ONCE)
-    yield night.follow_ups_beside_a_night()
-    yield night.check(night.scan(Fault(one_dies, LATE_IN_THE_REDUCES)))
+    return (run() for run in MixedNight(cohort).runs())
 
 
 class MixedNight:
@@ -51,6 +46,13 @@ class MixedNight:
             self.cluster.roost("put", self.folder / "pheno.tsv", f"{TABLES}/all.tsv")
             self.write_followed_columns()
         self.cluster.team.gather()
+
+    def runs(self, *flags: str) -> Iterator[Callable[[], Result]]:
+        yield lambda: self.check(self.scan(None, *flags))
+        yield lambda: self.follow_ups(IN_A_ROW, at_once=1)
+        yield lambda: self.follow_ups(AT_ONCE, at_once=AT_ONCE)
+        yield self.follow_ups_beside_a_night
+        yield lambda: self.check(self.scan(Fault(one_in_another_rack_dies, LATE_IN_THE_REDUCES), *flags))
 
     def write_followed_columns(self) -> None:
         with (self.folder / "pheno.tsv").open() as table, (self.folder / "followed.tsv").open("w") as out:
