@@ -4,6 +4,8 @@ import java.io.Closeable;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import roost.throttle.Throttle;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -16,10 +18,13 @@ import roost.wire.rpc.Rpc;
  * their other end shows no life. Thread-safe.
  */
 final class Readers implements AutoCloseable {
-  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+  private static final Logger LOG = LoggerFactory.getLogger(Readers.class);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(200);
 
   /** Well after the scheduler has given the worker up. */
   private static final Duration LONGEST_SILENCE = Rpc.SILENCE.multipliedBy(2);
+
+  private static final int MORE_THAN_PULSES = 64 << 10;
 
   private final Rpc rpc;
   private final Set<Exchange> open = new HashSet<>();
@@ -43,10 +48,17 @@ final class Readers implements AutoCloseable {
 
   private void watchPeer(Exchange reader, String address) {
     long since = System.nanoTime();
+    long sent = reader.bytesSent();
     while (isOpen(reader)) {
+      // A reader says nothing, and its full link may lose pings. But only a live one takes bytes.
+      if (reader.bytesSent() - sent > MORE_THAN_PULSES) {
+        sent = reader.bytesSent();
+        since = System.nanoTime();
+      }
       if (rpc.silence(address, Duration.ofNanos(System.nanoTime() - since))
               .compareTo(LONGEST_SILENCE)
           > 0) {
+        LOG.warn("Ending the stream of a reducer on {}, which shows no life", address);
         reader.close();
         return;
       }

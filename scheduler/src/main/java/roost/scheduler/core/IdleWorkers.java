@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.slots.Lane;
@@ -14,7 +15,7 @@ import roost.scheduler.slots.Lane;
 final class IdleWorkers {
   // What a reduce can count on if many stream at once. See journal/ready-reduces.md.
   private static final double NANOS_PER_BYTE_IN_RACK = 1e9 / (50 << 20);
-  private static final double NANOS_PER_BYTE_REMOTE = 1e9 / (2 << 20);
+  static final double NANOS_PER_BYTE_REMOTE = 1e9 / (2 << 20);
 
   private final Roster roster;
   private final Predicate<Worker> hasSlot;
@@ -42,14 +43,31 @@ final class IdleWorkers {
   }
 
   /** One that could stream a task's bytes from its homes in the time that it would save. */
-  @Nullable Worker toStream(List<Worker> homes, Task task, long bytes, double savedNanos) {
-    Worker inRack = savedNanos > bytes * NANOS_PER_BYTE_IN_RACK ? inRacksOf(homes, task) : null;
-    return inRack == null && savedNanos > bytes * NANOS_PER_BYTE_REMOTE ? anywhere(task) : inRack;
+  @Nullable Worker toStream(
+      List<Worker> homes, Task task, long bytes, ToDoubleFunction<Worker> savedNanos) {
+    Worker inRack = toStreamInRack(homes, task, bytes, savedNanos);
+    return inRack != null
+        ? inRack
+        : saving(all.stream(), task, bytes * NANOS_PER_BYTE_REMOTE, savedNanos);
+  }
+
+  @Nullable Worker toStreamInRack(
+      List<Worker> homes, Task task, long bytes, ToDoubleFunction<Worker> savedNanos) {
+    return saving(rackMatesOf(homes), task, bytes * NANOS_PER_BYTE_IN_RACK, savedNanos);
+  }
+
+  private @Nullable Worker saving(
+      Stream<Worker> workers, Task task, double nanos, ToDoubleFunction<Worker> savedNanos) {
+    return leastLoaded(workers.filter(worker -> savedNanos.applyAsDouble(worker) > nanos), task);
   }
 
   @Nullable Worker inRacksOf(List<Worker> holders, Task task) {
+    return leastLoaded(rackMatesOf(holders), task);
+  }
+
+  private Stream<Worker> rackMatesOf(List<Worker> holders) {
     Stream<String> racks = holders.stream().map(Worker::rack).distinct();
-    return leastLoaded(racks.flatMap(rack -> byRack.getOrDefault(rack, List.of()).stream()), task);
+    return racks.flatMap(rack -> byRack.getOrDefault(rack, List.of()).stream());
   }
 
   @Nullable Worker anywhere(Task task) {

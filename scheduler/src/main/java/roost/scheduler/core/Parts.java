@@ -21,6 +21,7 @@ final class Parts {
   private final TaskTable tasks;
   private final Crew crew;
   private Layout layout;
+  private double statedNanosPerByte;
 
   Parts(TaskTable tasks, Crew crew, JobRecord job) {
     this.tasks = tasks;
@@ -31,12 +32,18 @@ final class Parts {
   /** Makes tasks of the pieces, once the job's boundaries have them. */
   void setRecord(JobRecord job) {
     layout = new Layout(job, tasks.reduces.tasks.size());
+    statedNanosPerByte = job.getBoundaries().getPieceCost().getNanosPerByte();
     if (tasks.reduces.tasks.size() != layout.reduces()) {
       tasks.reduces.setTasks(TaskTable.alike(Phase.REDUCE, layout.reduces(), crew));
     }
     if (layout.isJoined() && tasks.joins.tasks.isEmpty()) {
       tasks.joins.setTasks(TaskTable.alike(Phase.JOIN, layout.parts(), crew));
     }
+  }
+
+  /** What the job says that its reducer takes, or 0. */
+  double statedNanosPerByte() {
+    return statedNanosPerByte;
   }
 
   List<Task> piecesOf(Task join) {

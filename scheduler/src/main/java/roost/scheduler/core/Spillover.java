@@ -1,7 +1,13 @@
 package roost.scheduler.core;
 
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.slots.Lane;
 
@@ -25,6 +31,9 @@ final class Spillover {
   private final Roster roster;
   private final Launcher launcher;
 
+  /** When each home should have sent what other racks are reading from it. */
+  private final Map<Worker, Long> sendingUntil = new HashMap<>();
+
   Spillover(Context context, Roster roster, Launcher launcher) {
     this.context = context;
     this.roster = roster;
@@ -35,19 +44,23 @@ final class Spillover {
     if (stage.nanosOpen() < SHORTEST_WAIT_NANOS) {
       return;
     }
-    for (HolderQueue queue : List.copyOf(stage.backlog.queues())) {
-      while (!queue.tasks.isEmpty()) {
-        // The shortest task is the one that would wait the longest, and the cheapest to move.
-        Task task = queue.tasks.last();
-        List<Worker> holders = roster.findAll(queue.holders);
-        Worker worker =
-            task.readsShuffle()
-                ? workerForReduce(job, task, holders, idle)
-                : workerForMap(job, task, holders, idle);
-        if (worker == null) {
-          break;
-        }
+    // The longest queue gives first, one task at a time, so that no holder feeds all idle workers.
+    Queue<HolderQueue> turns = new PriorityQueue<>(Comparator.comparingLong(queue -> -queue.cost));
+    turns.addAll(stage.backlog.queues());
+    while (!turns.isEmpty()) {
+      HolderQueue queue = turns.remove();
+      // The shortest task is the one that would wait the longest, and the cheapest to move.
+      Task task = queue.tasks.last();
+      List<Worker> holders = roster.findAll(queue.holders);
+      Worker worker =
+          task.readsShuffle()
+              ? workerForReduce(job, task, holders, idle)
+              : workerForMap(job, task, holders, idle);
+      if (worker != null) {
         launcher.launch(job, task, worker, Lane.SLOT);
+        if (!queue.tasks.isEmpty()) {
+          turns.add(queue);
+        }
       }
     }
   }
@@ -75,7 +88,9 @@ final class Spillover {
       return null;
     }
     Stage stage = job.tasks.of(task);
-    double pace = stage.nanosPerCost();
+    long bytes = job.shuffle.bytesOf(task);
+    double statedPace = job.parts.statedNanosPerByte() * bytes / task.cost;
+    double pace = statedPace > 0 ? stage.warmth.nanosPerCost(statedPace) : stage.nanosPerCost();
     // Attempts that have outlasted their expected length are likely to go on as long again.
     double overdue =
         homes.stream()
@@ -87,7 +102,30 @@ final class Spillover {
     if (wait < SHORTEST_WAIT_NANOS) {
       return null;
     }
-    return idle.toStream(homes, task, job.shuffle.bytesOf(task), wait);
+    double warmUp = statedPace > 0 ? warmUpNanos(job, stage) : 0;
+    ToDoubleFunction<Worker> saved = worker -> stage.warmth.has(worker) ? wait : wait - warmUp;
+
+    long now = context.now();
+    long linkFree =
+        homes.stream()
+            .mapToLong(home -> sendingUntil.getOrDefault(home, now))
+            .reduce(now, Math::max);
+    if (linkFree > now + Event.Tick.INTERVAL.toNanos()) {
+      return idle.toStreamInRack(homes, task, bytes, saved);
+    }
+    Worker taker = idle.toStream(homes, task, bytes, saved);
+    for (Worker home : homes) {
+      if (taker != null && !taker.rack().equals(home.rack())) {
+        sendingUntil.put(home, linkFree + (long) (bytes * IdleWorkers.NANOS_PER_BYTE_REMOTE));
+      }
+    }
+    return taker;
+  }
+
+  /** A worker that is new to the job repeats the work of its check, and of a first reduce. */
+  private static double warmUpNanos(Job job, Stage stage) {
+    return job.tasks.samples.warmth.firstNanos(0)
+        + stage.warmth.firstNanos((double) stage.nanosOpen());
   }
 
   /** For each slot of the least busy holder. On average, running attempts are half done. */

@@ -50,6 +50,7 @@ final class Stage {
 
   final List<Task> tasks = new ArrayList<>();
   final Backlog backlog;
+  final Warmth warmth = new Warmth();
   final Counters counters = new Counters();
   private final Context context;
   private final Roster roster;
@@ -193,6 +194,7 @@ final class Stage {
       long nanos = attempt.elapsed(context.now());
       double cost = attempt.task.cost * attempt.timedShare();
       pace.add(nanos, cost);
+      warmth.finished(attempt, context.now());
       Locality read = usage.getInput();
       long bytes = read.getLocal() + read.getRack() + read.getRemote();
       if (bytes > usage.getReusedInput()) {

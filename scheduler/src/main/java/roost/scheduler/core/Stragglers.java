@@ -153,7 +153,7 @@ final class Stragglers {
     List<String> place = job.placeOf(task);
     Worker local = idle.among(place, task);
     return local == null && task.readsShuffle()
-        ? idle.toStream(roster.findAll(place), task, job.shuffle.bytesOf(task), savedNanos)
+        ? idle.toStream(roster.findAll(place), task, job.shuffle.bytesOf(task), _ -> savedNanos)
         : local;
   }
 

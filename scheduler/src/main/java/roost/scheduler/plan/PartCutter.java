@@ -31,6 +31,9 @@ public final class PartCutter {
   /** A job with key ranges gets no more parts than its keys fill, unless it asks for them. */
   private static final long BYTES_PER_PART_OF_RANGES = 1 << 30;
 
+  /** Such a job has few workers, on which shorter pieces would only wait for each other. */
+  private static final long SHORTEST_PIECE_OF_RANGES_NANOS = Duration.ofSeconds(1).toNanos();
+
   private PartCutter() {}
 
   public static Boundaries cut(JobRecord job, ReduceShape shape, WeightedKeys keys) {
@@ -43,7 +46,8 @@ public final class PartCutter {
         job.getSpec().getKeyRangesCount() == 0 || job.getSpec().hasReduces()
             ? shape.parts()
             : Math.clamp(bytes / BYTES_PER_PART_OF_RANGES, 1, shape.parts());
-    int piecesEach = piecesInEach(parts, bytes, cut.getPieceCost(), shape.cores());
+    long shortest = job.getSpec().getKeyRangesCount() == 0 ? 0 : SHORTEST_PIECE_OF_RANGES_NANOS;
+    int piecesEach = piecesInEach(parts, bytes, cut.getPieceCost(), shape.cores(), shortest);
     List<ByteString> starts = keys.cut(parts);
     List<WeightedKeys> filled = keys.splitAt(starts);
     for (int part = 0; part < filled.size(); part++) {
@@ -59,11 +63,12 @@ public final class PartCutter {
     return cut.setPieceBytes(bytes / (cut.getKeysCount() + 1)).build();
   }
 
-  private static int piecesInEach(int parts, long bytes, PieceCost cost, int cores) {
+  private static int piecesInEach(
+      int parts, long bytes, PieceCost cost, int cores, long shortestNanos) {
     double work = (double) bytes * cost.getNanosPerByte();
     double start = (double) ENGINE_START_NANOS + (double) cost.getStartNanos();
     double wanted = Math.max((double) PIECES_PER_CORE * cores, work / LONGEST_PIECE_NANOS);
-    double worthwhile = work / (WORK_PER_START * start);
+    double worthwhile = work / Math.max(WORK_PER_START * start, (double) shortestNanos);
     int files = Math.max(1, cost.getFiles());
     int mostInAll = Math.min(ReduceShape.MOST_REDUCES, ReduceShape.MOST_OUTPUT_FILES / files);
     int mostInAPart = Math.min(MOST_PIECES_IN_A_PART, MOST_EXTENTS_IN_A_PART / files);
