@@ -51,6 +51,8 @@ class Nights:
 
     def step(self, name: str, output: str, *flags: str, like: str | None = None, meanwhile: Callable[[str], None] | None = None) -> Result:
         before, read = self.cpu_seconds(), self.read_bytes()
+        if not any(flag.startswith("--region") for flag in flags):
+            flags += tuple(self.cluster.options.job_flags)
         job = json.loads(self.cluster.roost("scan", "--input=/g/vcf", "--pheno=/arrivals/pheno2.tsv", "--pheno-name=PHENO1", "--covar-name=COV1,COV2",
                                             f"--output=/out/{output}", "--detach", "--json", *flags))["id"]
         self.submitted = time.monotonic()

@@ -32,6 +32,7 @@ public final class MapInputs {
       sum.setFiles(sum.getFiles() + part.getFiles())
           .setBytes(sum.getBytes() + part.getBytes())
           .setCellBytes(sum.getCellBytes() + part.getCellBytes())
+          .setOutputs(sum.getOutputs() + part.getOutputs())
           .setLeansOnMirrors(sum.getLeansOnMirrors() || part.getLeansOnMirrors());
       groups.addAll(part.getGroupsList());
     }

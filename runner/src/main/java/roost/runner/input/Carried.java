@@ -2,9 +2,11 @@ package roost.runner.input;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +25,6 @@ import roost.wire.proto.FoundOutput;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.KeptCells;
 import roost.wire.proto.Launch;
-import roost.wire.proto.MapInventory;
 
 /**
  * What a map takes over from the inventories of its job's base, less the files that have gone.
@@ -57,15 +58,19 @@ public record Carried(List<Bundle> whole, List<Claim> claims, List<InputSplit> l
   }
 
   private static List<Bundles> inventories(Attempt attempt) throws IOException {
+    List<Long> outputs = attempt.launch().getCarry().getOutputsList();
+    Map<Long, ByteString> found = new HashMap<>();
+    if (!outputs.isEmpty()) {
+      KeptSources.ask(attempt, FindKept.newBuilder().addAllOutputs(outputs).setInventories(true))
+          .forEach(each -> found.put(each.getOutput(), each.getCells()));
+    }
     List<Bundles> inventories = new ArrayList<>();
-    for (long output : attempt.launch().getCarry().getOutputsList()) {
-      List<FoundOutput> found =
-          KeptSources.ask(attempt, FindKept.newBuilder().addOutputs(output).setInventories(true));
-      if (found.isEmpty()) {
+    for (long output : outputs) {
+      ByteString cells = found.get(output);
+      if (cells == null) {
         throw attempt.faults().record(new InventoryMissing());
       }
-      MapInventory inventory = KeptCells.parseFrom(found.getFirst().getCells()).getInventory();
-      inventories.add(Bundles.parseFrom(inventory.getBundles()));
+      inventories.add(Bundles.parseFrom(KeptCells.parseFrom(cells).getInventory().getBundles()));
     }
     return inventories;
   }

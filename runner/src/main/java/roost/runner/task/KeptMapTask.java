@@ -91,7 +91,8 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
     }
     Carried carried = Carried.find(attempt);
     if (attempt.launch().getCarry().getOutputsCount() > 0) {
-      attempt.setInput(carried.loose(), pipeline);
+      attempt.setInput(
+          Stream.concat(carried.loose().stream(), attempt.allSplits().stream()).toList(), pipeline);
     }
     attempt.withholdReferences();
     try (ShuffleWriter shuffle = new ShuffleWriter(attempt)) {
@@ -135,6 +136,7 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
     if (input.getGroupsCount() == 0) {
       input.addGroups(MapInputs.NO_GROUP);
     }
+    input.setOutputs(claims.size() + (draftsOfMapped.isEmpty() ? 0 : 1));
     attempt.result().setInput(input.setLeansOnMirrors(claims.stream().anyMatch(Claim::getMirror)));
     Bundles listed =
         Bundles.newBuilder()

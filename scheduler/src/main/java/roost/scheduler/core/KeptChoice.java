@@ -32,6 +32,16 @@ record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long
    */
   record Candidate(KeptLayout layout, long coveredBytes, long sharedBytes) {}
 
+  /**
+   * At least so many partitions, and as many for each worker, since the fullest home ends the job.
+   * A few are left as they are, or most reduces would read from two homes.
+   */
+  int evenlyShared(int partitions) {
+    return workers == 0 || partitions < 2 * workers
+        ? partitions
+        : Math.ceilDiv(partitions, workers) * workers;
+  }
+
   /** Takes a kept shuffle, or begins one with the ranges that the job's sample gave. */
   KeptLayout choose(List<ByteString> sampled, double outputPerByte) {
     return best(sampled, outputPerByte)

@@ -114,7 +114,7 @@ final class KeptSurvey {
 
   KeptChoice choice(Plan plan) {
     if (!wanted()) {
-      return new KeptChoice(List.of(), 0, 0, 0);
+      return new KeptChoice(List.of(), 0, crew.inService().size(), 0);
     }
     long input = plan.maps().stream().mapToLong(PlannedTask::cost).sum();
     Map<Long, KeptLayout> layouts = new TreeMap<>();

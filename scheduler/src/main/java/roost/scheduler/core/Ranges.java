@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.PartCutter;
@@ -105,13 +106,14 @@ final class Ranges {
 
   private Supplier<Boundaries> fromSample(JobSpec spec) {
     List<TaskResult> results = tasks.samples.results();
-    Supplier<List<ByteString>> keys = () -> plan.sample().weigh(results).cut(partitions());
+    IntFunction<List<ByteString>> keys = ranges -> plan.sample().weigh(results).cut(ranges);
     if (spec.getKeptForm().isEmpty()) {
-      return () -> Boundaries.newBuilder().addAllKeys(keys.get()).build();
+      return () -> Boundaries.newBuilder().addAllKeys(keys.apply(partitions())).build();
     }
     KeptChoice choice = kept.choice(plan);
+    int ranges = spec.getInPieces() ? choice.evenlyShared(partitions()) : partitions();
     return () ->
-        uncut(choice.choose(keys.get(), Sample.outputPerByte(results)), results.getFirst());
+        uncut(choice.choose(keys.apply(ranges), Sample.outputPerByte(results)), results.getFirst());
   }
 
   /**

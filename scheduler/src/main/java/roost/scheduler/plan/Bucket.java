@@ -37,7 +37,7 @@ final class Bucket {
   }
 
   long cost() {
-    return bytes + files * Piece.FILE_COST;
+    return Piece.costOf(bytes, files);
   }
 
   int fewestTasks() {

@@ -65,7 +65,11 @@ record Piece(
   }
 
   long cost() {
-    return bytes() + files * FILE_COST;
+    return costOf(bytes(), files);
+  }
+
+  static long costOf(long bytes, long files) {
+    return bytes + files * FILE_COST;
   }
 
   /** Where its first file starts, in the terms of {@link FileStarts}. It must have that start. */

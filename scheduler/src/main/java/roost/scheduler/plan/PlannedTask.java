@@ -8,13 +8,14 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import roost.wire.EmptyFiles;
+import roost.wire.MapInputs;
 import roost.wire.proto.Carry;
 import roost.wire.proto.InputSplit;
 
 /** A map or sample task: splits of one group, in block order. Thread-safe. */
 public final class PlannedTask {
   /** The group of a task that has no stored bytes to be near. */
-  public static final int NO_GROUP = 0;
+  public static final int NO_GROUP = MapInputs.NO_GROUP;
 
   private static final int BYTES_FOR_AN_INPUT = 300;
 
@@ -42,10 +43,11 @@ public final class PlannedTask {
     return new PlannedTask(group, new FileStarts(), cost, "", () -> ByteString.EMPTY);
   }
 
-  /** Makes it a task of a plan of changes. Call it before the plan is published. */
-  PlannedTask carrying(Supplier<Carry> earlier) {
-    carry = earlier;
-    return this;
+  /** The same in a plan of changes, where it also carries input of this cost forward. */
+  PlannedTask carrying(long carriedCost, Supplier<Carry> earlier) {
+    PlannedTask both = new PlannedTask(group, starts, cost + carriedCost, label, pieces);
+    both.carry = earlier;
+    return both;
   }
 
   /** What it takes over from its job's base. Empty in a plan of the whole input. */

@@ -43,6 +43,11 @@ public final class Planner {
     void walk(FileSink files) throws IOException;
   }
 
+  /** How many maps an input of this cost should get, if it lies in so many groups. */
+  interface MapCount {
+    int of(int groups, long cost);
+  }
+
   private record Cut(List<PlannedTask> maps, Sample sample, List<FileStart> probes) {}
 
   private final Path scratch;
@@ -61,6 +66,11 @@ public final class Planner {
 
   public Plan plan(JobRecord job, Input input) throws IOException {
     JobSpec spec = job.getSpec();
+    return plan(job, input, spec.hasMaps() ? (_, _) -> spec.getMaps() : Planner::defaultMaps);
+  }
+
+  Plan plan(JobRecord job, Input input, MapCount mapCount) throws IOException {
+    JobSpec spec = job.getSpec();
     checkRange("maps", spec.hasMaps() ? spec.getMaps() : 1, 1, MOST_MAPS);
     checkRange("reduces", spec.getReduces(), 0, ReduceShape.MOST_REDUCES);
     ReduceShape.checkOutputFiles(spec);
@@ -75,18 +85,19 @@ public final class Planner {
     }
     try (Spool pieces = new Spool(scratch, 0)) {
       if (spec.getReads() == StageInput.TEMPORARY_FILES) {
-        return TemporaryPlanner.plan(job, input, tasks);
+        return TemporaryPlanner.plan(job, input, mapCount, tasks);
       }
       Buckets buckets = new Buckets(spec.getSplittable(), pieces, memoryBytes);
       input.walk(buckets);
-      return cut(job, buckets, tasks);
+      return cut(job, buckets, mapCount, tasks);
     } catch (IOException | RuntimeException e) {
       tasks.close();
       throw e;
     }
   }
 
-  private static Plan cut(JobRecord job, Buckets input, Spool spool) throws IOException {
+  private static Plan cut(JobRecord job, Buckets input, MapCount mapCount, Spool spool)
+      throws IOException {
     JobSpec spec = job.getSpec();
     List<Bucket> buckets = input.all();
     long cost = buckets.stream().mapToLong(Bucket::cost).sum();
@@ -95,8 +106,7 @@ public final class Planner {
     long bytes = bytesBefore[buckets.size()];
     long[] costBefore = new long[buckets.size()];
     Arrays.setAll(costBefore, i -> i == 0 ? 0 : costBefore[i - 1] + buckets.get(i - 1).cost());
-    int[] counts =
-        apportion(buckets, spec.hasMaps() ? spec.getMaps() : defaultMaps(input.groups(), cost));
+    int[] counts = apportion(buckets, mapCount.of(input.groups(), cost));
     ReduceShape shape = ReduceShape.of(spec, input.groups(), bytes);
     Sampler sampler =
         needsBoundaries(job, shape.parts())

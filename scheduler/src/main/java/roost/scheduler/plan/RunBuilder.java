@@ -35,7 +35,7 @@ final class RunBuilder {
   }
 
   long cost() {
-    return bytes + files * Piece.FILE_COST;
+    return Piece.costOf(bytes, files);
   }
 
   int weight() {

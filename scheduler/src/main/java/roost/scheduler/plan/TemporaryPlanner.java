@@ -50,14 +50,15 @@ final class TemporaryPlanner {
     this.spool = spool;
   }
 
-  static Plan plan(JobRecord job, Planner.Input input, Spool spool) throws IOException {
+  static Plan plan(JobRecord job, Planner.Input input, Planner.MapCount mapCount, Spool spool)
+      throws IOException {
     JobSpec spec = job.getSpec();
     LongSummaryStatistics sizes = new LongSummaryStatistics();
     input.walk(inOrder(file -> sizes.accept(file.getData().getSize())));
     long bytes = sizes.getSum();
-    long cost = bytes + sizes.getCount() * Piece.FILE_COST;
+    long cost = Piece.costOf(bytes, sizes.getCount());
     int groups = Math.clamp(bytes / BYTES_FOR_A_GROUP, 1, MOST_GROUPS);
-    int maps = spec.hasMaps() ? spec.getMaps() : Planner.defaultMaps(groups, cost);
+    int maps = mapCount.of(groups, cost);
     ReduceShape shape = ReduceShape.of(spec, groups, bytes);
     Sampler sampler =
         Planner.needsBoundaries(job, shape.parts())

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import roost.wire.KeyRanges;
@@ -30,7 +29,18 @@ public final class WeightedKeys {
   private static final int BYTES_PER_CELL = 4 << 20;
   private static final int KEYS_PER_CELL = 16;
 
-  private record Entry(ByteString key, double weight) {}
+  /** The key's first bytes as a number settle most comparisons, which all reduces wait for. */
+  private record Entry(long head, ByteString key, double weight) implements Comparable<Entry> {
+    @Override
+    public int compareTo(Entry other) {
+      int order = Long.compareUnsigned(head, other.head);
+      order =
+          order != 0
+              ? order
+              : ByteString.unsignedLexicographicalComparator().compare(key, other.key);
+      return order != 0 ? order : Double.compare(weight, other.weight);
+    }
+  }
 
   private final List<Entry> entries = new ArrayList<>();
 
@@ -78,7 +88,11 @@ public final class WeightedKeys {
   }
 
   void add(ByteString key, double weight) {
-    entries.add(new Entry(key.substring(0, Math.min(key.size(), MOST_KEY_BYTES)), weight));
+    long head = 0;
+    for (int i = 0; i < Long.BYTES; i++) {
+      head = head << Byte.SIZE | (i < key.size() ? Byte.toUnsignedLong(key.byteAt(i)) : 0);
+    }
+    entries.add(new Entry(head, key.substring(0, Math.min(key.size(), MOST_KEY_BYTES)), weight));
   }
 
   /**
@@ -86,9 +100,7 @@ public final class WeightedKeys {
    * the keys were added makes no difference.
    */
   public List<ByteString> cut(int ranges) {
-    entries.sort(
-        Comparator.comparing(Entry::key, ByteString.unsignedLexicographicalComparator())
-            .thenComparingDouble(Entry::weight));
+    Collections.sort(entries);
     double weightLeft = weight();
     List<ByteString> starts = new ArrayList<>();
     double inRange = 0;

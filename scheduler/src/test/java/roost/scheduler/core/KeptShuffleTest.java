@@ -266,6 +266,13 @@ class KeptShuffleTest {
     assertThat(new KeptChoice(candidates, 10, 12, 3).choose(parts, 1)).isEqualTo(close);
   }
 
+  @Test
+  void aNewShuffleGivesEachWorkerAsManyPartitions() {
+    KeptChoice choice = new KeptChoice(List.of(), 0, 600, 1);
+    assertThat(IntStream.of(1, 700, 1200, 2000).map(choice::evenlyShared))
+        .containsExactly(1, 700, 1200, 2400);
+  }
+
   /** Half of the output lies in one partition, as after an unlucky first sample. */
   @ParameterizedTest
   @CsvSource({"0.05, true", "1, false"})

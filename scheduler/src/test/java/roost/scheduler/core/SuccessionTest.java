@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -18,11 +19,13 @@ import roost.scheduler.Inputs;
 import roost.scheduler.plan.Base;
 import roost.scheduler.plan.ChangePlanner;
 import roost.scheduler.plan.Plan;
+import roost.scheduler.plan.PlannedTask;
 import roost.scheduler.plan.Planner;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.Counter;
 import roost.wire.proto.Generation;
 import roost.wire.proto.GenerationSummary;
+import roost.wire.proto.InputSplit;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.KeptAnswer;
@@ -30,6 +33,7 @@ import roost.wire.proto.KeptInput;
 import roost.wire.proto.KeptLayout;
 import roost.wire.proto.LogGeneration;
 import roost.wire.proto.MapInput;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.PartitionHome;
 import roost.wire.proto.PartitionsReady;
 import roost.wire.proto.Phase;
@@ -118,6 +122,40 @@ class SuccessionTest {
                     + " "
                     + run.launch().getCarry().getGoneList())
         .containsExactlyInAnyOrder("[1] [/in/folder]", "[2] [/in/folder, /in/file]");
+  }
+
+  @Test
+  void aLaterNightRunsOneMapForEachGroupHoweverManyTheFirstAskedFor() throws IOException {
+    int groups = 300;
+    Generation.Builder generation =
+        Generation.newBuilder().setLayout(LAYOUT).setPartitionsWanted(4);
+    for (int map = 0; map < 3 * groups; map++) {
+      generation.addMapsBuilder().setOutput(map).setGroup(1 + map % groups).setInput(HALF);
+    }
+    long newBytes = 3 * HALF.getBytes() / 50;
+    List<NamedFile> added =
+        IntStream.rangeClosed(1, groups)
+            .mapToObj(group -> Inputs.file("/in/new" + group, Inputs.extent(group, 1, 0, newBytes)))
+            .toList();
+    JobRecord.Builder later = Inputs.job(Script.JOB, spec().setMaps(3 * groups)).toBuilder();
+    later
+        .getKeptInputBuilder()
+        .setFiles(groups * (3 * HALF.getFiles() + 1))
+        .setBytes(groups * (3 * HALF.getBytes() + newBytes));
+    Base base = new Base(generation.build(), null, gone, added::forEach);
+
+    try (Plan plan =
+        ChangePlanner.plan(new Planner(scratch, 1 << 20), later.build(), base, _ -> {})) {
+      assertThat(plan.maps()).hasSize(groups);
+      for (PlannedTask map : plan.maps()) {
+        assertThat(map.carry().orElseThrow().getOutputsList())
+            .hasSize(3)
+            .allMatch(output -> 1 + output % groups == map.group());
+        assertThat(map.splits())
+            .extracting(InputSplit::getFile)
+            .containsExactly(added.get(map.group() - 1));
+      }
+    }
   }
 
   @Test

@@ -50,6 +50,7 @@ public final class Sweeper implements AutoCloseable {
   private static final Duration TICK = Duration.ofSeconds(2);
   private static final Duration LONGEST_PAUSE = Duration.ofHours(3);
   private static final Duration LONGEST_WAIT_FOR_A_JOB = Duration.ofHours(1);
+  private static final Duration LONGEST_REST = Duration.ofMinutes(10);
 
   /** A home then drops what it has from a source, which may no longer be sweeping its own. */
   private static final Duration LONGEST_SILENCE = Duration.ofHours(1);
@@ -157,10 +158,19 @@ public final class Sweeper implements AutoCloseable {
         sweptAt.put(shuffle, System.nanoTime());
       }
     }
-    if (!closed && shuffle.jobs.get() == 0) {
+    if (!closed && isAtRest(shuffle)) {
       tidy(shuffle);
       mergeSmallSegments(shuffle);
     }
+  }
+
+  /** Merging is in no hurry, and would take the disk from a job that follows the last at once. */
+  private static boolean isAtRest(KeptShuffle shuffle) {
+    long unusedSeconds = (System.currentTimeMillis() - shuffle.usedMillis) / 1000;
+    return shuffle.jobs.get() == 0
+        && unusedSeconds
+            >= Math.min(
+                LONGEST_REST.toSeconds(), shuffle.folder().bytes() / BYTES_PER_SECOND_OF_PAUSE);
   }
 
   private static long pause(KeptShuffle shuffle) {
