@@ -172,12 +172,15 @@ class Nights:
         shutil.rmtree(local)
         return {"digest": digest.hexdigest()[:16], "check": verdict.strip()}
 
-    def scan_pgen(self, study: plink.Study) -> plink.Spent:
-        """Loading is not timed, and decoding is."""
+    def scan_pgen(self, study: plink.Study, kept: bool = False) -> plink.Spent:
+        """Loading is not timed. Decoding is, unless the timed scan reads what an earlier one kept."""
         self.clear()
         for suffix in ".pgen", ".pvar", ".psam":
             self.roost("put", study.prefix.with_suffix(suffix), f"/later/calls/calls{suffix}")
         self.roost("put", study.table, TABLE)
-        result = self.timed_scan("/later/calls", TABLE, study.phenotypes, ROWS, *(["--dosage=DS"] if self.options.dosages else []))
+        flags = ["--dosage=DS"] if self.options.dosages else []
+        if kept:
+            self.scan("/later/calls", TABLE, study.phenotypes, "/later/first", *flags)
+        result = self.timed_scan("/later/calls", TABLE, study.phenotypes, ROWS, *flags)
         study.check(self.roost("results", ROWS, f"--pheno-name={study.phenotypes[0]}").splitlines())
         return result["seconds"], result["cpu_seconds"]

@@ -17,6 +17,9 @@ import roost.scan.stats.LogisticFit.Fitted;
 record Draws(int[] ends, float[] members) {
   static final int SMALLEST = 256;
 
+  /** With fewer members for each column, a draw could miss a whole direction. */
+  static final int MEMBERS_PER_COLUMN = 11;
+
   private static final int LARGEST = 1 << 16;
 
   private static final double FAIR_SHARE = 0.25;
@@ -29,18 +32,29 @@ record Draws(int[] ends, float[] members) {
    */
   private static final double FAR = 400;
 
-  /** Takes, by slot, the odds and a uniform random number. */
-  static Draws of(int[] slots, float[] odds, Fitted fit, float[] luck) {
+  /** The first draw that has so many members. */
+  static int having(double members) {
+    int draw = 0;
+    while (SMALLEST << draw < members) {
+      draw++;
+    }
+    return draw;
+  }
+
+  /** Takes the odds by slot. Draws that are too small for any row stay empty. */
+  static Draws of(int[] slots, float[] odds, Fitted fit, Samples samples) {
     int sizes = 0;
     while (SMALLEST << sizes <= Math.min(LARGEST, slots.length / LEAST_SAVING)) {
       sizes++;
     }
     float[] chances = chances(slots, odds, fit.spreads());
+    float[] luck = samples.luck;
+    int least = Math.min(sizes, having(MEMBERS_PER_COLUMN * samples.newVector().length));
     byte[] firstDraw = new byte[slots.length];
     int[] starts = new int[sizes + 2];
     for (int i = 0; i < slots.length; i++) {
       int draw =
-          Math.clamp(Math.getExponent(luck[slots[i]] / chances[i] / SMALLEST) + 1L, 0, sizes);
+          Math.clamp(Math.getExponent(luck[slots[i]] / chances[i] / SMALLEST) + 1L, least, sizes);
       firstDraw[i] = (byte) draw;
       starts[draw + 1]++;
     }

@@ -192,7 +192,8 @@ final class Estimate {
    * The remainder's sums have under half as many terms in a float as those of the quadratic part.
    */
   private double rounding(double[] along) {
-    double moved = fit.tangent.slope * fit.travelled;
+    double leaning = fit.tangent.leans ? sums.grossLength(fit.tangent.constants) : 0;
+    double moved = fit.tangent.slope * fit.travelled + leaning;
     return sums.gradientRounding(along) + 1.5 * SlotSums.ROUNDING * sums.grossLength(along) * moved;
   }
 

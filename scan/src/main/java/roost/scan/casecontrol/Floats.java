@@ -11,9 +11,12 @@ import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
+import roost.scan.genotype.Units;
 
 /**
  * Arithmetic on arrays whose length is a multiple of {@link #STRIP}. A sum has that many partial
@@ -31,6 +34,10 @@ final class Floats {
 
   private static final VectorSpecies<Float> HALF =
       FLOATS.withShape(VectorShape.forBitSize(Math.max(Long.SIZE, FLOATS.vectorBitSize() / 2)));
+
+  private static final VectorShuffle<Float> EIGHT_ON = FLOATS.iotaShuffle(8, 1, true);
+  private static final VectorShuffle<Float> FOUR_ON = FLOATS.iotaShuffle(4, 1, true);
+  private static final VectorShuffle<Float> TWO_ON = FLOATS.iotaShuffle(2, 1, true);
 
   /** Exponents are held within this. */
   static final float LIMIT = 80;
@@ -56,9 +63,22 @@ final class Floats {
     return Math.ceilDiv(count, multiple) * multiple;
   }
 
-  /** As a cast of a small number, which would wait for whatever its register last held. */
-  static float whole(int small) {
-    return Float.intBitsToFloat(small | TWO_TO_THE_23) - 0x1p23f;
+  static void convert(char[] values, int from, int count, float[] into) {
+    int i = 0;
+    for (; i <= count - LANES; i += LANES) {
+      ShortVector.fromCharArray(Units.NARROW, values, from + i)
+          .convertShape(VectorOperators.S2I, INTS, 0)
+          .reinterpretAsInts()
+          .and(Character.MAX_VALUE)
+          .or(TWO_TO_THE_23)
+          .reinterpretAsFloats()
+          .sub(0x1p23f)
+          .intoArray(into, i);
+    }
+    for (; i < count; i++) {
+      // A cast would wait for whatever its register last held.
+      into[i] = Float.intBitsToFloat(values[from + i] | TWO_TO_THE_23) - 0x1p23f;
+    }
   }
 
   /** Replaces each x by eˣ − 1, and gives eˣ too. */
@@ -225,12 +245,29 @@ final class Floats {
     return dot(values, ONES, length, partial);
   }
 
-  private static double total(float[] partial, int strip) {
-    double sum = 0;
-    for (int i = strip * STRIP; i < (strip + 1) * STRIP; i += 4) {
-      sum += (partial[i] + partial[i + 1]) + (partial[i + 2] + partial[i + 3]);
+  /**
+   * Adds the second half of a strip to the first, until one sum is left. It may change the strip.
+   */
+  static float total(float[] partial, int strip) {
+    int at = strip * STRIP;
+    for (int half = STRIP / 2; half >= LANES; half /= 2) {
+      for (int i = at; i < at + half; i += LANES) {
+        fromArray(FLOATS, partial, i)
+            .add(fromArray(FLOATS, partial, i + half))
+            .intoArray(partial, i);
+      }
     }
-    return sum;
+    FloatVector sums = fromArray(FLOATS, partial, at);
+    if (LANES > 8) {
+      sums = sums.add(sums.rearrange(EIGHT_ON));
+    }
+    if (LANES > 4) {
+      sums = sums.add(sums.rearrange(FOUR_ON));
+    }
+    if (LANES > 2) {
+      sums = sums.add(sums.rearrange(TWO_ON));
+    }
+    return sums.lane(0) + sums.lane(1);
   }
 
   /** The largest size of a product, or NaN if one is. Sizes sort as their bits do. */

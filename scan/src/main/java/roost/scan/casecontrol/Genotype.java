@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.scan.casecontrol.Sides.Side;
+import roost.scan.genotype.Units;
 import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierBits;
 import roost.scan.sums.CarrierLister;
@@ -35,8 +36,8 @@ final class Genotype {
 
   private final Samples samples;
 
-  /** How many carriers have at least 1, 2, 4 and so on units. */
-  private int[] atLeast = {};
+  /** How many carriers have at least 1, 2, 4 and so on units, or −1 until that is asked. */
+  private final int[] atLeast = new int[Character.SIZE + 1];
 
   /** For a list of carriers: a word of their bits, and then the place of its first, and so on. */
   private long[] index = {};
@@ -57,6 +58,8 @@ final class Genotype {
           case CarrierBits bits -> bits.size();
         };
     common = carriers > samples.slots / COMMON;
+    atLeast[0] = carriers;
+    Arrays.fill(atLeast, 1, Character.SIZE, -1);
   }
 
   private static Listed outside(Side side, Listed list) {
@@ -88,44 +91,23 @@ final class Genotype {
 
   /** The carriers that reach a cut, which is a power of two in units. */
   int count(int cut) {
-    if (cut > 1 && atLeast.length == 0) {
-      atLeast = new int[Character.SIZE + 1];
-      switch (calls.carriers()) {
-        case Listed list -> countSizes(list);
-        case CarrierBits bits -> {
-          int twos = bits.twos().size();
-          atLeast[log2(2 * UNITS_PER_COPY)] = twos;
-          atLeast[log2(UNITS_PER_COPY)] = carriers - twos;
-        }
-      }
-      for (int bit = Character.SIZE - 1; bit >= 0; bit--) {
-        atLeast[bit] += atLeast[bit + 1];
-      }
+    int power = Integer.numberOfTrailingZeros(cut);
+    if (atLeast[power] < 0) {
+      atLeast[power] =
+          switch (calls.carriers()) {
+            case Listed list ->
+                Units.countReaching(list.units(), list.from(), list.to(), (char) cut);
+            case CarrierBits bits -> cut <= UNITS_PER_COPY ? carriers : bits.twos().size();
+          };
     }
-    return cut == 1 ? carriers : atLeast[log2(cut)];
-  }
-
-  /** Neighbours have their own counts, so that one addition need not wait for the last. */
-  private void countSizes(Listed list) {
-    int[] counts = new int[8 * Character.SIZE];
-    char[] units = list.units();
-    for (int i = list.from(); i < list.to(); i++) {
-      counts[8 * log2(units[i] | 1) + (i & 7)]++;
-    }
-    for (int i = 0; i < counts.length; i++) {
-      atLeast[i / 8] += counts[i];
-    }
-  }
-
-  private static int log2(int value) {
-    return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(value);
+    return atLeast[power];
   }
 
   /** The least cut that at most so many carriers reach. */
   int cutFor(int most) {
-    int cut = 1;
-    while (count(cut) > most) {
-      cut *= 2;
+    int cut = 1 << Character.SIZE;
+    while (cut > 1 && count(cut / 2) <= most) {
+      cut /= 2;
     }
     return cut;
   }
@@ -168,10 +150,9 @@ final class Genotype {
               : lister.of(calls.carriers());
       large = new Listed(new int[count], new char[count], 0, count);
       for (int i = all.from(), at = 0; at < count; i++) {
-        if (all.units()[i] >= cut) {
-          large.slots()[at] = all.slots()[i];
-          large.units()[at++] = all.units()[i];
-        }
+        i = Units.nextReaching(all.units(), i, (char) cut);
+        large.slots()[at] = all.slots()[i];
+        large.units()[at++] = all.units()[i];
       }
     }
     return large;
@@ -195,8 +176,10 @@ final class Genotype {
       for (int i = list.from(); i < list.to(); ) {
         int word = list.slots()[i] >>> 6;
         index[2 * word + 1] = i;
-        long bits = 0;
-        for (; i < list.to() && list.slots()[i] >>> 6 == word; i++) {
+        boolean isFull =
+            i + Long.SIZE <= list.to() && list.slots()[i + Long.SIZE - 1] >>> 6 == word;
+        long bits = isFull ? -1 : 0;
+        for (i += Long.bitCount(bits); i < list.to() && list.slots()[i] >>> 6 == word; i++) {
           bits |= 1L << list.slots()[i];
         }
         index[2 * word] = bits;

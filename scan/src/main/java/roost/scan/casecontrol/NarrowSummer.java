@@ -48,9 +48,7 @@ final class NarrowSummer extends TileSummer {
 
   @Override
   void sumWeights(int[] slots, int from, int count, char[] units, int firstUnits) {
-    for (int i = 0; i < count; i++) {
-      amounts[i] = Floats.whole(units[firstUnits + i]);
-    }
+    Floats.convert(units, firstUnits, count, amounts);
     sum(slots, from, count, false);
   }
 
@@ -68,8 +66,12 @@ final class NarrowSummer extends TileSummer {
   }
 
   private void gather(float[] bySlot, int[] slots, int from, int count) {
-    for (int i = 0; i < count; i++) {
-      odds[i] = bySlot[slots[from + i]];
+    if (slots[from + count - 1] - slots[from] < count) {
+      System.arraycopy(bySlot, slots[from], odds, 0, count);
+    } else {
+      for (int i = 0; i < count; i++) {
+        odds[i] = bySlot[slots[from + i]];
+      }
     }
     FloatVector.zero(FLOATS).intoArray(odds, count);
   }

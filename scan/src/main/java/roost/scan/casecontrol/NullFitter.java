@@ -48,7 +48,7 @@ final class NullFitter {
             .map(fit -> draft(disease, slots, outcomes, fit))
             .filter(Draft::isSound)
             .orElseGet(() -> draft(disease, slots, outcomes, fitInFull(disease, slots, outcomes)));
-    Draws draws = Draws.of(slots, draft.odds(), draft.fit(), samples.luck);
+    Draws draws = Draws.of(slots, draft.odds(), draft.fit(), samples);
     return new NullModel(
         disease,
         Trait.ofDisease(disease.index(), disease.name(), slots.length, disease.rank()),

@@ -39,6 +39,11 @@ final class Odds {
     return varies(odds) ? odds / (1.0 + Math.abs(odds)) : 0;
   }
 
+  /** μ. */
+  static double chance(float odds) {
+    return (odds > 0 ? 1 : 0) - residual(odds);
+  }
+
   /** μ(1 − μ). */
   static double weight(float odds) {
     double sum = 1.0 + Math.abs(odds);

@@ -18,6 +18,9 @@ final class Overall {
   /** The weighted mean of μ. */
   final double typicalChance;
 
+  /** The weighted regression of μ, less that mean, on the covariates and levels. */
+  final double[] chanceSlopes;
+
   /** Holds every total over sample lists. */
   final Grid grid;
 
@@ -45,7 +48,7 @@ final class Overall {
       double weight = Odds.weight(odds[slot]);
       weights += weight;
       levelWeights[samples.design.level(slot)] += weight;
-      chances += weight * ((odds[slot] > 0 ? 1 : 0) - residual);
+      chances += weight * Odds.chance(odds[slot]);
       sizes += Math.abs(residual);
       squares += Math.abs(residual) * samples.squaredLengths[slot];
     }
@@ -54,6 +57,7 @@ final class Overall {
     grid = new Grid((int) (squares + 1));
     gridError = grid.step() * samples.lists.size();
     spread = new Information(samples);
+    chanceSlopes = samples.newVector();
   }
 
   /**
@@ -74,6 +78,7 @@ final class Overall {
     int clear = solver.keptSlopes();
     hasFarCertain = anyCertainIsFar(solver, listSums.odds());
 
+    solver.solve(chanceProducts(listSums.odds()), false, chanceSlopes);
     Arrays.fill(wanted, 0, spread.columns, false);
     solver.matrix.set(spread);
     solver.factor(wanted);
@@ -83,6 +88,17 @@ final class Overall {
         spread.values,
         i -> i < spread.columns * spread.stride ? solver.matrix.values[i] / weight : 0);
     return clear;
+  }
+
+  private double[] chanceProducts(float[] odds) {
+    double[] products = samples.newVector();
+    int slopes = samples.slopes;
+    for (int slot = 0; slot < samples.slots; slot++) {
+      double own = Odds.weight(odds[slot]) * (Odds.chance(odds[slot]) - typicalChance);
+      Floats.addWidened(products, 0, own, samples.covariates, slot * slopes, slopes);
+      products[slopes + 1 + samples.design.level(slot)] += own;
+    }
+    return products;
   }
 
   private boolean anyCertainIsFar(Solver total, float[] odds) {

@@ -75,6 +75,11 @@ final class PanelSums {
       }
       add(block, false, first, end);
     }
+    for (OfVariant own : sums.subList(0, block.size())) {
+      own.uncalled.settle();
+      own.carriers.settle();
+      own.uncalledWeights.settle();
+    }
   }
 
   private void start(Genotype genotype, OfVariant own) {

@@ -1,7 +1,5 @@
 package roost.scan.casecontrol;
 
-import java.util.Arrays;
-
 /**
  * Some slots, with an array for each covariate. No disease plays a part, so several may share it.
  */
@@ -16,6 +14,11 @@ final class People {
   final float[][] covariates;
   int count;
 
+  /** Where each run of one level starts, and then where the last ends. */
+  final int[] runStarts;
+
+  int runs;
+
   /** The count, and then nobody up to a whole strip. */
   int length;
 
@@ -23,6 +26,7 @@ final class People {
     int room = Floats.roundUp(capacity, Floats.STRIP);
     slots = new int[room];
     levels = new int[room];
+    runStarts = new int[samples.levels == 1 ? 2 : room + 1];
     covariates = new float[samples.slopes][room];
   }
 
@@ -30,10 +34,14 @@ final class People {
   People gather(Samples samples, int size) {
     count = size;
     length = Floats.roundUp(size, Floats.STRIP);
+    runs = 0;
     for (int i = 0; i < size; i++) {
       levels[i] = samples.design.level(slots[i]);
+      if (i == 0 || levels[i] != levels[i - 1]) {
+        runStarts[runs++] = i;
+      }
     }
-    Arrays.fill(levels, size, length, 0);
+    runStarts[runs] = length;
     // Each short loop keeps many fetches under way, and the rows stay near for the next column.
     for (int from = 0; from < size; from += ROWS_AT_ONCE) {
       for (int j = 0; j < covariates.length; j++) {
@@ -41,6 +49,11 @@ final class People {
       }
     }
     return this;
+  }
+
+  /** The last run also has the nobodies. */
+  int levelOfRun(int run) {
+    return levels[runStarts[run]];
   }
 
   private void gatherColumn(Samples samples, int j, int from, int to) {

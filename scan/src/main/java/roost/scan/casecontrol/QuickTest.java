@@ -18,9 +18,6 @@ import roost.scan.sums.CarrierLister;
 final class QuickTest {
   private static final double FAILED = Double.NaN;
 
-  /** With fewer members for each column, a draw could miss a whole direction. */
-  private static final int MEMBERS_PER_COLUMN = 11;
-
   /**
    * Over the cases, this guesses what a row that lacks many samples will need. It only saves tries.
    */
@@ -114,9 +111,9 @@ final class QuickTest {
   private boolean climb(Row row, ToDoubleFunction<Row> attempt) {
     BitSet sound = row.model().soundDraws();
     int first = sound.nextSetBit(firstSize(row));
-    for (int size = first; ; ) {
+    for (int size = first, steps = 1; ; ) {
       boolean hasDraw = size >= 0 && isWorthDrawing(row, size);
-      if (sums.holdsUncalled && (!hasDraw || isWorthRemoving(row, size))) {
+      if (sums.holdsUncalled && (!hasDraw || isWorthRemoving(row, size, steps))) {
         sums.removeUncalled(row);
         size = first;
         continue;
@@ -125,10 +122,12 @@ final class QuickTest {
         break;
       }
       draw.take(row, size, seeksCarriers);
+      fit.steps = 0;
       double excess = called.set(row, draw) ? attempt.applyAsDouble(row) : FAILED;
       if (excess <= 1) {
         return hasRank(row);
       }
+      steps = Math.max(steps, fit.steps);
       if (seeksCarriers || !draw.canSeekCarriers(row, size)) {
         int doublings = doublings(excess, size);
         size = sound.nextSetBit(Math.max(size + 1, Math.min(size + doublings, sound.length() - 1)));
@@ -149,14 +148,9 @@ final class QuickTest {
 
   private int firstSize(Row row) {
     double share = (double) sums.count / row.model().trait().usable();
-    double needed = MEMBERS_PER_COLUMN / Math.min(1, 3 * share);
+    double needed = Draws.MEMBERS_PER_COLUMN / Math.min(1, 3 * share);
     double likely = LIKELY_MEMBERS * (1 - share) / Math.min(sums.cases, sums.count - sums.cases);
-    int size = 0;
-    while (Draws.SMALLEST << size
-        < Math.min(samples.slots, Math.max(needed, likely) * reached.length)) {
-      size++;
-    }
-    return size;
+    return Draws.having(Math.min(samples.slots, Math.max(needed, likely) * reached.length));
   }
 
   /** A draw is from all of a disease's samples, and few of them may be the row's. */
@@ -164,10 +158,10 @@ final class QuickTest {
     return 2 * (Draws.SMALLEST << size) < sums.count + row.genotype().missing.size();
   }
 
-  /** An uncalled sample costs about as much as a member. */
-  private boolean isWorthRemoving(Row row, int size) {
+  /** An uncalled sample costs about as much as one step does for a member. */
+  private boolean isWorthRemoving(Row row, int size, int steps) {
     return row.genotype().missing.size()
-        <= Math.max(Draws.SMALLEST << size, UNCALLED_PER_LEVEL * samples.levels);
+        <= Math.max(steps * (Draws.SMALLEST << size), UNCALLED_PER_LEVEL * samples.levels);
   }
 
   private boolean tryEveryone(Row row, ToDoubleFunction<Row> attempt) {

@@ -269,22 +269,28 @@ final class RowDraw {
   }
 
   private void silence(Terms some) {
-    for (int i = 0; sums.silentLevels > 0 && i < some.members.people.count; i++) {
-      some.called[i] = isSilent(some.members, i) ? 0 : some.called[i];
+    People people = some.members.people;
+    for (int run = 0; sums.silentLevels > 0 && run < people.runs; run++) {
+      if (isSilent(people, run)) {
+        Arrays.fill(some.called, people.runStarts[run], people.runStarts[run + 1], 0);
+      }
     }
   }
 
-  private boolean isSilent(Members members, int i) {
-    return !sums.informative[samples.slopes + 1 + members.people.levels[i]];
+  private boolean isSilent(People people, int run) {
+    return !sums.informative[samples.slopes + 1 + people.levelOfRun(run)];
   }
 
   /** A silent level counts as uncalled, but the gradient still has its residuals. */
   void removeSilentResiduals(Row row, Terms some) {
     Members members = some.members;
-    for (int i = 0; sums.silentLevels > 0 && i < members.people.count; i++) {
-      if (isSilent(members, i)
-          && (some.role == Role.LISTED || (members.uncalled[i] & row.bit()) == 0)) {
-        some.remainder[i] += (float) (some.present[i] * Odds.residual(members.odds[i]));
+    People people = members.people;
+    for (int run = 0; sums.silentLevels > 0 && run < people.runs; run++) {
+      int end = isSilent(people, run) ? people.runStarts[run + 1] : 0;
+      for (int i = people.runStarts[run]; i < end; i++) {
+        if (some.role == Role.LISTED || (members.uncalled[i] & row.bit()) == 0) {
+          some.remainder[i] += (float) (some.present[i] * Odds.residual(members.odds[i]));
+        }
       }
     }
   }

@@ -43,6 +43,7 @@ final class RowFit {
 
   final Tangent tangent;
   boolean penalised;
+  int steps;
 
   /** Σw, as of the last {@link #isCovered}. */
   double weight;
@@ -57,7 +58,6 @@ final class RowFit {
   private final double[] gradient;
   private final double[] scratch;
   private final double[] sample;
-  private int steps;
 
   /**
    * Changes of weight within a factor of 1.5 slow the steps little, and needn't enter the matrix.
@@ -146,7 +146,7 @@ final class RowFit {
       coefficients[i] += share * step[i];
     }
     travelled += Math.abs(share) * sums.grossLength(step);
-    tangent.set(row.model().overall().typicalChance, coefficients, called.free);
+    tangent.set(row.model().overall(), coefficients, called.free);
     Information matrix = solver.matrix;
     matrix.clear();
     matrix.add(tangent.slope, called.information);

@@ -24,11 +24,13 @@ final class SlotSums {
 
   private static final int OF_LEVEL = KINDS - COUNT;
 
-  /** Floats take so many terms before their sum moves to a double. */
+  /** A float takes so many terms, and another so many of their sums, before a double has them. */
   static final int RUN = 128;
 
+  private static final int RUNS = 16;
+
   /** The most that rounding does to such a sum, as a share of the sum of its terms' sizes. */
-  static final double ROUNDING = (RUN + 8) * 0x1p-24;
+  static final double ROUNDING = (RUN + RUNS + 8) * 0x1p-24;
 
   /** Those of the panel in hand. */
   private int lanes;
@@ -41,15 +43,22 @@ final class SlotSums {
 
   private final double[] byLevel;
 
+  /** What the latest runs add to the totals. Floats take half as long to fetch for each run. */
+  private final float[] recent;
+
+  private int runs;
+
   SlotSums(Samples samples, int mostLanes) {
     kinds = KINDS + samples.slopes;
     ofLevels = samples.levels == 1 ? 0 : samples.levels * OF_LEVEL;
     totals = new double[kinds * mostLanes];
     byLevel = new double[ofLevels * mostLanes];
+    recent = new float[Floats.roundUp(totals.length, Floats.STRIP)];
   }
 
   long bytes() {
-    return (long) Double.BYTES * (totals.length + byLevel.length);
+    return (long) Double.BYTES * (totals.length + byLevel.length)
+        + (long) Float.BYTES * recent.length;
   }
 
   void clear(int newLanes) {
@@ -59,10 +68,24 @@ final class SlotSums {
   }
 
   /** Takes the sums of a run of slots, which lie as its own do. */
-  void addRun(float[] run, int level) {
-    Floats.addWidened(totals, 0, 1, run, 0, kinds * lanes);
+  void addRun(float[] run, int level, boolean hasAmounts) {
+    // The amounts are whole numbers that a float holds exactly for one run alone.
+    Floats.addWidened(totals, 0, 1, run, 0, hasAmounts ? SCORE * lanes : 0);
+    Floats.addScaled(recent, 1, run, Floats.roundUp(kinds * lanes, Floats.STRIP));
+    if (++runs == RUNS) {
+      settle();
+    }
     if (byLevel.length > 0) {
       Floats.addWidened(byLevel, level * OF_LEVEL * lanes, 1, run, COUNT * lanes, OF_LEVEL * lanes);
+    }
+  }
+
+  /** Must follow the last run. */
+  void settle() {
+    if (runs > 0) {
+      Floats.addWidened(totals, SCORE * lanes, 1, recent, SCORE * lanes, (kinds - SCORE) * lanes);
+      Arrays.fill(recent, 0, Floats.roundUp(kinds * lanes, Floats.STRIP), 0);
+      runs = 0;
     }
   }
 

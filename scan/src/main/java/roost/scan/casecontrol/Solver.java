@@ -1,12 +1,19 @@
 package roost.scan.casecontrol;
 
+import static jdk.incubator.vector.DoubleVector.broadcast;
+import static jdk.incubator.vector.DoubleVector.fromArray;
+import static roost.scan.casecontrol.Floats.DOUBLES;
+
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
 
 /**
  * An {@link Information} factored as LDLᵀ: the levels first, then the covariates, and the genotype
  * last, whose pivot is therefore V. What is left out keeps a coefficient of 0.
  */
 final class Solver {
+  private static final int LANES = DOUBLES.length();
+
   /** Is set by the caller, and then factored in place. */
   final Information matrix;
 
@@ -18,22 +25,59 @@ final class Solver {
   /** One over each pivot, or 0 where it is left out. */
   private final double[] inverses;
 
+  /** Where each row that is kept so far starts, and minus its inverse. */
+  private final int[] keptAt;
+
+  private final double[] keptFactors;
+
   Solver(Samples samples) {
     matrix = new Information(samples);
     genotype = samples.slopes;
     order = new int[matrix.size];
     Arrays.setAll(order, i -> (i + matrix.columns) % matrix.size);
     inverses = new double[matrix.size];
+    keptAt = new int[matrix.size];
+    keptFactors = new double[matrix.size];
   }
 
   /** Leaves out the rows that aren't wanted, and those without a positive pivot. */
   void factor(boolean[] wanted) {
+    int kept = 0;
     for (int i : order) {
+      if (i < matrix.columns) {
+        eliminate(i, kept);
+      }
       double pivot = matrix.diagonal(i);
       inverses[i] = wanted[i] && pivot > 0 ? 1 / pivot : 0;
       if (keeps(i)) {
-        matrix.addSquare(matrix.values, i * matrix.stride, matrix.firstBeside(i), -inverses[i]);
+        keptAt[kept] = i * matrix.stride;
+        keptFactors[kept++] = -inverses[i];
       }
+    }
+  }
+
+  /** Takes from a column's row what the rows that were kept so far explain of it. */
+  private void eliminate(int row, int kept) {
+    double[] values = matrix.values;
+    int own = row * matrix.stride;
+    int last = matrix.stride - LANES;
+    for (int first = row / LANES * LANES; first < matrix.columns; first += 3 * LANES) {
+      int second = Math.min(last, first + LANES);
+      int third = Math.min(last, second + LANES);
+      DoubleVector a = fromArray(DOUBLES, values, own + first);
+      DoubleVector b = fromArray(DOUBLES, values, own + second);
+      DoubleVector c = fromArray(DOUBLES, values, own + third);
+      for (int k = 0; k < kept; k++) {
+        int at = keptAt[k];
+        DoubleVector factor = broadcast(DOUBLES, values[at + row] * keptFactors[k]);
+        a = fromArray(DOUBLES, values, at + first).fma(factor, a);
+        b = fromArray(DOUBLES, values, at + second).fma(factor, b);
+        c = fromArray(DOUBLES, values, at + third).fma(factor, c);
+      }
+      DoubleVector zero = DoubleVector.zero(DOUBLES);
+      zero.add(a).intoArray(values, own + first);
+      zero.add(b).intoArray(values, own + second);
+      zero.add(c).intoArray(values, own + third);
     }
   }
 

@@ -1,6 +1,8 @@
 package roost.scan.casecontrol;
 
+import java.util.Arrays;
 import roost.scan.stats.Exponential;
+import roost.scan.stats.Vectors;
 
 /**
  * A row's quadratic part takes μ to change by w(constant + slope·Δ) when the log odds move by Δ.
@@ -11,9 +13,15 @@ final class Tangent {
   /** A level that is left out loses its residuals, which are seldom larger shares of its weight. */
   private static final double MOST_LOST = 2;
 
+  /** A smaller mean Δ treats all chances so nearly alike that leaning isn't worth its pass. */
+  private static final double LEAST_LEANING = 0.1;
+
   double slope = 1;
 
-  /** At the levels' places. */
+  /** Whether the constant varies with the covariates, as a sample's chance does. */
+  boolean leans;
+
+  /** The constant's coefficients. */
   final double[] constants;
 
   private final RowSums sums;
@@ -25,8 +33,9 @@ final class Tangent {
     firstLevel = samples.slopes + 1;
   }
 
-  /** Fits it to samples with some chance, at the mean Δ of some coefficients. */
-  void set(double chance, double[] coefficients, boolean[] free) {
+  /** Fits it at the mean Δ of some coefficients. */
+  void set(Overall overall, double[] coefficients, boolean[] free) {
+    double chance = overall.typicalChance;
     Information present = sums.present;
     double shift = 0;
     double total = 0;
@@ -50,6 +59,12 @@ final class Tangent {
               ? change(chance, own)
               : Math.clamp(sums.gradient[i] / weight, -MOST_LOST, MOST_LOST);
       constants[i] = weight > 0 ? change - slope * own : 0;
+    }
+    Arrays.fill(constants, 0, firstLevel, 0);
+    leans = Math.abs(shift) > LEAST_LEANING * total;
+    if (leans) {
+      double change = change(chance, shift / total);
+      Vectors.addScaled(constants, -change * change, overall.chanceSlopes);
     }
   }
 

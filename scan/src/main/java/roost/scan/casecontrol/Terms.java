@@ -98,6 +98,7 @@ final class Terms {
 
   private final Samples samples;
   private final float[][] columns;
+  private final ColumnSquares squares;
   private final double[] products;
   private final float[] partial = new float[4 * Floats.STRIP];
 
@@ -126,6 +127,7 @@ final class Terms {
     products = samples.newVector();
     columns = new float[samples.slopes + 1][];
     columns[samples.slopes] = genotype;
+    squares = new ColumnSquares(columns);
   }
 
   /** Starts at the null model. */
@@ -247,12 +249,10 @@ final class Terms {
 
   /** Gives each member's product with a vector, of whose columns only the first aren't 0. */
   void predict(double[] vector, int columnsUsed, float[] into) {
-    if (samples.levels == 1) {
-      Arrays.fill(into, 0, length, (float) vector[columns.length]);
-    } else {
-      for (int i = 0; i < length; i++) {
-        into[i] = (float) vector[columns.length + members.people.levels[i]];
-      }
+    People people = members.people;
+    for (int run = 0; run < people.runs; run++) {
+      float intercept = (float) vector[columns.length + people.levelOfRun(run)];
+      Arrays.fill(into, people.runStarts[run], people.runStarts[run + 1], intercept);
     }
     Floats.combine(columns, vector, columnsUsed, into, length);
   }
@@ -272,13 +272,13 @@ final class Terms {
       into[at] += sum(values);
       return;
     }
-    for (int i = 0; i < length; ) {
-      int level = members.people.levels[i];
+    People people = members.people;
+    for (int run = 0; run < people.runs; run++) {
       double sum = 0;
-      for (; i < length && members.people.levels[i] == level; i++) {
+      for (int i = people.runStarts[run]; i < people.runStarts[run + 1]; i++) {
         sum += values[i];
       }
-      into[at + level * stride] += sum;
+      into[at + people.levelOfRun(run) * stride] += sum;
     }
   }
 
@@ -333,7 +333,7 @@ final class Terms {
       held.sub(x).intoArray(excess, i);
     }
     tilt(members.chance, members.weight, first, chance, weight);
-    predict(line.constants, 0, second);
+    predict(line.constants, line.leans ? samples.slopes : 0, second);
     setRemainders(first, second, (float) line.slope, gaps);
   }
 
@@ -420,12 +420,23 @@ final class Terms {
   }
 
   private void addAllMembers(float[] weights, Information into) {
-    for (int j = 0; j < columns.length; j++) {
-      times(weights, columns[j], third);
-      Floats.addDots(columns, j / 4 * 4, third, length, partial, into.values, j * into.stride);
-      addByLevel(third, into.values, columns.length * into.stride + j, into.stride);
+    squares.add(weights, length, into);
+    int levelsAt = columns.length * into.stride;
+    if (samples.levels == 1) {
+      Floats.addDots(columns, 0, weights, length, partial, into.values, levelsAt);
+    } else {
+      People people = members.people;
+      int slopes = samples.slopes;
+      for (int i = 0; i < people.count; i++) {
+        if (weights[i] != 0) {
+          int at = levelsAt + people.levels[i] * into.stride;
+          Floats.addWidened(
+              into.values, at, weights[i], samples.covariates, people.slots[i] * slopes, slopes);
+        }
+      }
+      addByLevel(times(weights, genotype, third), into.values, levelsAt + slopes, into.stride);
     }
-    addByLevel(weights, into.values, columns.length * (into.stride + 1), into.stride);
+    addByLevel(weights, into.values, levelsAt + columns.length, into.stride);
   }
 
   private void addEachMember(float[] weights, Information into, double[] row) {

@@ -48,7 +48,9 @@ abstract sealed class TileSummer permits NarrowSummer, WideSummer {
     this.lanes = lanes;
     size = Floats.roundUp(TILE_FLOATS / (samples.slopes + WIDEST) + 1, Long.SIZE);
     stretch = TILES_IN_STRETCH * size;
-    strips = new float[(SlotSums.KINDS + Floats.roundUp(samples.slopes + 1, step)) * lanes];
+    strips =
+        new float
+            [(SlotSums.KINDS + Floats.roundUp(samples.slopes + 1, step)) * lanes + Floats.STRIP];
   }
 
   /** Takes each disease's odds, for a stretch of slots. */
@@ -79,7 +81,7 @@ abstract sealed class TileSummer permits NarrowSummer, WideSummer {
       } else {
         sumWeights(slots, at, count, hasUnits ? list.units() : ONES, hasUnits ? at : 0);
       }
-      sums.addRun(strips, samples.design.level(slots[at]));
+      sums.addRun(strips, samples.design.level(slots[at]), hasUnits);
       at += count;
     }
     return at;

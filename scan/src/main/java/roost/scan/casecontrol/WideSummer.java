@@ -27,7 +27,7 @@ final class WideSummer extends TileSummer {
 
   /** Takes the width of the widest panel. */
   WideSummer(Samples samples, int widest) {
-    super(samples, WIDEST, COLUMNS_AT_ONCE);
+    super(samples, WIDEST, 2 * COLUMNS_AT_ONCE);
     odds = new float[Math.min(stretch, samples.slots) * widest + STRIP];
   }
 
@@ -62,9 +62,7 @@ final class WideSummer extends TileSummer {
   @Override
   void sumWeights(int[] slots, int from, int count, char[] units, int firstUnits) {
     locate(slots, from, count);
-    for (int i = 0; i < count; i++) {
-      amounts[i] = Floats.whole(units[firstUnits + i]);
-    }
+    Floats.convert(units, firstUnits, count, amounts);
     for (int lane = 0; lane < width; lane += LANES) {
       weigh(lane, count);
     }
@@ -82,10 +80,14 @@ final class WideSummer extends TileSummer {
   }
 
   private void multiply(int count) {
-    for (int lane = 0; lane < width; lane += 2 * LANES) {
+    int lane = 0;
+    for (; lane + LANES < width; lane += 2 * LANES) {
       for (int column = 0; column < samples.slopes; column += COLUMNS_AT_ONCE) {
         multiply(lane, column, count);
       }
+    }
+    for (int column = 0; lane < width && column < samples.slopes; column += 2 * COLUMNS_AT_ONCE) {
+      multiplyLast(lane, column, count);
     }
   }
 
@@ -146,6 +148,47 @@ final class WideSummer extends TileSummer {
     squares.intoArray(strips, SlotSums.SQUARES * lanes + lane);
     usable.intoArray(strips, SlotSums.COUNT * lanes + lane);
     total.intoArray(strips, SlotSums.FACTORS * lanes + lane);
+  }
+
+  /** Sets one vector of the strips of ten covariates. */
+  private void multiplyLast(int lane, int column, int count) {
+    FloatVector zero = FloatVector.zero(FLOATS);
+    FloatVector s0 = zero;
+    FloatVector s1 = zero;
+    FloatVector s2 = zero;
+    FloatVector s3 = zero;
+    FloatVector s4 = zero;
+    FloatVector s5 = zero;
+    FloatVector s6 = zero;
+    FloatVector s7 = zero;
+    FloatVector s8 = zero;
+    FloatVector s9 = zero;
+    float[] covariates = samples.covariates;
+    for (int i = 0; i < count; i++) {
+      FloatVector factor = fromArray(FLOATS, factors, i * WIDEST + lane);
+      int at = covariatesAt[i] + column;
+      s0 = factor.fma(broadcast(FLOATS, covariates[at]), s0);
+      s9 = factor.fma(broadcast(FLOATS, covariates[at + 9]), s9);
+      s1 = factor.fma(broadcast(FLOATS, covariates[at + 1]), s1);
+      s2 = factor.fma(broadcast(FLOATS, covariates[at + 2]), s2);
+      s3 = factor.fma(broadcast(FLOATS, covariates[at + 3]), s3);
+      s4 = factor.fma(broadcast(FLOATS, covariates[at + 4]), s4);
+      s5 = factor.fma(broadcast(FLOATS, covariates[at + 5]), s5);
+      s6 = factor.fma(broadcast(FLOATS, covariates[at + 6]), s6);
+      s7 = factor.fma(broadcast(FLOATS, covariates[at + 7]), s7);
+      s8 = factor.fma(broadcast(FLOATS, covariates[at + 8]), s8);
+    }
+    int to = (SlotSums.KINDS + column) * WIDEST + lane;
+    zero.add(s0).intoArray(strips, to);
+    zero.add(s1).intoArray(strips, to + WIDEST);
+    zero.add(s2).intoArray(strips, to + 2 * WIDEST);
+    zero.add(s3).intoArray(strips, to + 3 * WIDEST);
+    zero.add(s4).intoArray(strips, to + 4 * WIDEST);
+    zero.add(s5).intoArray(strips, to + 5 * WIDEST);
+    zero.add(s6).intoArray(strips, to + 6 * WIDEST);
+    zero.add(s7).intoArray(strips, to + 7 * WIDEST);
+    zero.add(s8).intoArray(strips, to + 8 * WIDEST);
+    zero.add(s9).intoArray(strips, to + 9 * WIDEST);
   }
 
   /** Sets two vectors of the strips of five covariates. */

@@ -8,6 +8,9 @@ import roost.scan.text.ByteWriter;
 
 /** A reusable string of bits, lowest first, which is written in whole bytes. */
 final class BitString {
+  /** A 1 in each char of a long. */
+  static final long EACH_CHAR = 0x0001000100010001L;
+
   private long[] words = {};
 
   /** Room for so many bits, which may have any value. */
@@ -28,7 +31,7 @@ final class BitString {
     Arrays.fill(fields, count, padded, (char) 0);
     long[] into = reserve(Math.multiplyExact(padded, width));
     MemorySegment all = MemorySegment.ofArray(fields);
-    long ownBits = ((1L << width) - 1) * 0x0001000100010001L;
+    long ownBits = ((1L << width) - 1) * EACH_CHAR;
     long word = 0;
     for (int i = 0, at = 0; i < padded; i += 4, at += 4 * width) {
       long four = Long.compress(all.getAtIndex(JAVA_LONG_UNALIGNED, i >>> 2), ownBits);

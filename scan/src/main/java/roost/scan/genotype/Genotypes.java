@@ -1,9 +1,10 @@
 package roost.scan.genotype;
 
+import static roost.scan.genotype.Units.SHORTS;
+
 import java.util.Arrays;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * the last sample are 0.
  */
 public final class Genotypes {
-  private static final VectorSpecies<Short> SHORTS = Units.SHAPE.withLanes(short.class);
 
   private int samples;
   private long[] carriers = {};

@@ -1,5 +1,8 @@
 package roost.scan.genotype;
 
+import static java.lang.foreign.ValueLayout.JAVA_CHAR;
+
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import roost.scan.text.ByteReader;
 
@@ -19,6 +22,7 @@ public final class Piece {
   private final SetReader sets = new SetReader();
   private final SetReader twoCopies = new SetReader();
   private final IndexList homozygous = new IndexList();
+  private final BitString unpacked = new BitString();
   private long[] homozygousBits = {};
   private int samples;
   private boolean dosages;
@@ -92,19 +96,15 @@ public final class Piece {
   private void readDosages(ByteReader in, char[] units, int first) {
     int step = in.getCount();
     int width = in.get();
-    int mask = (1 << width) - 1;
-    int i = 0;
+
+    long ownBits = ((1 << width) - 1) * BitString.EACH_CHAR;
+    long[] fours = unpacked.reserve(Character.SIZE * count);
     // Four fields start at a byte or halfway through one, and so lie within eight bytes.
-    for (int at = 0; i + 4 <= count; i += 4, at += 4 * width) {
-      long four = in.peek(at >>> 3) >>> (at & 7);
-      units[first + i] = (char) (step * (four & mask));
-      units[first + i + 1] = (char) (step * ((four >>> width) & mask));
-      units[first + i + 2] = (char) (step * ((four >>> (2 * width)) & mask));
-      units[first + i + 3] = (char) (step * ((four >>> (3 * width)) & mask));
+    for (int i = 0, end = Math.ceilDiv(count, 4); i < end; i++) {
+      int at = 4 * width * i;
+      fours[i] = step * Long.expand(in.peek(at >>> 3) >>> (at & 7), ownBits);
     }
-    for (int at = i * width; i < count; i++, at += width) {
-      units[first + i] = (char) (step * ((in.peek(at >>> 3) >>> (at & 7)) & mask));
-    }
+    MemorySegment.copy(MemorySegment.ofArray(fours), JAVA_CHAR, 0, units, first, count);
     in.skip(BitString.bytesFor(count * width));
   }
 

@@ -10,8 +10,13 @@ final class SetReader {
 
   /** Writes each member plus {@code base} to an array, from {@code first} on. */
   void list(ByteReader in, int count, int universe, int base, int[] into, int first) {
-    if (SetCoder.isDense(count, universe)) {
-      members.setTo(bits(in, count, universe), Genotypes.wordsFor(universe));
+    if (count == universe) {
+      skip(in, count, universe);
+      for (int i = 0; i < count; i++) {
+        into[first + i] = base + i;
+      }
+    } else if (SetCoder.isDense(count, universe)) {
+      members.setTo(bits(in, count, universe), Genotypes.wordsFor(universe), count);
       int[] indexes = members.indexes();
       for (int i = 0; i < count; i++) {
         into[first + i] = base + indexes[i];

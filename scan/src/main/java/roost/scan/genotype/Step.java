@@ -1,9 +1,10 @@
 package roost.scan.genotype;
 
+import static roost.scan.genotype.Units.SHORTS;
+
 import java.math.BigInteger;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * A number of units of which dosages may be multiples. Their arrays must be filled up with zeros to
@@ -14,8 +15,6 @@ import jdk.incubator.vector.VectorSpecies;
  */
 record Step(int size, short inverse, int twos) {
   static final Step UNIT = of(1);
-
-  private static final VectorSpecies<Short> SHORTS = Units.SHAPE.withLanes(short.class);
 
   static Step of(int size) {
     int twos = Integer.numberOfTrailingZeros(size);

@@ -31,7 +31,60 @@ public final class Units {
   /** Processors with narrower vectors can't gather chosen lanes, and Java's stand-in is slow. */
   static final boolean COMPRESSES = SHAPE.vectorBitSize() >= 256;
 
+  public static final VectorSpecies<Short> SHORTS = SHAPE.withLanes(short.class);
+
   private Units() {}
+
+  /** How many of a stretch have at least so many units. */
+  public static int countReaching(char[] units, int from, int to, char least) {
+    int count = 0;
+    int i = from;
+    for (; i <= to - SHORTS.length(); i += SHORTS.length()) {
+      count +=
+          ShortVector.fromCharArray(SHORTS, units, i)
+              .compare(VectorOperators.UGE, (short) least)
+              .trueCount();
+    }
+    for (; i < to; i++) {
+      count += units[i] >= least ? 1 : 0;
+    }
+    return count;
+  }
+
+  public static long total(char[] units, int count) {
+    long total = 0;
+    int i = 0;
+    for (; i <= count - SHORTS.length(); i += SHORTS.length()) {
+      IntVector pairs = ShortVector.fromCharArray(SHORTS, units, i).reinterpretAsInts();
+      total +=
+          pairs
+              .and(Character.MAX_VALUE)
+              .add(pairs.lanewise(VectorOperators.LSHR, Character.SIZE))
+              .reduceLanes(VectorOperators.ADD);
+    }
+    for (; i < count; i++) {
+      total += units[i];
+    }
+    return total;
+  }
+
+  /** The next place that has at least so many units. There must be one. */
+  public static int nextReaching(char[] units, int from, char least) {
+    int i = from;
+    for (; i <= units.length - SHORTS.length(); i += SHORTS.length()) {
+      int lane =
+          ShortVector.fromCharArray(SHORTS, units, i)
+              .compare(VectorOperators.UGE, (short) least)
+              .firstTrue();
+      if (lane < SHORTS.length()) {
+        return i + lane;
+      }
+    }
+    while (units[i] < least) {
+      i++;
+    }
+    return i;
+  }
 
   public static char of(double copies) {
     return (char) Double.doubleToRawLongBits(copies * UNITS_PER_COPY + 0x1p52);

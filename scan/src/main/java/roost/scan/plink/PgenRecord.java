@@ -1,10 +1,17 @@
 package roost.scan.plink;
 
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.UGT;
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorSpecies;
 import roost.formats.LittleEndian;
 import roost.scan.genotype.Genotypes;
+import roost.scan.genotype.Units;
 import roost.scan.vcf.DecodeOptions;
 import roost.scan.vcf.HardCalls;
 import roost.scan.vcf.MalformedLine;
@@ -23,6 +30,7 @@ final class PgenRecord implements RecordCalls {
 
   private static final int STEPS_PER_COPY = 1 << 14;
   private static final int NO_DOSAGE = 0xFFFF;
+  private static final VectorSpecies<Byte> BYTES = Units.SHAPE.withLanes(byte.class);
 
   private final boolean useDosages;
   private final MainTrack main = new MainTrack();
@@ -120,6 +128,11 @@ final class PgenRecord implements RecordCalls {
     Arrays.fill(units, 0, first.samples(), (char) 0);
     byte[] bytes = in.array();
     for (int word = 0, next = from; word < first.words(); word++) {
+      if (withDosage[word] == -1 && readWholeWord(bytes, next, units, word << 6)) {
+        next += Character.BYTES * Long.SIZE;
+        first.missing()[word] = 0;
+        continue;
+      }
       for (long left = withDosage[word]; left != 0; left &= left - 1) {
         int steps = (char) LittleEndian.word(bytes, next);
         next += Character.BYTES;
@@ -137,6 +150,28 @@ final class PgenRecord implements RecordCalls {
       }
       first.missing()[word] &= ~withDosage[word];
     }
+  }
+
+  /** Returns false unless all 64 are dosages. */
+  private static boolean readWholeWord(byte[] bytes, int from, char[] units, int first) {
+    for (int i = 0; i < Long.SIZE; i += Units.SHORTS.length()) {
+      ShortVector steps =
+          ByteVector.fromArray(BYTES, bytes, from + Character.BYTES * i).reinterpretAsShorts();
+      if (steps.compare(UGT, (short) (2 * STEPS_PER_COPY)).anyTrue()) {
+        return false;
+      }
+      // Four times the units' numerator has the units in its upper half.
+      IntVector pairs = steps.reinterpretAsInts();
+      IntVector low =
+          pairs.and(Character.MAX_VALUE).mul(4 * UNITS_PER_COPY).add(2 * STEPS_PER_COPY);
+      IntVector high =
+          pairs.lanewise(LSHR, Character.SIZE).mul(4 * UNITS_PER_COPY).add(2 * STEPS_PER_COPY);
+      high.and(~Character.MAX_VALUE)
+          .or(low.lanewise(LSHR, Character.SIZE))
+          .reinterpretAsShorts()
+          .intoCharArray(units, first + i);
+    }
+    return true;
   }
 
   @Override

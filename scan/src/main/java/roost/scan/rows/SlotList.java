@@ -2,6 +2,7 @@ package roost.scan.rows;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import roost.scan.genotype.Units;
 import roost.scan.sums.Listed;
 import roost.scan.sums.SampleLists;
 import roost.scan.sums.Slabs;
@@ -63,11 +64,7 @@ final class SlotList {
   }
 
   long totalUnits() {
-    long total = 0;
-    for (int i = 0; i < size; i++) {
-      total += units[i];
-    }
-    return total;
+    return Units.total(units, size);
   }
 
   /** Joins the stretches in the order of their lists, of which none may have two. */
