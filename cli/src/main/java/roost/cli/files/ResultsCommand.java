@@ -45,7 +45,8 @@ public final class ResultsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Query query = new Query(RegionText.spans(regions), maxP);
     try (RoostClient client = connection.open()) {
-      ScanResult result = source.open(client);
+      ScanResult result =
+          StoredResult.open(client, source.path, source.named, query.spans().getFirst().first());
       List<String> phenotypes = source.phenotypes(result);
       return Stdout.bytes(
           stdout -> {

@@ -20,6 +20,7 @@ import roost.scan.parquet.ResultFile;
 import roost.scan.results.ParquetResult;
 import roost.scan.results.ScanResult;
 import roost.scan.results.TextResult;
+import roost.scan.text.Place;
 import roost.scan.text.StoredFile;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -30,6 +31,12 @@ public final class StoredResult {
 
   /** Of several tables of text, it opens only those that are named, if any is. */
   public static ScanResult open(RoostClient client, String path, List<String> named)
+      throws IOException {
+    return open(client, path, named, Place.Span.ALL.first());
+  }
+
+  /** The same for a reader that will begin at some place. */
+  static ScanResult open(RoostClient client, String path, List<String> named, Place start)
       throws IOException {
     ResultFile.prepareToRead();
     String top = RoostPaths.normalize(path);
@@ -61,7 +68,7 @@ public final class StoredResult {
       return new TextResult(tables);
     }
     if (ResultFile.isParquet(own.getFirst())) {
-      return new ParquetResult(own);
+      return new ParquetResult(own, start);
     }
     return new TextResult(Map.of(loneName(files, summary).orElse(lastName(top)), own));
   }

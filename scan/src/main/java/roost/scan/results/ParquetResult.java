@@ -17,17 +17,29 @@ import roost.scan.text.RowText;
 import roost.scan.text.StoredFile;
 import roost.scan.text.Tested;
 
-/** Parquet parts that hold all phenotypes. It gives one variant's rows after another's. */
+/**
+ * Parquet parts that hold all phenotypes. It gives one variant's rows after another's. Not
+ * thread-safe.
+ */
 public final class ParquetResult implements ScanResult {
   private record Printed(int phenotype, String row) {}
 
-  private final List<StoredFile> parts;
+  private final GroupFinder groups;
   private final Map<String, Tested> tested = new LinkedHashMap<>();
 
   /** Takes the parts in order. */
   public ParquetResult(List<StoredFile> parts) throws IOException {
-    this.parts = parts;
-    ResultFile.phenotypes(parts.getFirst()).forEach(each -> tested.put(each.name(), each));
+    this(parts, Place.Span.ALL.first());
+  }
+
+  /** Looks for the first place that will be read while it reads the first part's long footer. */
+  public ParquetResult(List<StoredFile> parts, Place start) throws IOException {
+    groups = new GroupFinder(parts);
+    InOrder<List<Tested>> beside =
+        new InOrder<>(all -> all.forEach(each -> tested.put(each.name(), each)));
+    beside.add(() -> ResultFile.phenotypes(parts.getFirst()));
+    groups.forEachIn(new Place.Span(start, start), _ -> {});
+    beside.drain();
     if (tested.isEmpty()) {
       throw new IOException("A scan's first part is missing before " + parts.getFirst().path());
     }
@@ -57,7 +69,6 @@ public final class ParquetResult implements ScanResult {
                 sink.accept(printed.phenotype(), printed.row());
               }
             });
-    GroupFinder groups = new GroupFinder(parts);
     for (Place.Span span : query.spans()) {
       groups.forEachIn(span, group -> decoding.add(() -> print(group, wanted, span, query)));
     }
