@@ -17,11 +17,17 @@ public final class Room {
 
   /** What can be written in a folder, which need not exist yet. 0 where this process may not. */
   public static long freeBytes(Path folder) {
+    Path existing = nearestExisting(folder);
+    return Files.isWritable(existing) ? existing.toFile().getUsableSpace() : 0;
+  }
+
+  /** The folder, or the closest of its parents that exists. */
+  public static Path nearestExisting(Path folder) {
     Path existing = folder;
     while (!Files.exists(existing) && existing.getParent() != null) {
       existing = existing.getParent();
     }
-    return Files.isWritable(existing) ? existing.toFile().getUsableSpace() : 0;
+    return existing;
   }
 
   public static Path roomiest(List<Path> folders) {

@@ -3,6 +3,9 @@ package roost.folders;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import roost.wire.Frames;
 
@@ -17,6 +20,8 @@ import roost.wire.Frames;
 public record WorkerFolder(List<Path> disks) {
   /** The file that says whose a folder is. Without it, the folder is not that disk's. */
   public static final String IDENTITY = "worker.properties";
+
+  private static final Pattern JOB_FOLDER = Pattern.compile("([0-9]{1,19})-[0-9]+");
 
   public WorkerFolder {
     disks = List.copyOf(disks);
@@ -62,6 +67,17 @@ public record WorkerFolder(List<Path> disks) {
   /** All that a runner may write to, on each disk. */
   public List<Path> ofRunner(long runner) {
     return disks.stream().map(disk -> tasks(disk).resolve(Long.toString(runner))).toList();
+  }
+
+  /** The name of a job's folder within a runner's, the so manyth that the runner makes. */
+  public static String nameForJob(long job, long count) {
+    return job + "-" + count;
+  }
+
+  /** The job whose folder has this name, if any. */
+  public static Optional<Long> jobOf(String name) {
+    Matcher parts = JOB_FOLDER.matcher(name);
+    return parts.matches() ? Optional.of(Long.parseUnsignedLong(parts.group(1))) : Optional.empty();
   }
 
   /** The scratch folder on one of the disks. Consecutive keys take turns among them. */

@@ -23,15 +23,16 @@ public final class FormatGate {
 
   /** The bytes to log for a command that is stamped with the active format. */
   public static byte[] entry(Command command) throws RoostException {
-    boolean fromNode = CommandRoles.needed(command) == Role.NODE;
+    // A cancellation only passes the scheduler's figures on.
+    boolean mayDrop = CommandRoles.needed(command) == Role.NODE || command.hasEndJob();
     int active = command.getFormat();
     byte[] bytes =
-        (active < Versions.format() ? within(active, command, fromNode) : command).toByteArray();
+        (active < Versions.format() ? within(active, command, mayDrop) : command).toByteArray();
     Command known = Values.parse(Formats.KNOWN_FIELDS, bytes);
     if (known.getSerializedSize() == bytes.length) {
       return bytes;
     }
-    if (fromNode) {
+    if (mayDrop) {
       return known.toByteArray();
     }
     throw new RoostException(

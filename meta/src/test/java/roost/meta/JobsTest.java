@@ -39,6 +39,7 @@ import roost.wire.proto.NotesRequest;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.RedoOpenWork;
+import roost.wire.proto.Rewind;
 import roost.wire.proto.SetBoundaries;
 import roost.wire.proto.StageInput;
 import roost.wire.proto.TaskRange;
@@ -397,7 +398,7 @@ class JobsTest {
   @Test
   void eachStageReadsTheLastOnesFilesAndOnlyTheLastIsCommitted() throws IOException {
     long job = inSecondOfThreeStages(JobSpec.newBuilder());
-    long second = Runs.id(job, 1);
+    long second = Runs.id(job, 1, 0);
 
     JobRecord run = records.runs().getFirst();
     assertThat(run.getId()).isEqualTo(second);
@@ -414,8 +415,8 @@ class JobsTest {
     assertThat(log.liveBytes()).isEqualTo(2 * 108);
     assertThat(log.paths()).isEmpty();
 
-    record(Runs.id(job, 2), result(REDUCE, 0, 1, "last"));
-    JobRecord ended = succeed(Runs.id(job, 2), 1, 1);
+    record(Runs.id(job, 2, 0), result(REDUCE, 0, 1, "last"));
+    JobRecord ended = succeed(Runs.id(job, 2, 0), 1, 1);
     log.reap(100);
     assertThat(ended.getId()).isEqualTo(job);
     assertThat(ended.getReport().getEndedStagesCount()).isEqualTo(2);
@@ -427,12 +428,12 @@ class JobsTest {
   @Test
   void aLastingStagesFilesStayUntilACancellationFreesAll() throws IOException {
     long job = inSecondOfThreeStages(JobSpec.newBuilder().setFilesLast(true));
-    record(Runs.id(job, 1), result(REDUCE, 0, 1, "other"));
-    succeed(Runs.id(job, 1), 7, 1);
-    record(Runs.id(job, 2), result(REDUCE, 0, 1, "last"));
+    record(Runs.id(job, 1, 0), result(REDUCE, 0, 1, "other"));
+    succeed(Runs.id(job, 1, 0), 7, 1);
+    record(Runs.id(job, 2, 0), result(REDUCE, 0, 1, "last"));
     log.reap(100);
     assertThat(log.liveBytes()).isEqualTo(4 * 108);
-    assertThat(records.temporaryFile(Runs.id(job, 2), "/part-0").getPath()).isEqualTo("/part-0");
+    assertThat(records.temporaryFile(Runs.id(job, 2, 0), "/part-0").getPath()).isEqualTo("/part-0");
 
     log.cancel(job);
     log.reap(100);
@@ -444,7 +445,7 @@ class JobsTest {
   @Test
   void afterLostChangesAJobBeginsWithItsFirstStageAgain() throws IOException {
     long job = inSecondOfThreeStages(JobSpec.newBuilder());
-    record(Runs.id(job, 1), result(REDUCE, 0, 1, "part-0"));
+    record(Runs.id(job, 1, 0), result(REDUCE, 0, 1, "part-0"));
 
     log.run(Command.newBuilder().setRedoOpenWork(RedoOpenWork.getDefaultInstance()));
 
@@ -452,6 +453,46 @@ class JobsTest {
     assertThat(records.runs()).singleElement().returns(job, JobRecord::getId);
     log.reap(100);
     assertThat(log.liveBytes()).isZero();
+  }
+
+  @Test
+  void aJobThatYieldsFreesAllAndBeginsANewRunOnceTheOtherHasEnded() throws IOException {
+    long ahead = log.submit(spec()).getId();
+    long job = inSecondOfThreeStages(JobSpec.newBuilder());
+    long old = Runs.id(job, 1, 0);
+    record(old, result(REDUCE, 0, 1, "part-0"));
+
+    JobRecord rewound = yieldTo(old, ahead);
+    assertThat(yieldTo(old, ahead)).as("when it is sent again").isEqualTo(rewound);
+    log.reap(100);
+    assertThat(log.liveBytes()).isZero();
+    assertThat(log.rows(Table.RESULTS)).isZero();
+    assertThat(rewound.getRewind().getBehind()).isEqualTo(ahead);
+    assertThat(Runs.changedBy(rewound))
+        .extracting(JobRecord::getId)
+        .containsExactly(old, Runs.id(job, 0, 1));
+    assertRefused(FENCED, "not running", () -> record(job, result(REDUCE, 0, 1, "late")));
+
+    log.cancel(ahead);
+    assertThat(records.runs()).singleElement().returns(0L, run -> run.getRewind().getBehind());
+    record(Runs.id(job, 0, 1), result(REDUCE, 0, 1, "part-0"));
+    assertThat(Runs.currentId(succeed(Runs.id(job, 0, 1), 1, 1))).isEqualTo(Runs.id(job, 1, 1));
+  }
+
+  @Test
+  void aJobDoesNotWaitBehindOneThatHasEnded() throws IOException {
+    long ahead = log.submit(spec()).getId();
+    long job = log.submit(spec()).getId();
+    log.cancel(ahead);
+
+    assertThat(yieldTo(job, ahead).getRewind())
+        .returns(1, Rewind::getCount)
+        .returns(0L, Rewind::getBehind);
+  }
+
+  private JobRecord yieldTo(long run, long ahead) throws IOException {
+    EndJob.Builder end = EndJob.newBuilder().setJob(run).setEpoch(EPOCH).setState(JobState.FAILED);
+    return log.run(Command.newBuilder().setEndJob(end.setYieldsTo(ahead))).getJob();
   }
 
   private long inSecondOfThreeStages(JobSpec.Builder first) throws IOException {

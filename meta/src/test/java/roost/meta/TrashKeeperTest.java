@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.leader.Shortage;
 import roost.meta.leader.TrashKeeper;
-import roost.scheduler.core.Room;
+import roost.scheduler.space.Outlook;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -93,11 +93,11 @@ class TrashKeeperTest {
   @ValueSource(booleans = {true, false})
   void nothingIsTakenOrAwaitedWhileWorkersDeleteNothing(boolean recovered) throws IOException {
     discard("/a", "/b");
-    assertThat(outlook(50, 0)).isEqualTo(Room.Trash.GIVING);
+    assertThat(outlook(50, 0)).isEqualTo(Outlook.Trash.GIVING);
     recovery = recovered ? 7 : 0;
     log.upkeep(Upkeep.newBuilder().setChangesLost(!recovered));
 
-    assertThat(outlook(50, 1)).isEqualTo(Room.Trash.NOTHING);
+    assertThat(outlook(50, 1)).isEqualTo(Outlook.Trash.NOTHING);
     assertThat(forSpace(50, true, DAY)).isEmpty();
 
     log.run(
@@ -153,13 +153,13 @@ class TrashKeeperTest {
   void aStuckJobAwaitsAWorkerForTheRepairDelay() throws IOException {
     TestCluster cluster = new TestCluster(2, 3, 1);
     cluster.run(2);
-    assertThat(cluster.leader.room(Room.Trash.NOTHING).awaitsWorker()).isFalse();
+    assertThat(cluster.leader.room(Outlook.Trash.NOTHING).awaitsWorker()).isFalse();
 
     cluster.stop("r1w1");
     cluster.run(10);
-    assertThat(cluster.leader.room(Room.Trash.NOTHING).awaitsWorker()).isTrue();
+    assertThat(cluster.leader.room(Outlook.Trash.NOTHING).awaitsWorker()).isTrue();
     cluster.run(3 * TestCluster.REPAIR_SECONDS);
-    assertThat(cluster.leader.room(Room.Trash.NOTHING).awaitsWorker()).isFalse();
+    assertThat(cluster.leader.room(Outlook.Trash.NOTHING).awaitsWorker()).isFalse();
   }
 
   @Test
@@ -197,24 +197,24 @@ class TrashKeeperTest {
   @Test
   void jobsHearWhenTheTrashHasNoMoreToGive() throws IOException {
     log.submit(JobSpec.newBuilder().setInput("/a"));
-    assertThat(outlook(0, 0)).isEqualTo(Room.Trash.NOTHING);
+    assertThat(outlook(0, 0)).isEqualTo(Outlook.Trash.NOTHING);
     discard("/a", "/b");
-    assertThat(outlook(0, 0)).isEqualTo(Room.Trash.MAY_GIVE);
-    assertThat(outlook(5000, 0)).isEqualTo(Room.Trash.GIVING);
-    assertThat(outlook(5000, TIME_TO_FREE.toMillis())).isEqualTo(Room.Trash.NOTHING);
+    assertThat(outlook(0, 0)).isEqualTo(Outlook.Trash.MAY_GIVE);
+    assertThat(outlook(5000, 0)).isEqualTo(Outlook.Trash.GIVING);
+    assertThat(outlook(5000, TIME_TO_FREE.toMillis())).isEqualTo(Outlook.Trash.NOTHING);
   }
 
   @Test
   void aNewLeaderWaitsForTheSpaceThatTheLastOneTook() throws IOException {
     discard("/a");
-    assertThat(outlook(5000, 0)).isEqualTo(Room.Trash.GIVING);
+    assertThat(outlook(5000, 0)).isEqualTo(Outlook.Trash.GIVING);
     log.failOver();
     keeper = new TrashKeeper();
-    assertThat(outlook(5000, 0)).isEqualTo(Room.Trash.GIVING);
-    assertThat(outlook(5000, TIME_TO_FREE.toMillis())).isEqualTo(Room.Trash.NOTHING);
+    assertThat(outlook(5000, 0)).isEqualTo(Outlook.Trash.GIVING);
+    assertThat(outlook(5000, TIME_TO_FREE.toMillis())).isEqualTo(Outlook.Trash.NOTHING);
 
     keeper = new TrashKeeper();
-    assertThat(outlook(5000, 0)).isEqualTo(Room.Trash.NOTHING);
+    assertThat(outlook(5000, 0)).isEqualTo(Outlook.Trash.NOTHING);
   }
 
   @Test
@@ -233,7 +233,7 @@ class TrashKeeperTest {
     assertThat(cluster.leader.knowsRoomSince(began)).isTrue();
   }
 
-  private Room.Trash outlook(long lacking, long millis) throws RoostException {
+  private Outlook.Trash outlook(long lacking, long millis) throws RoostException {
     var _ = keeper.expired(log.store);
     var _ = forSpace(lacking, true, millis);
     Optional<Upkeep> handover = keeper.handover(log.store, millis);

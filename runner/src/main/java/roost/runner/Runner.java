@@ -18,6 +18,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import roost.folders.Room;
+import roost.folders.WorkerFolder;
 import roost.runner.attempt.Attempt;
 import roost.runner.task.Tasks;
 import roost.wire.methods.RunnerMethods;
@@ -132,7 +133,7 @@ final class Runner {
 
   /** A job may come back while its last folders are still being removed. */
   private Guest welcome(RunnerJob setup) {
-    String name = setup.getJob().getId() + "-" + ++jobsWelcomed;
+    String name = WorkerFolder.nameForJob(setup.getJob().getId(), ++jobsWelcomed);
     return new Guest(setup, host.machineFor(setup), onEachDisk(name), classes::load);
   }
 

@@ -7,9 +7,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import roost.scheduler.core.Room;
 import roost.scheduler.plan.Base;
 import roost.scheduler.plan.FileSink;
+import roost.scheduler.space.Outlook;
 import roost.wire.RoostException;
 import roost.wire.health.HealthView;
 import roost.wire.proto.Command;
@@ -68,7 +68,7 @@ public interface JobLedger {
   HealthView healthView();
 
   /** Does no I/O. */
-  Room room();
+  Outlook room();
 
   /** Asks the trash for space for a stuck job that holds so much. Never blocks. */
   void wantRoom(long heldBytes);

@@ -30,9 +30,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import roost.scheduler.core.Room;
 import roost.scheduler.plan.Base;
 import roost.scheduler.plan.FileSink;
+import roost.scheduler.space.Outlook;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.health.HealthView;
@@ -349,8 +349,8 @@ class SchedulerHostTest {
     }
 
     @Override
-    public Room room() {
-      return Room.unknown(Room.Trash.NOTHING);
+    public Outlook room() {
+      return Outlook.unknown(Outlook.Trash.NOTHING);
     }
 
     @Override

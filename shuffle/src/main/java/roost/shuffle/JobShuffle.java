@@ -35,10 +35,12 @@ import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.OutputsMissing;
 import roost.wire.proto.PartitionHome;
+import roost.wire.proto.PartitionSizes;
 import roost.wire.proto.Priority;
 import roost.wire.proto.ReadNotes;
 import roost.wire.proto.ReadPartition;
 import roost.wire.proto.SectionPiece;
+import roost.wire.proto.SpaceUse;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Exchange;
@@ -64,6 +66,7 @@ public final class JobShuffle implements AutoCloseable {
   private volatile @Nullable Parts parts;
   private @Nullable MapOutputs named;
   private boolean hadMappers;
+  private volatile long keptBytesBefore;
 
   JobShuffle(
       long id,
@@ -111,6 +114,7 @@ public final class JobShuffle implements AutoCloseable {
         layout.isKept()
             ? services.kept().acquire(JobTrust.keptForm(job), job.getBoundaries().getKept())
             : null;
+    keptBytesBefore = kept == null ? 0 : kept.folder().bytes();
     if (kept != null && job.hasKeptInput()) {
       kept.continueSeries(job.getId(), job.getKeptInput());
     }
@@ -139,11 +143,6 @@ public final class JobShuffle implements AutoCloseable {
             if (kept != null) {
               kept.adopted(outputs);
             }
-          }
-
-          @Override
-          public long heldBytes() {
-            return scratch.bytes() + (kept == null ? 0 : kept.folder().bytes());
           }
         };
     return new Parts(
@@ -201,6 +200,24 @@ public final class JobShuffle implements AutoCloseable {
   public List<Integer> homePartitions() {
     Parts known = parts;
     return known == null ? List.of() : known.home.partitions().stream().sorted().toList();
+  }
+
+  /** What the job's map output takes of the disks. */
+  public SpaceUse.Builder use() {
+    Parts known = parts;
+    long kept = known == null || known.kept == null ? 0 : known.kept.folder().bytes();
+    return SpaceUse.newBuilder()
+        .setShuffleBytes(scratch.bytes())
+        .setKeptBytes(Math.max(0, kept - keptBytesBefore));
+  }
+
+  public PartitionSizes sizes() {
+    Parts known = parts;
+    PartitionSizes.Builder sizes = PartitionSizes.newBuilder().setJob(id);
+    if (known != null) {
+      sizes.addAllMappedBytes(known.source.mappedBytes()).putAllRunBytes(known.home.runBytes());
+    }
+    return sizes.build();
   }
 
   /** What has come from other racks since the last call. */

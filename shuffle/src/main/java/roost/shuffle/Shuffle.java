@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
 import roost.shuffle.files.PlatformThreads;
@@ -85,7 +86,7 @@ public final class Shuffle implements Closeable {
    */
   public Shuffle(
       WorkerInfo self,
-      WorkerFolder folder,
+      SpaceLedger ledger,
       long memoryBytes,
       int slots,
       MetaClient meta,
@@ -94,7 +95,7 @@ public final class Shuffle implements Closeable {
     long sourceBytes = memoryBytes / SOURCE_SHARE;
     int batchBytes =
         Math.clamp(sourceBytes / BATCHES_IN_MEMORY, LEAST_BATCH_BYTES, MOST_BATCH_BYTES);
-    Disks disks = new Disks(folder.disks(), throttle);
+    Disks disks = new Disks(ledger, throttle);
     Outputs outputs = new Outputs(sourceBytes);
     HomeMemory memory = new HomeMemory(memoryBytes - sourceBytes, slots);
     KeptShuffles kept =
@@ -157,20 +158,6 @@ public final class Shuffle implements Closeable {
 
   long diskRequests() {
     return services.disks().requests();
-  }
-
-  /** What kept shuffles take of the disks, and would give up for files. */
-  public long evictableBytes() {
-    return services.kept().evictableBytes();
-  }
-
-  /** See {@link KeptShuffles#makeRoom}. */
-  public boolean makeRoom(long missingBytes) {
-    return services.kept().makeRoom(missingBytes);
-  }
-
-  public long keptBytesInUse() {
-    return services.kept().bytesInUse();
   }
 
   private void put(PutMapOutput request, Exchange runner) throws IOException, InterruptedException {

@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.records.BitSets;
 import roost.throttle.Throttle;
@@ -74,7 +75,8 @@ final class TestCluster implements AutoCloseable {
       server = new RpcServer("127.0.0.1:0", SECURITY);
       info = info.toBuilder().setAddress(server.address()).build();
       MetaClient client = new MetaClient(rpc, List.of(meta.address()));
-      shuffle = new Shuffle(info, new WorkerFolder(folder), memoryBytes, 2, client, Throttle.NONE);
+      shuffle =
+          new Shuffle(info, SpaceLedger.of(List.of(folder)), memoryBytes, 2, client, Throttle.NONE);
       shuffle.serveOn(server);
       server.start();
       up = true;

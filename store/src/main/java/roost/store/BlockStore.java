@@ -3,20 +3,20 @@ package roost.store;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.client.read.HolderReader;
+import roost.folders.SpaceLedger;
 import roost.store.cache.FetchService;
 import roost.store.disk.Disk;
 import roost.store.disk.LocalWorker;
-import roost.store.disk.Space;
 import roost.store.read.ReadGuard;
 import roost.store.read.ReadService;
 import roost.store.reconcile.Reconciler;
@@ -36,6 +36,7 @@ import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.RegisterWorker;
 import roost.wire.proto.Registration;
 import roost.wire.proto.Reply;
+import roost.wire.proto.SpaceUse;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Nonces;
 import roost.wire.rpc.RpcServer;
@@ -69,9 +70,7 @@ public final class BlockStore implements AutoCloseable {
   /** A platform thread, so that busy connections can't make this worker look dead. */
   private final Thread heartbeatThread;
 
-  private volatile LongSupplier evictableBytes = () -> 0;
-  private volatile LongSupplier keptInUse = () -> 0;
-  private volatile LongSupplier otherGarbage = () -> 0;
+  private volatile SpaceUse use = SpaceUse.getDefaultInstance();
   private volatile long keptInUseBytes;
   private volatile long freeBytes;
   private volatile long scatteredBytes;
@@ -138,21 +137,9 @@ public final class BlockStore implements AutoCloseable {
     return incarnation;
   }
 
-  /** Counts these bytes as free: they give way to blocks, so they never count against a write. */
-  public void countAsFree(LongSupplier bytes) {
-    evictableBytes = bytes;
-  }
-
-  /** Reports these bytes of kept output, which running jobs use and which give way afterwards. */
-  public void countAsKeptInUse(LongSupplier bytes) {
-    keptInUse = bytes;
-  }
-
-  /**
-   * Reports these bytes as about to be freed, so that nothing is purged for the sake of their room.
-   */
-  public void countAsGarbage(LongSupplier bytes) {
-    otherGarbage = bytes;
+  /** What would give way in it counts as free, so it never counts against a write. */
+  public SpaceLedger ledger() {
+    return localWorker.ledger();
   }
 
   /**
@@ -230,13 +217,21 @@ public final class BlockStore implements AutoCloseable {
   private void measureFreeSpace() throws IOException {
     long start = System.nanoTime();
     // First, so that bytes which are being freed count twice rather than not at all.
-    OptionalLong garbage =
-        reconciler.garbageBytes().stream().map(own -> own + otherGarbage.getAsLong()).findAny();
-    Space.Room room = localWorker.disk().call(localWorker.space()::measure);
-    capacityBytes = room.totalBytes();
-    freeBytes = room.freeBytes() + evictableBytes.getAsLong();
-    keptInUseBytes = keptInUse.getAsLong();
-    scatteredBytes = room.scatteredBytes(lastReply.getRepairReserveBytes());
+    OptionalLong garbage = reconciler.garbageBytes();
+    SpaceLedger ledger = ledger();
+    long evictableBytes = ledger.evictableBytes();
+    localWorker.disk().run(() -> localWorker.turns().passOverCrowded(ledger));
+    List<SpaceLedger.Gauge> gauges = localWorker.disk().call(ledger::measure);
+    capacityBytes = gauges.stream().mapToLong(SpaceLedger.Gauge::totalBytes).sum();
+    freeBytes = gauges.stream().mapToLong(SpaceLedger.Gauge::freeBytes).sum() + evictableBytes;
+    keptInUseBytes = ledger.bytes(SpaceLedger.Kind.KEPT_IN_USE);
+    use = ledger.use();
+    scatteredBytes =
+        gauges.stream()
+            .mapToLong(gauge -> Math.min(gauge.freeBytes(), lastReply.getRepairReserveBytes()))
+            .sorted()
+            .limit(gauges.size() - 1L)
+            .sum();
     garbageBytes = garbage;
     measuredAt = start;
   }
@@ -256,6 +251,7 @@ public final class BlockStore implements AutoCloseable {
             .setRevokedIndex(guard.revocations().getIndex())
             .setKeptInUseBytes(keptInUseBytes)
             .setScatteredBytes(scatteredBytes)
+            .setSpace(use)
             .setCapacityBytes(capacityBytes)
             .addAllLostDisks(disks.lost())
             .addAllOpenBlocks(writes.openBlocks());

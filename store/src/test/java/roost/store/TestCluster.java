@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.store.disk.LocalWorker;
 import roost.throttle.Throttle;
@@ -88,7 +89,7 @@ final class TestCluster implements AutoCloseable {
     LocalWorker localWorker = new LocalWorker(info(name, server), claim.folder(), disk, throttle);
     BlockStore store =
         BlockStore.start(localWorker, claim, server, new MetaClient(rpc, List.of(meta.address())));
-    store.countAsFree(() -> keptBytes);
+    store.ledger().open(SpaceLedger.Kind.KEPT, _ -> keptBytes, _ -> false);
     server.start();
     store.startReporting();
     nodes.put(name, new Node(localWorker, claim, server, store, disk));

@@ -12,23 +12,26 @@ import roost.wire.proto.TaskCounts;
 
 /**
  * Shows each stage of a job to the scheduler, the workers and the runners as an ordinary job, its
- * <i>run</i>. A run's id is the job's with the stage's number in the top byte, so a job of one
- * stage is its own run. See journal/stages.md.
+ * <i>run</i>. A run's id is the job's with the stage's number in the top byte, and the count of its
+ * rewinds in the next. So a job of one stage begins as its own run. See journal/stages.md.
  */
 public final class Runs {
   public static final int MOST_STAGES = 100;
 
+  public static final int MOST_REWINDS = 255;
+
   private static final int STAGE_SHIFT = 56;
+  private static final int REWINDS_SHIFT = 48;
 
   private Runs() {}
 
-  public static long id(long job, int stage) {
-    return job | (long) stage << STAGE_SHIFT;
+  public static long id(long job, int stage, int rewinds) {
+    return job | (long) stage << STAGE_SHIFT | (long) rewinds << REWINDS_SHIFT;
   }
 
   /** The id that users know, which is also the log index that pins the job's input. */
   public static long jobOf(long run) {
-    return run & (1L << STAGE_SHIFT) - 1;
+    return run & (1L << REWINDS_SHIFT) - 1;
   }
 
   /** From 0. */
@@ -38,11 +41,11 @@ public final class Runs {
 
   /** For messages, after the word "job". */
   public static String name(long run) {
-    return stageOf(run) == 0 ? "" + run : jobOf(run) + " (stage " + (stageOf(run) + 1) + ")";
+    return jobOf(run) + (stageOf(run) == 0 ? "" : " (stage " + (stageOf(run) + 1) + ")");
   }
 
   public static long currentId(JobRecord job) {
-    return id(job.getId(), job.getStage());
+    return id(job.getId(), job.getStage(), job.getRewind().getCount());
   }
 
   public static boolean isInLastStage(JobRecord job) {
@@ -55,7 +58,7 @@ public final class Runs {
    */
   public static JobRecord current(JobRecord job) {
     if (job.getSpec().getStagesCount() == 0) {
-      return job;
+      return job.hasRewind() ? job.toBuilder().setId(currentId(job)).build() : job;
     }
     JobReport earlier = job.getEarlierStages();
     return job.toBuilder()
@@ -74,10 +77,14 @@ public final class Runs {
    * What a change to a job means for its runs: the one before has ended, and then its own state.
    */
   public static List<JobRecord> changedBy(JobRecord job) {
-    if (job.getStage() == 0) {
+    if (job.getStage() == 0 && !job.hasRewind()) {
       return List.of(current(job));
     }
-    JobRecord.Builder before = JobRecord.newBuilder().setId(id(job.getId(), job.getStage() - 1));
+    long ended =
+        job.getStage() == 0
+            ? job.getRewind().getEndedRun()
+            : id(job.getId(), job.getStage() - 1, job.getRewind().getCount());
+    JobRecord.Builder before = JobRecord.newBuilder().setId(ended);
     return List.of(before.setState(JobState.SUCCEEDED).build(), current(job));
   }
 

@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.client.ReadMeter;
 import roost.client.RoostClient;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.Shuffle;
 import roost.store.BlockStore;
@@ -49,6 +50,7 @@ public final class WorkerNode implements AutoCloseable {
   private static final int IDLE_SECONDS_BEFORE_SHRINKING = 60;
   private static final Duration PATIENCE_WITH_A_PART = Duration.ofSeconds(2);
   private static final Duration TICK = Duration.ofSeconds(1);
+  private static final Duration DISK_WATCH = Duration.ofMillis(100);
 
   /** The last one started comes first. */
   private final Deque<Closeable> parts = new ArrayDeque<>();
@@ -107,19 +109,13 @@ public final class WorkerNode implements AutoCloseable {
     BlockStore store = BlockStore.start(self, disks, server, meta, throttle);
     parts.push(store::close);
 
+    SpaceLedger ledger = store.ledger();
     Shuffle shuffle =
-        new Shuffle(self, folder, config.shuffleBytes(), config.slots(), meta, throttle);
+        new Shuffle(self, ledger, config.shuffleBytes(), config.slots(), meta, throttle);
     parts.push(shuffle);
-    store.countAsFree(shuffle::evictableBytes);
-    store.countAsKeptInUse(shuffle::keptBytesInUse);
+
     shuffle.serveOn(server);
-    StagingCache cache =
-        new StagingCache(
-            folder.disks().stream().map(disk -> WorkerFolder.scratch(disk)).toList(),
-            self.getName().hashCode(),
-            throttle,
-            shuffle::makeRoom);
-    store.countAsGarbage(cache::unusedBytes);
+    StagingCache cache = new StagingCache(ledger, self.getName().hashCode(), throttle);
     RoostClient client = RoostClient.onWorker(meta, self, folder, throttle);
     RunnerProcesses runners =
         new RunnerProcesses(
@@ -137,6 +133,7 @@ public final class WorkerNode implements AutoCloseable {
     TaskAgent agent =
         new TaskAgent(
             identity.setIncarnation(store.incarnation()).build(),
+            ledger,
             shuffle,
             cache,
             (file, locations, position, into) ->
@@ -154,6 +151,8 @@ public final class WorkerNode implements AutoCloseable {
     eachSecond("supervise tasks", agent::tick);
     eachSecond("remove ended jobs' folders", agent::removeFolders);
     eachSecond("evict staged files", cache::tick);
+    eachSecond("report the use of space", agent::reportSpace);
+    repeat("keep room on the disks", DISK_WATCH, ledger::watch);
     eachSecond("keep uncommitted output", () -> keep(agent.blocksToKeep(), meta));
     eachSecond("use idle time", () -> countIdleSecond(agent.hasJobs()));
     var _ = store.fenced().thenAcceptAsync(this::stop, FileThreads::start);
@@ -224,8 +223,12 @@ public final class WorkerNode implements AutoCloseable {
     }
   }
 
-  /** Sleeps between rounds, so a pause of the process brings no burst of them. */
   private void eachSecond(String purpose, IORunnable chore) {
+    repeat(purpose, TICK, chore);
+  }
+
+  /** Sleeps between rounds, so a pause of the process brings no burst of them. */
+  private void repeat(String purpose, Duration pause, IORunnable chore) {
     Runnable loop =
         () -> {
           while (!Thread.currentThread().isInterrupted()) {
@@ -234,7 +237,7 @@ public final class WorkerNode implements AutoCloseable {
             } catch (IOException | RuntimeException e) {
               LOG.warn("Cannot {}", purpose, e);
             }
-            Throttle.awaitTime(System.nanoTime() + TICK.toNanos());
+            Throttle.awaitTime(System.nanoTime() + pause.toNanos());
           }
         };
     parts.push(FileThreads.start(loop)::interrupt);

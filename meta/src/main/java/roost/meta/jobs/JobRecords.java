@@ -265,7 +265,7 @@ public final class JobRecords {
   }
 
   static long runOf(RunningJob job) {
-    return Runs.id(job.getId(), job.getStage());
+    return Runs.id(job.getId(), job.getStage(), job.getRewinds());
   }
 
   /** Stores it in place of the running job with its id. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import roost.consensus.Transaction;
 import roost.meta.access.Members;
 import roost.meta.blocks.Blocks;
@@ -64,6 +65,8 @@ public final class Jobs {
   private final JobRecords records;
   private final Stages stages;
   private final Catalogue catalogue;
+  private final Rewinds rewinds;
+  private final List<JobRecord> noLongerBehind = new ArrayList<>();
 
   public Jobs(Transaction store, long currentEpoch, long index, Blocks blocks, Actor actor) {
     this.store = store;
@@ -74,6 +77,7 @@ public final class Jobs {
     this.names = new Namespace(store, index, Tree.ROOT, actor);
     this.records = new JobRecords(store);
     this.stages = new Stages(store, names, blocks);
+    this.rewinds = new Rewinds(store, stages);
     this.catalogue = new Catalogue(store, index, blocks, actor);
   }
 
@@ -225,9 +229,12 @@ public final class Jobs {
     return Runs.current(records.get(Runs.jobOf(request.getJob())));
   }
 
-  /** The jobs that no longer wait for another's maps. The scheduler must hear of them. */
+  /** The jobs that no longer wait for another. The scheduler must hear of them. */
   public List<JobRecord> released() {
-    return catalogue.released();
+    return Stream.concat(
+            catalogue.released().stream(),
+            noLongerBehind.stream().filter(job -> records.findRunning(job.getId()) != null))
+        .toList();
   }
 
   /** No later job starts from what is in the catalogue now. */
@@ -284,6 +291,9 @@ public final class Jobs {
     }
     results.freeGathered();
     catalogue.leave(job.getId());
+    if (Rewinds.isAskedBy(request, running)) {
+      return save(rewinds.rewind(job, running, request.getYieldsTo()));
+    }
     if (succeeds && !Runs.isInLastStage(job)) {
       return save(
           stages.advance(job, running, request.getReport(), results.takeFinisher(), timeMillis));
@@ -315,6 +325,7 @@ public final class Jobs {
         .skip(job.getSpec().getReferencesCount())
         .forEach(attachment -> blocks.free(attachment.getData()));
     retire(running);
+    noLongerBehind.addAll(rewinds.releaseThoseBehind(job.getId()));
     return save(ended);
   }
 

@@ -4,15 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.CommitCheck;
@@ -32,7 +31,7 @@ import roost.meta.repair.Deal;
 import roost.meta.repair.Moves;
 import roost.meta.repair.RoomNeeds;
 import roost.meta.stored.GroupRecord;
-import roost.scheduler.core.Room;
+import roost.scheduler.space.Outlook;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.health.HealthView;
@@ -242,19 +241,14 @@ public final class Controller {
     return leases.timeToSettle();
   }
 
-  public Room room(Room.Trash trash) {
-    long now = nowMillis();
-    long oldest = now;
-    Map<String, Long> bytes = new HashMap<>();
-    for (String name : working().toList()) {
-      bytes.put(name, roster.freeBytes(name) + roster.keptInUseBytes(name));
-      oldest = Math.min(oldest, roster.measuredMillis(name));
-    }
-    boolean awaits =
+  public Outlook room(Outlook.Trash trash) {
+    return new Outlook(
+        trash,
         topology.workers().stream()
             .map(WorkerInfo::getName)
-            .anyMatch(name -> roster.mayBeBackSoon(name) && !topology.draining().contains(name));
-    return Room.of(bytes, Duration.ofMillis(now - oldest), trash).awaitingWorker(awaits);
+            .filter(name -> roster.isWorking(name) || roster.mayBeBackSoon(name))
+            .filter(name -> !topology.draining().contains(name))
+            .collect(Collectors.toUnmodifiableSet()));
   }
 
   /** Whether every worker that is too full for a block has been found so since that moment. */
@@ -322,6 +316,7 @@ public final class Controller {
               .setLosesLargePackets(healthView.links().losesLargePackets(name))
               .addAllLostDisks(roster.lostDisks(name))
               .setUsedBytes(roster.usedBytes(name))
+              .setSpace(roster.space(name))
               .setFreeBytes(roster.freeBytes(name));
       if (worker.getDraining()) {
         state.setDrain(departures.judge(name, moves.drainOf(name)));

@@ -9,7 +9,7 @@ import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.TrashGiving;
 import roost.meta.namespace.TrashListing;
-import roost.scheduler.core.Room;
+import roost.scheduler.space.Outlook;
 import roost.wire.RoostException;
 import roost.wire.proto.Purge;
 import roost.wire.proto.Removed;
@@ -118,16 +118,18 @@ public final class TrashKeeper {
   }
 
   /** Call it after {@link #forSpace}. */
-  public Room.Trash outlook(long monotonicMillis) {
+  public Outlook.Trash outlook(long monotonicMillis) {
     if (isTaking() || isFreeing(monotonicMillis)) {
-      return Room.Trash.GIVING;
+      return Outlook.Trash.GIVING;
     }
-    return timing && monotonicMillis >= spentUntilMillis ? Room.Trash.MAY_GIVE : Room.Trash.NOTHING;
+    return timing && monotonicMillis >= spentUntilMillis
+        ? Outlook.Trash.MAY_GIVE
+        : Outlook.Trash.NOTHING;
   }
 
   /** What the next leader must know of {@link #outlook}, unless the log has it. Log it first. */
   public Optional<Upkeep> handover(View view, long monotonicMillis) {
-    boolean giving = outlook(monotonicMillis) == Room.Trash.GIVING;
+    boolean giving = outlook(monotonicMillis) == Outlook.Trash.GIVING;
     return giving == TrashGiving.isSet(view)
         ? Optional.empty()
         : Optional.of(Upkeep.newBuilder().setTrashGiving(giving).build());

@@ -20,6 +20,7 @@ import roost.wire.health.Status;
 import roost.wire.health.Vitals;
 import roost.wire.proto.GroupCopy;
 import roost.wire.proto.Heartbeat;
+import roost.wire.proto.SpaceUse;
 import roost.wire.proto.WorkerInfo;
 
 /**
@@ -265,6 +266,10 @@ public final class Roster {
   /** Kept output that will count as free once the jobs that use it have ended. */
   public long keptInUseBytes(String worker) {
     return report(worker).getKeptInUseBytes();
+  }
+
+  public SpaceUse space(String worker) {
+    return contact(worker).last.getSpace();
   }
 
   public long freeBytes(String worker) {

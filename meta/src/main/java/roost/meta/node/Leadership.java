@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import roost.meta.IdGuard;
 import roost.meta.MetaState;
 import roost.meta.leader.Controller;
-import roost.scheduler.core.Room;
+import roost.scheduler.space.Outlook;
 import roost.wire.RoostException;
 import roost.wire.health.HealthView;
 import roost.wire.proto.GroupLocation;
@@ -65,9 +65,9 @@ final class Leadership {
         : current.healthView();
   }
 
-  Room room() {
+  Outlook room() {
     Term current = term;
-    return current == null ? Room.unknown(Room.Trash.MAY_GIVE) : current.room();
+    return current == null ? Outlook.unknown(Outlook.Trash.MAY_GIVE) : current.room();
   }
 
   void noteStuckJob(long heldBytes) {

@@ -18,9 +18,9 @@ import roost.meta.jobs.JobRights;
 import roost.meta.namespace.FilePath;
 import roost.meta.stored.RunningJob;
 import roost.scheduler.JobLedger;
-import roost.scheduler.core.Room;
 import roost.scheduler.plan.Base;
 import roost.scheduler.plan.FileSink;
+import roost.scheduler.space.Outlook;
 import roost.wire.RoostException;
 import roost.wire.health.HealthView;
 import roost.wire.proto.Command;
@@ -136,7 +136,7 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership) impleme
   }
 
   @Override
-  public Room room() {
+  public Outlook room() {
     return leadership.room();
   }
 

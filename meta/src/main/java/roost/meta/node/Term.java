@@ -28,7 +28,7 @@ import roost.meta.leader.Shortage;
 import roost.meta.liveness.LogFacts;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.repair.RoomNeeds;
-import roost.scheduler.core.Room;
+import roost.scheduler.space.Outlook;
 import roost.wire.RoostException;
 import roost.wire.Runs;
 import roost.wire.health.HealthView;
@@ -89,7 +89,7 @@ final class Term implements AutoCloseable {
   private final AtomicReference<OptionalLong> stuckJobBytes =
       new AtomicReference<>(OptionalLong.empty());
 
-  private volatile Room room = Room.unknown(Room.Trash.MAY_GIVE);
+  private volatile Outlook room = Outlook.unknown(Outlook.Trash.MAY_GIVE);
 
   Term(Controller controller, IdGuard ids, Proposer proposer, Rpc rpc, Runnable onTick) {
     this.rpc = rpc;
@@ -219,7 +219,7 @@ final class Term implements AutoCloseable {
   }
 
   /** As of a moment ago. It takes no lock. */
-  Room room() {
+  Outlook room() {
     return room;
   }
 
@@ -234,7 +234,7 @@ final class Term implements AutoCloseable {
     trash.noteWrite();
     collectTrash();
     return RoomReply.newBuilder()
-        .setComing(trash.outlook(call(Controller::nowMillis)) == Room.Trash.GIVING)
+        .setComing(trash.outlook(call(Controller::nowMillis)) == Outlook.Trash.GIVING)
         .build();
   }
 
@@ -350,7 +350,7 @@ final class Term implements AutoCloseable {
                 held.isPresent() ? leader.shortageOfJob(held.getAsLong()) : leader.shortage());
     long now = call(Controller::nowMillis);
     boolean more = trash.collect(shortage, now);
-    Room.Trash outlook = trash.outlook(now);
+    Outlook.Trash outlook = trash.outlook(now);
     room = call(leader -> leader.room(outlook));
     return more;
   }

@@ -11,7 +11,7 @@ import roost.meta.Restoration;
 import roost.meta.leader.RepairPurges;
 import roost.meta.leader.Shortage;
 import roost.meta.leader.TrashKeeper;
-import roost.scheduler.core.Room;
+import roost.scheduler.space.Outlook;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.Purge;
@@ -84,7 +84,7 @@ final class TrashCollector {
     }
   }
 
-  synchronized Room.Trash outlook(long monotonicMillis) {
+  synchronized Outlook.Trash outlook(long monotonicMillis) {
     return keeper.outlook(monotonicMillis);
   }
 }

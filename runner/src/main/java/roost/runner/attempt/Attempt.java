@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.PerTask;
 import roost.api.Pipeline;
@@ -19,6 +20,7 @@ import roost.api.Split;
 import roost.api.TaskContext;
 import roost.client.ReadMeter;
 import roost.folders.Room;
+import roost.folders.SpaceLedger;
 import roost.folders.Trees;
 import roost.shuffle.records.KeyGroups;
 import roost.wire.FileRuns;
@@ -95,9 +97,8 @@ public final class Attempt {
   public AttemptEnded run(Work work) {
     log.captureThisThread();
     AttemptEnded.Builder ended = AttemptEnded.newBuilder().setAttempt(id());
-    DiskWatch disk = new DiskWatch(folder);
-    try (disk;
-        var _ = Priorities.assume(job.setup().getJob().getSpec().getPriority())) {
+    OwnFiles ownFiles = new OwnFiles();
+    try (var _ = Priorities.assume(job.setup().getJob().getSpec().getPriority())) {
       interruptOnKill(Thread.currentThread());
       progress.step();
       Pipeline<?, ?, ?> pipeline = job.enter(faults);
@@ -106,7 +107,7 @@ public final class Attempt {
       closeJobObjects();
       ended.setResult(finish());
     } catch (Throwable e) {
-      ended.setFailure(judge(e, disk));
+      ended.setFailure(judge(e, ownFiles));
     }
     progress.stop();
     interruptOnKill(null);
@@ -190,30 +191,35 @@ public final class Attempt {
     return whole;
   }
 
-  private AttemptFailure judge(Throwable error, DiskWatch disk) {
+  private AttemptFailure judge(Throwable error, OwnFiles ownFiles) {
     fatalError = Verdict.fatalToTheJvm(error);
     if (killed) {
       return Verdict.failure(Blame.CLUSTER, "The attempt was stopped");
     }
-    List<Path> temporary = DiskWatch.ownTemporaryFolders(jobFolders);
-    List<WorkDisk> disks =
-        temporary.isEmpty() ? List.of(disk.now()) : List.of(disk.now(), disk.temporaryNow());
+    List<Path> temporary = OwnFiles.ownTemporaryFolders(jobFolders);
+    List<SpaceLedger.Gauge> disks =
+        Stream.concat(Stream.of(folder), temporary.stream()).map(OwnFiles::diskOf).toList();
     AttemptFailure failure =
-        Verdict.inViewOf(disks, Verdict.of(error, faults.first(), place), error);
+        Verdict.inViewOf(
+            disks, Files.exists(folder), Verdict.of(error, faults.first(), place), error);
     if (failure.getBlame() == Blame.TASK && !Verdict.speaksForItself(error)) {
       StringWriter trace = new StringWriter();
       error.printStackTrace(new PrintWriter(trace));
       log.line(LogTail.shorten(trace.toString().strip(), LogTail.KEPT_BYTES / 2));
     }
-    return failure.getBlame() == Blame.SPACE
-        ? failure.toBuilder()
-            .setWrittenBytes(
-                disk.ownPartOf(failure.getWrittenBytes())
-                    + usage.getShuffleBytes()
-                    + outputFiles.bytesWritten()
-                    + temporary.stream().mapToLong(OutputFiles::bytesUnder).sum())
-            .build()
-        : failure;
+    if (failure.getBlame() != Blame.SPACE && !failure.hasUnprovenBytes()) {
+      return failure;
+    }
+    long local =
+        usage.getShuffleBytes()
+            + Trees.bytesUnder(folder)
+            + temporary.stream().mapToLong(Trees::bytesUnder).sum();
+    AttemptFailure.Builder sized =
+        failure.toBuilder()
+            .setLocalBytes(local)
+            .setWrittenBytes(local + outputFiles.bytesWritten());
+    return (failure.hasUnprovenBytes() ? sized.setUnprovenBytes(ownFiles.mostBytes()) : sized)
+        .build();
   }
 
   private void release(AutoCloseable resource) {

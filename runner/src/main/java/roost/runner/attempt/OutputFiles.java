@@ -5,15 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.client.RoostClient;
 import roost.client.Upload;
@@ -44,7 +40,7 @@ public final class OutputFiles implements Closeable {
   private final Map<String, PartStream> files = new LinkedHashMap<>();
   private final Map<String, Spool.Held> spooled = new LinkedHashMap<>();
   private final Spool spool;
-  private final Path workFolder;
+
   private final AtomicLong written = new AtomicLong();
   private @Nullable Upload upload;
 
@@ -53,7 +49,6 @@ public final class OutputFiles implements Closeable {
     this.faults = faults;
     this.progress = progress;
     spool = new Spool(folder.resolve("spool"), SPOOL_BYTES);
-    workFolder = folder.resolve("work");
   }
 
   /** All of a job's parts have as many digits, so that name order is task order. */
@@ -124,19 +119,7 @@ public final class OutputFiles implements Closeable {
 
   /** With the attempt's other local files, since they too may be what has filled a disk. */
   long bytesWritten() {
-    return written.get() + bytesUnder(workFolder);
-  }
-
-  static long bytesUnder(Path folder) {
-    try (Stream<Path> paths = Files.walk(folder)) {
-      return paths
-          .filter(path -> Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS))
-          .mapToLong(path -> path.toFile().length())
-          .sum();
-    } catch (IOException | UncheckedIOException e) {
-      // Most attempts never make one.
-      return 0;
-    }
+    return written.get();
   }
 
   synchronized boolean isEmpty() {

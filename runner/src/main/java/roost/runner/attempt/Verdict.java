@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
+import roost.folders.SpaceLedger;
 import roost.wire.RoostException;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -20,6 +21,8 @@ import roost.wire.proto.ErrorCode;
 final class Verdict {
   private static final int MOST_MESSAGE_CHARS = 8000;
   private static final int MOST_CAUSES = 20;
+  private static final long FULL_BYTES = 1 << 20;
+  private static final long NEARLY_FULL_BYTES = 4 << 20;
   private static final Set<String> FULL_DISK =
       Set.of("No space left on device", "Disk quota exceeded");
 
@@ -60,25 +63,29 @@ final class Verdict {
 
   /**
    * Finds a lack of space behind what looks like the task's own fault. A command only exits, and
-   * the system's words may be of a disk that is not the worker's. A lack of space can cost others
-   * their trash, so it takes a disk that was measured to be low.
+   * the system's words may be of a disk that is not the worker's. If none is full any more, the
+   * worker's ledger decides.
+   *
+   * @param usedFolder whether the attempt has made its work folder, on the first of the disks
    */
-  static AttemptFailure inViewOf(List<WorkDisk> disks, AttemptFailure failure, Throwable error) {
+  static AttemptFailure inViewOf(
+      List<SpaceLedger.Gauge> disks, boolean usedFolder, AttemptFailure failure, Throwable error) {
     if (failure.getBlame() != Blame.TASK) {
       return failure;
     }
     boolean saidSo =
         metFullDisk(error) || FULL_DISK.stream().anyMatch(failure.getMessage()::contains);
-    return disks.stream()
-        .filter(disk -> disk.isFull() || (saidSo && disk.ranLow()))
-        .findFirst()
-        .map(
-            disk ->
-                failure.toBuilder()
-                    .setBlame(Blame.SPACE)
-                    .setWrittenBytes(disk.returnedBytes())
-                    .build())
-        .orElse(failure);
+    if (saidSo
+        ? disks.stream().anyMatch(disk -> hasUnder(NEARLY_FULL_BYTES, disk))
+        : usedFolder && hasUnder(FULL_BYTES, disks.getFirst())) {
+      return failure.toBuilder().setBlame(Blame.SPACE).build();
+    }
+    return saidSo ? failure.toBuilder().setUnprovenBytes(0).build() : failure;
+  }
+
+  /** A folder that has just been removed has a disk of no size. */
+  private static boolean hasUnder(long bytes, SpaceLedger.Gauge disk) {
+    return disk.totalBytes() > 0 && disk.freeBytes() < bytes;
   }
 
   /** A socket's time-out is an InterruptedIOException too, but of a subclass. */

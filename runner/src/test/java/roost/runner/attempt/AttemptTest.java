@@ -26,6 +26,7 @@ import roost.api.Job;
 import roost.api.Pipeline;
 import roost.api.TaskContext;
 import roost.api.Trailer;
+import roost.folders.SpaceLedger;
 import roost.runner.task.Tasks;
 import roost.wire.RoostException;
 import roost.wire.proto.AttemptEnded;
@@ -120,7 +121,7 @@ class AttemptTest {
   }
 
   @Test
-  void anotherDisksWordsCostATryThoughTheWorkFolderIsInUse() {
+  void anotherDisksWordsProveNothingThoughTheWorkFolderIsInUse() {
     assumeTrue(scratch.toFile().getUsableSpace() > scratch.toFile().getTotalSpace() / 6);
     Attempt.Work fill =
         (a, _) -> {
@@ -128,17 +129,24 @@ class AttemptTest {
           Files.writeString(Path.of("/dev/full"), "x");
         };
     assertThat(attempt().run(fill).getFailure())
-        .extracting(AttemptFailure::getBlame, AttemptFailure::getWrittenBytes)
-        .containsExactly(Blame.TASK, 0L);
+        .extracting(AttemptFailure::getBlame, AttemptFailure::hasUnprovenBytes)
+        .containsExactly(Blame.TASK, true);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {NO_SPACE, "sort: write failed: " + NO_SPACE})
-  void theRoomThatATaskOutgrewCountsAsItsOwnThoughItHasTidiedUp(String message) {
-    WorkDisk disk = new WorkDisk(true, 300L << 20, 10L << 20, 1000L << 20);
-    assertThat(verdict(new IOException(message), disk))
-        .extracting(AttemptFailure::getBlame, AttemptFailure::getWrittenBytes)
-        .containsExactly(Blame.SPACE, 290L << 20);
+  void aTaskThatHasTidiedUpTellsItsWorkerWhatItsProgramsWrote(String message) {
+    Attempt.Work tidy =
+        (a, _) -> {
+          new ProcessBuilder("sh", "-c", "head -c 20M /dev/zero >file; rm file")
+              .directory(a.context().workFolder().toFile())
+              .start()
+              .onExit()
+              .join();
+          throw new IOException(message);
+        };
+    assertThat(attempt().run(tidy).getFailure().getUnprovenBytes())
+        .isBetween(20L << 20, 1000L << 20);
   }
 
   @ParameterizedTest
@@ -151,38 +159,28 @@ class AttemptTest {
 
   @Test
   void norIsALargeDiskWithATenthFreeToBlame() {
-    WorkDisk large = new WorkDisk(true, 200L << 30, 200L << 30, 2000L << 30);
-    assertThat(verdict(new IOException(NO_SPACE), large).getBlame()).isEqualTo(Blame.TASK);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"50, SPACE", "300, TASK"})
-  void aDiskThatGotItsRoomBackMustHaveRunLow(long leastMib, Blame blame) {
-    WorkDisk disk = new WorkDisk(true, 900L << 20, leastMib << 20, 1000L << 20);
-    assertThat(verdict(new IOException(NO_SPACE), disk).getBlame()).isEqualTo(blame);
+    var large = new SpaceLedger.Gauge(2000L << 30, 200L << 30);
+    assertThat(verdict(new IOException(NO_SPACE), true, large).getBlame()).isEqualTo(Blame.TASK);
   }
 
   @Test
   void aDiskOfUnknownSizeIsNotTakenForFull() {
-    WorkDisk unknown = new WorkDisk(true, 0, 0, 0);
-    assertThat(verdict(new IOException(NO_SPACE), unknown).getBlame()).isEqualTo(Blame.TASK);
+    var unknown = new SpaceLedger.Gauge(0, 0);
+    assertThat(verdict(new IOException(NO_SPACE), true, unknown).getBlame()).isEqualTo(Blame.TASK);
   }
 
   @Test
   void theDiskIsKnownBeforeTheJobHasMadeAnyFolder() {
-    try (DiskWatch watch = new DiskWatch(scratch.resolve("job/attempt"))) {
-      assertThat(watch.now())
-          .extracting(WorkDisk::used, WorkDisk::totalBytes)
-          .containsExactly(false, scratch.toFile().getTotalSpace());
-    }
+    assertThat(OwnFiles.diskOf(scratch.resolve("job/attempt")).totalBytes())
+        .isEqualTo(scratch.toFile().getTotalSpace());
   }
 
   @Test
   void aTemporaryFolderIsTheRunnersOwnOnlyIfItLiesBesideItsJobs() throws IOException {
     List<Path> folders = List.of(scratch.resolve("job"));
-    assertThat(DiskWatch.ownTemporaryFolders(folders)).isEmpty();
+    assertThat(OwnFiles.ownTemporaryFolders(folders)).isEmpty();
     Path standIn = Files.createSymbolicLink(scratch.resolve("stand-in"), Path.of("/tmp"));
-    assertThat(DiskWatch.ownTemporaryFolders(folders)).containsExactly(standIn);
+    assertThat(OwnFiles.ownTemporaryFolders(folders)).containsExactly(standIn);
   }
 
   @ParameterizedTest
@@ -198,11 +196,12 @@ class AttemptTest {
   }
 
   private static AttemptFailure verdict(IOException error, boolean usedFolder, long freeMib) {
-    return verdict(error, new WorkDisk(usedFolder, freeMib << 20, freeMib << 20, 1000L << 20));
+    return verdict(error, usedFolder, new SpaceLedger.Gauge(1000L << 20, freeMib << 20));
   }
 
-  private static AttemptFailure verdict(IOException error, WorkDisk disk) {
-    return Verdict.inViewOf(List.of(disk), Verdict.of(error, null, ""), error);
+  private static AttemptFailure verdict(
+      IOException error, boolean usedFolder, SpaceLedger.Gauge disk) {
+    return Verdict.inViewOf(List.of(disk), usedFolder, Verdict.of(error, null, ""), error);
   }
 
   @Test

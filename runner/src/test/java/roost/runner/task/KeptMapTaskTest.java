@@ -24,6 +24,7 @@ import roost.api.Codec;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
 import roost.client.RoostClient;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Machine;
@@ -73,7 +74,8 @@ class KeptMapTaskTest {
     server = new RpcServer("127.0.0.1:0", "secret");
     worker = WorkerInfo.newBuilder().setName("w").setAddress(server.address()).build();
     meta = new MetaClient(rpc, List.of(server.address()));
-    shuffle = new Shuffle(worker, new WorkerFolder(folder), 32 << 20, 1, meta, Throttle.NONE);
+    shuffle =
+        new Shuffle(worker, SpaceLedger.of(List.of(folder)), 32 << 20, 1, meta, Throttle.NONE);
     server.handle(
         MetaMethods.MANIFEST,
         _ ->

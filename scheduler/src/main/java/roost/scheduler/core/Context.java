@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import roost.scheduler.space.Ledgers;
 import roost.wire.AwakeClock;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.SchedulerOrder;
@@ -17,6 +18,7 @@ final class Context {
   private static final Duration LONGEST_STEP = Event.Tick.INTERVAL.multipliedBy(3);
 
   final long epoch;
+  final Ledgers ledgers = new Ledgers();
   private final IntFunction<GroupLocation> locator;
   private final AwakeClock clock;
   private List<Action> actions = new ArrayList<>();

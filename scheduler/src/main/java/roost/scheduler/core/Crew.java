@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.wire.health.Cuts;
 
@@ -84,11 +86,13 @@ final class Crew {
     return context.now() - upToDateAt >= OUTDATED_NANOS;
   }
 
-  /** Whether a worker may soon return to the job with its room. An exclusion outlasts its cut. */
-  boolean awaitsWorker() {
-    return roster.awaitsWorker()
-        || excluded().stream()
-            .anyMatch(name -> roster.find(name) != null && roster.mayBeReachedSoon(name));
+  /** The workers that may soon return to the job with their room. An exclusion outlasts its cut. */
+  Set<String> awaited() {
+    return Stream.concat(
+            roster.awaited(),
+            excluded().stream()
+                .filter(name -> roster.find(name) != null && roster.mayBeReachedSoon(name)))
+        .collect(Collectors.toSet());
   }
 
   Set<String> excluded() {

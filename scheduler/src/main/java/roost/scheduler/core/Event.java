@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import roost.scheduler.plan.Plan;
+import roost.scheduler.space.Outlook;
 import roost.wire.proto.Attach;
 import roost.wire.proto.Failure;
 import roost.wire.proto.JobRecord;
@@ -39,8 +40,8 @@ public sealed interface Event {
   /** All the workers that have lost their links to others, by the leader's latest reckoning. */
   record CutOff(Set<String> workers) implements Event {}
 
-  /** The space on the disks, by the leader's latest reckoning. */
-  record Measured(Room room) implements Event {}
+  /** The room that may yet come, by the leader's latest reckoning. */
+  record Measured(Outlook outlook) implements Event {}
 
   record Attached(long session, Attach attach) implements Event {}
 

@@ -47,7 +47,7 @@ final class Job {
   final Recorder recorder;
   final Tally tally;
   final Chronicle chronicle;
-  final Space space;
+  final JobSpace space;
   final FailedStarts failedStarts;
   final CounterNames counterNames = new CounterNames();
   final Forecast forecast = new Forecast();
@@ -95,9 +95,7 @@ final class Job {
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record, plan);
     succession = new Succession(plan, tasks, shuffle.sources);
     ranges = new Ranges(plan, record.getSpec(), tasks, shuffle.kept);
-    space =
-        new Space(
-            context, roster, crew, tasks, shuffle, record.getEarlierStages().getWrittenBytes());
+    space = new JobSpace(context, roster, this, record.getEarlierStages().getWrittenBytes());
     recorder = new Recorder(context, id, tasks, parts);
   }
 
@@ -328,11 +326,6 @@ final class Job {
       shuffle.lost(worker);
       tasks.stages.forEach(stage -> stage.backlog.refileWithout(worker));
     }
-  }
-
-  void homeIsFull(Worker home, long heldBytes) {
-    shuffle.fullWorkers.homeIsFull(home, heldBytes);
-    space.homeIsFull(home, heldBytes);
   }
 
   /** Does what can wait for a tick, or is better done for many changes at once. */

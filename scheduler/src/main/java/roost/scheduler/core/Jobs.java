@@ -30,7 +30,7 @@ final class Jobs {
 
   private record Unplanned(JobRecord record, long since, List<Deferred> deferred) {
     long awaits() {
-      return record.getKeptInput().getAwaits();
+      return awaitedBy(record);
     }
   }
 
@@ -80,13 +80,18 @@ final class Jobs {
       await(new Unplanned(record, context.now(), new ArrayList<>()));
     } else {
       Unplanned waiting = unplanned.get(id);
-      if (waiting != null && waiting.awaits() != 0 && record.getKeptInput().getAwaits() == 0) {
+      if (waiting != null && waiting.awaits() != 0 && awaitedBy(record) == 0) {
         await(new Unplanned(record, context.now(), waiting.deferred));
       }
     }
   }
 
-  /** Has the job planned, unless it waits for another's generation. */
+  /** The job whose generation or whose space this one waits for, or 0. */
+  private static long awaitedBy(JobRecord job) {
+    return job.hasRewind() ? job.getRewind().getBehind() : job.getKeptInput().getAwaits();
+  }
+
+  /** Has the job planned, unless it waits for another. */
   private void await(Unplanned job) {
     unplanned.put(job.record.getId(), job);
     if (job.awaits() == 0) {
@@ -254,6 +259,10 @@ final class Jobs {
 
   private String whyUnplanned(Unplanned job) {
     long id = job.record.getId();
+    if (job.record.getRewind().getBehind() != 0) {
+      return "The disks are full. This job gave its space to job %d, and begins again when that has ended"
+          .formatted(job.awaits());
+    }
     if (job.awaits() != 0) {
       return "Waiting for the maps of job %d, which reads the same files".formatted(job.awaits());
     }

@@ -36,7 +36,7 @@ final class Launcher {
             .setNumber(nextNumber++)
             .build();
     Launch.Builder launch = Launch.newBuilder().setAttempt(id).setAtOnce(lane != Lane.SLOT);
-    launch.setRoomiestDisk(task.needsRoomiestDisk);
+    launch.setRoomiestDisk(task.lackedRoom);
     Map<Integer, List<WorkerInfo>> kept = Map.of();
     if (task.phase == Phase.SAMPLE) {
       launch.setKeysPerSplit(job.plan.sample().keysPerWindow());

@@ -132,10 +132,6 @@ final class MapSources {
     return Arrays.stream(logBytes).sum();
   }
 
-  long logBytesOn(Worker worker) {
-    return mapsOn(worker).stream().filter(map -> !isOrphan(map)).mapToLong(m -> logBytes[m]).sum();
-  }
-
   /** Fixes the job's digest. Every map must be done. */
   long seal() {
     long hash = inSeries ? 0 : digests.length;

@@ -31,7 +31,7 @@ final class Outcomes {
       job.tally.log(ended, worker);
       if (ended.hasResult()) {
         job.failedStarts.clear();
-        job.shuffle.fullWorkers.attemptSucceeded(worker);
+
         TaskResult.Builder result =
             ended.getResult().toBuilder().setAttempt(attempt.id).clearKept();
         job.parts.label(attempt.task, result);
@@ -54,6 +54,7 @@ final class Outcomes {
       return;
     }
     stage.finish(attempt, usage);
+    job.space.succeeded(task);
     if (task.phase == Phase.MAP && task.wasDone) {
       job.tally.mapRerun();
     }
@@ -61,7 +62,7 @@ final class Outcomes {
       stage.accept(task, result);
       job.recorder.record(task, result, attempt.worker);
     } else if (task.phase == Phase.MAP) {
-      job.space.mapFinished(task.wasDone ? 0 : usage.getShuffleBytes());
+
       job.shuffle.acceptMap(task, attempt.worker, result, usage.getShuffleBytes());
       job.shuffle.keepOutputs(attempt.worker, List.of(result));
     } else {
@@ -114,13 +115,14 @@ final class Outcomes {
         }
       }
       case SPACE -> {
-        job.shuffle.fullWorkers.attemptRefused(attempt.worker);
-        job.space.attemptFailed(
-            attempt, Reports.messageOf(ended), ended.getFailure().getWrittenBytes());
+        job.space.refused(attempt, ended);
         attempt.stage.backOff(attempt, Reports.messageOf(ended));
       }
       case TASK, UNRECOGNIZED -> {
-        if (++task.ownFailures < MOST_TRIES) {
+        if (ended.getFailure().hasUnprovenBytes() && task.unprovenRefusals++ < MOST_TRIES) {
+          // A disk can be full for too short a time to be measured.
+          attempt.stage.backOff(attempt, Reports.messageOf(ended));
+        } else if (++task.ownFailures < MOST_TRIES) {
           attempt.stage.abandon(attempt);
         } else {
           job.fail(ErrorCode.INTERNAL, Reports.failure(attempt, ended));

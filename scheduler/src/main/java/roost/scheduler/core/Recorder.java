@@ -2,6 +2,7 @@ package roost.scheduler.core;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -114,6 +115,11 @@ final class Recorder {
               .setReport(report)
               .build();
     }
+  }
+
+  /** Asks the log to rewind the job in place of its failure. One of an earlier format won't. */
+  void yieldTo(long ahead) {
+    end = Objects.requireNonNull(end).toBuilder().setYieldsTo(ahead).build();
   }
 
   boolean isBusy() {

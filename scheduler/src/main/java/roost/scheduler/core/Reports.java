@@ -29,7 +29,11 @@ final class Reports {
             .toList();
     JobReport.Builder report = job.figures().setReducing(job.mainStage().equals(job.tasks.reduces));
     job.forecast.secondsLeft(job.mainStage()).ifPresent(report::setSecondsLeft);
-    return report.addAllWaiting(waiting(job, roster, all)).addAllStatuses(statuses).build();
+    return report
+        .setSpace(job.space.use())
+        .addAllWaiting(waiting(job, roster, all))
+        .addAllStatuses(statuses)
+        .build();
   }
 
   private static List<String> waiting(Job job, Roster roster, Collection<Job> all) {
@@ -40,7 +44,7 @@ final class Reports {
       return List.of("Workers are attaching to a new scheduler");
     }
     List<String> reasons = new ArrayList<>();
-    if (job.space.isStuck()) {
+    if (job.space.refusals().isStuck()) {
       reasons.add(
           line("The disks are full. Remove files or add workers. " + job.space.complaint()));
     }
@@ -116,18 +120,18 @@ final class Reports {
         .formatted(attempt.worker.name(), messageOf(last));
   }
 
-  static String outOfSpace(Space space) {
+  static String outOfSpace(String complaint) {
     return """
         The disks ran out of space, and this job's own bytes had taken much of it. It wrote no \
         output, and gives that space back. Remove files, add workers or give it less input, and \
         submit it again. Last: %s\
         """
-        .formatted(space.complaint());
+        .formatted(complaint);
   }
 
-  static String gaveItsSpace(Job to) {
-    return "The disks ran out of space, and job %d has a higher priority. This job wrote no output, and gives its space back. Submit it again when that one has ended."
-        .formatted(Runs.jobOf(to.id));
+  static String gaveItsSpace(long ahead) {
+    return "The disks ran out of space, and job %d goes first. This job wrote no output, and gives its space back. Submit it again when that one has ended."
+        .formatted(ahead);
   }
 
   static String outOfMemory(Job job) {

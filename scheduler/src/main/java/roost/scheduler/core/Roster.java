@@ -9,9 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.wire.health.HealthView;
+import roost.scheduler.space.Outlook;
 import roost.wire.proto.Attach;
 import roost.wire.proto.WorkerInfo;
 
@@ -32,7 +33,7 @@ final class Roster {
   private final SortedMap<String, Long> cutOffSince = new TreeMap<>();
   private Set<Worker> woken = new LinkedHashSet<>();
   private Set<String> draining = Set.of();
-  private Room room = Room.unknown(Room.Trash.NOTHING);
+  private Outlook outlook = Outlook.unknown(Outlook.Trash.NOTHING);
   private boolean allWoken;
   private long lastNewcomerAt;
   private long healthMillis;
@@ -150,20 +151,20 @@ final class Roster {
     return byName.values().stream().anyMatch(each -> !each.live && !draining.contains(each.name()));
   }
 
-  void setRoom(Room latest) {
-    room = latest;
+  void setOutlook(Outlook latest) {
+    outlook = latest;
   }
 
-  Room room() {
-    return room;
+  Outlook outlook() {
+    return outlook;
   }
 
-  /** Whether a worker is away or cut off, and may return with its room. The leader is slower. */
-  boolean awaitsWorker() {
-    return room.awaitsWorker()
-        || room.bytesByWorker().keySet().stream()
-            .anyMatch(name -> find(name) == null && !draining.contains(name))
-        || cutOffSince.keySet().stream().anyMatch(this::mayBeReachedSoon);
+  /** The workers that are away or cut off, and may return with their room. */
+  Stream<String> awaited() {
+    return Stream.concat(
+            outlook.expected().stream().filter(name -> find(name) == null),
+            cutOffSince.keySet().stream())
+        .filter(this::mayBeReachedSoon);
   }
 
   /** False for one that is draining, or has been cut off for too long to wait for. */
@@ -171,14 +172,6 @@ final class Roster {
     long now = context.now();
     return !draining.contains(worker)
         && now - cutOffSince.getOrDefault(worker, now) < CUT_PATIENCE_NANOS;
-  }
-
-  /** Sums a figure over the live workers' disks. Workers on one host may share theirs. */
-  long overDisks(ToLongFunction<Worker> bytes) {
-    Map<Worker.Volumes, Long> byVolumes = new HashMap<>();
-    live()
-        .forEach(worker -> byVolumes.merge(worker.volumes(), bytes.applyAsLong(worker), Math::max));
-    return byVolumes.values().stream().mapToLong(Long::longValue).sum();
   }
 
   void setDraining(Set<String> names) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import roost.scheduler.slots.Lane;
 import roost.scheduler.slots.Preemption;
 import roost.wire.health.HealthView;
+import roost.scheduler.space.Arbiter;
 import roost.wire.proto.Attach;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobReport;
@@ -34,7 +35,7 @@ public final class SchedulerCore {
   private final Dispatcher dispatcher;
   private final Spillover spillover;
   private final Stragglers stragglers;
-  private final FullDisks fullDisks;
+  private final Arbiter arbiter;
   private long ticks;
 
   /**
@@ -58,7 +59,7 @@ public final class SchedulerCore {
     dispatcher = new Dispatcher(context, roster, jobs, launcher);
     spillover = new Spillover(context, roster, launcher);
     stragglers = new Stragglers(context, roster, launcher);
-    fullDisks = new FullDisks(context, roster, jobs);
+    arbiter = new Arbiter(context.ledgers);
   }
 
   public List<Action> on(Event event, long nowNanos) {
@@ -73,7 +74,7 @@ public final class SchedulerCore {
       case Event.Replied e -> jobs.replied(e.job(), e.reply());
       case Event.Draining e -> roster.setDraining(e.workers());
       case Event.CutOff e -> roster.setCutOff(e.workers());
-      case Event.Measured e -> roster.setRoom(e.room());
+      case Event.Measured e -> roster.setOutlook(e.outlook());
       case Event.Attached e -> attached(e.session(), e.attach());
       case Event.Heard e -> heard(e.session(), e.event());
       case Event.Detached e -> roster.detach(e.session());
@@ -100,6 +101,7 @@ public final class SchedulerCore {
     if (worker == null) {
       return;
     }
+    context.ledgers.attached(attach);
     List<Long> running = jobs.ids();
     for (long job : attach.getJobsList()) {
       if (!running.contains(job)) {
@@ -141,9 +143,12 @@ public final class SchedulerCore {
               worker,
               job -> job.shuffle.ready(worker, event.getReady()));
       case OUT_OF_SPACE ->
+          jobs.update(event.getOutOfSpace().getJob(), job -> job.space.homeIsFull(worker));
+      case SIZES ->
           jobs.update(
-              event.getOutOfSpace().getJob(),
-              job -> job.homeIsFull(worker, event.getOutOfSpace().getHeldBytes()));
+              event.getSizes().getJob(),
+              job -> job.space.fullHomes.answered(worker.name(), event.getSizes()));
+      case SPACE -> context.ledgers.stated(worker.name(), event.getSpace());
       case KEPT ->
           jobs.update(
               event.getKept().getJob(), job -> job.shuffle.keptAnswered(worker, event.getKept()));
@@ -155,6 +160,7 @@ public final class SchedulerCore {
   private void tick() {
     ticks++;
     List<Worker> lost = roster.expire();
+    lost.forEach(worker -> context.ledgers.lost(worker.name()));
     for (Job job : jobs.planned()) {
       job.doWithout(lost);
       jobs.startIfGathered(job);
@@ -164,7 +170,12 @@ public final class SchedulerCore {
       job.tick();
     }
     if (ticks % TICKS_PER_SECOND == 0) {
-      fullDisks.relieve();
+      List<JobSpace> going =
+          jobs.planned().stream()
+              .filter(job -> !job.recorder.ending())
+              .map(job -> job.space)
+              .toList();
+      arbiter.decide(going, roster.outlook().trash(), context.now());
     }
     jobs.failTheOneThatFillsTheHeap();
     intake.tick();

@@ -7,14 +7,17 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
+import roost.scheduler.space.FullHomes;
 import roost.wire.Layout;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.KeepOutputs;
@@ -43,7 +46,7 @@ final class ShuffleTracker {
   final MapSources sources;
   final Briefings briefings;
   final KeptSurvey kept;
-  final FullWorkers fullWorkers;
+
   private final Context context;
   private final Roster roster;
   private final Crew crew;
@@ -57,7 +60,6 @@ final class ShuffleTracker {
   private JobRecord record;
   private Overlaps overlaps = Overlaps.NONE;
   private Homes homes;
-  private Overflow overflow;
 
   /** The homes are taken to have all records from an earlier job, so that no map need run. */
   private boolean recalling;
@@ -78,9 +80,9 @@ final class ShuffleTracker {
     sources = new MapSources(record, plan.fingerprint(), tasks.maps.tasks.size());
     briefings = new Briefings(context, record.getId());
     kept = new KeptSurvey(context, roster, crew, record, plan);
-    fullWorkers = new FullWorkers(context);
+
     homes = new Homes(record.getId(), crew, 0, 0);
-    overflow = new Overflow(context, roster, sources, tasks.maps, homes, false);
+
     setRecord(record);
   }
 
@@ -97,7 +99,7 @@ final class ShuffleTracker {
       overlaps = Overlaps.of(layout, reduces());
       if (homes.notices() == 0) {
         homes = new Homes(record.getId(), crew, layout.notices(), layout.partitions());
-        overflow = new Overflow(context, roster, sources, tasks.maps, homes, layout.isKept());
+
         kept.setChosen(record.getBoundaries().getKept().getId());
       }
     }
@@ -343,62 +345,46 @@ final class ShuffleTracker {
     evict(worker);
   }
 
-  /** Earlier moves say nothing of where there is room now. */
-  void workerCame() {
-    overflow.workerCame();
-    fullWorkers.forgetMoves();
-  }
-
-  long bytesOn(Worker worker) {
-    return overflow.bytesOn(worker);
-  }
-
-  /**
-   * If the job itself has filled this home, moves some of its partitions to workers with room.
-   * False if that can't help, now or in a moment.
-   */
-  boolean shareOut(Worker home, Set<Worker> full) {
-    List<Integer> awaited = awaitedOn(home).stream().filter(p -> p < homes.notices()).toList();
-    Overflow.Full state = new Overflow.Full(home, fullWorkers.heldOn(home), awaited);
-    if (!collecting || !fullWorkers.isOwnDoing(home) || !overflow.mayShare(state)) {
-      return false;
+  /** The partitions that tasks have yet to read. */
+  List<FullHomes.Partition> neededPartitions() {
+    List<FullHomes.Partition> needed = new ArrayList<>();
+    for (Worker home : homes.workers()) {
+      Set<Integer> awaited = Set.copyOf(awaitedOn(home));
+      homes.partitionsOn(home).stream()
+          .filter(this::isNeeded)
+          .forEach(
+              each ->
+                  needed.add(new FullHomes.Partition(each, home.name(), !awaited.contains(each))));
     }
-    List<Worker> others = inServiceBut(full);
-    Map<Worker, List<Integer>> taken =
-        overflow.share(state, others, each -> !awaitedOn(each).isEmpty());
-    if (taken.isEmpty()) {
-      return overflow.isSettling(others);
+    return needed;
+  }
+
+  /** Moves partitions for lack of room. The homes that lose any pull the rest again. */
+  void rehouse(FullHomes.Move move) {
+    Map<Integer, Worker> targets = new TreeMap<>();
+    move.homes()
+        .forEach(
+            (partition, name) -> targets.put(partition, Objects.requireNonNull(crew.find(name))));
+    // A home frees its runs only once all their partitions are elsewhere, so those that stay leave
+    // too, for a moment.
+    Map<Integer, Worker> away = new TreeMap<>();
+    for (Worker home : homes.workers()) {
+      List<Integer> own = homes.partitionsOn(home);
+      if (move.afresh()
+          || own.stream().anyMatch(each -> !home.equals(targets.getOrDefault(each, home)))) {
+        Worker other =
+            crew.inService().stream().filter(each -> !each.equals(home)).findFirst().orElse(home);
+        own.stream()
+            .filter(each -> targets.containsKey(each) || !isNeeded(each))
+            .forEach(each -> away.put(each, other));
+      }
     }
-    taken.forEach(this::moveNow);
-    // A home frees its runs only once all their partitions are elsewhere, so the rest leave too,
-    // for a moment.
-    List<Integer> staying = awaited.stream().filter(p -> home.equals(homes.of(p))).toList();
-    moveNow(taken.keySet().iterator().next(), staying);
-    moveNow(home, staying);
-    refill(awaited);
-    return true;
-  }
-
-  private void moveNow(Worker to, List<Integer> partitions) {
-    partitions.forEach(partition -> homes.move(partition, to));
-    setupChanged = true;
-    announceSetup();
-  }
-
-  private List<Worker> inServiceBut(Set<Worker> full) {
-    return crew.inService().stream().filter(each -> !full.contains(each)).toList();
-  }
-
-  /** Moves a full home's partitions to workers that may have room. False if there are none. */
-  boolean moveOffFull(Worker home, Set<Worker> full) {
-    List<Integer> partitions = homes.partitionsOn(home).stream().filter(this::isNeeded).toList();
-    List<Worker> takers = fullWorkers.leave(home, partitions, inServiceBut(full), roster.room());
-    if (takers.isEmpty()) {
-      return false;
+    for (Map<Integer, Worker> step : List.of(away, targets)) {
+      away.keySet().forEach(partition -> homes.move(partition, step.get(partition)));
+      setupChanged = true;
+      announceSetup();
     }
-    evict(home);
-    homes.house(partitions, takers);
-    return true;
+    refill(List.copyOf(away.keySet()));
   }
 
   private void evict(Worker worker) {

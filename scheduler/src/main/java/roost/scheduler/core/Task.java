@@ -28,11 +28,8 @@ final class Task {
   /** A worker could not start a runner for it, so any sound one is better than a holder. */
   boolean lackedRunner;
 
-  /** It has outgrown some workers, and a roomier one is better than a holder. */
+  /** It has been refused for space, so it goes to roomy workers, and to their roomiest disks. */
   boolean lackedRoom;
-
-  /** It has been refused for space, so it no longer takes a worker's disks in turn. */
-  boolean needsRoomiestDisk;
 
   /** Kept output that it adopted was damaged. More may be, and one rerun must be enough. */
   boolean adoptsNothing;
@@ -62,6 +59,9 @@ final class Task {
   boolean wasDone;
   int ownFailures;
   int clusterFailures;
+
+  /** How often it has spoken of a full disk that no ledger saw. */
+  int unprovenRefusals;
 
   Task(Phase phase, int index, long cost, @Nullable PlannedTask input, Crew crew) {
     this.crew = crew;

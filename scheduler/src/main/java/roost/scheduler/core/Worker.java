@@ -3,7 +3,6 @@ package roost.scheduler.core;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.slots.Lane;
@@ -17,8 +16,6 @@ import roost.wire.proto.WorkerInfo;
 final class Worker {
   private static final long NO_SESSION = -1;
 
-  /** Equal for workers that share their disks, as those of a local cluster do. */
-  record Volumes(String host, Set<Long> devices) {}
 
   final Vitals vitals;
   final Slots lanes = new Slots();
@@ -26,14 +23,13 @@ final class Worker {
   private WorkerInfo info;
   private long session = NO_SESSION;
   private long load;
-  private Set<Long> devices = Set.of();
 
   /** False once it has been given up. It may be live and yet between two sessions. */
   boolean live;
 
   long incarnation;
   String jobCode = "";
-  long diskBytes;
+
   int disks;
 
   Worker(WorkerInfo info, Vitals vitals) {
@@ -47,9 +43,9 @@ final class Worker {
     lanes.setCount(Math.max(1, attach.getSlots()));
     incarnation = attach.getIncarnation();
     jobCode = attach.getJobCode();
-    diskBytes = attach.getDiskBytes();
+
     disks = Math.max(1, attach.getDisks());
-    devices = Set.copyOf(attach.getDevicesList());
+
     live = true;
   }
 
@@ -75,11 +71,6 @@ final class Worker {
 
   String rack() {
     return info.getRack();
-  }
-
-  Volumes volumes() {
-    return new Volumes(
-        info.getAddress().substring(0, info.getAddress().lastIndexOf(':') + 1), devices);
   }
 
   int slots() {

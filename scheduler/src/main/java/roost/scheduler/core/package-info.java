@@ -7,13 +7,13 @@
  * classes fall into these parts, each with its main class first:
  *
  * <ul>
- *   <li>Who is alive: Roster, Worker, Crew, Comebacks, Reconciler.
+ *   <li>Who is alive: Roster, Worker, Crew, Reconciler.
  *   <li>A job's tasks: Stage, Task, Attempt, TaskTable, Parts, Outcomes, FailedStarts.
  *   <li>Where tasks run: Dispatcher, Backlog, HolderQueue, Spillover, Stragglers, Launcher. Whose
  *       turn it is, is decided in {@code roost.scheduler.slots}.
  *   <li>The shuffle: ShuffleTracker, Homes, MapSources, Overlaps, Briefings.
  *   <li>Boundaries and reuse: Ranges, Succession, KeptSurvey, KeptChoice.
- *   <li>Full disks: Space, Overflow, FullDisks, FullWorkers, Room.
+ *   <li>Full disks: JobSpace. Who gives way is decided in {@code roost.scheduler.space}.
  *   <li>The log and the leader's memory: Recorder, Intake, Condensed, Footprint.
  *   <li>What users see: Reports, Chronicle, Tally, Forecast, Counters.
  * </ul>

@@ -7,14 +7,13 @@ import static roost.wire.proto.Phase.MAP;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import roost.scheduler.core.Room.Trash;
+import roost.scheduler.space.Outlook.Trash;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.JobState;
 
@@ -24,35 +23,17 @@ class AbsentRoomTest extends SpaceScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aJobOutlastsTheRestartOfTheOnlyWorkerWithRoomButNotItsLoss(boolean returns) {
-    long small = DISK_BYTES / 8;
-    script.attach(Script.hello("b2"));
-    Room all =
-        Room.of(
-            Map.of("a1", small, "a2", small, "b1", small, "b2", DISK_BYTES),
-            Duration.ZERO,
-            Trash.NOTHING);
-    script.on(new Event.Measured(all));
-    script.submit(spec().setMaps(1).setReduces(0));
-    failMapsTwice(small);
-
+    moveAMapToTheOnlyRoomyWorker(Trash.NOTHING);
     script.kill("b2");
-    eachSecond(10, () -> failMaps(small));
-    Room rest =
-        Room.of(Map.of("a1", small, "a2", small, "b1", small), Duration.ZERO, Trash.NOTHING);
-    script.on(new Event.Measured(rest.awaitingWorker(true)));
-    eachSecond(100, () -> failMaps(small));
+    eachSecond(110, () -> failOnHolders(0, SMALL_BYTES));
     assertThat(script.proposed).isEmpty();
 
     if (returns) {
       script.attach(Script.hello("b2"));
+    } else {
+      expect(Trash.NOTHING);
     }
-    script.on(new Event.Measured(returns ? all : rest));
-    eachSecond(
-        60,
-        () ->
-            script.running(MAP).stream()
-                .filter(run -> !run.worker().equals("b2"))
-                .forEach(run -> script.failForSpace(run, small)));
+    eachSecond(60, () -> failOnHolders(0, SMALL_BYTES));
     assertThat(script.proposed).hasSize(returns ? 0 : 1);
     assertThat(script.running(MAP)).hasSize(returns ? 1 : 0);
   }
@@ -140,19 +121,18 @@ class AbsentRoomTest extends SpaceScenario {
 
   /** It takes 20 s, in which every attempt is refused. */
   private void goAndComeBack(String worker, boolean byCut) {
-    Room room = Room.unknown(Trash.NOTHING);
+
     if (byCut) {
       script.on(new Event.CutOff(Set.of(worker)));
     } else {
       script.kill(worker);
-      script.on(new Event.Measured(room.awaitingWorker(true)));
+      expect(Trash.NOTHING, worker);
     }
     eachSecond(17, () -> failMaps(DISK_BYTES));
     if (byCut) {
       script.on(new Event.CutOff(Set.of()));
     } else {
       script.attach(Script.hello(worker));
-      script.on(new Event.Measured(room));
     }
     eachSecond(3, () -> failMaps(DISK_BYTES));
   }
@@ -165,9 +145,9 @@ class AbsentRoomTest extends SpaceScenario {
 
   private void moveAMapToTheOnlyRoomyWorker(Trash trash) {
     script.attach(Script.hello("b2"));
-    script.on(new Event.Measured(onlyB2IsRoomy(trash)));
+    onlyB2IsRoomy(trash);
     script.submit(spec().setMaps(1).setReduces(0));
-    failMapsTwice(SMALL_BYTES);
+    eachSecond(1, () -> failOnHolders(0, SMALL_BYTES));
     assertThat(script.only(MAP).worker()).isEqualTo("b2");
   }
 }

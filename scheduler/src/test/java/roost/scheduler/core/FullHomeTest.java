@@ -15,12 +15,20 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import roost.scheduler.core.Room.Trash;
 import roost.scheduler.core.Script.Run;
+import roost.scheduler.space.Outlook;
+import roost.scheduler.space.Outlook.Trash;
 import roost.wire.proto.JobState;
+import roost.wire.proto.PartitionSizes;
 
 /** What becomes of the partitions of a home that has no room. */
 class FullHomeTest extends SpaceScenario {
+  private long partitionBytes;
+
+  @Override
+  PartitionSizes.Builder sizesOn(String worker) {
+    return PartitionSizes.newBuilder().addMappedBytes(partitionBytes / 3);
+  }
 
   @Test
   void aShuffleThatFillsEveryHomeFailsItsJob() {
@@ -44,10 +52,14 @@ class FullHomeTest extends SpaceScenario {
   }
 
   @Test
-  void aPartitionThatFillsASecondHomeIsNotPassedOnAgain() {
+  void aPartitionThatFitsNowhereIsNotPassedOn() {
     script.submit(spec().setMaps(3).setReduces(1));
+    partitionBytes = 2 * DISK_BYTES;
+    String first = home();
 
     eachSecond(20, () -> isFull(home()));
+
+    assertThat(home()).isEqualTo(first);
 
     assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
@@ -74,6 +86,7 @@ class FullHomeTest extends SpaceScenario {
 
   @Test
   void aPartitionThatOutgrowsTwoNearlyFullHomesGoesToOneWithRoom() {
+    partitionBytes = DISK_BYTES / 4;
     script.submit(spec().setMaps(3).setReduces(1));
     Set<String> full = new HashSet<>();
 
@@ -113,12 +126,13 @@ class FullHomeTest extends SpaceScenario {
                 .forEach(home -> isFull(home.getWorker().getName()));
 
     script.kill("b2");
-    script.on(new Event.Measured(Room.unknown(Trash.NOTHING).awaitingWorker(true)));
+    script.on(new Event.Measured(Outlook.unknown(Trash.NOTHING).awaitingWorker(true)));
     eachSecond(30, overfilledHomesSaySo);
     script.attach(Script.hello("b2"));
     script.on(
         new Event.Measured(
-            Room.of(measured ? Map.of("b2", DISK_BYTES) : Map.of(), Duration.ZERO, Trash.NOTHING)));
+            Outlook.of(
+                measured ? Map.of("b2", DISK_BYTES) : Map.of(), Duration.ZERO, Trash.NOTHING)));
     eachSecond(120, overfilledHomesSaySo);
 
     assertThat(script.proposed).isEmpty();

@@ -9,27 +9,31 @@ import static roost.wire.proto.Phase.MAP;
 import static roost.wire.proto.Phase.REDUCE;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
-import roost.scheduler.core.Room.Trash;
 import roost.scheduler.core.Script.Run;
-import roost.testing.KnownBug;
+import roost.scheduler.space.Outlook.Trash;
 import roost.wire.Amendments;
 import roost.wire.proto.HomePartitions;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
+import roost.wire.proto.PartitionSizes;
 import roost.wire.proto.PartitionsReady;
 import roost.wire.proto.SchedulerOrder;
-import roost.wire.proto.ShuffleOutOfSpace;
 import roost.wire.proto.Usage;
 import roost.wire.proto.WorkerEvent;
 
 /** A shuffle fits on four equal workers and not on three, and the fourth comes late. */
-class JoiningWorkerTest {
-  private static final List<String> FIRST = List.of("a1", "a2", "b1");
+class JoiningWorkerTest extends SpaceScenario {
+
   private static final String LATE = "b2";
   private static final int PARTITIONS = 24;
 
@@ -39,7 +43,6 @@ class JoiningWorkerTest {
   private final JobSpec.Builder job = spec().setMaps(3).setReduces(PARTITIONS);
   private final Map<String, Long> logs = new HashMap<>();
   private final int[] weights = IntStream.range(0, PARTITIONS).map(_ -> 1).toArray();
-  private Script script = new Script(FIRST.toArray(String[]::new));
 
   @Test
   void itWasAwayWhenTheJobWasSubmitted() {
@@ -74,7 +77,7 @@ class JoiningWorkerTest {
     script.pass(Duration.ofSeconds(3));
 
     finishMaps(LOG_BYTES);
-    fillDisks(120, false);
+    fillDisks(120);
 
     assertAllFourReduce();
   }
@@ -91,7 +94,7 @@ class JoiningWorkerTest {
     finishMaps(LOG_BYTES);
     script.attach(hello(LATE));
 
-    fillDisks(60, false);
+    fillDisks(60);
 
     assertAllFourReduce();
   }
@@ -99,10 +102,9 @@ class JoiningWorkerTest {
   @Test
   void refusalsFromBeforeItCameDoNotFailTheJob() {
     script.submit(spec().setMaps(1).setReduces(PARTITIONS));
-    for (int tries = 0; tries < 2; tries++) {
-      script.failForSpace(script.only(MAP), DISK_BYTES / 2);
-      script.pass(Duration.ofSeconds(8));
-    }
+    measure(Trash.NOTHING, 0, 0, 0);
+    script.failForSpace(script.only(MAP), DISK_BYTES / 2);
+    script.pass(Duration.ofSeconds(8));
     script.attach(hello(LATE));
 
     script.failForSpace(script.only(MAP), DISK_BYTES / 2);
@@ -136,7 +138,7 @@ class JoiningWorkerTest {
     script.submit(job);
 
     finishMaps(LOG_BYTES);
-    fillDisks(60, false);
+    fillDisks(60);
 
     assertAllFourReduce();
   }
@@ -161,13 +163,23 @@ class JoiningWorkerTest {
   }
 
   @Test
-  @KnownBug("a partition's size is not known until it is whole")
   void unevenPartitionsLeaveAlmostNoRoom() {
     IntStream.range(0, PARTITIONS).forEach(each -> weights[each] = each >= 18 ? 5 : 1);
     script.submit(job);
 
     fillThreeAndAddTheFourth(DISK_BYTES * 65 / 100);
-    fillDisks(120, false);
+    fillDisks(120);
+
+    assertAllFourReduce();
+  }
+
+  @RepeatedTest(30)
+  void aFifthOfThePartitionsAreEightTimesAsLargeAndAllTake93Percent(RepetitionInfo repetition) {
+    Random random = new Random(repetition.getCurrentRepetition());
+    Arrays.setAll(weights, _ -> random.nextInt(5) == 0 ? 8 : 1);
+    script.submit(job);
+
+    fillThreeAndAddTheFourth(DISK_BYTES * 62 / 100);
 
     assertAllFourReduce();
   }
@@ -181,7 +193,7 @@ class JoiningWorkerTest {
     finishMaps(DISK_BYTES * 2 / 5);
     for (int second = 0; second < 60; second++) {
       finishAllPartitionsBut(0);
-      fillDisks(1, false);
+      fillDisks(1);
     }
 
     assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
@@ -199,9 +211,9 @@ class JoiningWorkerTest {
 
   private void fillThreeAndAddTheFourth(long logBytes) {
     finishMaps(logBytes);
-    fillDisks(30, true);
+    fillDisks(30);
     script.attach(hello(LATE));
-    fillDisks(60, false);
+    fillDisks(60);
   }
 
   private void finishMaps(long logBytes) {
@@ -215,21 +227,40 @@ class JoiningWorkerTest {
   }
 
   /** Each home pulls what fits beside its logs, and says so if that is not all. */
-  private void fillDisks(int seconds, boolean oneIsAway) {
+  private void fillDisks(int seconds) {
     for (int second = 0; second < seconds && script.proposed.isEmpty(); second++) {
-      Map<String, Long> wanted = bytesWanted();
-      Map<String, Long> free = new HashMap<>(oneIsAway ? Map.of() : Map.of(LATE, DISK_BYTES));
-      wanted.forEach((worker, bytes) -> free.put(worker, Math.max(0, DISK_BYTES - bytes)));
-      Room room = Room.of(free, Duration.ZERO, Trash.NOTHING);
-      script.on(new Event.Measured(room.awaitingWorker(oneIsAway)));
-      ShuffleOutOfSpace.Builder full =
-          ShuffleOutOfSpace.newBuilder().setJob(JOB).setHeldBytes(DISK_BYTES);
-      wanted.keySet().stream()
-          .sorted()
-          .filter(worker -> wanted.get(worker) > DISK_BYTES)
-          .forEach(worker -> script.say(worker, WorkerEvent.newBuilder().setOutOfSpace(full)));
-      script.pass(Duration.ofSeconds(1));
+      expect(Trash.NOTHING, LATE);
+      eachSecond(
+          1,
+          () ->
+              new TreeMap<>(bytesWanted())
+                  .forEach(
+                      (worker, bytes) -> {
+                        if (bytes > DISK_BYTES) {
+                          isFull(worker, DISK_BYTES);
+                        } else {
+                          hasRoom(worker, DISK_BYTES - bytes);
+                        }
+                      }));
     }
+  }
+
+  @Override
+  PartitionSizes.Builder sizesOn(String worker) {
+    PartitionSizes.Builder sizes = PartitionSizes.newBuilder();
+    long log = logs.getOrDefault(worker, 0L);
+    IntStream.of(weights)
+        .forEach(each -> sizes.addMappedBytes(log * each / IntStream.of(weights).sum()));
+    long runs = Math.min(DISK_BYTES, bytesWanted().getOrDefault(worker, 0L)) - log;
+    List<Integer> own =
+        script.setupOf("a1").getHomesList().stream()
+            .filter(home -> home.getWorker().getName().equals(worker))
+            .flatMap(home -> home.getPartitionsList().stream())
+            .filter(each -> each < PARTITIONS)
+            .toList();
+    int weight = own.stream().mapToInt(each -> weights[each]).sum();
+    own.forEach(each -> sizes.putRunBytes(each, runs * weights[each] / weight));
+    return sizes;
   }
 
   private Map<String, Long> bytesWanted() {

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import roost.scheduler.core.Room.Trash;
 import roost.scheduler.core.Script.Run;
+import roost.scheduler.space.Outlook.Trash;
 import roost.wire.proto.Usage;
 
 /** Where a task goes once it has been refused for space. */
@@ -46,16 +46,16 @@ class RoomierWorkerTest extends SpaceScenario {
     long small = DISK_BYTES / 8;
     Map<String, Long> free =
         Map.of("a1", small, "a2", small, "b1", small, "b2", small, "b3", DISK_BYTES);
-    script.on(new Event.Measured(Room.of(free, Duration.ZERO, trash)));
+    free.forEach(this::hasRoom);
+    expect(trash);
     script.submit(spec().setMaps(1).setReduces(0));
 
-    failMapsTwice(small);
+    eachSecond(1, () -> failOnHolders(0, small));
     assertThat(script.running(MAP)).extracting(Run::worker).containsExactly("b3");
     assertThat(script.proposed).isEmpty();
     assertThat(script.roomWantedFor).isEmpty();
 
-    failMaps(DISK_BYTES);
-    script.pass(Duration.ofSeconds(1));
+    eachSecond(10, () -> failOnHolders(0, DISK_BYTES));
     assertThat(trash == Trash.NOTHING ? script.proposed.size() : script.roomWantedFor.size())
         .isPositive();
   }
@@ -67,12 +67,12 @@ class RoomierWorkerTest extends SpaceScenario {
     Map<String, Long> free =
         new HashMap<>(
             Map.of("a1", DISK_BYTES, "a2", DISK_BYTES, "b1", DISK_BYTES, "b2", DISK_BYTES));
-    script.on(new Event.Measured(Room.of(free, Duration.ZERO, Trash.NOTHING)));
+    free.forEach(this::hasRoom);
     script.pass(Duration.ofSeconds(3));
     script.usage = Usage.newBuilder().setShuffleBytes(DISK_BYTES * 4 / 7).build();
     script.running(MAP).forEach(script::finish);
     free.replaceAll((worker, _) -> worker.equals("b2") ? DISK_BYTES * 4 / 7 : 0);
-    script.on(new Event.Measured(Room.of(free, Duration.ZERO, Trash.NOTHING)));
+    free.forEach(this::hasRoom);
 
     int last = script.only(MAP).id().getTask();
     eachSecond(30, () -> failOnHolders(last, 1 << 20));
@@ -90,7 +90,7 @@ class RoomierWorkerTest extends SpaceScenario {
     assertThat(script.only(MAP).worker()).isEqualTo("a1");
     assertThat(script.only(MAP).launch().getRoomiestDisk()).isFalse();
 
-    failMapsTwice(small);
+    eachSecond(1, () -> failOnHolders(0, small));
 
     assertThat(script.proposed).isEmpty();
     assertThat(script.only(MAP).worker()).isEqualTo("a1");
@@ -102,12 +102,12 @@ class RoomierWorkerTest extends SpaceScenario {
     long small = DISK_BYTES / 4;
     Stream.of("a1", "a2", "b1").forEach(name -> script.attach(Script.hello(name).setDisks(3)));
     script.attach(Script.hello("b2"));
-    Map<String, Long> free =
-        Map.of("a1", 3 * small, "a2", 3 * small, "b1", 3 * small, "b2", 3 * small);
-    script.on(new Event.Measured(Room.of(free, Duration.ZERO, Trash.NOTHING)));
+    HOLDERS.forEach(
+        name -> state(name, each -> each.setRoomBytes(3 * small).setRoomiestBytes(small)));
+    hasRoom("b2", 3 * small);
     script.submit(spec().setMaps(1).setReduces(0));
 
-    failMapsTwice(small);
+    eachSecond(1, () -> failOnHolders(0, small));
 
     assertThat(script.proposed).isEmpty();
     assertThat(script.only(MAP).worker()).isEqualTo("b2");
@@ -116,7 +116,7 @@ class RoomierWorkerTest extends SpaceScenario {
   @Test
   void aRoomyWorkerThatOnceRefusedOneTaskStillGetsAnother() {
     script.attach(Script.hello("b2"));
-    script.on(new Event.Measured(onlyB2IsRoomy(Trash.GIVING)));
+    onlyB2IsRoomy(Trash.GIVING);
     script.submit(spec().setMaps(2).setReduces(0));
     eachSecond(20, () -> failOnHolders(0, SMALL_BYTES));
     assertThat(runOf(0).worker()).isEqualTo("b2");
@@ -124,7 +124,7 @@ class RoomierWorkerTest extends SpaceScenario {
     script.pass(Duration.ofSeconds(8));
     script.finish(runOf(0));
     script.commitResults();
-    script.on(new Event.Measured(onlyB2IsRoomy(Trash.NOTHING)));
+    onlyB2IsRoomy(Trash.NOTHING);
 
     eachSecond(40, () -> failOnHolders(1, SMALL_BYTES));
 

@@ -297,12 +297,21 @@ final class Script {
     end(run, AttemptEnded.newBuilder().setFailure(failure.setWrittenBytes(writtenBytes)));
   }
 
+  /** Its work folder or its log had grown to this. */
+  void outgrow(Run run, long bytes) {
+    AttemptFailure.Builder failure =
+        AttemptFailure.newBuilder().setBlame(AttemptFailure.Blame.SPACE).setMessage("no room");
+    end(
+        run,
+        AttemptEnded.newBuilder().setFailure(failure.setWrittenBytes(bytes).setLocalBytes(bytes)));
+  }
+
   void progress(Run run, float fraction) {
     AttemptProgress.Builder progress = AttemptProgress.newBuilder().setAttempt(run.id());
     say(run.worker, WorkerEvent.newBuilder().setProgress(progress.setFraction(fraction)));
   }
 
-  private void end(Run run, AttemptEnded.Builder ended) {
+  void end(Run run, AttemptEnded.Builder ended) {
     runs.remove(run);
     ended.setAttempt(run.id()).setUsage(usage);
     say(run.worker, WorkerEvent.newBuilder().setEnded(ended));

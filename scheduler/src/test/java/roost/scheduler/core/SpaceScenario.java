@@ -5,46 +5,72 @@ import static roost.scheduler.core.Script.JOB;
 import static roost.wire.proto.Phase.MAP;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import roost.scheduler.core.Room.Trash;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import roost.scheduler.space.Outlook;
+import roost.scheduler.space.Outlook.Trash;
 import roost.wire.proto.JobState;
+import roost.wire.proto.PartitionSizes;
+import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.ShuffleOutOfSpace;
+import roost.wire.proto.SpaceStatement;
+import roost.wire.proto.SpaceUse;
 import roost.wire.proto.WorkerEvent;
 
 /** Steps that the tests of full disks share. */
 abstract class SpaceScenario {
   static final long SMALL_BYTES = DISK_BYTES / 8;
+  static final List<String> HOLDERS = List.of("a1", "a2", "b1");
 
-  final Script script = new Script("a1", "a2", "b1");
+  Script script = new Script("a1", "a2", "b1");
+  private final Map<String, SpaceStatement.Builder> ledgers = new HashMap<>();
 
-  void failOnHolders(int map, long writtenBytes) {
+  void failOnHolders(int map, long bytes) {
     script.running(MAP).stream()
         .filter(run -> run.id().getTask() == map && !run.worker().equals("b2"))
-        .forEach(run -> script.failForSpace(run, writtenBytes));
+        .forEach(run -> script.outgrow(run, bytes));
   }
 
-  static Room onlyB2IsRoomy(Trash trash) {
-    return Room.of(
-        Map.of("a1", SMALL_BYTES, "a2", SMALL_BYTES, "b1", SMALL_BYTES, "b2", DISK_BYTES),
-        Duration.ZERO,
-        trash);
+  void onlyB2IsRoomy(Trash trash) {
+    HOLDERS.forEach(name -> hasRoom(name, SMALL_BYTES));
+    hasRoom("b2", DISK_BYTES);
+    expect(trash, "b2");
+  }
+
+  void expect(Trash trash, String... workers) {
+    script.on(new Event.Measured(new Outlook(trash, Set.of(workers))));
   }
 
   JobState proposedEnd() {
     return script.proposed.remove().getEndJob().getState();
   }
 
-  void failMapsTwice(long writtenBytes) {
-    for (int tries = 0; tries < 2; tries++) {
-      script.pass(Duration.ofSeconds(8));
-      failMaps(writtenBytes);
-    }
-    script.pass(Duration.ofSeconds(8));
+  void measure(Trash trash, long... room) {
+    IntStream.range(0, room.length).forEach(i -> hasRoom(HOLDERS.get(i), room[i]));
+    expect(trash);
   }
 
-  void measure(Trash trash, long... free) {
-    Map<String, Long> bytes = Map.of("a1", free[0], "a2", free[1], "b1", free[2]);
-    script.on(new Event.Measured(Room.of(bytes, Duration.ZERO, trash)));
+  void hasRoom(String worker, long bytes) {
+    state(
+        worker,
+        ledger -> ledger.setRoomBytes(bytes).setRoomiestBytes(bytes).setShuffleRoomBytes(bytes));
+  }
+
+  void holds(String worker, long job, long bytes) {
+    state(
+        worker,
+        ledger -> ledger.putJobs(job, SpaceUse.newBuilder().setShuffleBytes(bytes).build()));
+  }
+
+  void state(String worker, Consumer<SpaceStatement.Builder> change) {
+    SpaceStatement.Builder ledger =
+        ledgers.computeIfAbsent(worker, _ -> SpaceStatement.newBuilder());
+    change.accept(ledger);
+    script.say(worker, WorkerEvent.newBuilder().setSpace(ledger));
   }
 
   void failMaps(long writtenBytes) {
@@ -56,13 +82,25 @@ abstract class SpaceScenario {
   }
 
   void isFull(String home, long heldBytes) {
-    ShuffleOutOfSpace.Builder full = ShuffleOutOfSpace.newBuilder().setJob(JOB);
-    script.say(home, WorkerEvent.newBuilder().setOutOfSpace(full.setHeldBytes(heldBytes)));
+    hasRoom(home, 0);
+    holds(home, JOB, heldBytes);
+    script.say(
+        home, WorkerEvent.newBuilder().setOutOfSpace(ShuffleOutOfSpace.newBuilder().setJob(JOB)));
+  }
+
+  /** What a worker answers when it is asked. */
+  PartitionSizes.Builder sizesOn(String worker) {
+    return PartitionSizes.newBuilder();
   }
 
   void eachSecond(int seconds, Runnable step) {
     for (int second = 0; second < seconds; second++) {
       step.run();
+      for (String worker : List.of("a1", "a2", "b1", "b2")) {
+        if (script.ordersTo(worker).removeIf(SchedulerOrder::hasSizePartitions)) {
+          script.say(worker, WorkerEvent.newBuilder().setSizes(sizesOn(worker).setJob(JOB)));
+        }
+      }
       script.pass(Duration.ofSeconds(1));
     }
   }

@@ -1,6 +1,7 @@
 package roost.scheduler.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static roost.scheduler.Inputs.spec;
 import static roost.scheduler.core.Script.DISK_BYTES;
 import static roost.scheduler.core.Script.JOB;
@@ -12,10 +13,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
-import roost.scheduler.core.Room.Trash;
 import roost.scheduler.core.Script.Run;
-import roost.testing.KnownBug;
+import roost.scheduler.space.Outlook.Trash;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.Command;
+import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
@@ -116,7 +120,7 @@ class SpaceTest extends SpaceScenario {
   }
 
   @Test
-  void aJobOfLowerPriorityFailsInTheLargestOnesPlace() {
+  void aJobOfLowerPriorityGivesItsSpaceToTheLargestOne() {
     script.submit(spec().setMaps(1).setReduces(0).setPriority(Priority.HIGH));
     submitSecondJob();
 
@@ -130,12 +134,11 @@ class SpaceTest extends SpaceScenario {
     assertThat(script.proposed)
         .singleElement()
         .returns(2L, command -> command.getEndJob().getJob());
-    assertThat(script.proposed.remove().getEndJob().getReport().getError())
-        .contains("job 1 has a higher priority");
+    assertThat(script.proposed.remove().getEndJob().getYieldsTo()).isEqualTo(JOB);
   }
 
   @Test
-  void ofTwoJobsOnlyTheOneThatHoldsMoreFails() {
+  void theOlderOfTwoJobsWaitsForTheOthersFilesToLeaveTheDisks() {
     script.submit(spec().setMaps(1).setReduces(0));
     submitSecondJob();
 
@@ -152,7 +155,6 @@ class SpaceTest extends SpaceScenario {
   }
 
   @Test
-  @KnownBug("no job can be made to give its bytes back and wait for another")
   void twoJobsThatFitOnlyOneAtATimeBothGoOn() {
     List.of("a1", "a2", "b1").forEach(name -> script.attach(Script.hello(name).setSlots(2)));
     script.submit(spec().setMaps(1).setReduces(0));
@@ -162,12 +164,76 @@ class SpaceTest extends SpaceScenario {
         60,
         () -> {
           List<Run> running = script.running(MAP);
-          if (running.size() > 1) {
-            running.forEach(run -> script.failForSpace(run, DISK_BYTES / 6));
+          if (script.proposed.isEmpty()) {
+            running.forEach(run -> script.outgrow(run, DISK_BYTES / 2));
           }
         });
 
-    assertThat(script.proposed).isEmpty();
+    assertThat(script.proposed)
+        .extracting(Command::getEndJob)
+        .singleElement()
+        .returns(2L, EndJob::getJob)
+        .returns(JOB, EndJob::getYieldsTo);
+    assertThat(script.only(MAP).id().getJob()).isEqualTo(JOB);
+  }
+
+  @Test
+  void aJobThatDoesNotFitAloneEitherFailsSoonAfterTheOtherHasYielded() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    submitSecondJob();
+
+    eachSecond(60, () -> script.running(MAP).forEach(run -> script.outgrow(run, DISK_BYTES / 2)));
+
+    assertThat(script.proposed)
+        .extracting(Command::getEndJob)
+        .extracting(EndJob::getJob, EndJob::getYieldsTo)
+        .containsExactly(tuple(2L, JOB), tuple(JOB, 0L));
+  }
+
+  @Test
+  void aSmallJobLosesNothingToAnOlderOneThatIsTooLarge() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    submitSecondJob();
+
+    eachSecond(
+        60,
+        () ->
+            script
+                .running(MAP)
+                .forEach(run -> script.outgrow(run, run.id().getJob() == JOB ? DISK_BYTES : 1000)));
+
+    assertThat(script.proposed)
+        .extracting(Command::getEndJob)
+        .extracting(EndJob::getJob, EndJob::getYieldsTo)
+        .containsExactly(tuple(JOB, 0L));
+  }
+
+  @Test
+  void aTaskThatTakesMinutesToOutgrowADiskIsNotTriedForEver() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    for (int tries = 0; tries < 3; tries++) {
+      script.pass(Duration.ofMinutes(2));
+      script.running(MAP).forEach(run -> script.outgrow(run, DISK_BYTES));
+    }
+    script.pass(Duration.ofSeconds(1));
+
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void aDiskThatWasFullTooBrieflyToBeMeasuredCostsNoTryButSuchWordsFailAJobInTheEnd() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.MAY_GIVE);
+    for (int tries = 0; tries < 8; tries++) {
+      assertThat(script.proposed).isEmpty();
+      script.end(
+          script.only(MAP),
+          AttemptEnded.newBuilder().setFailure(AttemptFailure.newBuilder().setUnprovenBytes(0)));
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+    assertThat(script.roomWantedFor).isEmpty();
   }
 
   @Test
@@ -211,6 +277,7 @@ class SpaceTest extends SpaceScenario {
     script.usage = Usage.newBuilder().setShuffleBytes(DISK_BYTES / 10).build();
     script.finish(script.running(MAP).getFirst());
     submitSecondJob();
+    holds("a1", JOB, DISK_BYTES / 5);
 
     eachSecond(
         60,

@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import roost.scheduler.core.Room.Trash;
+import roost.scheduler.space.Outlook.Trash;
 import roost.wire.proto.JobState;
 
 /** When a stuck job asks the trash for room. */
@@ -28,7 +28,7 @@ class StuckJobTrashTest extends SpaceScenario {
     assertThat(script.proposed).isEmpty();
 
     measure(Trash.NOTHING, 0, 0, 0);
-    eachSecond(3, allFull);
+    eachSecond(7, allFull);
     assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
 

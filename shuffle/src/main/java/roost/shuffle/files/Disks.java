@@ -1,16 +1,15 @@
 package roost.shuffle.files;
 
-import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.throttle.Throttle;
 import roost.wire.RoostException;
@@ -19,48 +18,25 @@ import roost.wire.proto.Traffic;
 
 /** A worker's disks, and the room on them for map output. Thread-safe. */
 public final class Disks {
-  /** Map output leaves this much of a disk, or a sixteenth of a small one, to files. */
-  private static final long RESERVE_BYTES = 1L << 30;
-
-  /** Kept shuffles give way below this much, or a quarter of a small disk. */
+  /** New files avoid a disk with less than this free, or a quarter of a small one. */
   private static final long CROWDED_BYTES = 4L << 30;
 
   final FileChanges changes = new FileChanges();
 
   private final List<Path> roots;
   private final Throttle throttle;
-  private final Function<Path, Room> rooms;
+  private final SpaceLedger ledger;
   private final AtomicLong requests = new AtomicLong();
   private final AtomicLong turns = new AtomicLong();
-  private volatile BooleanSupplier evict = () -> false;
-  private volatile BooleanSupplier lastResort = () -> false;
 
-  /** The size of a disk, and how much of it is free. */
-  public record Room(long totalBytes, long freeBytes) {
-    static Room of(Path root) {
-      File file = root.toFile();
-      return new Room(file.getTotalSpace(), file.getUsableSpace());
-    }
-  }
-
-  public Disks(List<Path> roots, Throttle throttle) {
-    this(roots, throttle, Room::of);
-  }
-
-  public Disks(List<Path> roots, Throttle throttle, Function<Path, Room> rooms) {
-    this.rooms = rooms;
-    this.roots = List.copyOf(roots);
+  public Disks(SpaceLedger ledger, Throttle throttle) {
+    this.ledger = ledger;
+    this.roots = ledger.disks();
     this.throttle = throttle;
   }
 
-  /**
-   * Sets what frees some space, and says whether it did.
-   *
-   * @param lastResort only for what a job waits for, and only once every disk is full
-   */
-  public void whenFull(BooleanSupplier evict, BooleanSupplier lastResort) {
-    this.evict = evict;
-    this.lastResort = lastResort;
+  public SpaceLedger ledger() {
+    return ledger;
   }
 
   public List<Path> roots() {
@@ -72,13 +48,9 @@ public final class Disks {
     return new ShuffleFolder(this, roots.stream().map(placeOnDisk).toList());
   }
 
-  public boolean crowded() {
-    return IntStream.range(0, roots.size()).allMatch(this::isCrowded);
-  }
-
-  boolean isCrowded(int disk) {
-    Room room = rooms.apply(roots.get(disk));
-    return room.freeBytes < Math.min(CROWDED_BYTES, room.totalBytes / 4);
+  private boolean isCrowded(int disk) {
+    SpaceLedger.Gauge gauge = ledger.gauge(roots.get(disk));
+    return gauge.freeBytes() < Math.min(CROWDED_BYTES, gauge.totalBytes() / 4);
   }
 
   /** Whether no disk could take this much map output, once what has been removed is gone. */
@@ -134,7 +106,7 @@ public final class Disks {
             .mapToLong(this::spareBytes)
             .max()
             .orElse(0);
-    return disk -> hasRoom(disk, Math.clamp(most / 2, 0, RESERVE_BYTES));
+    return disk -> hasRoom(disk, Math.clamp(most / 2, 0, SpaceLedger.MARGIN_BYTES));
   }
 
   private OptionalInt firstFrom(int first, IntPredicate suits) {
@@ -146,11 +118,11 @@ public final class Disks {
 
   void requireRoom(int disk, long bytes, Traffic traffic) throws RoostException {
     while (!hasRoom(disk, bytes)) {
-      if (!evict.getAsBoolean()
-          && !(traffic == Traffic.FOREGROUND && allLack(bytes) && lastResort.getAsBoolean())
+      Path root = roots.get(disk);
+      if (!ledger.evictUntil(root, bytes + ledger.gauge(root).marginBytes())
+          && !(traffic == Traffic.FOREGROUND && allLack(bytes) && ledger.shedInUse(root))
           && !hasRoom(disk, bytes)) {
-        throw new RoostException(
-            ErrorCode.NO_SPACE, "No space is left for map output on " + roots.get(disk));
+        throw new RoostException(ErrorCode.NO_SPACE, "No space is left for map output on " + root);
       }
     }
   }
@@ -160,7 +132,6 @@ public final class Disks {
   }
 
   private long spareBytes(int disk) {
-    Room room = rooms.apply(roots.get(disk));
-    return room.freeBytes - Math.min(RESERVE_BYTES, room.totalBytes / 16);
+    return ledger.gauge(roots.get(disk)).spareBytes();
   }
 }

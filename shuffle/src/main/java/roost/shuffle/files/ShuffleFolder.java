@@ -41,10 +41,8 @@ public final class ShuffleFolder {
     return IntStream.range(0, paths.size()).mapToLong(bytesByDisk::get).sum();
   }
 
-  /** A hundredth is passed over, since a small state file always lies on the first disk. */
-  public boolean usesCrowdedDisk() {
-    return IntStream.range(0, paths.size())
-        .anyMatch(disk -> 100 * bytesByDisk.get(disk) > bytes() && disks.isCrowded(disk));
+  public long bytesOn(Path disk) {
+    return bytesByDisk.get(disks.roots().indexOf(disk));
   }
 
   /** An empty file with a new id. */

@@ -56,8 +56,6 @@ public final class JobHome implements AutoCloseable {
     void send(WorkerEvent event);
 
     void adopted(Set<Long> outputs);
-
-    long heldBytes();
   }
 
   private final long job;
@@ -129,6 +127,18 @@ public final class JobHome implements AutoCloseable {
 
   public synchronized Set<Integer> partitions() {
     return partitions;
+  }
+
+  /** What each partition takes of the disks. */
+  public synchronized Map<Integer, Long> runBytes() {
+    Map<Integer, Long> bytes = new HashMap<>();
+    plans
+        .keySet()
+        .forEach(
+            lot ->
+                lot.partitions()
+                    .forEach(each -> bytes.put(each, lot.runBytesIn(each, KeyRange.ALL))));
+    return bytes;
   }
 
   public synchronized void reportAgain() {
@@ -298,8 +308,7 @@ public final class JobHome implements AutoCloseable {
   private void reportSpace(long now) {
     if (now - spaceReportDue >= 0 && plans.keySet().stream().anyMatch(Lot::outOfSpace)) {
       spaceReportDue = now + SPACE_REPORTS.toNanos();
-      ShuffleOutOfSpace.Builder report =
-          ShuffleOutOfSpace.newBuilder().setJob(job).setHeldBytes(listener.heldBytes());
+      ShuffleOutOfSpace.Builder report = ShuffleOutOfSpace.newBuilder().setJob(job);
       listener.send(WorkerEvent.newBuilder().setOutOfSpace(report).build());
     }
   }

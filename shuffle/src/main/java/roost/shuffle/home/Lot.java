@@ -249,9 +249,13 @@ public final class Lot {
     return List.copyOf(runs);
   }
 
+  synchronized long runBytesIn(int partition, KeyRange range) {
+    return Run.spans(runs, partition, range).stream().mapToLong(Run.Span::bytes).sum();
+  }
+
   /** About how much a reader of this range will get. What has no run yet counts whole. */
   synchronized long bytesIn(int partition, KeyRange range) {
-    return Run.spans(runs, partition, range).stream().mapToLong(Run.Span::bytes).sum()
+    return runBytesIn(partition, range)
         + arrivals.stream().mapToLong(batch -> batch.bytesFor(partition)).sum();
   }
 

@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
 import roost.shuffle.files.ShuffleFolder;
@@ -82,8 +83,13 @@ public final class KeptShuffles {
         LOG.warn("Cannot remove all of kept/{}: {}", name, e.toString());
       }
     }
-    disks.whenFull(
-        this::evictOne, () -> shed(KeptShuffle::shedOutput) || shed(KeptShuffle::shedLot));
+    disks.ledger().open(SpaceLedger.Kind.KEPT, disk -> bytesOn(disk, unused()), this::giveWay);
+    disks
+        .ledger()
+        .open(
+            SpaceLedger.Kind.KEPT_IN_USE,
+            disk -> bytesOn(disk, inUse()),
+            _ -> shed(KeptShuffle::shedOutput) || shed(KeptShuffle::shedLot));
   }
 
   private void load(String name) throws IOException {
@@ -175,37 +181,30 @@ public final class KeptShuffles {
     all().forEach(shuffle -> shuffle.adopted(ids));
   }
 
-  /** What would give way to files. */
-  public long evictableBytes() {
-    return unused().mapToLong(shuffle -> shuffle.folder().bytes()).sum();
+  private static long bytesOn(Path disk, Stream<KeptShuffle> some) {
+    return some.mapToLong(shuffle -> shuffle.folder().bytesOn(disk)).sum();
   }
 
-  /**
-   * Evicts the least recently used shuffle, unless all the unused ones would free too little.
-   *
-   * @return whether it did
-   */
-  public boolean makeRoom(long missingBytes) {
-    if (evictableBytes() < missingBytes || !evictOne()) {
-      return false;
+  /** A hundredth is passed over, since a small state file always lies on the first disk. */
+  private boolean giveWay(Path disk) {
+    boolean evicted =
+        evictOldest(
+            unused().filter(each -> 100 * each.folder().bytesOn(disk) > each.folder().bytes()));
+    if (evicted) {
+      disks.settle();
     }
-    disks.settle();
-    return true;
+    return evicted;
   }
 
-  /** What will give way once the jobs that use it have ended. */
-  public long bytesInUse() {
-    return all().stream()
-        .filter(shuffle -> shuffle.jobs.get() > 0)
-        .mapToLong(shuffle -> shuffle.folder().bytes())
-        .sum();
+  private Stream<KeptShuffle> inUse() {
+    return all().stream().filter(shuffle -> shuffle.jobs.get() > 0);
   }
 
   private Stream<KeptShuffle> unused() {
     return all().stream().filter(shuffle -> shuffle.jobs.get() == 0);
   }
 
-  /** Removes those that are empty, too old or too many, or whose memory or disk space is needed. */
+  /** Removes those that are empty, too old or too many, or whose memory is needed. */
   void trim() {
     unused()
         .filter(
@@ -220,14 +219,13 @@ public final class KeptShuffles {
         .limit(Math.max(0, shuffles.size() - MOST_SHUFFLES))
         .forEach(this::evict);
     boolean evicted = true;
-    while (evicted && !shuffles.isEmpty() && (weigh() > mostHeapBytes || disks.crowded())) {
-      evicted = evictOne() || (disks.allLack(0) && shed(KeptShuffle::shedOutput));
+    while (evicted && weigh() > mostHeapBytes) {
+      evicted = evictOldest(unused());
     }
-    // A task's work folder lies on one disk, so room on the others is no use to it.
-    for (KeptShuffle shuffle : unused().sorted(LEAST_RECENTLY_USED).toList()) {
-      if (shuffle.folder().usesCrowdedDisk()) {
-        evict(shuffle);
-      }
+    // A job's own output needs room too, and doesn't ask for it.
+    boolean shed = inUse().findAny().isPresent();
+    while (shed && disks.ledger().evictableBytes() == 0 && disks.allLack(0)) {
+      shed = shed(KeptShuffle::shedOutput);
     }
   }
 
@@ -237,11 +235,11 @@ public final class KeptShuffles {
 
   /** Has a shuffle that is in use give up something that its jobs can make again. */
   private boolean shed(Predicate<KeptShuffle> giveUp) {
-    return all().stream().filter(shuffle -> shuffle.jobs.get() > 0).anyMatch(giveUp);
+    return inUse().anyMatch(giveUp);
   }
 
-  private boolean evictOne() {
-    return unused().min(LEAST_RECENTLY_USED).map(this::evict).orElse(false);
+  private boolean evictOldest(Stream<KeptShuffle> some) {
+    return some.min(LEAST_RECENTLY_USED).map(this::evict).orElse(false);
   }
 
   /** Returns false if a job uses it. */

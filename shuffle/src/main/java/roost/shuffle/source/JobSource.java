@@ -7,12 +7,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.Slice;
 import roost.shuffle.streams.Payloads;
 import roost.shuffle.task.MapOutput;
 import roost.wire.RoostException;
+import roost.wire.proto.BatchIndex;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.KeptCells;
@@ -37,6 +40,10 @@ public final class JobSource implements AutoCloseable {
   private final int lastPartition;
   private final Keeper keeper;
   private final JobLog log;
+
+  /** By partition, without the attempts that failed. */
+  private final AtomicLongArray mappedBytes;
+
   private final Set<Output> own = new HashSet<>();
   private final List<Output> kept = new ArrayList<>();
   private final Map<Long, KeptCells> cellsByOutput = new HashMap<>();
@@ -49,11 +56,16 @@ public final class JobSource implements AutoCloseable {
     noticeShelf = new Shelf(scratch, Shelf.NO_NOTICES);
     this.lastPartition = lastPartition;
     this.keeper = keeper;
+    mappedBytes = new AtomicLongArray(lastPartition + 1);
     log = new JobLog(shelf, outputs.passMemory);
   }
 
   public JobLog log() {
     return log;
+  }
+
+  public List<Long> mappedBytes() {
+    return IntStream.rangeClosed(0, lastPartition).mapToObj(mappedBytes::get).toList();
   }
 
   /** So many partitions have homes, among so many workers. */
@@ -71,10 +83,12 @@ public final class JobSource implements AutoCloseable {
   public void put(long id, Exchange runner) throws IOException, InterruptedException {
     Output output = new Output(id, shelf, noticeShelf);
     begin(output);
+    long[] counted = new long[lastPartition + 1];
     try {
       PutPart part = runner.receive(PutPart.parser());
       for (; part.hasBatch(); part = runner.receive(PutPart.parser())) {
         putBatch(output, part, runner);
+        count(part.getBatch(), counted);
       }
       requireAtMost(MapOutput.MOST_CELLS_BYTES, part);
       KeptCells cells = KeptCells.parseFrom(receive(part, runner));
@@ -83,10 +97,20 @@ public final class JobSource implements AutoCloseable {
       }
       finish(output, part.getEnd(), cells);
     } catch (IOException | InterruptedException | RuntimeException e) {
+      IntStream.range(0, counted.length)
+          .forEach(each -> mappedBytes.addAndGet(each, -counted[each]));
       abandon(output);
       throw e;
     }
     runner.send(Empty.getDefaultInstance());
+  }
+
+  private void count(BatchIndex batch, long[] counted) {
+    for (int slice = 0; slice < batch.getPartitionsCount(); slice++) {
+      int bytes = batch.getEnds(slice) - Batch.startOf(batch, slice);
+      counted[batch.getPartitions(slice)] += bytes;
+      mappedBytes.addAndGet(batch.getPartitions(slice), bytes);
+    }
   }
 
   private synchronized void begin(Output output) throws RoostException {

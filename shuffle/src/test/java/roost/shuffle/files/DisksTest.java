@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.throttle.Throttle;
 
@@ -24,9 +25,10 @@ class DisksTest {
     }
     Disks disks =
         new Disks(
-            roots,
-            Throttle.NONE,
-            root -> new Disks.Room(1L << 40, freeMib.get(roots.indexOf(root)) << 20));
+            new SpaceLedger(
+                roots,
+                root -> new SpaceLedger.Gauge(1L << 40, freeMib.get(roots.indexOf(root)) << 20)),
+            Throttle.NONE);
 
     assertThat(IntStream.range(0, 8).map(_ -> disks.choose())).containsOnly(1, 2);
   }

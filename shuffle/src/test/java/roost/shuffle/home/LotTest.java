@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.api.Bytes;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
 import roost.shuffle.records.Batch;
@@ -38,7 +39,10 @@ class LotTest {
   @BeforeEach
   void begin() throws IOException {
     Files.createFile(root.resolve(WorkerFolder.IDENTITY));
-    disks = new Disks(List.of(root), Throttle.NONE, _ -> new Disks.Room(1L << 40, freeBytes));
+    disks =
+        new Disks(
+            new SpaceLedger(List.of(root), _ -> new SpaceLedger.Gauge(1L << 40, freeBytes)),
+            Throttle.NONE);
     lot = new Lot(List.of(0), disks.folder(disk -> disk.resolve("runs")), memory);
   }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
 import roost.shuffle.files.ShuffleFile;
@@ -47,9 +48,10 @@ class FullDiskTest {
   void keepThree() throws IOException {
     disks =
         new Disks(
-            List.of(root),
-            Throttle.NONE,
-            _ -> new Disks.Room(160 * KB, 160 * KB - bytesBelow(root.toFile())));
+            new SpaceLedger(
+                List.of(root),
+                _ -> new SpaceLedger.Gauge(160 * KB, 160 * KB - bytesBelow(root.toFile()))),
+            Throttle.NONE);
     Files.createFile(root.resolve(WorkerFolder.IDENTITY));
     kept = new KeptShuffles(disks, outputs, memory, 1 << 20);
     for (int id = 1; id <= 3; id++) {
@@ -95,30 +97,30 @@ class FullDiskTest {
   }
 
   @Test
-  void theyCountAsFreeAndGiveWayToStoredFilesOnceAQuarterOfTheDiskIsLeft() throws IOException {
-    assertThat(kept.evictableBytes()).isEqualTo(60 * KB);
+  void theyCountAsFreeAndGiveWayToStoredFilesOnlyAtTheMargin() throws IOException {
+    assertThat(disks.ledger().evictableBytes()).isEqualTo(60 * KB);
 
-    Files.write(root.resolve("block"), new byte[25 * KB]);
-    kept.trim();
+    Files.write(root.resolve("block"), new byte[55 * KB]);
+    disks.ledger().watch();
     assertThat(ids()).containsExactly(1L, 2L, 3L);
-    Files.write(root.resolve("block"), new byte[35 * KB]);
-    kept.trim();
+    Files.write(root.resolve("block"), new byte[65 * KB]);
+    disks.ledger().watch();
     assertThat(ids()).containsExactly(1L, 3L);
     Files.write(root.resolve("block"), new byte[125 * KB]);
-    kept.trim();
+    disks.ledger().watch();
     assertThat(ids()).containsExactly(1L);
   }
 
   @Test
   void theyGiveWayToAJobsFilesOnAnUncrowdedDiskUnlessThatWouldBeInVain() {
-    assertThat(kept.makeRoom(61 * KB)).isFalse();
+    assertThat(disks.ledger().makeRoom(root, 131 * KB)).isFalse();
     assertThat(ids()).containsExactly(1L, 2L, 3L);
 
-    assertThat(kept.makeRoom(60 * KB)).isTrue();
+    assertThat(disks.ledger().makeRoom(root, 100 * KB)).isTrue();
     assertThat(ids()).containsExactly(1L, 3L);
     assertThat(bytesBelow(root.toFile())).isEqualTo(60 * KB);
-    assertThat(kept.makeRoom(30 * KB)).isTrue();
-    assertThat(kept.makeRoom(0)).isFalse();
+    assertThat(disks.ledger().makeRoom(root, 130 * KB)).isTrue();
+
     assertThat(ids()).containsExactly(1L);
   }
 
@@ -161,9 +163,11 @@ class FullDiskTest {
     }
     Disks two =
         new Disks(
-            roots,
-            Throttle.NONE,
-            disk -> new Disks.Room(160 * KB, disk.endsWith("crowded") ? 20 * KB : 160 * KB));
+            new SpaceLedger(
+                roots,
+                disk ->
+                    new SpaceLedger.Gauge(160 * KB, disk.endsWith("crowded") ? 5 * KB : 160 * KB)),
+            Throttle.NONE);
     kept.close();
     kept = new KeptShuffles(two, outputs, memory, 1 << 20);
     for (int id = 4; id <= 5; id++) {
@@ -172,8 +176,7 @@ class FullDiskTest {
       shuffle.jobs.set(0);
     }
 
-    kept.trim();
-
+    two.ledger().watch();
     assertThat(ids()).containsExactly(5L);
     for (int file = 0; file < roots.size(); file++) {
       assertThat(two.folder(disk -> disk).create().path()).hasParent(roots.getLast());

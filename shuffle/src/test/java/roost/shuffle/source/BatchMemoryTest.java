@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
 import roost.shuffle.records.Batch;
@@ -39,12 +40,13 @@ class BatchMemoryTest {
     Files.createFile(root.resolve(WorkerFolder.IDENTITY));
     disks =
         new Disks(
-            List.of(root),
-            Throttle.NONE,
-            _ -> {
-              Optional.ofNullable(duringAWrite.poll()).ifPresent(Runnable::run);
-              return new Disks.Room(1L << 40, 1L << 40);
-            });
+            new SpaceLedger(
+                List.of(root),
+                _ -> {
+                  Optional.ofNullable(duringAWrite.poll()).ifPresent(Runnable::run);
+                  return new SpaceLedger.Gauge(1L << 40, 1L << 40);
+                }),
+            Throttle.NONE);
     shelf = new Shelf(disks.folder(disk -> disk.resolve("log")), Shelf.NO_NOTICES);
     output = new Output(1, shelf, shelf);
     Output other = new Output(2, shelf, shelf);

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
 import roost.shuffle.records.Batch;
@@ -41,7 +42,7 @@ class SegmentTest {
   @BeforeEach
   void begin() throws IOException {
     Files.createFile(root.resolve(WorkerFolder.IDENTITY));
-    disks = new Disks(List.of(root), Throttle.NONE);
+    disks = new Disks(SpaceLedger.of(List.of(root)), Throttle.NONE);
     shelf = new Shelf(disks.folder(disk -> disk.resolve("log")), Shelf.NO_NOTICES);
     shelf.readBy(PARTITIONS);
     IntStream.range(0, OUTPUTS).forEach(id -> outputs.add(new Output(id, shelf, shelf)));

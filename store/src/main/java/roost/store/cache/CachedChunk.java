@@ -44,6 +44,10 @@ final class CachedChunk implements FrameSource {
     this.file = file;
   }
 
+  Path file() {
+    return file;
+  }
+
   Chunk chunk() {
     return chunk;
   }

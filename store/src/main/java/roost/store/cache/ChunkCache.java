@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -111,6 +112,27 @@ final class ChunkCache {
     disk = new Tier(diskBytes, IDLE_ON_DISK);
   }
 
+  synchronized long bytesOn(Path root) {
+    return disk.chunks.stream()
+        .filter(entry -> entry.file().startsWith(root))
+        .mapToLong(entry -> entry.chunk().size())
+        .sum();
+  }
+
+  /** Drops the longest unused chunk of a disk, on the caller's thread. False if it has none. */
+  boolean giveWay(Path root) {
+    Optional<CachedChunk> oldest =
+        onDisk().stream().filter(entry -> entry.file().startsWith(root)).findFirst();
+    oldest.ifPresent(this::forget);
+    return oldest.isPresent() && oldest.orElseThrow().file().toFile().delete();
+  }
+
+  private synchronized void forget(CachedChunk entry) {
+    entries.remove(entry.chunk(), entry);
+    memory.remove(entry);
+    disk.remove(entry);
+  }
+
   /** Returns at once. A load runs on its own thread, so it outlives the reader that started it. */
   synchronized CachedChunk get(Chunk chunk, boolean shared, Loader loader) {
     CachedChunk entry = entries.get(chunk);
@@ -162,11 +184,7 @@ final class ChunkCache {
   }
 
   void discard(CachedChunk entry) {
-    synchronized (this) {
-      entries.remove(entry.chunk(), entry);
-      memory.remove(entry);
-      disk.remove(entry);
-    }
+    forget(entry);
     try {
       if (entry.mayHaveFile()) {
         diskWork.run(entry::deleteFile);

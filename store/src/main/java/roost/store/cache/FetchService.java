@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import roost.client.read.Distance;
 import roost.client.read.HolderReader;
 import roost.client.read.HolderReader.Source;
+import roost.folders.SpaceLedger;
 import roost.store.disk.LocalWorker;
 import roost.store.read.ReadGuard;
 import roost.store.read.ReadService;
@@ -55,6 +56,7 @@ public final class FetchService {
     this.holders = holders;
     routes = new Routes(localWorker, meta, holders);
     cache = new ChunkCache(localWorker, CACHE_MEMORY_BYTES, CACHE_DISK_BYTES);
+    localWorker.ledger().open(SpaceLedger.Kind.CACHE, cache::bytesOn, cache::giveWay);
     sweeper =
         new CacheSweeper(
             cache,

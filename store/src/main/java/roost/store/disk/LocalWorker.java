@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import roost.folders.Presence;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.throttle.Throttle;
 import roost.wire.proto.GroupLocation;
@@ -18,11 +19,19 @@ public record LocalWorker(
     WorkerFolder folder,
     Disk disk,
     Throttle throttle,
-    Space space,
+    BlockTurns turns,
+    SpaceLedger ledger,
     List<Presence> roots) {
   public LocalWorker(WorkerInfo self, WorkerFolder folder, Disk disk, Throttle throttle)
       throws IOException {
-    this(self, folder, disk, throttle, new Space(folder), presences(folder));
+    this(
+        self,
+        folder,
+        disk,
+        throttle,
+        new BlockTurns(folder),
+        SpaceLedger.of(folder.disks(), disk::freeBytes),
+        presences(folder));
   }
 
   private static List<Presence> presences(WorkerFolder folder) throws IOException {
@@ -42,7 +51,7 @@ public record LocalWorker(
   public Path placeBlock(long block) throws IOException {
     return disk.call(
         () -> {
-          Path chosen = space.diskFor(block);
+          Path chosen = turns.diskFor(block);
           return makeFolderFor(WorkerFolder.block(chosen, block));
         });
   }

@@ -4,9 +4,10 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Comparator;
+import java.util.Optional;
 import java.util.function.LongSupplier;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.store.disk.LocalWorker;
 import roost.store.reconcile.Plan.Mend;
@@ -17,27 +18,24 @@ import roost.store.reconcile.Plan.Mend;
  */
 final class RepairRoom {
   /** The file that a repair writes to. Its room is set aside until this is closed. */
-  final class Place implements AutoCloseable {
+  static final class Place implements AutoCloseable {
     final Path file;
-    private final Path disk;
-    private final long bytes;
+    private final SpaceLedger.Reservation room;
 
-    private Place(Path disk, long block, long bytes) {
-      this.disk = disk;
-      this.bytes = bytes;
-      file = WorkerFolder.block(disk, block);
-      setAside(disk, bytes);
+    private Place(Path file, SpaceLedger.Reservation room) {
+      this.file = file;
+      this.room = room;
     }
 
     @Override
     public void close() {
-      setAside(disk, -bytes);
+      room.close();
     }
   }
 
   private final LocalWorker localWorker;
   private final LongSupplier freeBytes;
-  private final Map<Path, Long> setAside = new HashMap<>();
+
   private volatile long reserveBytes;
 
   RepairRoom(LocalWorker localWorker, LongSupplier freeBytes) {
@@ -63,7 +61,7 @@ final class RepairRoom {
    */
   Place find(Mend mend, GroupFolder folder, boolean urgent, boolean keepsAll) throws IOException {
     long block = mend.block();
-    Path own = localWorker.disk().call(() -> localWorker.space().diskFor(block));
+    Path own = localWorker.disk().call(() -> localWorker.turns().diskFor(block));
     Path file = WorkerFolder.block(own, block);
     long length = localWorker.disk().call(() -> length(file.toFile()));
     long growth = mend.bytesBeyond(Math.max(0, length));
@@ -72,18 +70,21 @@ final class RepairRoom {
     // does.
     boolean mayMove =
         length < 0 || (mend.sealed() && folder.isUnfinished(file) && (growth > 0 || !keepsAll));
-    Map<Path, Long> free = localWorker.disk().call(this::measure);
     long reserve = urgent ? 0 : reserveBytes;
-    synchronized (this) {
-      setAside.forEach((disk, bytes) -> free.merge(disk, -bytes, Long::sum));
-      Path emptiest = Collections.max(free.entrySet(), Map.Entry.comparingByValue()).getKey();
-      boolean fits = free.getOrDefault(own, 0L) - growth >= reserveBytes;
-      if (!fits && mayMove && free.getOrDefault(emptiest, 0L) - whole >= reserve) {
-        return new Place(emptiest, block, whole);
-      }
-      if (growth == 0 || free.getOrDefault(own, 0L) - growth >= reserve) {
-        return new Place(own, block, growth);
-      }
+    Optional<Place> place =
+        localWorker
+            .disk()
+            .call(
+                () ->
+                    reserve(own, block, growth, reserveBytes)
+                        .or(
+                            () ->
+                                mayMove
+                                    ? reserve(roomiest(), block, whole, reserve)
+                                    : Optional.empty())
+                        .or(() -> reserve(own, block, growth, growth == 0 ? 0 : reserve)));
+    if (place.isPresent()) {
+      return place.orElseThrow();
     }
     if (length >= 0) {
       folder.markUnfinished(file);
@@ -98,16 +99,15 @@ final class RepairRoom {
     return file.exists() ? file.length() : -1;
   }
 
-  private Map<Path, Long> measure() {
-    Map<Path, Long> free = new HashMap<>();
-    localWorker
-        .folder()
-        .disks()
-        .forEach(disk -> free.put(disk, localWorker.disk().freeBytes(disk)));
-    return free;
+  private Optional<Place> reserve(Path disk, long block, long bytes, long leaving) {
+    return localWorker
+        .ledger()
+        .reserve(disk, bytes, leaving)
+        .map(room -> new Place(WorkerFolder.block(disk, block), room));
   }
 
-  private synchronized void setAside(Path disk, long bytes) {
-    setAside.merge(disk, bytes, Long::sum);
+  private Path roomiest() {
+    return Collections.max(
+        localWorker.folder().disks(), Comparator.comparingLong(localWorker.ledger()::room));
   }
 }

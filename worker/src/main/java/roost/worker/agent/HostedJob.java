@@ -113,6 +113,12 @@ final class HostedJob {
         .build();
   }
 
+  long stagedBytes() {
+    return staged == null
+        ? 0
+        : setup.getJob().getStagedList().stream().mapToLong(file -> file.getData().getSize()).sum();
+  }
+
   List<Path> folders(StagingCache cache) {
     return cache.placesOf(folder);
   }

@@ -14,6 +14,7 @@ import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.folders.SpaceLedger;
 import roost.folders.Trees;
 import roost.folders.WorkerFolder;
 import roost.shuffle.Shuffle;
@@ -57,12 +58,14 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   private final List<HostedJob> toRemove = new ArrayList<>();
   private final List<Thread> stagings = new CopyOnWriteArrayList<>();
   private final Reporter reporter = new Reporter();
+  private final Bookkeeper bookkeeper;
   private long jobsHosted;
   private boolean closed;
 
   /** {@code identity} holds the worker, its incarnation and its slots. */
   public TaskAgent(
       Attach identity,
+      SpaceLedger ledger,
       Shuffle shuffle,
       StagingCache cache,
       SharedReader reader,
@@ -73,6 +76,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     this.cache = cache;
     this.reader = reader;
     this.access = access;
+    bookkeeper = new Bookkeeper(ledger, reporter::send);
     supervisor =
         new Supervisor(identity.getSlots(), code -> runners.apply(this, code), this::onEnded);
   }
@@ -80,6 +84,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   @Override
   public synchronized Attach.Builder state() {
     Attach.Builder state = identity.toBuilder().addAllRunning(supervisor.attempts());
+    state.setSpace(bookkeeper.lastStatement());
     jobs.values().forEach(job -> job.describe(state));
     // A map that is left out runs again, whereas an attach that can't be sent would stop all jobs.
     while (state.getHeldMapsCount() > MOST_LISTED_MAPS) {
@@ -117,6 +122,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       case KEEP -> job(order.getKeep().getJob()).shuffle.keep(order.getKeep().getOutputsList());
       case FORGET_JOB -> forget(order.getForgetJob());
       case KEPT -> Thread.startVirtualThread(() -> answer(order.getKept()));
+      case SIZE_PARTITIONS -> FileThreads.start(() -> sendSizes(order.getSizePartitions()));
       case HOMES_CHANGED, SOURCES_CHANGED, KIND_NOT_SET -> {}
     }
   }
@@ -137,6 +143,14 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
 
   private void answer(KeptQuestion question) {
     reporter.send(WorkerEvent.newBuilder().setKept(shuffle.answer(question)).build());
+  }
+
+  private void sendSizes(long id) {
+    HostedJob job = jobs.get(id);
+    if (job != null) {
+      bookkeeper.state();
+      reporter.send(WorkerEvent.newBuilder().setSizes(job.shuffle.sizes()).build());
+    }
   }
 
   private void setUp(JobSetup setup) {
@@ -262,7 +276,11 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     HostedJob job = jobs.get(ended.getAttempt().getJob());
     AttemptFailure damage = job == null ? null : job.checkStagedFiles(ended);
     AttemptFailure failure = ended.getFailure();
-    onRunnerEnded(runner, ended, damage == null && failure.getJarChanged() ? failure : damage);
+    AttemptEnded reviewed =
+        ended.hasFailure()
+            ? ended.toBuilder().setFailure(bookkeeper.review(failure)).build()
+            : ended;
+    onRunnerEnded(runner, reviewed, damage == null && failure.getJarChanged() ? failure : damage);
   }
 
   private synchronized void onProgress(Runner runner, WorkerEvent event) {
@@ -308,6 +326,12 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     }
     supervisor.tick();
     reporter.tick(jobs.values());
+  }
+
+  /** Call once a second. It asks the disks. */
+  public void reportSpace() {
+    bookkeeper.book(jobs.values());
+    bookkeeper.state();
   }
 
   /** This worker's own tasks need no metadata node, so they work on through a failover. */

@@ -12,11 +12,12 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import roost.folders.Room;
+import roost.folders.SpaceLedger;
+import roost.folders.WorkerFolder;
 import roost.throttle.Throttle;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.FileData;
@@ -37,34 +38,20 @@ public final class StagingCache {
   private record Key(Path disk, FileData data) {}
 
   private final List<Path> disks;
-  private final ToLongFunction<Path> freeBytes;
-  private final LongPredicate makeRoom;
+  private final SpaceLedger ledger;
   private final int rotation;
   private final Throttle throttle;
   private final Semaphore transfers = new Semaphore(CHUNKS_AT_ONCE, true);
   private final AtomicLong copies = new AtomicLong();
   private final Map<Key, Entry> entries = new HashMap<>();
 
-  /**
-   * @param disks a folder on each disk
-   * @param rotation any number that differs between machines
-   * @param makeRoom given the bytes that are missing, frees some space and says whether it did
-   */
-  public StagingCache(List<Path> disks, int rotation, Throttle throttle, LongPredicate makeRoom) {
-    this(disks, rotation, throttle, makeRoom, Room::freeBytes);
-  }
-
-  StagingCache(
-      List<Path> disks,
-      int rotation,
-      Throttle throttle,
-      LongPredicate makeRoom,
-      ToLongFunction<Path> freeBytes) {
-    this.makeRoom = makeRoom;
-    this.disks = disks;
-    this.freeBytes = freeBytes;
+  /** {@code rotation} is any number that differs between machines. */
+  public StagingCache(SpaceLedger ledger, int rotation, Throttle throttle) {
+    this.ledger = ledger;
+    this.disks = ledger.disks();
     this.rotation = rotation;
     this.throttle = throttle;
+    ledger.open(SpaceLedger.Kind.CACHE, this::unusedBytes, this::giveWay);
   }
 
   /**
@@ -75,8 +62,26 @@ public final class StagingCache {
   public StagedFolder stage(List<NamedFile> files, Path name, FileSource source)
       throws IOException, InterruptedException {
     requireLocalNames(files);
-    Path disk = diskFor(files.stream().map(NamedFile::getData).distinct().toList());
-    Path target = Files.createDirectories(disk.resolve(name));
+    List<FileData> contents = files.stream().map(NamedFile::getData).distinct().toList();
+    Path disk = diskFor(contents).orElseThrow(() -> noRoomFor(contents));
+    try (SpaceLedger.Reservation room =
+        ledger
+            .reserve(disk, lackingBytes(disk, contents), 0)
+            .orElseThrow(() -> noRoomFor(contents))) {
+      return stageOn(
+          disk,
+          files,
+          name,
+          (file, position, into) -> {
+            source.read(file, position, into);
+            room.written(into.length);
+          });
+    }
+  }
+
+  private StagedFolder stageOn(Path disk, List<NamedFile> files, Path name, FileSource source)
+      throws IOException, InterruptedException {
+    Path target = Files.createDirectories(WorkerFolder.scratch(disk).resolve(name));
     Map<Path, LocalCopy> links = new ConcurrentHashMap<>();
     Runnable unpin = () -> files.forEach(file -> pin(disk, file, -1));
     files.forEach(file -> pin(disk, file, 1));
@@ -98,7 +103,7 @@ public final class StagingCache {
 
   /** Everywhere that a folder of this name may lie. */
   public List<Path> placesOf(Path name) {
-    return disks.stream().map(disk -> disk.resolve(name)).toList();
+    return disks.stream().map(disk -> WorkerFolder.scratch(disk).resolve(name)).toList();
   }
 
   private static void requireLocalNames(List<NamedFile> files) throws StagingRefusal {
@@ -113,28 +118,30 @@ public final class StagingCache {
     }
   }
 
-  /** Unused copies, and then unused kept output, give way if the files fit nowhere else. */
-  private Path diskFor(List<FileData> files) throws IOException {
-    Optional<Path> disk = findDisk(files);
-    if (disk.isEmpty()) {
-      remove(evict(0));
-      disk = findDisk(files);
-    }
-    while (disk.isEmpty() && makeRoom.test(missingBytes(files))) {
-      disk = findDisk(files);
-    }
-    return disk.orElseThrow(
-        () ->
-            new StagingRefusal(
-                Blame.SPACE,
-                "No disk of the worker has room for the job's files, of %,d bytes"
-                    .formatted(files.stream().mapToLong(FileData::getSize).sum())));
+  /** Something gives way only if the files fit nowhere else. */
+  private Optional<Path> diskFor(List<FileData> files) {
+    return findDisk(files, disk -> ledger.gauge(disk).freeBytes())
+        .or(() -> findDisk(files, ledger::room).filter(disk -> makeRoom(disk, files)));
+  }
+
+  /** The job's own unused copies may be among what goes. */
+  private boolean makeRoom(Path disk, List<FileData> files) {
+    long lacking = lackingBytes(disk, files);
+    return ledger.makeRoom(disk, lacking)
+        && (lackingBytes(disk, files) <= lacking || makeRoom(disk, files));
+  }
+
+  private static StagingRefusal noRoomFor(List<FileData> files) {
+    return new StagingRefusal(
+        Blame.SPACE,
+        "No disk of the worker has room for the job's files, of %,d bytes"
+            .formatted(files.stream().mapToLong(FileData::getSize).sum()));
   }
 
   /**
    * Of the disks with room, the one that has most of the bytes, and then the first uncrowded one.
    */
-  private Optional<Path> findDisk(List<FileData> files) {
+  private Optional<Path> findDisk(List<FileData> files, ToLongFunction<Path> freeBytes) {
     record Choice(Path disk, long lacking, long free) {}
     List<Choice> choices =
         disks.stream()
@@ -145,14 +152,6 @@ public final class StagingCache {
         .filter(choice -> choice.free > choice.lacking)
         .min(Comparator.comparingLong(Choice::lacking).thenComparing(choice -> choice.free < least))
         .map(Choice::disk);
-  }
-
-  /** On the disk that comes closest to having room. */
-  private long missingBytes(List<FileData> files) {
-    return disks.stream()
-        .mapToLong(disk -> lackingBytes(disk, files) - freeBytes.applyAsLong(disk))
-        .min()
-        .orElseThrow();
   }
 
   private synchronized long lackingBytes(Path disk, List<FileData> files) {
@@ -175,22 +174,33 @@ public final class StagingCache {
 
   /** Removes copies that have gone unused for too long, or take too much room. Call each second. */
   public void tick() throws IOException {
-    remove(evict(UNUSED_SECONDS));
+    IOConsumer.forAll(Entry::remove, expire());
   }
 
-  /** The room of the copies that no job uses, which {@link #tick} will soon return. */
-  public synchronized long unusedBytes() {
+  private long unusedBytes(Path disk) {
+    return unusedOn(disk).stream().mapToLong(entry -> entry.key.data.getSize()).sum();
+  }
+
+  private synchronized List<Entry> unusedOn(Path disk) {
     return entries.values().stream()
-        .filter(entry -> entry.pins == 0)
-        .mapToLong(entry -> entry.key.data.getSize())
-        .sum();
+        .filter(entry -> entry.pins == 0 && entry.copy != null && entry.key.disk.equals(disk))
+        .toList();
   }
 
-  private static void remove(List<Entry> evicted) throws IOException {
-    IOConsumer.forAll(Entry::remove, evicted);
+  /** Removes the longest unused copy of a disk. False if it can't. */
+  private boolean giveWay(Path disk) {
+    Optional<Entry> oldest;
+    synchronized (this) {
+      oldest = unusedOn(disk).stream().max(Comparator.comparingInt(entry -> entry.unusedSeconds));
+      oldest.ifPresent(entry -> entries.remove(entry.key));
+    }
+    return oldest
+        .map(entry -> entry.copy)
+        .filter(copy -> copy.path().toFile().delete())
+        .isPresent();
   }
 
-  private synchronized List<Entry> evict(int afterSeconds) {
+  private synchronized List<Entry> expire() {
     List<Entry> unused = new ArrayList<>(entries.values());
     unused.removeIf(entry -> entry.pins > 0);
     unused.sort(Comparator.comparingInt(entry -> entry.unusedSeconds));
@@ -198,7 +208,7 @@ public final class StagingCache {
     long bytes = 0;
     for (Entry entry : unused) {
       bytes += entry.key.data.getSize();
-      if (++entry.unusedSeconds > afterSeconds || bytes > MOST_UNUSED_BYTES) {
+      if (++entry.unusedSeconds > UNUSED_SECONDS || bytes > MOST_UNUSED_BYTES) {
         entries.remove(entry.key);
         evicted.add(entry);
       }
@@ -222,7 +232,7 @@ public final class StagingCache {
         return copy;
       }
       remove();
-      Path folder = Files.createDirectories(key.disk.resolve("staged"));
+      Path folder = Files.createDirectories(WorkerFolder.scratch(key.disk).resolve("staged"));
       LocalCopy fresh =
           new LocalCopy(key.data, folder.resolve("" + copies.incrementAndGet()), throttle);
       try {

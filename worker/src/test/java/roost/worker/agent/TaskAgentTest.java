@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.Shuffle;
 import roost.throttle.Throttle;
@@ -92,17 +93,19 @@ class TaskAgentTest {
         });
     scheduler.handle(SchedulerMethods.LEADS, nothing -> nothing);
     scheduler.start();
+    SpaceLedger ledger = SpaceLedger.of(List.of(folder));
     agent =
         new TaskAgent(
             Attach.newBuilder().setSlots(2).build(),
+            ledger,
             new Shuffle(
                 WorkerInfo.getDefaultInstance(),
-                new WorkerFolder(folder),
+                ledger,
                 1 << 20,
                 2,
                 new MetaClient(rpc, List.of(scheduler.address())),
                 Throttle.NONE),
-            new StagingCache(List.of(folder), 0, Throttle.NONE, _ -> false),
+            new StagingCache(ledger, 0, Throttle.NONE),
             this::readReference,
             new JobAccess(
                 new Security("secret", Tls.ON, List.of("gone")),

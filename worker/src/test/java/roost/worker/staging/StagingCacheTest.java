@@ -9,7 +9,6 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.folders.SpaceLedger;
 import roost.throttle.Throttle;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.FileData;
@@ -37,11 +37,11 @@ class StagingCacheTest {
   void makeCache() throws IOException {
     cache =
         new StagingCache(
-            List.of(folder, folder.resolve("second")),
+            new SpaceLedger(
+                List.of(folder, folder.resolve("second")),
+                disk -> new SpaceLedger.Gauge(0, free.getOrDefault(disk, 0L))),
             -5,
-            Throttle.NONE,
-            _ -> false,
-            disk -> free.getOrDefault(disk, 0L));
+            Throttle.NONE);
     free.put(folder, Long.MAX_VALUE);
   }
 
@@ -119,11 +119,11 @@ class StagingCacheTest {
   void aCopyGoesSoonAfterItsLastJob() throws Exception {
     StagedFolder staged = stage(1000);
     tick(600);
-    assertThat(folder.resolve("staged")).isNotEmptyDirectory();
+    assertThat(folder.resolve("scratch/staged")).isNotEmptyDirectory();
 
     staged.close();
     tick(600);
-    assertThat(folder.resolve("staged")).isEmptyDirectory();
+    assertThat(folder.resolve("scratch/staged")).isEmptyDirectory();
   }
 
   @Test
@@ -137,7 +137,7 @@ class StagingCacheTest {
         .isThrownBy(() -> cache.stage(files(LARGE), Path.of("job"), broken))
         .withMessage("no live copy");
 
-    assertThat(folder.resolve("staged")).isEmptyDirectory();
+    assertThat(folder.resolve("scratch/staged")).isEmptyDirectory();
     assertThat(stage(LARGE).changedFile()).isEmpty();
   }
 
@@ -167,27 +167,19 @@ class StagingCacheTest {
     assertThatExceptionOfType(StagingRefusal.class)
         .isThrownBy(() -> stage(LARGE))
         .matches(refusal -> refusal.blame() == Blame.SPACE);
-    assertThat(folder.resolve("staged")).isEmptyDirectory();
+    assertThat(folder.resolve("scratch/staged")).isEmptyDirectory();
   }
 
   @Test
   void keptOutputGivesWayUntilTheFilesFit() throws Exception {
-    List<Long> missing = new ArrayList<>();
-    AtomicLong room = new AtomicLong(LARGE - 250);
-    cache =
-        new StagingCache(
-            List.of(folder),
-            0,
-            Throttle.NONE,
-            bytes -> {
-              missing.add(bytes);
-              room.addAndGet(100);
-              return true;
-            },
-            _ -> room.get());
+    AtomicLong kept = new AtomicLong(1000);
+    SpaceLedger ledger =
+        new SpaceLedger(List.of(folder), _ -> new SpaceLedger.Gauge(0, LARGE + 750 - kept.get()));
+    ledger.open(SpaceLedger.Kind.KEPT, _ -> kept.get(), _ -> kept.addAndGet(-100) >= 0);
+    cache = new StagingCache(ledger, 0, Throttle.NONE);
 
     assertThat(reference(stage(LARGE))).hasSize(LARGE);
-    assertThat(missing).containsExactly(250L, 150L, 50L);
+    assertThat(kept).hasValue(700);
   }
 
   @Test

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.folders.WorkerFolder;
 import roost.wire.Frames;
 
-class SpaceTest {
+class BlockTurnsTest {
   @Test
   void eachGroupGoesRoundAllDisksAndTheyStartOnDifferentOnes(@TempDir Path root)
       throws IOException {
@@ -22,12 +22,12 @@ class SpaceTest {
     for (String name : List.of("a", "b", "c", "d")) {
       disks.add(Files.createDirectory(root.resolve(name)));
     }
-    Space space = new Space(new WorkerFolder(disks));
+    BlockTurns turns = new BlockTurns(new WorkerFolder(disks));
 
     Map<Integer, List<Path>> byGroup = new TreeMap<>();
     for (int number = 1; number <= disks.size(); number++) {
       for (int group : List.of(4, 8, 12, 16)) {
-        Path disk = space.diskFor(Frames.blockId(group, number));
+        Path disk = turns.diskFor(Frames.blockId(group, number));
         byGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(disk);
       }
     }

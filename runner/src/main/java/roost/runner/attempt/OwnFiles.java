@@ -1,0 +1,65 @@
+package roost.runner.attempt;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import roost.folders.Room;
+import roost.folders.SpaceLedger;
+
+/** What an attempt may have put on its worker's disks by itself, for when it fails. */
+final class OwnFiles {
+  private static final List<Path> TEMPORARY = List.of(Path.of("/tmp"), Path.of("/var/tmp"));
+
+  private final OptionalLong writtenBefore = writtenByThisProcess();
+
+  /** No more can be the attempt's than its runner has written since it began. */
+  long mostBytes() {
+    OptionalLong written = writtenByThisProcess();
+    return written.isPresent() && writtenBefore.isPresent()
+        ? written.getAsLong() - writtenBefore.getAsLong()
+        : Long.MAX_VALUE;
+  }
+
+  /** The folder need not exist yet. */
+  static SpaceLedger.Gauge diskOf(Path folder) {
+    File place = Room.nearestExisting(folder).toFile();
+    return new SpaceLedger.Gauge(place.getTotalSpace(), place.getUsableSpace());
+  }
+
+  /** With the programs that it has waited for. The second count has writes to mapped files. */
+  private static OptionalLong writtenByThisProcess() {
+    try {
+      return Files.readAllLines(Path.of("/proc/self/io")).stream()
+          .filter(line -> line.startsWith("wchar:") || line.startsWith("write_bytes:"))
+          .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
+          .reduce(Long::sum);
+    } catch (IOException e) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /**
+   * What stands in for the machine's temporary folders, beside these folders of a job. Only there
+   * are they free of mounts, such as that of a worker's folder under /tmp.
+   */
+  static List<Path> ownTemporaryFolders(List<Path> jobFolders) {
+    return jobFolders.stream()
+        .flatMap(folder -> Stream.ofNullable(folder.resolveSibling("").toFile().listFiles()))
+        .flatMap(Stream::of)
+        .map(File::toPath)
+        .filter(sibling -> TEMPORARY.stream().anyMatch(each -> standsIn(sibling, each)))
+        .toList();
+  }
+
+  private static boolean standsIn(Path folder, Path temporary) {
+    try {
+      return !folder.equals(temporary) && Files.isSameFile(folder, temporary);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

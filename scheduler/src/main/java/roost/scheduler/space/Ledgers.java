@@ -1,0 +1,83 @@
+package roost.scheduler.space;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import roost.wire.SpaceUses;
+import roost.wire.proto.Attach;
+import roost.wire.proto.SpaceStatement;
+import roost.wire.proto.SpaceUse;
+
+/** The latest statement of each live worker's ledger. */
+public final class Ledgers {
+  /** Equal for workers that share their disks, as those of a local cluster do. */
+  private record Volumes(String host, Set<Long> devices) {}
+
+  private record Entry(Volumes volumes, long diskBytes, SpaceStatement statement) {}
+
+  private static final Entry UNKNOWN =
+      new Entry(new Volumes("", Set.of()), 0, SpaceStatement.getDefaultInstance());
+
+  private final Map<String, Entry> byWorker = new HashMap<>();
+
+  /** A worker of an earlier release has no ledger, and is taken to have room until it refuses. */
+  public void attached(Attach attach) {
+    String address = attach.getWorker().getAddress();
+    long size = attach.getDiskBytes();
+    byWorker.put(
+        attach.getWorker().getName(),
+        new Entry(
+            new Volumes(
+                address.substring(0, address.lastIndexOf(':') + 1),
+                Set.copyOf(attach.getDevicesList())),
+            size,
+            attach.hasSpace()
+                ? attach.getSpace()
+                : SpaceStatement.newBuilder()
+                    .setRoomiestBytes(size)
+                    .setShuffleRoomBytes(size)
+                    .build()));
+  }
+
+  public void stated(String worker, SpaceStatement statement) {
+    byWorker.computeIfPresent(worker, (_, old) -> new Entry(old.volumes, old.diskBytes, statement));
+  }
+
+  public void lost(String worker) {
+    byWorker.remove(worker);
+  }
+
+  /** What a run has on the workers, apart from stored files. */
+  public SpaceUse useOf(long run) {
+    return SpaceUses.sum(byWorker.keySet().stream().map(worker -> useOf(run, worker)).toList());
+  }
+
+  SpaceUse useOf(long run, String worker) {
+    return of(worker).getJobsOrDefault(run, SpaceUse.getDefaultInstance());
+  }
+
+  SpaceStatement of(String worker) {
+    return byWorker.getOrDefault(worker, UNKNOWN).statement;
+  }
+
+  long diskBytesOf(String worker) {
+    return byWorker.getOrDefault(worker, UNKNOWN).diskBytes;
+  }
+
+  long diskBytes() {
+    return overDisks(Entry::diskBytes);
+  }
+
+  long roomBytes() {
+    return overDisks(entry -> entry.statement.getRoomBytes());
+  }
+
+  private long overDisks(ToLongFunction<Entry> bytes) {
+    Map<Volumes, Long> byVolumes = new HashMap<>();
+    byWorker
+        .values()
+        .forEach(each -> byVolumes.merge(each.volumes, bytes.applyAsLong(each), Math::max));
+    return byVolumes.values().stream().mapToLong(Long::longValue).sum();
+  }
+}

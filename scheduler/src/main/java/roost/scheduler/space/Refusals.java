@@ -1,0 +1,143 @@
+package roost.scheduler.space;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import roost.wire.proto.AttemptFailure;
+
+/** What one job has been refused, and for how long it has had nowhere else to go. */
+public final class Refusals {
+  /** A disk is worth a try if it has this many times the room that a task has outgrown. */
+  private static final double ROOMIER = 1.25;
+
+  private static final Comparator<AttemptFailure> BY_BYTES =
+      Comparator.comparingLong(AttemptFailure::getWrittenBytes);
+
+  /** Two refusals this far apart may be chance. */
+  private static final long UNRELATED_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** A full home says so more often than this, and a refused task is tried again sooner. */
+  static final long RECENT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /**
+   * A worker has refused an attempt.
+   *
+   * @param onRoomiestDisk whether it could have had no better one there
+   */
+  public record Refusal(
+      String task, String worker, int slots, boolean onRoomiestDisk, AttemptFailure failure) {}
+
+  private record Spell(long since, long last, int refusals) {
+    long nanos() {
+      return refusals <= 2 && last - since > UNRELATED_NANOS ? 0 : last - since;
+    }
+  }
+
+  private final Ledgers ledgers;
+  private final Map<String, Long> outgrownByTask = new HashMap<>();
+  private final Map<String, Spell> stuckTasks = new HashMap<>();
+  private final Map<String, Spell> stuckHomes = new HashMap<>();
+
+  /**
+   * By worker and task, the largest for each slot. Those attempts are taken to have run at once.
+   */
+  private final Map<String, Map<String, AttemptFailure>> failures = new HashMap<>();
+
+  public Refusals(Ledgers ledgers) {
+    this.ledgers = ledgers;
+  }
+
+  /**
+   * Returns those of the workers that have more room than the task has outgrown. If none has, it is
+   * stuck, and gets the roomiest.
+   */
+  public List<String> redirect(Refusal refusal, List<String> workers, long now) {
+    var largest = failures.computeIfAbsent(refusal.worker, _ -> new LinkedHashMap<>());
+    AttemptFailure failure = refusal.failure.toBuilder().clearMessage().build();
+    largest.merge(refusal.task, failure, BinaryOperator.maxBy(BY_BYTES));
+    if (largest.size() > refusal.slots) {
+      largest.values().remove(Collections.min(largest.values(), BY_BYTES));
+    }
+    long had =
+        Math.max(failure.getLocalBytes(), refusal.onRoomiestDisk ? roomOn(refusal.worker) : 0);
+    long outgrown = outgrownByTask.merge(refusal.task, had, Math::max);
+    long most = workers.stream().mapToLong(this::roomOn).max().orElse(0);
+    if (most > ROOMIER * outgrown) {
+      stuckTasks.remove(refusal.task);
+      return workers.stream().filter(each -> roomOn(each) > ROOMIER * outgrown).toList();
+    }
+    prolong(stuckTasks, refusal.task, now);
+    return workers.stream().filter(each -> ROOMIER * roomOn(each) >= most).toList();
+  }
+
+  private long roomOn(String worker) {
+    return ledgers.of(worker).getRoomiestBytes();
+  }
+
+  void homeIsStuck(String home, long now) {
+    prolong(stuckHomes, home, now);
+  }
+
+  private static void prolong(Map<String, Spell> spells, String key, long now) {
+    spells.merge(
+        key,
+        new Spell(now, now, 1),
+        (old, fresh) -> old.refusals == 0 ? fresh : new Spell(old.since, now, old.refusals + 1));
+  }
+
+  /** A view, from which homes may be removed. */
+  Set<String> stuckHomes() {
+    return stuckHomes.keySet();
+  }
+
+  /** With a task that had never been done, the job has got further, and no task is stuck. */
+  public void succeeded(String task, boolean firstTime) {
+    outgrownByTask.remove(task);
+    stuckTasks.keySet().removeIf(each -> firstTime || each.equals(task));
+  }
+
+  public boolean isStuck() {
+    return !stuckTasks.isEmpty() || !stuckHomes.isEmpty();
+  }
+
+  public boolean cameFrom(String worker) {
+    return failures.containsKey(worker);
+  }
+
+  /** Room may have come, of which the refusals so far say nothing. */
+  void startAgain() {
+    Stream.of(stuckTasks, stuckHomes)
+        .forEach(spells -> spells.replaceAll((_, _) -> new Spell(0, 0, 0)));
+  }
+
+  /** Whether a task or a home has just been refused again, after being stuck for so long. */
+  boolean haveLasted(long nanos, long now) {
+    return Stream.concat(stuckTasks.values().stream(), stuckHomes.values().stream())
+        .anyMatch(spell -> spell.nanos() >= nanos && now - spell.last <= RECENT_NANOS);
+  }
+
+  /** What refused attempts had on each worker. They take it again with each try. */
+  Map<String, Long> localBytes() {
+    Map<String, Long> bytes = new HashMap<>();
+    failures.forEach(
+        (worker, largest) ->
+            bytes.put(
+                worker, largest.values().stream().mapToLong(AttemptFailure::getLocalBytes).sum()));
+    return bytes;
+  }
+
+  /** What they had written to files, without the copies. It stays for some minutes. */
+  public long abandonedBytes() {
+    return failures.values().stream()
+        .flatMap(largest -> largest.values().stream())
+        .mapToLong(failure -> failure.getWrittenBytes() - failure.getLocalBytes())
+        .sum();
+  }
+}

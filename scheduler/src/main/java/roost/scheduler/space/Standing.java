@@ -1,0 +1,64 @@
+package roost.scheduler.space;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What the {@link Arbiter} remembers of a job, to tell whether waiting can still help it. */
+final class Standing {
+  /** Statements from just after a job's start may have been measured before it. */
+  private static final long STATEMENT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A worker that goes again so long after it first went is in a loop, and is not waited for. */
+  private static final long LOOP_NANOS = Duration.ofMinutes(5).toNanos();
+
+  private final long began;
+
+  /** Since the job last got further. */
+  private final Map<String, Long> firstWent = new HashMap<>();
+
+  private Set<String> awaited = Set.of();
+  private int tasksDone;
+  private long mostRoom;
+  private boolean excused;
+
+  Standing(long now) {
+    began = now;
+  }
+
+  void noteRoom(long bytes, long now) {
+    if (now - began >= STATEMENT_NANOS) {
+      mostRoom = Math.max(mostRoom, bytes);
+    }
+  }
+
+  /** The most that all workers have had at once while the job ran. */
+  long mostRoom() {
+    return mostRoom;
+  }
+
+  boolean awaitsWorker(Tenant job, long now) {
+    if (job.tasksDone() > tasksDone) {
+      tasksDone = job.tasksDone();
+      firstWent.clear();
+    }
+    Set<String> before = awaited;
+    awaited =
+        job.awaitedWorkers().stream()
+            .filter(
+                name ->
+                    now - firstWent.computeIfAbsent(name, _ -> now) < LOOP_NANOS
+                        || before.contains(name))
+            .collect(Collectors.toSet());
+    return !awaited.isEmpty();
+  }
+
+  /** Returns whether an excuse has just ended. */
+  boolean setExcused(boolean latest) {
+    boolean ended = excused && !latest;
+    excused = latest;
+    return ended;
+  }
+}

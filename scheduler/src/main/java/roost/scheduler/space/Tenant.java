@@ -1,0 +1,34 @@
+package roost.scheduler.space;
+
+import java.util.Set;
+
+/** A running job, as the {@link Arbiter} sees it. */
+public interface Tenant {
+  long run();
+
+  /** Higher for a higher priority. */
+  int priority();
+
+  Refusals refusals();
+
+  /** All copies of what it has written to files, with those of refused attempts. */
+  long storedBytes();
+
+  /** How many of its tasks have ever been done. */
+  int tasksDone();
+
+  boolean hasAttempts();
+
+  /** Whether it may yet find room by itself, though a part of it is stuck. */
+  boolean helpsItself();
+
+  /** The workers that are away or cut off, and may soon return to it with their room. */
+  Set<String> awaitedWorkers();
+
+  void askTheTrash(long heldBytes);
+
+  /** Gives all its space back, and begins again once the other has ended. */
+  void yieldTo(Tenant other);
+
+  void failForSpace();
+}
