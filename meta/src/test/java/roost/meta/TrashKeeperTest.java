@@ -153,13 +153,13 @@ class TrashKeeperTest {
   void aStuckJobAwaitsAWorkerForTheRepairDelay() throws IOException {
     TestCluster cluster = new TestCluster(2, 3, 1);
     cluster.run(2);
-    assertThat(cluster.leader.room(Outlook.Trash.NOTHING).awaitsWorker()).isFalse();
+    assertThat(cluster.leader.room(Outlook.Trash.NOTHING).expected()).contains("r1w1");
 
     cluster.stop("r1w1");
     cluster.run(10);
-    assertThat(cluster.leader.room(Outlook.Trash.NOTHING).awaitsWorker()).isTrue();
+    assertThat(cluster.leader.room(Outlook.Trash.NOTHING).expected()).contains("r1w1");
     cluster.run(3 * TestCluster.REPAIR_SECONDS);
-    assertThat(cluster.leader.room(Outlook.Trash.NOTHING).awaitsWorker()).isFalse();
+    assertThat(cluster.leader.room(Outlook.Trash.NOTHING).expected()).isNotEmpty().doesNotContain("r1w1");
   }
 
   @Test

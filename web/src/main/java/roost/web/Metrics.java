@@ -1,5 +1,9 @@
 package roost.web;
 
+import java.util.HashMap;
+import java.util.Comparator;
+import roost.wire.proto.SpaceUse;
+import roost.wire.SpaceUses;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -27,7 +31,9 @@ import roost.wire.proto.WorkerState;
 final class Metrics {
   static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
-  private final MetricSnapshots.Builder all = MetricSnapshots.builder();
+  private static final int MOST_NAMED_JOBS = 10;
+
+private final MetricSnapshots.Builder all = MetricSnapshots.builder();
 
   /** Things of one kind, and how to tell them apart. */
   private final class Each<T> {
@@ -50,6 +56,11 @@ final class Metrics {
       }
       all.metricSnapshot(gauge.build());
     }
+
+void spaceGauge(String name, String help, Function<T, SpaceUse> use) {
+ Map<Labels, Long> bytes = new HashMap<>();
+ for (T thing : things) { SpaceUses.byKind(use.apply(thing)).forEach((kind, each) -> bytes.put(labels.apply(thing).add("kind", kind), each)); }
+ new Each<>(List.copyOf(bytes.entrySet()), Map.Entry::getKey).gauge(name, help, each -> (double) each.getValue()); }
   }
 
   /** The node that is scraped. No other knows these. */
@@ -118,6 +129,7 @@ final class Metrics {
     live.gauge("worker_lost_disks", "Disks that it has given up.", WorkerState::getLostDisksCount);
     live.gauge("worker_used_bytes", "Space that its blocks take.", w -> (double) w.getUsedBytes());
     live.gauge("worker_free_bytes", "Space left on its disks.", w -> (double) w.getFreeBytes());
+live.spaceGauge("worker_space_bytes", "Space that it uses for other things than blocks.", WorkerState::getSpace);
   }
 
   private void addOwners(List<Use> uses) {
@@ -135,7 +147,7 @@ final class Metrics {
         .gauge("owner_quota_bytes", "An owner's quota.", use -> (double) use.getQuota().getBytes());
   }
 
-  /** Jobs are summed up, as a label for each would grow without bound. */
+  /** Jobs are mostly summed up, as a label for each would grow without bound. */
   void addJobs(List<JobRecord> jobs, Instant now) {
     List<JobRecord> running = inState(jobs, JobState.RUNNING);
     long oldest =
@@ -153,7 +165,9 @@ final class Metrics {
         "attempts_failed",
         "Attempts of running jobs that have failed.",
         running.stream().mapToInt(job -> job.getReport().getAttemptsFailed()).sum());
-    Map<String, Integer> attempts = new TreeMap<>();
+    new Each<>(running.stream().sorted(Comparator.comparingLong(job -> -SpaceUses.total(job.getReport().getSpace()))).limit(MOST_NAMED_JOBS).toList(), job -> Labels.of("id", "" + job.getId(), "owner", job.getOwner()))
+ .spaceGauge("job_space_bytes", "Space that the running jobs with most of it hold.", job -> job.getReport().getSpace());
+Map<String, Integer> attempts = new TreeMap<>();
     running.forEach(
         job -> attempts.merge(job.getOwner(), job.getReport().getAttemptsRunning(), Integer::sum));
     new Each<>(List.copyOf(attempts.entrySet()), owner -> Labels.of("owner", owner.getKey()))

@@ -1,5 +1,6 @@
 package roost.cli.jobs;
 
+import roost.wire.SpaceUses;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import roost.wire.JobInputs;
@@ -61,7 +62,11 @@ final class JobJson {
     crossRack.addProperty("output", usage.getCrossRackOutput());
     json.add("cross_rack_bytes", crossRack);
 
-    JsonObject counters = new JsonObject();
+    JsonObject space = new JsonObject();
+SpaceUses.byKind(report.getSpace()).forEach(space::addProperty);
+json.add("space_bytes", space);
+
+JsonObject counters = new JsonObject();
     report.getCountersList().forEach(c -> counters.addProperty(c.getName(), c.getValue()));
     json.add("counters", counters);
     JsonArray waiting = new JsonArray();

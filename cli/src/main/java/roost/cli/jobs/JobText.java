@@ -1,5 +1,7 @@
 package roost.cli.jobs;
 
+import roost.wire.SpaceUses;
+import roost.cli.SpaceText;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +75,8 @@ final class JobText {
     if (reused > 0) {
       lines.add("Reused what earlier jobs kept of " + tenths(reused / 1e6) + " MB.");
     }
-    report.getWaitingList().forEach(reason -> lines.add("Waiting: " + reason));
+    if (SpaceUses.total(report.getSpace()) > 0) { lines.add("Space: " + SpaceText.of(report.getSpace())); }
+report.getWaitingList().forEach(reason -> lines.add("Waiting: " + reason));
     report.getStatusesList().forEach(status -> lines.add("Running: " + status));
     if (!report.getError().isEmpty()) {
       lines.add(report.getError());

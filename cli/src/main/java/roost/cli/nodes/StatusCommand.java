@@ -1,5 +1,7 @@
 package roost.cli.nodes;
 
+import roost.wire.SpaceUses;
+import roost.cli.SpaceText;
 import static java.util.stream.Collectors.joining;
 
 import com.google.gson.JsonObject;
@@ -153,7 +155,7 @@ public final class StatusCommand implements Callable<Integer> {
     if (worker.getHung()) {
       return "a disk does not answer";
     }
-    return "%,d MiB free".formatted(worker.getFreeBytes() >> 20)
+    return "%,d MiB free".formatted(worker.getFreeBytes() >> 20) + (SpaceUses.total(worker.getSpace()) > 0 ? "; " + SpaceText.of(worker.getSpace()) : "")
         + (worker.getUnsteady() ? "; keeps coming and going" : "")
         + (info.getCutOff() ? "; cut off from other workers" : "")
         + worker.getLostDisksList().stream().map(disk -> "; lost " + disk).collect(joining());

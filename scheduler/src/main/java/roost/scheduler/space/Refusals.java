@@ -20,7 +20,7 @@ public final class Refusals {
   private static final Comparator<AttemptFailure> BY_BYTES =
       Comparator.comparingLong(AttemptFailure::getWrittenBytes);
 
-  /** Two refusals this far apart may be chance. */
+  /** Two refusals this far apart may be chance, once. After that the task is just slow. */
   private static final long UNRELATED_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** A full home says so more often than this, and a refused task is tried again sooner. */
@@ -34,11 +34,12 @@ public final class Refusals {
   public record Refusal(
       String task, String worker, int slots, boolean onRoomiestDisk, AttemptFailure failure) {}
 
-  private record Spell(long since, long last, int refusals) {
-    long nanos() {
-      return refusals <= 2 && last - since > UNRELATED_NANOS ? 0 : last - since;
-    }
-  }
+  private record Spell(long since, long last, boolean hadGap) {
+ static final Spell NOT_BEGUN = new Spell(0, 0, false);
+
+ Spell andOneAt(long now) {
+  if (equals(NOT_BEGUN)) { return new Spell(now, now, false); }
+  return now - last > UNRELATED_NANOS && !hadGap ? new Spell(now, now, true) : new Spell(since, now, hadGap); } }
 
   private final Ledgers ledgers;
   private final Map<String, Long> outgrownByTask = new HashMap<>();
@@ -56,7 +57,7 @@ public final class Refusals {
 
   /**
    * Returns those of the workers that have more room than the task has outgrown. If none has, it is
-   * stuck, and gets the roomiest.
+   * stuck, and gets the roomiest ones in turn.
    */
   public List<String> redirect(Refusal refusal, List<String> workers, long now) {
     var largest = failures.computeIfAbsent(refusal.worker, _ -> new LinkedHashMap<>());
@@ -74,7 +75,8 @@ public final class Refusals {
       return workers.stream().filter(each -> roomOn(each) > ROOMIER * outgrown).toList();
     }
     prolong(stuckTasks, refusal.task, now);
-    return workers.stream().filter(each -> ROOMIER * roomOn(each) >= most).toList();
+    List<String> roomiest = workers.stream().filter(each -> ROOMIER * roomOn(each) >= most).toList();
+return roomiest.stream().skip((roomiest.indexOf(refusal.worker) + 1L) % Math.max(1, roomiest.size())).limit(1).toList();
   }
 
   private long roomOn(String worker) {
@@ -114,13 +116,13 @@ public final class Refusals {
   /** Room may have come, of which the refusals so far say nothing. */
   void startAgain() {
     Stream.of(stuckTasks, stuckHomes)
-        .forEach(spells -> spells.replaceAll((_, _) -> new Spell(0, 0, 0)));
+        .forEach(spells -> spells.replaceAll((_, _) -> Spell.NOT_BEGUN));
   }
 
   /** Whether a task or a home has just been refused again, after being stuck for so long. */
   boolean haveLasted(long nanos, long now) {
     return Stream.concat(stuckTasks.values().stream(), stuckHomes.values().stream())
-        .anyMatch(spell -> spell.nanos() >= nanos && now - spell.last <= RECENT_NANOS);
+        .anyMatch(spell -> spell.last - spell.since >= nanos && now - spell.last <= RECENT_NANOS);
   }
 
   /** What refused attempts had on each worker. They take it again with each try. */

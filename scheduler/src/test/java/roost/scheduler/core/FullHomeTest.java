@@ -1,5 +1,7 @@
 package roost.scheduler.core;
 
+import java.util.Collections;
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.scheduler.Inputs.spec;
 import static roost.scheduler.core.Script.DISK_BYTES;
@@ -23,12 +25,17 @@ import roost.wire.proto.PartitionSizes;
 
 /** What becomes of the partitions of a home that has no room. */
 class FullHomeTest extends SpaceScenario {
-  private long partitionBytes;
+  private final Map<String, Integer> fits = new TreeMap<>();
+private int partitions = 1;
+private long partitionBytes;
 
   @Override
   PartitionSizes.Builder sizesOn(String worker) {
-    return PartitionSizes.newBuilder().addMappedBytes(partitionBytes / 3);
-  }
+    PartitionSizes.Builder sizes = PartitionSizes.newBuilder().addAllMappedBytes(Collections.nCopies(partitions, worker.equals("a1") ? partitionBytes : 0));
+partitionsOn(worker).stream().limit(fits.getOrDefault(worker, 0)).forEach(each -> sizes.putRunBytes(each, partitionBytes));
+return sizes; }
+
+private List<Integer> partitionsOn(String worker) { return partitionsOn(worker, partitions); }
 
   @Test
   void aShuffleThatFillsEveryHomeFailsItsJob() {
@@ -110,30 +117,24 @@ class FullHomeTest extends SpaceScenario {
     assertThat(script.proposed).isEmpty();
   }
 
-  @ParameterizedTest
-  @CsvSource({"6, 6, false", "5, 12, true"})
+  @ParameterizedTest @CsvSource({"6, 6", "5, 12"})
   void aShuffleThatFitsOnlyOnAllWorkersIsSpreadAgainAfterARestart(
-      int fitBesideLogs, int fitOnB2, boolean measured) {
+      int fitBesideLogs, int fitOnB2) {
     script.attach(Script.hello("b2"));
     script.submit(spec().setMaps(3).setReduces(24));
-    Runnable overfilledHomesSaySo =
-        () ->
-            script.setupOf("a1").getHomesList().stream()
-                .filter(
-                    home ->
-                        home.getPartitionsList().stream().filter(p -> p < 24).count()
-                            > (home.getWorker().getName().equals("b2") ? fitOnB2 : fitBesideLogs))
-                .forEach(home -> isFull(home.getWorker().getName()));
+    partitions = 24;
+partitionBytes = DISK_BYTES / 16;
+fits.putAll(Map.of("a1", fitBesideLogs, "a2", fitBesideLogs, "b1", fitBesideLogs));
+Runnable overfilledHomesSaySo = () -> fits.forEach((home, fit) -> {
+  int spare = fit - partitionsOn(home).size();
+  if (spare < 0) { isFull(home); } else { hasRoom(home, spare * partitionBytes); } });
 
-    script.kill("b2");
-    script.on(new Event.Measured(Outlook.unknown(Trash.NOTHING).awaitingWorker(true)));
-    eachSecond(30, overfilledHomesSaySo);
-    script.attach(Script.hello("b2"));
-    script.on(
-        new Event.Measured(
-            Outlook.of(
-                measured ? Map.of("b2", DISK_BYTES) : Map.of(), Duration.ZERO, Trash.NOTHING)));
-    eachSecond(120, overfilledHomesSaySo);
+script.kill("b2");
+expect(Trash.NOTHING, "b2");
+eachSecond(30, overfilledHomesSaySo);
+script.attach(Script.hello("b2"));
+fits.put("b2", fitOnB2);
+eachSecond(120, overfilledHomesSaySo);
 
     assertThat(script.proposed).isEmpty();
     script.finishAll(MAP);

@@ -68,10 +68,10 @@ class JoiningWorkerTest extends SpaceScenario {
   void itCameBackWhileThereWasNoLeader() {
     script = new Script();
     script.submit(job);
-    for (int i = 0; i < FIRST.size(); i++) {
+    for (int i = 0; i < HOLDERS.size(); i++) {
       HomePartitions.Builder kept = HomePartitions.newBuilder().setJob(JOB);
       IntStream.range(8 * i, 8 * i + 8).forEach(kept::addPartitions);
-      script.attach(hello(FIRST.get(i)).addHomes(kept));
+      script.attach(hello(HOLDERS.get(i)).addHomes(kept));
     }
     script.attach(hello(LATE));
     script.pass(Duration.ofSeconds(3));
@@ -149,7 +149,8 @@ class JoiningWorkerTest extends SpaceScenario {
 
     fillThreeAndAddTheFourth(LOG_BYTES);
 
-    List<Boolean> wasHome =
+    int stayed = partitionsOn("a1", PARTITIONS).getFirst();
+List<Boolean> wasHome =
         script.ordersTo("a1").stream()
             .map(new Amendments()::expand)
             .filter(SchedulerOrder::hasSetup)
@@ -157,7 +158,7 @@ class JoiningWorkerTest extends SpaceScenario {
                 order ->
                     order.getSetup().getHomesList().stream()
                         .filter(home -> home.getWorker().getName().equals("a1"))
-                        .anyMatch(home -> home.getPartitions(0) < PARTITIONS))
+                        .anyMatch(home -> home.getPartitionsList().contains(stayed)))
             .toList();
     assertThat(wasHome).containsSequence(true, false, true).endsWith(true);
   }
@@ -252,12 +253,7 @@ class JoiningWorkerTest extends SpaceScenario {
     IntStream.of(weights)
         .forEach(each -> sizes.addMappedBytes(log * each / IntStream.of(weights).sum()));
     long runs = Math.min(DISK_BYTES, bytesWanted().getOrDefault(worker, 0L)) - log;
-    List<Integer> own =
-        script.setupOf("a1").getHomesList().stream()
-            .filter(home -> home.getWorker().getName().equals(worker))
-            .flatMap(home -> home.getPartitionsList().stream())
-            .filter(each -> each < PARTITIONS)
-            .toList();
+    List<Integer> own = partitionsOn(worker, PARTITIONS);
     int weight = own.stream().mapToInt(each -> weights[each]).sum();
     own.forEach(each -> sizes.putRunBytes(each, runs * weights[each] / weight));
     return sizes;

@@ -174,7 +174,7 @@ class SpaceTest extends SpaceScenario {
         .singleElement()
         .returns(2L, EndJob::getJob)
         .returns(JOB, EndJob::getYieldsTo);
-    assertThat(script.only(MAP).id().getJob()).isEqualTo(JOB);
+    assertThat(script.running(MAP)).extracting(run -> run.id().getJob()).containsOnly(JOB);
   }
 
   @Test

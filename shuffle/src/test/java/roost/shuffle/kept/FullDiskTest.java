@@ -1,5 +1,6 @@
 package roost.shuffle.kept;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -155,18 +156,19 @@ class FullDiskTest {
   }
 
   @Test
-  void ofSeveralDisksOneThatIsCrowdedLosesWhatItHoldsAndGetsNoMore(@TempDir Path other)
+  void ofSeveralDisksOneThatIsFullLosesWhatItHoldsAndGetsNoMore(@TempDir Path other)
       throws IOException {
     List<Path> roots = List.of(other.resolve("crowded"), other.resolve("empty"));
     for (Path each : roots) {
       Files.createFile(Files.createDirectory(each).resolve(WorkerFolder.IDENTITY));
     }
-    Disks two =
+    AtomicLong free = new AtomicLong(20 * KB);
+Disks two =
         new Disks(
             new SpaceLedger(
                 roots,
                 disk ->
-                    new SpaceLedger.Gauge(160 * KB, disk.endsWith("crowded") ? 5 * KB : 160 * KB)),
+                    new SpaceLedger.Gauge(160 * KB, disk.endsWith("crowded") ? free.get() : 160 * KB)),
             Throttle.NONE);
     kept.close();
     kept = new KeptShuffles(two, outputs, memory, 1 << 20);
@@ -177,6 +179,9 @@ class FullDiskTest {
     }
 
     two.ledger().watch();
+assertThat(ids()).containsExactly(4L, 5L);
+free.set(5 * KB);
+two.ledger().watch();
     assertThat(ids()).containsExactly(5L);
     for (int file = 0; file < roots.size(); file++) {
       assertThat(two.folder(disk -> disk).create().path()).hasParent(roots.getLast());

@@ -213,14 +213,14 @@ class TaskAgentTest {
     succeed(0);
     agent.removeFolders();
     assertThat(agent.blocksToKeep()).containsExactly(BLOCK);
-    assertThat(folder.resolve(WorkerFolder.stagedFor(owner))).isNotEmptyDirectory();
+    assertThat(WorkerFolder.scratch(folder).resolve(WorkerFolder.stagedFor(owner))).isNotEmptyDirectory();
 
     order(SchedulerOrder.newBuilder().setForgetJob(JOB));
     runnerOrder(RunnerOrder::hasForgetJob);
     agent.removeFolders();
 
     assertThat(agent.blocksToKeep()).isEmpty();
-    assertThat(folder.resolve(WorkerFolder.stagedFor(owner))).isEmptyDirectory();
+    assertThat(WorkerFolder.scratch(folder).resolve(WorkerFolder.stagedFor(owner))).isEmptyDirectory();
   }
 
   @Test
