@@ -491,7 +491,8 @@ class JobsTest {
   }
 
   private JobRecord yieldTo(long run, long ahead) throws IOException {
-    EndJob.Builder end = EndJob.newBuilder().setJob(run).setEpoch(log.term).setState(JobState.FAILED);
+    EndJob.Builder end =
+        EndJob.newBuilder().setJob(run).setEpoch(log.term).setState(JobState.FAILED);
     return log.run(Command.newBuilder().setEndJob(end.setYieldsTo(ahead))).getJob();
   }
 

@@ -159,7 +159,9 @@ class TrashKeeperTest {
     cluster.run(10);
     assertThat(cluster.leader.room(Outlook.Trash.NOTHING).expected()).contains("r1w1");
     cluster.run(3 * TestCluster.REPAIR_SECONDS);
-    assertThat(cluster.leader.room(Outlook.Trash.NOTHING).expected()).isNotEmpty().doesNotContain("r1w1");
+    assertThat(cluster.leader.room(Outlook.Trash.NOTHING).expected())
+        .isNotEmpty()
+        .doesNotContain("r1w1");
   }
 
   @Test

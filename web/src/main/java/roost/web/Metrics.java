@@ -1,9 +1,5 @@
 package roost.web;
 
-import java.util.HashMap;
-import java.util.Comparator;
-import roost.wire.proto.SpaceUse;
-import roost.wire.SpaceUses;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -13,16 +9,20 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import roost.wire.SpaceUses;
 import roost.wire.proto.Health;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobState;
 import roost.wire.proto.Overview;
+import roost.wire.proto.SpaceUse;
 import roost.wire.proto.Use;
 import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerState;
@@ -33,7 +33,7 @@ final class Metrics {
 
   private static final int MOST_NAMED_JOBS = 10;
 
-private final MetricSnapshots.Builder all = MetricSnapshots.builder();
+  private final MetricSnapshots.Builder all = MetricSnapshots.builder();
 
   /** Things of one kind, and how to tell them apart. */
   private final class Each<T> {
@@ -57,10 +57,15 @@ private final MetricSnapshots.Builder all = MetricSnapshots.builder();
       all.metricSnapshot(gauge.build());
     }
 
-void spaceGauge(String name, String help, Function<T, SpaceUse> use) {
- Map<Labels, Long> bytes = new HashMap<>();
- for (T thing : things) { SpaceUses.byKind(use.apply(thing)).forEach((kind, each) -> bytes.put(labels.apply(thing).add("kind", kind), each)); }
- new Each<>(List.copyOf(bytes.entrySet()), Map.Entry::getKey).gauge(name, help, each -> (double) each.getValue()); }
+    void spaceGauge(String name, String help, Function<T, SpaceUse> use) {
+      Map<Labels, Long> bytes = new HashMap<>();
+      for (T thing : things) {
+        SpaceUses.byKind(use.apply(thing))
+            .forEach((kind, each) -> bytes.put(labels.apply(thing).add("kind", kind), each));
+      }
+      new Each<>(List.copyOf(bytes.entrySet()), Map.Entry::getKey)
+          .gauge(name, help, each -> (double) each.getValue());
+    }
   }
 
   /** The node that is scraped. No other knows these. */
@@ -129,7 +134,10 @@ void spaceGauge(String name, String help, Function<T, SpaceUse> use) {
     live.gauge("worker_lost_disks", "Disks that it has given up.", WorkerState::getLostDisksCount);
     live.gauge("worker_used_bytes", "Space that its blocks take.", w -> (double) w.getUsedBytes());
     live.gauge("worker_free_bytes", "Space left on its disks.", w -> (double) w.getFreeBytes());
-live.spaceGauge("worker_space_bytes", "Space that it uses for other things than blocks.", WorkerState::getSpace);
+    live.spaceGauge(
+        "worker_space_bytes",
+        "Space that it uses for other things than blocks.",
+        WorkerState::getSpace);
   }
 
   private void addOwners(List<Use> uses) {
@@ -165,9 +173,18 @@ live.spaceGauge("worker_space_bytes", "Space that it uses for other things than 
         "attempts_failed",
         "Attempts of running jobs that have failed.",
         running.stream().mapToInt(job -> job.getReport().getAttemptsFailed()).sum());
-    new Each<>(running.stream().sorted(Comparator.comparingLong(job -> -SpaceUses.total(job.getReport().getSpace()))).limit(MOST_NAMED_JOBS).toList(), job -> Labels.of("id", "" + job.getId(), "owner", job.getOwner()))
- .spaceGauge("job_space_bytes", "Space that the running jobs with most of it hold.", job -> job.getReport().getSpace());
-Map<String, Integer> attempts = new TreeMap<>();
+    new Each<>(
+            running.stream()
+                .sorted(
+                    Comparator.comparingLong(job -> -SpaceUses.total(job.getReport().getSpace())))
+                .limit(MOST_NAMED_JOBS)
+                .toList(),
+            job -> Labels.of("id", "" + job.getId(), "owner", job.getOwner()))
+        .spaceGauge(
+            "job_space_bytes",
+            "Space that the running jobs with most of it hold.",
+            job -> job.getReport().getSpace());
+    Map<String, Integer> attempts = new TreeMap<>();
     running.forEach(
         job -> attempts.merge(job.getOwner(), job.getReport().getAttemptsRunning(), Integer::sum));
     new Each<>(List.copyOf(attempts.entrySet()), owner -> Labels.of("owner", owner.getKey()))

@@ -1,10 +1,10 @@
 package roost.cli.jobs;
 
-import roost.wire.SpaceUses;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import roost.wire.JobInputs;
 import roost.wire.Priorities;
+import roost.wire.SpaceUses;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.Usage;
@@ -63,10 +63,10 @@ final class JobJson {
     json.add("cross_rack_bytes", crossRack);
 
     JsonObject space = new JsonObject();
-SpaceUses.byKind(report.getSpace()).forEach(space::addProperty);
-json.add("space_bytes", space);
+    SpaceUses.byKind(report.getSpace()).forEach(space::addProperty);
+    json.add("space_bytes", space);
 
-JsonObject counters = new JsonObject();
+    JsonObject counters = new JsonObject();
     report.getCountersList().forEach(c -> counters.addProperty(c.getName(), c.getValue()));
     json.add("counters", counters);
     JsonArray waiting = new JsonArray();

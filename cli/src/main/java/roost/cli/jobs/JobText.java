@@ -1,13 +1,13 @@
 package roost.cli.jobs;
 
-import roost.wire.SpaceUses;
-import roost.cli.SpaceText;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import roost.cli.SpaceText;
 import roost.wire.Priorities;
 import roost.wire.Runs;
+import roost.wire.SpaceUses;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Counter;
 import roost.wire.proto.JobRecord;
@@ -75,8 +75,10 @@ final class JobText {
     if (reused > 0) {
       lines.add("Reused what earlier jobs kept of " + tenths(reused / 1e6) + " MB.");
     }
-    if (SpaceUses.total(report.getSpace()) > 0) { lines.add("Space: " + SpaceText.of(report.getSpace())); }
-report.getWaitingList().forEach(reason -> lines.add("Waiting: " + reason));
+    if (SpaceUses.total(report.getSpace()) > 0) {
+      lines.add("Space: " + SpaceText.of(report.getSpace()));
+    }
+    report.getWaitingList().forEach(reason -> lines.add("Waiting: " + reason));
     report.getStatusesList().forEach(status -> lines.add("Running: " + status));
     if (!report.getError().isEmpty()) {
       lines.add(report.getError());

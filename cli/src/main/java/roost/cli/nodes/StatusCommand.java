@@ -1,7 +1,5 @@
 package roost.cli.nodes;
 
-import roost.wire.SpaceUses;
-import roost.cli.SpaceText;
 import static java.util.stream.Collectors.joining;
 
 import com.google.gson.JsonObject;
@@ -16,10 +14,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import roost.cli.ConfOption;
 import roost.cli.ProgressLine;
+import roost.cli.SpaceText;
 import roost.cli.Terminal;
 import roost.client.ClientConfig;
 import roost.web.WebAddresses;
 import roost.wire.Census;
+import roost.wire.SpaceUses;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerList;
@@ -155,7 +155,8 @@ public final class StatusCommand implements Callable<Integer> {
     if (worker.getHung()) {
       return "a disk does not answer";
     }
-    return "%,d MiB free".formatted(worker.getFreeBytes() >> 20) + (SpaceUses.total(worker.getSpace()) > 0 ? "; " + SpaceText.of(worker.getSpace()) : "")
+    return "%,d MiB free".formatted(worker.getFreeBytes() >> 20)
+        + (SpaceUses.total(worker.getSpace()) > 0 ? "; " + SpaceText.of(worker.getSpace()) : "")
         + (worker.getUnsteady() ? "; keeps coming and going" : "")
         + (info.getCutOff() ? "; cut off from other workers" : "")
         + worker.getLostDisksList().stream().map(disk -> "; lost " + disk).collect(joining());

@@ -269,7 +269,7 @@ public final class Roster {
   }
 
   public SpaceUse space(String worker) {
-    return contact(worker).last.getSpace();
+    return report(worker).getSpace();
   }
 
   public long freeBytes(String worker) {

@@ -11,8 +11,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import roost.wire.health.HealthView;
 import roost.scheduler.space.Outlook;
+import roost.wire.health.HealthView;
 import roost.wire.proto.Attach;
 import roost.wire.proto.WorkerInfo;
 

@@ -8,8 +8,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.slots.Lane;
 import roost.scheduler.slots.Preemption;
-import roost.wire.health.HealthView;
 import roost.scheduler.space.Arbiter;
+import roost.wire.health.HealthView;
 import roost.wire.proto.Attach;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobReport;
@@ -161,14 +161,6 @@ public final class SchedulerCore {
     ticks++;
     List<Worker> lost = roster.expire();
     lost.forEach(worker -> context.ledgers.lost(worker.name()));
-    for (Job job : jobs.planned()) {
-      job.doWithout(lost);
-      jobs.startIfGathered(job);
-      if ((ticks + job.id) % TICKS_PER_SECOND == 0) {
-        job.tasks.stages.forEach(stage -> stage.backlog.refile());
-      }
-      job.tick();
-    }
     if (ticks % TICKS_PER_SECOND == 0) {
       List<JobSpace> going =
           jobs.planned().stream()
@@ -176,6 +168,14 @@ public final class SchedulerCore {
               .map(job -> job.space)
               .toList();
       arbiter.decide(going, roster.outlook().trash(), context.now());
+    }
+    for (Job job : jobs.planned()) {
+      job.doWithout(lost);
+      jobs.startIfGathered(job);
+      if ((ticks + job.id) % TICKS_PER_SECOND == 0) {
+        job.tasks.stages.forEach(stage -> stage.backlog.refile());
+      }
+      job.tick();
     }
     jobs.failTheOneThatFillsTheHeap();
     intake.tick();

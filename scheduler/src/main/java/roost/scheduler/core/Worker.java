@@ -16,7 +16,6 @@ import roost.wire.proto.WorkerInfo;
 final class Worker {
   private static final long NO_SESSION = -1;
 
-
   final Vitals vitals;
   final Slots lanes = new Slots();
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();

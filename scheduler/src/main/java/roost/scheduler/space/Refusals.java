@@ -35,11 +35,17 @@ public final class Refusals {
       String task, String worker, int slots, boolean onRoomiestDisk, AttemptFailure failure) {}
 
   private record Spell(long since, long last, boolean hadGap) {
- static final Spell NOT_BEGUN = new Spell(0, 0, false);
+    static final Spell NOT_BEGUN = new Spell(0, 0, false);
 
- Spell andOneAt(long now) {
-  if (equals(NOT_BEGUN)) { return new Spell(now, now, false); }
-  return now - last > UNRELATED_NANOS && !hadGap ? new Spell(now, now, true) : new Spell(since, now, hadGap); } }
+    Spell andOneAt(long now) {
+      if (equals(NOT_BEGUN)) {
+        return new Spell(now, now, false);
+      }
+      return now - last > UNRELATED_NANOS && !hadGap
+          ? new Spell(now, now, true)
+          : new Spell(since, now, hadGap);
+    }
+  }
 
   private final Ledgers ledgers;
   private final Map<String, Long> outgrownByTask = new HashMap<>();
@@ -75,8 +81,12 @@ public final class Refusals {
       return workers.stream().filter(each -> roomOn(each) > ROOMIER * outgrown).toList();
     }
     prolong(stuckTasks, refusal.task, now);
-    List<String> roomiest = workers.stream().filter(each -> ROOMIER * roomOn(each) >= most).toList();
-return roomiest.stream().skip((roomiest.indexOf(refusal.worker) + 1L) % Math.max(1, roomiest.size())).limit(1).toList();
+    List<String> roomiest =
+        workers.stream().filter(each -> ROOMIER * roomOn(each) >= most).toList();
+    return roomiest.stream()
+        .skip((roomiest.indexOf(refusal.worker) + 1L) % Math.max(1, roomiest.size()))
+        .limit(1)
+        .toList();
   }
 
   private long roomOn(String worker) {
@@ -88,10 +98,7 @@ return roomiest.stream().skip((roomiest.indexOf(refusal.worker) + 1L) % Math.max
   }
 
   private static void prolong(Map<String, Spell> spells, String key, long now) {
-    spells.merge(
-        key,
-        new Spell(now, now, 1),
-        (old, fresh) -> old.refusals == 0 ? fresh : new Spell(old.since, now, old.refusals + 1));
+    spells.put(key, spells.getOrDefault(key, Spell.NOT_BEGUN).andOneAt(now));
   }
 
   /** A view, from which homes may be removed. */

@@ -22,7 +22,7 @@ final class Standing {
   private Set<String> awaited = Set.of();
   private int tasksDone;
   private long mostRoom;
-  private boolean excused;
+  private int excusedSeconds;
 
   Standing(long now) {
     began = now;
@@ -55,10 +55,10 @@ final class Standing {
     return !awaited.isEmpty();
   }
 
-  /** Returns whether an excuse has just ended. */
+  /** Call it each second. Returns whether an excuse has just ended that lasted over a moment. */
   boolean setExcused(boolean latest) {
-    boolean ended = excused && !latest;
-    excused = latest;
+    boolean ended = !latest && Duration.ofSeconds(excusedSeconds).toNanos() > Arbiter.MOMENT_NANOS;
+    excusedSeconds = latest ? excusedSeconds + 1 : 0;
     return ended;
   }
 }

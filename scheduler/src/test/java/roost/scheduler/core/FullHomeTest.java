@@ -1,24 +1,22 @@
 package roost.scheduler.core;
 
-import java.util.Collections;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.scheduler.Inputs.spec;
 import static roost.scheduler.core.Script.DISK_BYTES;
 import static roost.wire.proto.Phase.MAP;
 import static roost.wire.proto.Phase.REDUCE;
 
-import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.scheduler.core.Script.Run;
-import roost.scheduler.space.Outlook;
 import roost.scheduler.space.Outlook.Trash;
 import roost.wire.proto.JobState;
 import roost.wire.proto.PartitionSizes;
@@ -26,16 +24,24 @@ import roost.wire.proto.PartitionSizes;
 /** What becomes of the partitions of a home that has no room. */
 class FullHomeTest extends SpaceScenario {
   private final Map<String, Integer> fits = new TreeMap<>();
-private int partitions = 1;
-private long partitionBytes;
+  private int partitions = 1;
+  private long partitionBytes;
 
   @Override
   PartitionSizes.Builder sizesOn(String worker) {
-    PartitionSizes.Builder sizes = PartitionSizes.newBuilder().addAllMappedBytes(Collections.nCopies(partitions, worker.equals("a1") ? partitionBytes : 0));
-partitionsOn(worker).stream().limit(fits.getOrDefault(worker, 0)).forEach(each -> sizes.putRunBytes(each, partitionBytes));
-return sizes; }
+    PartitionSizes.Builder sizes =
+        PartitionSizes.newBuilder()
+            .addAllMappedBytes(
+                Collections.nCopies(partitions, worker.equals("a1") ? partitionBytes : 0));
+    partitionsOn(worker).stream()
+        .limit(fits.getOrDefault(worker, 0))
+        .forEach(each -> sizes.putRunBytes(each, partitionBytes));
+    return sizes;
+  }
 
-private List<Integer> partitionsOn(String worker) { return partitionsOn(worker, partitions); }
+  private List<Integer> partitionsOn(String worker) {
+    return partitionsOn(worker, partitions);
+  }
 
   @Test
   void aShuffleThatFillsEveryHomeFailsItsJob() {
@@ -117,24 +123,32 @@ private List<Integer> partitionsOn(String worker) { return partitionsOn(worker, 
     assertThat(script.proposed).isEmpty();
   }
 
-  @ParameterizedTest @CsvSource({"6, 6", "5, 12"})
-  void aShuffleThatFitsOnlyOnAllWorkersIsSpreadAgainAfterARestart(
-      int fitBesideLogs, int fitOnB2) {
+  @ParameterizedTest
+  @CsvSource({"6, 6", "5, 12"})
+  void aShuffleThatFitsOnlyOnAllWorkersIsSpreadAgainAfterARestart(int fitBesideLogs, int fitOnB2) {
     script.attach(Script.hello("b2"));
     script.submit(spec().setMaps(3).setReduces(24));
     partitions = 24;
-partitionBytes = DISK_BYTES / 16;
-fits.putAll(Map.of("a1", fitBesideLogs, "a2", fitBesideLogs, "b1", fitBesideLogs));
-Runnable overfilledHomesSaySo = () -> fits.forEach((home, fit) -> {
-  int spare = fit - partitionsOn(home).size();
-  if (spare < 0) { isFull(home); } else { hasRoom(home, spare * partitionBytes); } });
+    partitionBytes = DISK_BYTES / 16;
+    fits.putAll(Map.of("a1", fitBesideLogs, "a2", fitBesideLogs, "b1", fitBesideLogs));
+    Runnable overfilledHomesSaySo =
+        () ->
+            fits.forEach(
+                (home, fit) -> {
+                  int spare = fit - partitionsOn(home).size();
+                  if (spare < 0) {
+                    isFull(home);
+                  } else {
+                    hasRoom(home, spare * partitionBytes);
+                  }
+                });
 
-script.kill("b2");
-expect(Trash.NOTHING, "b2");
-eachSecond(30, overfilledHomesSaySo);
-script.attach(Script.hello("b2"));
-fits.put("b2", fitOnB2);
-eachSecond(120, overfilledHomesSaySo);
+    script.kill("b2");
+    expect(Trash.NOTHING, "b2");
+    eachSecond(30, overfilledHomesSaySo);
+    script.attach(Script.hello("b2"));
+    fits.put("b2", fitOnB2);
+    eachSecond(120, overfilledHomesSaySo);
 
     assertThat(script.proposed).isEmpty();
     script.finishAll(MAP);

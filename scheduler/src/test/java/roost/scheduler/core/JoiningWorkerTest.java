@@ -150,7 +150,7 @@ class JoiningWorkerTest extends SpaceScenario {
     fillThreeAndAddTheFourth(LOG_BYTES);
 
     int stayed = partitionsOn("a1", PARTITIONS).getFirst();
-List<Boolean> wasHome =
+    List<Boolean> wasHome =
         script.ordersTo("a1").stream()
             .map(new Amendments()::expand)
             .filter(SchedulerOrder::hasSetup)

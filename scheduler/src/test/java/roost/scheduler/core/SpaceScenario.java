@@ -89,9 +89,15 @@ abstract class SpaceScenario {
   }
 
   /** Without the one for notices. */
-List<Integer> partitionsOn(String worker, int partitions) { return script.setupOf("a1").getHomesList().stream().filter(home -> home.getWorker().getName().equals(worker)).flatMap(home -> home.getPartitionsList().stream()).filter(each -> each < partitions).toList(); }
+  List<Integer> partitionsOn(String worker, int partitions) {
+    return script.setupOf("a1").getHomesList().stream()
+        .filter(home -> home.getWorker().getName().equals(worker))
+        .flatMap(home -> home.getPartitionsList().stream())
+        .filter(each -> each < partitions)
+        .toList();
+  }
 
-/** What a worker answers when it is asked. */
+  /** What a worker answers when it is asked. */
   PartitionSizes.Builder sizesOn(String worker) {
     return PartitionSizes.newBuilder();
   }

@@ -1,6 +1,5 @@
 package roost.shuffle.kept;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -163,12 +163,13 @@ class FullDiskTest {
       Files.createFile(Files.createDirectory(each).resolve(WorkerFolder.IDENTITY));
     }
     AtomicLong free = new AtomicLong(20 * KB);
-Disks two =
+    Disks two =
         new Disks(
             new SpaceLedger(
                 roots,
                 disk ->
-                    new SpaceLedger.Gauge(160 * KB, disk.endsWith("crowded") ? free.get() : 160 * KB)),
+                    new SpaceLedger.Gauge(
+                        160 * KB, disk.endsWith("crowded") ? free.get() : 160 * KB)),
             Throttle.NONE);
     kept.close();
     kept = new KeptShuffles(two, outputs, memory, 1 << 20);
@@ -179,9 +180,9 @@ Disks two =
     }
 
     two.ledger().watch();
-assertThat(ids()).containsExactly(4L, 5L);
-free.set(5 * KB);
-two.ledger().watch();
+    assertThat(ids()).containsExactly(4L, 5L);
+    free.set(5 * KB);
+    two.ledger().watch();
     assertThat(ids()).containsExactly(5L);
     for (int file = 0; file < roots.size(); file++) {
       assertThat(two.folder(disk -> disk).create().path()).hasParent(roots.getLast());

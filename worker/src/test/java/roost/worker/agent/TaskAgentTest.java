@@ -213,14 +213,16 @@ class TaskAgentTest {
     succeed(0);
     agent.removeFolders();
     assertThat(agent.blocksToKeep()).containsExactly(BLOCK);
-    assertThat(WorkerFolder.scratch(folder).resolve(WorkerFolder.stagedFor(owner))).isNotEmptyDirectory();
+    assertThat(WorkerFolder.scratch(folder).resolve(WorkerFolder.stagedFor(owner)))
+        .isNotEmptyDirectory();
 
     order(SchedulerOrder.newBuilder().setForgetJob(JOB));
     runnerOrder(RunnerOrder::hasForgetJob);
     agent.removeFolders();
 
     assertThat(agent.blocksToKeep()).isEmpty();
-    assertThat(WorkerFolder.scratch(folder).resolve(WorkerFolder.stagedFor(owner))).isEmptyDirectory();
+    assertThat(WorkerFolder.scratch(folder).resolve(WorkerFolder.stagedFor(owner)))
+        .isEmptyDirectory();
   }
 
   @Test
