@@ -1,5 +1,7 @@
 # Jobs and full disks
 
+[The ledger](space-ledger.md) has since replaced the estimates here. The rule of shares remains.
+
 **Problem.** A write that found no room was the cluster's fault, and was retried without limit. A job of 4 GB on 600 MiB of disks failed 1,975 times, and kept
 them so full that a `put` of 3 bytes was refused. But a job that meets disks which others have filled should wait, as it does for any other fault.
 

@@ -19,7 +19,7 @@ The worker doesn't count lower attempts against a higher launch, since Java code
 | Pause in place of stopping | Tasks are threads, and would keep their memory |
 | **One attempt on each worker, whose task was stopped before, moves beside the slots** | Chosen. It costs the night one core of a worker for one task's length |
 
-A job without slots still holds its shuffle. So a stuck job makes a lower one fail for space, one every two minutes. [A ledger](space-ledger.md) would let that one wait instead.
+A job without slots still holds its shuffle. So a stuck job makes a lower one fail for space, one every two minutes. With [the ledger](space-ledger.md), that one begins again later instead.
 
 ## Small jobs
 
@@ -34,7 +34,9 @@ That is enough where others' tasks are short. Beside 64 jobs whose tasks hang, t
 | Any job takes one from a job that has had over twice as much, once that attempt has outlasted all its own time. The last place is kept from such jobs | 31 s. Jobs of 1,000 tiny maps looked as small as the scan, and each had its turn |
 | Also, each task is charged 10 ms at least, and no large job takes the last place while a small one runs | See below |
 
-Jobs of a few tasks that hang can't be told from small ones until each has run for a second or two. So in the first minute after 64 of those arrive, a small job may wait among them.
+Jobs of a few tasks that hang can't be told from small ones until each has run for a second or two. So in the first minute after 64 of those arrive, a small job waited among them.
+Now a job's age is added to its slot time in that order, so a newcomer goes before those that have waited. On one simulated worker, five maps of 0.2 s beside 64 such jobs took 28 s before, and take 1.4 s at most.
+Age plays no part in who loses a place: younger jobs that hang would then keep an older one out for ever. A small job that arrives before or amid such a burst still takes its turn in it.
 
 ## Disks
 

@@ -28,6 +28,7 @@ public final class Entitlement {
   int attempts;
   private double usedNanos;
   private long waitedNanos;
+  private long ageNanos;
 
   public Entitlement(JobRecord record, Plan plan) {
     job = record.getId();
@@ -45,6 +46,7 @@ public final class Entitlement {
 
   public void pass(Duration time, boolean hasWaitingTasks) {
     usedNanos += (double) attempts * (double) time.toNanos();
+    ageNanos += time.toNanos();
     waitedNanos = hasWaitingTasks ? waitedNanos + time.toNanos() : 0;
   }
 
@@ -57,9 +59,12 @@ public final class Entitlement {
     return usedNanos;
   }
 
-  /** Orders small jobs, and is the same for all others. */
+  /**
+   * Orders small jobs, and is the same for all others. Age counts too, since jobs that will hang
+   * look small until they have run.
+   */
   double size() {
-    return Math.min(usedNanos, ALLOWANCE_NANOS);
+    return Math.min(usedNanos + (double) ageNanos, ALLOWANCE_NANOS);
   }
 
   /** Whether it has had far more than the other. */

@@ -56,6 +56,9 @@ public final class Arbiter {
   private final Map<Tenant, Standing> standings = new HashMap<>();
   private long newestJob;
 
+  /** A refusal from before this says nothing of the room that there is now. */
+  private long trashGaveAt;
+
   // After a run has given its space back, the jobs that were there wait for it to come.
   private long newestThatWaits;
   private long nobodyYieldsUntil;
@@ -68,6 +71,7 @@ public final class Arbiter {
   /** Call it each second. */
   public void decide(List<? extends Tenant> jobs, Outlook.Trash trash, long now) {
     standings.keySet().retainAll(Set.copyOf(jobs));
+    trashGaveAt = trash == Outlook.Trash.GIVING ? now : trashGaveAt;
     long room = jobs.isEmpty() ? 0 : ledgers.roomBytes();
     for (Tenant job : jobs) {
       standings.computeIfAbsent(job, _ -> new Standing(now)).noteRoom(room, now);
@@ -134,12 +138,13 @@ public final class Arbiter {
                   sum(ranked, each -> each.getsOn() ? each.localBytes : each.bytes) - stuck.bytes,
                   stuck);
       boolean excuseEnded = standing.setExcused(excused);
-      if (standing.awaitsWorker(job, now) || trash == Outlook.Trash.GIVING || excuseEnded) {
+      if (standing.awaitsWorker(job, now) || excuseEnded) {
         job.refusals().startAgain();
       }
       long patience =
           Math.clamp((long) (WHILE_NANOS * SMALL_SHARE / stuck.share), MOMENT_NANOS, WHILE_NANOS);
-      if (!job.refusals().haveLasted(patience, now) || job.helpsItself()) {
+      if (!job.refusals().haveLasted(patience, Math.max(trashGaveAt, now - Refusals.RECENT_NANOS))
+          || job.helpsItself()) {
         return;
       }
       List<Holding> yielding =

@@ -126,10 +126,10 @@ public final class Refusals {
         .forEach(spells -> spells.replaceAll((_, _) -> Spell.NOT_BEGUN));
   }
 
-  /** Whether a task or a home has just been refused again, after being stuck for so long. */
-  boolean haveLasted(long nanos, long now) {
+  /** Whether a task or a home was refused after a moment, having been stuck for so long. */
+  boolean haveLasted(long nanos, long moment) {
     return Stream.concat(stuckTasks.values().stream(), stuckHomes.values().stream())
-        .anyMatch(spell -> spell.last - spell.since >= nanos && now - spell.last <= RECENT_NANOS);
+        .anyMatch(spell -> spell.last - spell.since >= nanos && spell.last > moment);
   }
 
   /** What refused attempts had on each worker. They take it again with each try. */

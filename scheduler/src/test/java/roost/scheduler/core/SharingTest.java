@@ -104,6 +104,25 @@ class SharingTest {
   }
 
   @Test
+  void aSmallJobDoesNotWaitAmongEarlierOnesThatHangAndHaveNotRunYet() {
+    for (int job = 1; job <= 64; job++) {
+      submit(job, "ann", NORMAL, 2, MIB);
+      script.pass(Duration.ofMillis(100));
+    }
+    script.pass(Duration.ofSeconds(1));
+
+    submit(65, "ann", NORMAL, 5, MIB);
+    int steps = 0;
+    for (; requireNonNull(script.core.report(65)).getMapsDone() < 5; steps++) {
+      List<Run> own = script.runs.stream().filter(run -> run.id().getJob() == 65).toList();
+      script.pass(Duration.ofMillis(200));
+      own.stream().filter(script.runs::contains).forEach(script::finish);
+    }
+
+    assertThat(steps).as("it takes two alone").isLessThanOrEqualTo(7);
+  }
+
+  @Test
   void aJobThatIsNoLongerSmallTakesThePlaceOfAFarLongerAttempt() {
     submit(1, "ann", NORMAL, 8, LONG);
     submit(2, "ann", NORMAL, 9, 200 * MIB);

@@ -28,7 +28,7 @@ class StuckJobTrashTest extends SpaceScenario {
     assertThat(script.proposed).isEmpty();
 
     measure(Trash.NOTHING, 0, 0, 0);
-    eachSecond(7, allFull);
+    eachSecond(3, allFull);
     assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
 
