@@ -34,5 +34,14 @@ public interface Finisher {
     default void sizeNextStage(int maps, int reduces) {
       throw new UnsupportedOperationException("No stage follows this one");
     }
+
+    /**
+     * Replaces the next stage's {@link Pipeline#only key ranges}. That stage must keep its shuffle.
+     *
+     * @param encoded the keys as that stage's codec writes them. None leaves its ranges as they are
+     */
+    default void narrowNextStage(List<KeyRange<Bytes>> encoded) {
+      throw new UnsupportedOperationException("No stage follows this one");
+    }
   }
 }

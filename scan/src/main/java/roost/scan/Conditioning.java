@@ -25,6 +25,7 @@ import roost.scan.rows.ChosenVariants;
 import roost.scan.rows.QualityFilters;
 import roost.scan.rows.Slots;
 import roost.scan.rows.WholeCalls;
+import roost.scan.selection.Neighbourhoods;
 import roost.scan.selection.VariantNames;
 import roost.scan.table.Table;
 import roost.scan.text.ByteReader;
@@ -41,6 +42,9 @@ final class Conditioning {
   /** The places of the variants that were found, one on a line. */
   private static final String PLACES = "_summary.condition";
 
+  private static final Locating LOCATING = new Locating("condition");
+
+  private final Neighbourhoods around = new Neighbourhoods();
   private final List<String> given;
   private final List<String> wanted;
   private final ScanOptions options;
@@ -48,12 +52,23 @@ final class Conditioning {
   private Conditioning(ScanOptions scan) {
     given = scan.condition();
     wanted = given.stream().map(name -> VariantNames.usual(Names.raw(name))).toList();
-    // Even a name that spells a place may be an ID anywhere, as after a liftover.
+
+    wanted.forEach(around::add);
     options = scan.forWholeGenome();
   }
 
   static List<Stage> stagesBefore(ScanOptions scan) {
-    return scan.condition().isEmpty() ? List.of() : List.of(new Conditioning(scan).stage());
+    return scan.condition().isEmpty() ? List.of() : new Conditioning(scan).stages();
+  }
+
+  private boolean namesOnlyPlaces() {
+    return !around.regions().isEmpty();
+  }
+
+  private List<Stage> stages() {
+    return namesOnlyPlaces()
+        ? List.of(LOCATING.stage(options, _ -> around), stage())
+        : List.of(stage());
   }
 
   private Stage stage() {
@@ -75,7 +90,8 @@ final class Conditioning {
         context.shared(
             SampleClasses.class, () -> new SampleClasses(lists, ScanReducer.usableRows(table)));
     Slots slots = context.shared(Slots.class, () -> new Slots(table, lists));
-    return new ScanReducer(context, options, matched, classes, new Finder(table, slots, context));
+    ScanOptions located = namesOnlyPlaces() ? options.in(LOCATING.regions(context)) : options;
+    return new ScanReducer(context, located, matched, classes, new Finder(table, slots, context));
   }
 
   private final class Finder extends ChosenVariants {
@@ -144,7 +160,7 @@ final class Conditioning {
       Names.bytes(String.join("\n", matches.stream().map(List::getFirst).distinct().toList()))
           .writeTo(out);
     }
-    ScanPredictions.forget(context, results);
+    ScanJob.forgetInput(context, results);
     return "";
   }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.Codec;
@@ -60,6 +61,8 @@ final class GeneStages {
   private static final int MOST_REDUCES = 2000;
   private static final int MOST_FILES = 500_000;
 
+  private static final Locating LOCATING = new Locating("sets");
+
   private final ScanOptions options;
   private final GeneOptions genes;
 
@@ -74,7 +77,12 @@ final class GeneStages {
 
   static List<Stage> of(ScanOptions options, GeneOptions genes) {
     GeneStages stages = new GeneStages(options, genes);
-    return List.of(stages.collecting(), stages.testing());
+    return options.regions().isEmpty()
+        ? List.of(stages.collecting(), stages.testing())
+        : List.of(
+            LOCATING.stage(options, context -> stages.definitions(context).neighbourhoods()),
+            stages.collecting(),
+            stages.testing());
   }
 
   private Stage collecting() {
@@ -120,7 +128,9 @@ final class GeneStages {
     MemberWriter members =
         new MemberWriter(
             definitions(context), fitter(context), options.filters().quality(), context);
-    return new ScanReducer(context, everywhere, matched, classes, members);
+    ScanOptions located =
+        options.regions().isEmpty() ? everywhere : options.in(LOCATING.regions(context));
+    return new ScanReducer(context, located, matched, classes, members);
   }
 
   private ModelFitter fitter(TaskContext context) throws IOException {
@@ -197,18 +207,18 @@ final class GeneStages {
     return new GeneReducer(study, genes, options.filters(), context);
   }
 
+  private static Start readStart(TaskContext context) throws IOException {
+    try (DataInputStream in = handedOn(context, SUMMARY)) {
+      return new Start(Binary.readTexts(in).getFirst(), PhenotypeFacts.read(in));
+    }
+  }
+
   private String summarise(TaskContext context, Finisher.Results results) throws IOException {
-    Start start =
-        context.shared(
-            Start.class,
-            () -> {
-              try (DataInputStream in = handedOn(context, SUMMARY)) {
-                return new Start(Binary.readTexts(in).getFirst(), PhenotypeFacts.read(in));
-              }
-            });
+    Start start = context.shared(Start.class, () -> readStart(context));
     RowTally tally = new RowTally(start.phenotypes().size());
     results.notes().forEach(note -> tally.add(new ByteReader().open(note, 0)));
-    long tested = results.counters().getOrDefault(GeneCount.SETS_TESTED.counter(), 0L);
+    ToLongFunction<String> counters = name -> results.counters().getOrDefault(name, 0L);
+    long tested = counters.applyAsLong(GeneCount.SETS_TESTED.counter());
     if (tested == 0) {
       throw new BadInputException(
           "No set has a variant that is in a mask of %s and rare enough for --aaf-bins. Check that %s has those categories, and names variants and sets as %s does."
@@ -222,8 +232,7 @@ final class GeneStages {
     text.note(start.input());
     text.count(
         "Names listed in sets that match no variant",
-        results.counters().getOrDefault(NAMES, 0L)
-            - results.counters().getOrDefault(GeneCount.NAMES_FOUND.counter(), 0L));
+        counters.applyAsLong(NAMES) - counters.applyAsLong(GeneCount.NAMES_FOUND.counter()));
     text.counted(GeneCount.SETS_TESTED.counter(), "", tested);
     phenotypes.describe(text);
     return text.save(results);

@@ -109,7 +109,8 @@ final class InputSummary {
   private static Optional<String> remarkOn(ReadCount count, DecodeOptions options) {
     Optional<String> plain = Optional.of("");
     return switch (count) {
-      case PROVISIONAL_RECORDS, REFERENCE_CALLS, CARRIER_CALLS, MISSING_CALLS -> Optional.empty();
+      case MISPLACED_IDS, PROVISIONAL_RECORDS, REFERENCE_CALLS, CARRIER_CALLS, MISSING_CALLS ->
+          Optional.empty();
       case RECORDS -> Optional.of(" read");
       case FAILED_RECORDS, FAILED_CALLS -> plain.filter(_ -> options.passOnly());
       case SHALLOW_CALLS -> plain.filter(_ -> options.minDepth() > 0);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import roost.api.Bytes;
 import roost.api.Codec;
+import roost.api.Finisher;
 import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
@@ -30,7 +31,7 @@ import roost.scan.text.StoredFile;
  */
 public final class ScanJob implements Job {
   /** Raise it with any change to what a file is mapped to, or to which files are refused. */
-  private static final int KEPT_VERSION = 18;
+  private static final int KEPT_VERSION = 19;
 
   @Override
   public List<Stage> stages(List<String> args) {
@@ -73,6 +74,13 @@ public final class ScanJob implements Job {
         .gather(context -> new ScanGatherer(context, options.decoding()))
         .selects("all but " + String.join("\0", options.excluded()))
         .only(new Regions(options.regions()).keysToRead());
+  }
+
+  /** For the finisher of a stage whose input a later one reads, and counts, again. */
+  static void forgetInput(TaskContext context, Finisher.Results results) {
+    results.counters().entrySet().stream()
+        .filter(counter -> !ScanPredictions.COUNTERS.contains(counter.getKey()))
+        .forEach(counter -> context.count(counter.getKey(), -counter.getValue()));
   }
 
   private static void check(TaskContext context, ScanOptions options) throws IOException {

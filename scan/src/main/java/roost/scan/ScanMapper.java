@@ -16,6 +16,7 @@ import roost.scan.files.Suffixes;
 import roost.scan.genotype.Genotypes;
 import roost.scan.plink.PlinkNames;
 import roost.scan.shuffle.LocusKey;
+import roost.scan.shuffle.MisplacedIds;
 import roost.scan.shuffle.Notice;
 import roost.scan.shuffle.Origin;
 import roost.scan.shuffle.RecordValue;
@@ -44,6 +45,7 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
   private final RecordRules rules;
   private final Readers readers;
   private final ByteWriter key = new ByteWriter();
+  private final MisplacedIds misplaced = new MisplacedIds();
   private final RecordValue value = new RecordValue();
 
   ScanMapper(TaskContext context, GenotypeFiles files, DecodeOptions options) throws IOException {
@@ -110,6 +112,9 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
   private void emit(
       Variant variant, Genotypes genotypes, @Nullable Genotypes allAlts, Emitter<Bytes, Bytes> out)
       throws IOException {
+    if (misplaced.include(variant)) {
+      rules.counts().add(ReadCount.MISPLACED_IDS, 1);
+    }
     Bytes position = keyAt(variant, 0);
     if (LocusKey.isHaploid(position)) {
       genotypes.forgetPloidy();

@@ -26,6 +26,8 @@ final class ScanPredictions {
   private static final String KNOWN = "samples that the model was fitted on";
   private static final String WITHDRAWN = "samples of the model that have been withdrawn";
 
+  static final List<String> COUNTERS = List.of(KNOWN, NEW, WITHDRAWN);
+
   /** Past this share of new samples, too many pairs of relatives are both unknown to the model. */
   private static final double REFIT_SHARE = 0.1;
 
@@ -115,23 +117,11 @@ final class ScanPredictions {
         new InputSummary(context, options, MatchedTable.of(context, options), results, notes::add);
     NewSamples samples = samples(context);
     samples.handOn(CallFiles.of(notes), results);
-    forget(context, results);
+    ScanJob.forgetInput(context, results);
     context.count(NEW, samples.count());
     context.count(KNOWN, samples.known());
     context.count(WITHDRAWN, samples.withdrawn());
     return "";
-  }
-
-  /** For the finisher of a stage whose input a later one reads, and counts, again. */
-  static void forget(TaskContext context, Finisher.Results results) {
-    results
-        .counters()
-        .forEach(
-            (counter, count) -> {
-              if (!List.of(NEW, KNOWN, WITHDRAWN).contains(counter)) {
-                context.count(counter, -count);
-              }
-            });
   }
 
   static void describe(ScanOptions options, ToLongFunction<String> counters, SummaryText text) {
@@ -139,7 +129,7 @@ final class ScanPredictions {
     if (list == null || !list.isModel()) {
       return;
     }
-    for (String counter : List.of(KNOWN, NEW, WITHDRAWN)) {
+    for (String counter : COUNTERS) {
       text.counted(counter, "", counters.applyAsLong(counter));
     }
     long fresh = counters.applyAsLong(NEW);

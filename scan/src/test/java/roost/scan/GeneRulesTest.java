@@ -167,4 +167,24 @@ class GeneRulesTest extends ScanFixture {
     save("sets.txt", SETS.replace("nowhere", "1:77:A:C"));
     assertThat(counted("Names listed in sets that match no variant")).isZero();
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    ".,3,1",
+    "chr5:70000:AT:AG,3,1",
+    "1:77:A:C,4,0",
+    "rs7;chr1:77:A:C,4,0",
+    "5:9:A:C,4,1"
+  })
+  void aRegionsSetsReadOnlyTheirPlacesUnlessSomeIdIsMisplaced(
+      String id, int variantsRead, int namesNotFound) throws IOException {
+    file("far.vcf", vcf("A B", "5 70000 " + id + " AT AG . . . GT 0/0 0/1"));
+    save("sets.txt", "B 1 5 1:1:A:C,1:2:A:C,1:77:A:C\nFAR 2 1 rs1\n");
+    List<List<String>> all = rows();
+    flags += " --region 1";
+
+    assertThat(rows()).isEqualTo(all.stream().filter(row -> row.get(2).equals("B")).toList());
+    assertThat(counted("Variants")).isEqualTo(variantsRead);
+    assertThat(counted("Names listed in sets that match no variant")).isEqualTo(namesNotFound);
+  }
 }

@@ -33,6 +33,7 @@ import roost.api.FileId;
 import roost.api.Finisher;
 import roost.api.Gatherer;
 import roost.api.Job;
+import roost.api.KeyRange;
 import roost.api.Mapper;
 import roost.api.Pipeline;
 import roost.api.Reducer;
@@ -75,6 +76,7 @@ final class MemoryJob implements Finisher.Results {
 
   private List<MemorySplit> temporary = List.of();
   private final List<MemorySplit> lasting = new ArrayList<>();
+  private List<KeyRange<Bytes>> nextRanges = List.of();
   private Plan nextPlan = Plan.SIMPLE;
 
   private MemoryJob(Path table, Path scratch) {
@@ -165,6 +167,8 @@ final class MemoryJob implements Finisher.Results {
     check(stage);
     if (input == Stage.Input.JOB) {
       pipeline = (Pipeline<Split, Bytes, Bytes>) stage;
+      pipeline = nextRanges.isEmpty() ? pipeline : pipeline.only(nextRanges);
+      nextRanges = List.of();
       map(files, nextPlan);
       gather();
       reduce(nextPlan.reduces());
@@ -176,6 +180,11 @@ final class MemoryJob implements Finisher.Results {
               nextPlan.maps(),
               nextPlan.reduces());
     }
+  }
+
+  @Override
+  public void narrowNextStage(List<KeyRange<Bytes>> encoded) {
+    nextRanges = encoded;
   }
 
   @Override

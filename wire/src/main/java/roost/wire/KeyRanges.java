@@ -1,5 +1,9 @@
 package roost.wire;
 
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.TreeMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +26,31 @@ public final class KeyRanges {
 
   public KeyRanges(JobSpec spec) {
     edges = spec.getKeyRangesCount() == 0 ? List.of(ByteString.EMPTY) : spec.getKeyRangesList();
+  }
+
+  /** As a spec has them: start, end, start, end, in rising order. Ranges that overlap or touch become one. */
+  public static <R> List<ByteString> edgesOf(List<R> ranges, Function<R, byte[]> start, Function<R, byte[]> end) {
+    BinaryOperator<ByteString> later = BinaryOperator.maxBy(ORDER);
+    Map<ByteString, ByteString> endByStart = new TreeMap<>(ORDER);
+    for (R range : ranges) {
+      ByteString from = ByteString.copyFrom(start.apply(range));
+      ByteString to = ByteString.copyFrom(end.apply(range));
+      if (ORDER.compare(from, to) >= 0) {
+        throw new IllegalArgumentException("A key range must end after its start, unlike " + range);
+      }
+      endByStart.merge(from, to, later);
+    }
+    List<ByteString> edges = new ArrayList<>();
+    endByStart.forEach(
+        (from, to) -> {
+          int last = edges.size() - 1;
+          if (last < 0 || ORDER.compare(edges.get(last), from) < 0) {
+            edges.addAll(List.of(from, to));
+          } else {
+            edges.set(last, later.apply(edges.get(last), to));
+          }
+        });
+    return edges;
   }
 
   public boolean contain(ByteString key) {

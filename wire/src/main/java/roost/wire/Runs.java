@@ -106,7 +106,10 @@ public final class Runs {
     if (sized.getMaps() > 0) {
       spec.setMaps(sized.getMaps());
     }
-    boolean mapOnly = spec.hasReduces() && spec.getReduces() == 0;
+    if (sized.getKeyRangesCount() > 0 && !shape.getKeptForm().isEmpty()) {
+spec.clearKeyRanges().addAllKeyRanges(sized.getKeyRangesList());
+}
+boolean mapOnly = spec.hasReduces() && spec.getReduces() == 0;
     if (sized.getReduces() > 0 && !mapOnly) {
       spec.setReduces(sized.getReduces());
     }

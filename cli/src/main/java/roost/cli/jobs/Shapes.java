@@ -1,5 +1,7 @@
 package roost.cli.jobs;
 
+import com.google.protobuf.ByteString;
+import roost.wire.KeyRanges;
 import java.util.List;
 import java.util.Objects;
 import roost.api.Job;
@@ -56,7 +58,7 @@ final class Shapes {
             .setHasFinisher(pipeline.finisher() != null)
             .setHasGatherer(pipeline.gatherer() != null)
             .setInPieces(pipeline.reduceCost() != null)
-            .addAllKeyRanges(RangeEdges.of(pipeline));
+            .addAllKeyRanges(edgesOf(pipeline));
     stage.maps().ifPresent(shape::setMaps);
     stage.reduces().ifPresent(shape::setReduces);
     if (pipeline.reducer() == null || mapOnly) {
@@ -65,4 +67,8 @@ final class Shapes {
     PipelineRules.requireSound(pipeline, !shape.hasReduces() || shape.getReduces() > 0);
     return shape;
   }
+
+private static <K> List<ByteString> edgesOf(Pipeline<?, K, ?> pipeline) {
+return KeyRanges.edgesOf(pipeline.keyRanges(), range -> pipeline.keys().encode(range.from()).copy(), range -> pipeline.keys().encode(range.to()).copy());
+}
 }

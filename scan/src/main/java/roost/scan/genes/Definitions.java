@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.TaskContext;
+import roost.scan.selection.Neighbourhoods;
 import roost.scan.selection.Regions;
 import roost.scan.selection.VariantNames;
 import roost.scan.shuffle.LocusKey;
@@ -49,6 +50,7 @@ public final class Definitions {
   private final Map<String, Integer> numbers = new HashMap<>();
   private final List<Listed> sets = new ArrayList<>();
   private final BitSet categoriesSeen = new BitSet();
+  private final Neighbourhoods neighbourhoods = new Neighbourhoods();
   private final byte[][] keys;
   private long names;
   private long strayAnnotations;
@@ -97,6 +99,9 @@ public final class Definitions {
     if (numbers.put(name, wanted ? sets.size() : OUTSIDE_REGIONS) != null) {
       throw lines.error(
           "set %s is defined again. Remove or rename one".formatted(Names.shown(name)));
+    }
+    if (wanted && !regions.areEverywhere()) {
+      Lines.items(words.get(3)).forEach(neighbourhoods::add);
     }
     if (wanted) {
       int listed = 0;
@@ -184,6 +189,11 @@ public final class Definitions {
       }
     }
     return found;
+  }
+
+  /** Where the variants of the sets that --region chose are. */
+  public Neighbourhoods neighbourhoods() {
+    return neighbourhoods;
   }
 
   IntStream contigs() {

@@ -3,6 +3,7 @@ package roost.scan.vcf;
 /** What reading counts, each under the name of a counter of the job. */
 public enum ReadCount {
   RECORDS("records"),
+  MISPLACED_IDS("IDs that may spell another place"),
   PROVISIONAL_RECORDS("records with PR"),
   REFERENCE_CALLS("calls of 0/0"),
   CARRIER_CALLS("calls with an ALT allele"),
