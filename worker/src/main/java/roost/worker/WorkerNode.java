@@ -136,8 +136,8 @@ public final class WorkerNode implements AutoCloseable {
             ledger,
             shuffle,
             cache,
-            (file, locations, position, into) ->
-                readShared(client, file, locations, position, into),
+            (file, locations, shared, position, into) ->
+                readShared(client, file, locations, shared, position, into),
             new JobAccess(config.security(), meta),
             runners::start);
     parts.push(agent::close);
@@ -202,10 +202,15 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private static long readShared(
-      RoostClient client, FileData file, List<GroupLocation> locations, long position, byte[] into)
+      RoostClient client,
+      FileData file,
+      List<GroupLocation> locations,
+      boolean shared,
+      long position,
+      byte[] into)
       throws IOException {
     ReadMeter meter = new ReadMeter();
-    client.reader(file, locations, meter, true).read(position, into, 0, into.length);
+    client.reader(file, locations, meter, shared).read(position, into, 0, into.length);
     return meter.total().getRemote();
   }
 

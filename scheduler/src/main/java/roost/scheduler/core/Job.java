@@ -52,6 +52,7 @@ final class Job {
   final CounterNames counterNames = new CounterNames();
   final Forecast forecast = new Forecast();
   final Succession succession;
+  private final FollowUp followUp;
   private final Ranges ranges;
   private final Context context;
   private final Roster roster;
@@ -94,20 +95,23 @@ final class Job {
     parts = new Parts(tasks, crew, this.record);
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record, plan);
     succession = new Succession(plan, tasks, shuffle.sources);
-    ranges = new Ranges(plan, record.getSpec(), tasks, shuffle.kept);
+    followUp = new FollowUp(record, plan, roster, crew, tasks, shuffle.kept);
+    ranges = new Ranges(plan, record.getSpec(), tasks, shuffle.kept, followUp.sitsAtHome());
     space = new JobSpace(context, roster, this, record.getEarlierStages().getWrittenBytes());
     recorder = new Recorder(context, id, tasks, parts);
   }
 
-  /** The workers that have what a task reads; none if it is the same from everywhere. */
+  /** The workers on which a task should run; none if it is the same everywhere. */
   List<String> placeOf(Task task) {
+    List<String> holders = holdersOf(task);
+    return followUp.seatOf(task, holders).map(seat -> List.of(seat.name())).orElse(holders);
+  }
+
+  private List<String> holdersOf(Task task) {
     if (task.readsShuffle()) {
       return shuffle.homeOf(task);
     }
-    Optional<Worker> home = task.phase == Phase.SAMPLE ? ranges.placeOfCheck() : Optional.empty();
-    if (home.isPresent()) {
-      return List.of(home.orElseThrow().name());
-    }
+
     if (task.group() == PlannedTask.NO_GROUP) {
       return List.of();
     }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +12,6 @@ import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.scheduler.plan.Sample;
 import roost.scheduler.plan.WeightedKeys;
-import roost.wire.Layout;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.JobRecord;
@@ -38,9 +36,6 @@ final class Ranges {
   private final KeptSurvey kept;
   private final boolean followUp;
 
-  /** The partition with a follow-up's first keys, if nothing but the check precedes its reduces. */
-  private final OptionalInt checkedAt;
-
   private boolean checkPlaced;
   private boolean surveyed;
   private boolean glanced;
@@ -48,34 +43,14 @@ final class Ranges {
   /** The kept shuffle of the job's base, or one that a glance found to suit it. */
   private @Nullable KeptLayout suiting;
 
-  Ranges(Plan plan, JobSpec spec, TaskTable tasks, KeptSurvey kept) {
+  Ranges(Plan plan, JobSpec spec, TaskTable tasks, KeptSurvey kept, boolean checkAwaitsHomes) {
     followUp = spec.getKeyRangesCount() > 0;
     this.plan = plan;
     this.tasks = tasks;
     this.kept = kept;
     suiting = plan.start().map(Plan.Start::layout).orElse(null);
     surveyed = suiting != null;
-    checkedAt =
-        plan.start().filter(start -> followUp && start.summary() != null).stream()
-            .mapToInt(start -> firstPartition(spec, start.layout()))
-            .findAny();
-    checkPlaced = checkedAt.isEmpty();
-  }
-
-  private static int firstPartition(JobSpec spec, KeptLayout layout) {
-    JobRecord.Builder job = JobRecord.newBuilder().setSpec(spec);
-    job.getBoundariesBuilder().setKept(layout);
-    return new Layout(job.build(), 1).partitionsOf(0).stream().findFirst().orElse(0);
-  }
-
-  /**
-   * A follow-up is checked where it is reduced, so that its references are copied and read once.
-   */
-  Optional<Worker> placeOfCheck() {
-    return checkedAt.stream()
-        .mapToObj(partition -> kept.bestHomes().get(partition))
-        .filter(Objects::nonNull)
-        .findAny();
+    checkPlaced = !checkAwaitsHomes;
   }
 
   /**

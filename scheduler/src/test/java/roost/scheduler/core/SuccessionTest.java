@@ -54,6 +54,8 @@ class SuccessionTest {
   @TempDir Path scratch;
   private final Script script = new Script(WORKERS.toArray(String[]::new));
   private final List<Base.Gone> gone = new ArrayList<>();
+  private final List<NamedFile> staged = new ArrayList<>();
+  private String checker = "";
   private JobRecord job = JobRecord.getDefaultInstance();
 
   @Test
@@ -78,6 +80,30 @@ class SuccessionTest {
     assertThat(requireNonNull(script.core.report(Script.JOB)).getCountersList())
         .contains(counter());
     assertThat(requireNonNull(script.core.report(Script.JOB)).getWaitingList()).isEmpty();
+  }
+
+  @Test
+  void aFollowUpWithALargerTableThanItsKeysRunsWhollyOnAHolderOfTheTable() throws IOException {
+    script.groups.put(3, List.of("b2"));
+    staged.add(Inputs.file("table", Inputs.extent(3, 1, 0, 1 << 20)));
+    begin(
+        spec()
+            .setReduces(1)
+            .addReferences("table")
+            .setHasFinisher(true)
+            .addAllKeyRanges(keys("c", "d")),
+        true);
+    log();
+    script.collect();
+
+    assertThat(checker).isEqualTo("b2");
+    assertThat(script.only(Phase.REDUCE).worker()).isEqualTo("b2");
+    script.finishAll(Phase.REDUCE);
+    script.commitResults();
+    assertThat(script.only(Phase.FINISH).worker()).isEqualTo("b2");
+
+    script.kill("b2");
+    assertThat(script.running(Phase.FINISH)).anyMatch(run -> !run.worker().equals("b2"));
   }
 
   @Test
@@ -220,7 +246,7 @@ class SuccessionTest {
     script.groups.put(2, List.of("a2", "b1", "b2"));
     KeptInput.Builder input =
         KeptInput.newBuilder().setFiles(2 * HALF.getFiles()).setBytes(2 * HALF.getBytes());
-    job = Inputs.job(Script.JOB, spec).toBuilder().setKeptInput(input).build();
+    job = Inputs.job(Script.JOB, spec).toBuilder().setKeptInput(input).addAllStaged(staged).build();
     GenerationSummary.Builder summary =
         GenerationSummary.newBuilder()
             .setDigest(DIGEST)
@@ -245,6 +271,7 @@ class SuccessionTest {
           .putInputBytesByGroup(1, 1);
       script.say(worker, WorkerEvent.newBuilder().setKept(answer));
     }
+    checker = script.only(Phase.SAMPLE).worker();
     script.finish(script.only(Phase.SAMPLE));
     log();
   }

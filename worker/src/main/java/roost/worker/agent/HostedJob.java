@@ -44,6 +44,7 @@ final class HostedJob {
   volatile @Nullable Staged stagedCode;
 
   boolean staging;
+  boolean launched;
 
   private final AtomicLong crossRackReferenceBytes = new AtomicLong();
   private int stagings;
@@ -53,6 +54,11 @@ final class HostedJob {
     this.setup = setup;
     this.folder = folder;
     this.shuffle = shuffle;
+  }
+
+  /** The home of a few keys may only have to send them to a reducer elsewhere. */
+  boolean needsItsFiles() {
+    return launched || setup.getJob().getSpec().getKeyRangesCount() == 0;
   }
 
   /** Whether some of its tasks can start before all its files are here. */
@@ -92,7 +98,11 @@ final class HostedJob {
     if (forgotten) {
       throw new InterruptedIOException("The job has ended");
     }
-    crossRackReferenceBytes.addAndGet(reader.read(file, setup.getLocationsList(), position, into));
+    // The worker that checks a job of a few keys is likely to be its only one.
+    boolean shared =
+        setup.getJob().hasBoundaries() || setup.getJob().getSpec().getKeyRangesCount() == 0;
+    crossRackReferenceBytes.addAndGet(
+        reader.read(file, setup.getLocationsList(), shared, position, into));
   }
 
   /** Reads the files that an attempt may have used. If one has changed, returns its failure. */

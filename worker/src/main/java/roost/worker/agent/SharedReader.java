@@ -5,9 +5,14 @@ import java.util.List;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 
-/** Reads bytes that many machines want. */
+/** Reads a job's staged files. */
 public interface SharedReader {
-  /** Fills the array, and returns how many bytes crossed racks for it. */
-  long read(FileData file, List<GroupLocation> locations, long position, byte[] into)
+  /**
+   * Fills the array, and returns how many bytes crossed racks for it.
+   *
+   * @param shared whether many machines want them
+   */
+  long read(
+      FileData file, List<GroupLocation> locations, boolean shared, long position, byte[] into)
       throws IOException;
 }

@@ -167,11 +167,14 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     }
     job.setup = setup;
     job.shuffle.setUp(setup);
-    prepare(job);
+    if (job.needsItsFiles()) {
+      prepare(job);
+    }
   }
 
   private void launch(Launch launch) {
     HostedJob job = job(launch.getAttempt().getJob());
+    job.launched = true;
     LOG.debug("Launched {}", launch.getAttempt().getPhase());
     supervisor.launch(access.withTickets(launch, job.setup.getJob()));
     if (job.staged == null) {

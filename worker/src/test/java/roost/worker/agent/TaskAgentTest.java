@@ -295,7 +295,8 @@ class TaskAgentTest {
         .exists();
   }
 
-  private long readReference(FileData file, List<GroupLocation> where, long position, byte[] into)
+  private long readReference(
+      FileData file, List<GroupLocation> where, boolean shared, long position, byte[] into)
       throws IOException {
     if (!referenceReadable) {
       throw new IOException("no live copy");

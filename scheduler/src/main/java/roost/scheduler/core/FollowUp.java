@@ -1,0 +1,97 @@
+package roost.scheduler.core;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import roost.scheduler.plan.Plan;
+import roost.wire.Layout;
+import roost.wire.proto.GenerationSummary;
+import roost.wire.proto.JobRecord;
+
+/**
+ * Finds the seat of a job that only reduces some kept keys: the one worker that has to copy and
+ * parse its references. That is beside those or at the keys' home, whichever has more bytes. See
+ * journal/follow-ups.md.
+ */
+final class FollowUp {
+  private static final int NONE = -1;
+
+  private final Roster roster;
+  private final TaskTable tasks;
+  private final Crew crew;
+  private final KeptSurvey kept;
+  private final int firstPartition;
+  private final boolean keysTravel;
+
+  FollowUp(JobRecord job, Plan plan, Roster roster, Crew crew, TaskTable tasks, KeptSurvey kept) {
+    this.roster = roster;
+    this.tasks = tasks;
+    this.crew = crew;
+    this.kept = kept;
+    GenerationSummary summary = plan.start().map(Plan.Start::summary).orElse(null);
+    if (summary == null || job.getSpec().getKeyRangesCount() == 0) {
+      firstPartition = NONE;
+      keysTravel = false;
+      return;
+    }
+    JobRecord.Builder laidOut = JobRecord.newBuilder().setSpec(job.getSpec());
+    laidOut.getBoundariesBuilder().setKept(plan.start().orElseThrow().layout());
+    firstPartition = new Layout(laidOut.build(), 1).partitionsOf(0).stream().findFirst().orElse(0);
+    keysTravel =
+        summary.getKeyWeightsList().stream().mapToLong(Long::longValue).sum()
+            < job.getStagedList().stream().mapToLong(file -> file.getData().getSize()).sum();
+  }
+
+  /** Whether the job's check must wait to hear where the keys are. */
+  boolean sitsAtHome() {
+    return firstPartition != NONE && !keysTravel;
+  }
+
+  /**
+   * The seat, if this task belongs there.
+   *
+   * @param holders the workers that have what the task reads
+   */
+  Optional<Worker> seatOf(Task task, List<String> holders) {
+    if (firstPartition == NONE) {
+      return Optional.empty();
+    }
+    Optional<Worker> seat =
+        switch (task.phase) {
+          case SAMPLE ->
+              keysTravel
+                  ? leastBusyBeside(roster.findAll(holders), task)
+                  : Optional.ofNullable(kept.bestHomes().get(firstPartition));
+          case REDUCE -> tasks.samples.warmth.first().filter(_ -> keysTravel);
+          case JOIN, FINISH -> tasks.reduces.warmth.first();
+          default -> Optional.empty();
+        };
+    return seat.filter(
+        worker ->
+            worker.attached()
+                && crew.has(worker)
+                && !roster.isWithdrawn(worker.name())
+                && task.clusterFailures == 0);
+  }
+
+  /** Tables that were stored together have the same holders, so their rack mates must help. */
+  private Optional<Worker> leastBusyBeside(List<Worker> holders, Task check) {
+    List<String> racks = holders.stream().map(Worker::rack).toList();
+    List<Worker> near =
+        crew.inService().stream().filter(worker -> racks.contains(worker.rack())).toList();
+    Map<String, Integer> excess = new HashMap<>();
+    for (Worker worker : near) {
+      excess.merge(
+          worker.info().getMachine(), worker.attempts().size() - worker.slots(), Integer::sum);
+    }
+    return near.stream()
+        .filter(check::suits)
+        .min(
+            Comparator.comparingInt(
+                    (Worker worker) -> excess.getOrDefault(worker.info().getMachine(), 0))
+                .thenComparingInt(worker -> worker.attempts().size())
+                .thenComparing(worker -> !holders.contains(worker)));
+  }
+}
