@@ -19,6 +19,7 @@ import roost.cli.files.DuCommand;
 import roost.cli.files.ExportCommand;
 import roost.cli.files.FsckCommand;
 import roost.cli.files.GetCommand;
+import roost.cli.files.InputsCommand;
 import roost.cli.files.LocateCommand;
 import roost.cli.files.LsCommand;
 import roost.cli.files.Md5sumCommand;
@@ -27,6 +28,7 @@ import roost.cli.files.PutCommand;
 import roost.cli.files.RestoreCommand;
 import roost.cli.files.ResultsCommand;
 import roost.cli.files.RmCommand;
+import roost.cli.files.SnapshotCommand;
 import roost.cli.files.TrashCommand;
 import roost.cli.jobs.FitCommand;
 import roost.cli.jobs.ImportCommand;
@@ -81,6 +83,8 @@ final class Subcommands {
           "restore",
           "mv",
           "chown",
+          "snapshot",
+          "inputs",
           "locate",
           "fsck",
           "scan",
@@ -136,6 +140,8 @@ final class Subcommands {
       case "trash" -> TrashCommand.class;
       case "restore" -> RestoreCommand.class;
       case "chown" -> ChownCommand.class;
+      case "snapshot" -> SnapshotCommand.class;
+      case "inputs" -> InputsCommand.class;
       case "mv" -> MvCommand.class;
       case "locate" -> LocateCommand.class;
       case "fsck" -> FsckCommand.class;

@@ -36,11 +36,13 @@ import roost.wire.proto.Chown;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
 import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Health;
 import roost.wire.proto.Move;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Provenance;
 import roost.wire.proto.Replaces;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.Totals;
@@ -273,7 +275,7 @@ public final class RoostClient implements AutoCloseable {
     trash().remove(path, recursive);
   }
 
-  /** Removes for good what is at the path, and all that the trash holds from there. */
+  /** Removes for good what is at the path, and all that the trash and snapshots hold from there. */
   public void purge(String path, boolean recursive) throws IOException {
     trash().purge(path, recursive);
   }
@@ -281,6 +283,10 @@ public final class RoostClient implements AutoCloseable {
   /** Shares, groups, withdrawals, quotas and the audit trail. */
   public Access access() {
     return new Access(meta);
+  }
+
+  public Snapshots snapshots() {
+    return new Snapshots(meta);
   }
 
   public Trash trash() {
@@ -296,6 +302,17 @@ public final class RoostClient implements AutoCloseable {
   /** What lies below a folder, at the cost of one look-up. A file counts itself. */
   public Totals totals(String path) throws IOException {
     return Namespace.totals(namespace.look(RoostPaths.normalize(path)).getEntry());
+  }
+
+  /** What the job read that wrote this folder. Fails with NOT_FOUND for any other. */
+  public Provenance provenance(String output) throws IOException {
+    Entry entry = namespace.look(RoostPaths.normalize(output)).getEntry();
+    if (!entry.hasProvenance()) {
+      throw new RoostException(
+          ErrorCode.NOT_FOUND,
+          output + " has no record of its inputs. Name the folder that was a job's --output");
+    }
+    return entry.getProvenance();
   }
 
   /** Renames a file or a tree in one step. Never overwrites. */

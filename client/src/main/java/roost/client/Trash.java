@@ -1,6 +1,8 @@
 package roost.client;
 
 import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
 import roost.client.cluster.RoostPaths;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
@@ -92,13 +94,17 @@ public final class Trash {
     meta.mutate(Command.newBuilder().setRemove(remove.setRecursive(recursive).setToTrash(true)));
   }
 
-  /** One step, unless the trash holds many thousands of removals. */
-  void purge(String path, boolean recursive) throws IOException {
+  /**
+   * As {@link RoostClient#purge}, and returns the ids of the snapshots that it has changed. One
+   * step, unless the trash holds many thousands of removals.
+   */
+  public Set<Long> purge(String path, boolean recursive) throws IOException {
     Purge.Builder purge =
         Purge.newBuilder()
             .setPath(RoostPaths.normalize(path))
             .setRecursive(recursive)
             .setRefuseIfBelow(true);
+    Set<Long> snapshots = new TreeSet<>();
     boolean changed = false;
     String doubtful = "";
     do {
@@ -115,6 +121,7 @@ public final class Trash {
                 .formatted(path, purged.getRefusal()));
       }
       changed |= purged.getAny();
+      snapshots.addAll(purged.getSnapshotsList());
       doubtful = doubtful.isEmpty() ? purged.getDoubtful() : doubtful;
       purge.setFromId(purged.getNextId());
     } while (purge.getFromId() != 0);
@@ -132,6 +139,7 @@ public final class Trash {
       throw new RoostException(
           ErrorCode.NOT_FOUND, path + " does not exist, and is not in the trash");
     }
+    return snapshots;
   }
 
   /** The other codes promise that nothing changed. */

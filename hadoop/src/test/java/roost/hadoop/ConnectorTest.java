@@ -70,6 +70,18 @@ class ConnectorTest {
   }
 
   @Test
+  void aSnapshotKeepsARemovedFileAndTakesNoChange() throws IOException {
+    write(fs, path("live/file"), SMALL);
+    assertThat(Cluster.succeeds("snapshot", folder + "/live", folder + "/frozen")).isTrue();
+    fs.delete(path("live"), true);
+
+    assertHolds(fs.listFiles(new Path(folder), true).next().getPath(), SMALL);
+    assertThat(fs.getContentSummary(path("frozen")).getLength()).isEqualTo(SMALL.length);
+    assertThatThrownBy(() -> fs.delete(path("frozen/file"), false))
+        .hasMessageContaining("read-only");
+  }
+
+  @Test
   void ofTwoWritersTheFirstToCloseWins() throws IOException {
     write(fs, file, EMPTY);
     FSDataOutputStream late = fs.create(file, true);

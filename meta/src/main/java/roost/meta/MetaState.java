@@ -29,9 +29,11 @@ import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.FolderTotals;
+import roost.meta.namespace.GuestShares;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Reaper;
 import roost.meta.namespace.Rights;
+import roost.meta.namespace.Snapshots;
 import roost.meta.namespace.TrashClock;
 import roost.meta.namespace.TrashGiving;
 import roost.meta.namespace.Tree;
@@ -129,7 +131,9 @@ public final class MetaState implements StateMachine {
   /** Whether an {@link Upkeep} that reaps would free anything. */
   public static boolean hasGarbage(View view) {
     JobRecords jobs = new JobRecords(view);
-    return jobs.hasLeftovers() || Reaper.hasWork(view, jobs.pinning());
+    return jobs.hasLeftovers()
+        || Pins.snapshotsNeedTidying(view)
+        || Reaper.hasWork(view, jobs.pinning());
   }
 
   @Override
@@ -218,6 +222,8 @@ public final class MetaState implements StateMachine {
       case CHOWN ->
           new Namespace(store, index, Tree.ROOT, actor)
               .chown(FilePath.parse(command.getChown().getPath()), command.getChown().getOwner());
+      case TAKE_SNAPSHOT ->
+          reply.setSnapshot(Snapshots.take(store, index, actor, command.getTakeSnapshot()));
       case MOVE -> new Pins(store, index, actor).move(command.getMove());
       case CHANGE_OBJECT ->
           new ObjectChanges(store, index, actor, blocks).apply(command.getChangeObject(), reply);
@@ -268,6 +274,9 @@ public final class MetaState implements StateMachine {
             .forEach(
                 (name, incarnation) ->
                     groups.forgetWorker(name, incarnation, upkeep.getKeepMounts()));
+        if (upkeep.getReap() > 0 && Pins.snapshotsNeedTidying(store)) {
+          new Pins(store, index, actor).tidySnapshots(upkeep.getReap());
+        }
         new Reaper(store, blocks::free, upkeep.getReap()).reap(new JobRecords(store).pinning());
         TrashClock.advance(store, upkeep.getTrashMillis());
         if (upkeep.hasTrashGiving()) {
@@ -288,7 +297,8 @@ public final class MetaState implements StateMachine {
     }
     List<EndJob> forced = new ArrayList<>(quotas.enforce(epoch).stream().toList());
     Revocations revoked = null;
-    if (actor.format() >= Rights.SINCE_FORMAT && Withdrawals.follow(command)) {
+    if (actor.format() >= Rights.SINCE_FORMAT
+        && (GuestShares.endLapsed(store, command) || Withdrawals.follow(command))) {
       forced.addAll(JobRights.forfeited(store, epoch));
       revoked = Withdrawals.note(store, index);
     }

@@ -167,9 +167,57 @@ class OwnersModelTest {
         cut(bin.items, from);
       }
     } else if (send(restore(part, to), may && isFree(to))) {
+      if (who.equals("admin")
+          && log.format >= Rights.SINCE_FORMAT
+          && FolderTotals.areComplete(log.store)) {
+        restoreParents(bin, from, to);
+      }
       graft(cut(bin.items, from), from, to);
     }
     bins.removeIf(each -> each.items.isEmpty());
+  }
+
+  private void restoreParents(Bin bin, String from, String to) {
+    List<String> owners = ownersAbove(bin.items, from);
+    List<String> parents = parentsOf(from);
+    for (int i = 0; owners != null && owners.size() == parents.size() && i < parents.size(); i++) {
+      if (to.startsWith(parents.get(i) + "/")
+          && !owners.get(i).isEmpty()
+          && !model.containsKey(parents.get(i))) {
+        add(parents.get(i), new Item(++ids, owners.get(i), null));
+      }
+    }
+  }
+
+  /** From the top down, through the folders that removals left. Null if one of those is gone. */
+  private @Nullable List<String> ownersAbove(NavigableMap<String, Item> items, String path) {
+    List<String> owners = new ArrayList<>();
+    Item left =
+        bins.stream().filter(bin -> bin.items.equals(items)).findAny().map(Bin::from).orElse(null);
+    if (left != null) {
+      var home =
+          Stream.concat(Stream.of(model), bins.stream().map(Bin::items))
+              .filter(each -> placesOf(left, each).findAny().isPresent())
+              .findAny();
+      if (home.isEmpty()) {
+        return null;
+      }
+      String place = placesOf(left, home.get()).findAny().orElseThrow();
+      owners = ownersAbove(home.get(), place + "/");
+    }
+    for (String parent : parentsOf(path)) {
+      if (owners != null && items.containsKey(parent)) {
+        owners.add(items.get(parent).owner);
+      }
+    }
+    return owners;
+  }
+
+  private static List<String> parentsOf(String path) {
+    return IntStream.range(1, path.length())
+        .filter(i -> path.charAt(i) == '/')
+        .mapToObj(i -> path.substring(0, i))
+        .toList();
   }
 
   private void give(String path, String owner) {
@@ -300,8 +348,8 @@ class OwnersModelTest {
   }
 
   private void add(String path, Item item) {
-    for (int end = path.indexOf('/', 1); end > 0; end = path.indexOf('/', end + 1)) {
-      model.putIfAbsent(path.substring(0, end), new Item(++ids, who, null));
+    for (String parent : parentsOf(path)) {
+      model.putIfAbsent(parent, new Item(++ids, who, null));
     }
     model.put(path, item);
   }

@@ -5,6 +5,7 @@ import static roost.meta.Refusals.assertRefused;
 import static roost.meta.TestLog.by;
 import static roost.meta.TestLog.chown;
 import static roost.meta.TestLog.createFiles;
+import static roost.meta.TestLog.job;
 import static roost.meta.TestLog.makeFolder;
 import static roost.meta.TestLog.move;
 import static roost.meta.TestLog.purge;
@@ -16,17 +17,16 @@ import static roost.wire.proto.ErrorCode.INVALID;
 import static roost.wire.proto.ErrorCode.NOT_FOUND;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.jobs.JobRecords;
-import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Rights;
-import roost.meta.namespace.Sight;
 import roost.meta.namespace.TrashListing;
 import roost.meta.tables.Table;
 import roost.wire.JobTrust;
@@ -71,9 +71,9 @@ class RightsTest {
         assertRefused(
             DENIED, path + ": you are bob, and lack that right", () -> log.run(by("bob", command)));
       }
-      assertRefused(DENIED, "lack that right", () -> seenBy("bob", path));
+      assertRefused(DENIED, "lack that right", () -> log.seenBy("bob", path));
     }
-    assertRefused(NOT_FOUND, "does not exist", () -> seenBy("bob", "/none"));
+    assertRefused(NOT_FOUND, "does not exist", () -> log.seenBy("bob", "/none"));
   }
 
   @Test
@@ -89,22 +89,22 @@ class RightsTest {
 
   @Test
   void aShareHoldsBelowItsFolderAndShowsOnlyTheWayThere() throws IOException {
-    assertThat(seenBy("bob", "/")).containsExactly("/bob", "/bob/c");
+    assertThat(log.seenBy("bob", "/")).containsExactly("/bob", "/bob/c");
     group(it -> it.addAdd("bob"));
     log.run(by("ann", share("/ann/cohort", it -> it.addRead("@lab"))));
     put("ann", "/ann/cohort/later/d");
 
-    assertThat(seenBy("bob", "/ann"))
+    assertThat(log.seenBy("bob", "/ann"))
         .containsExactly(
             "/ann/cohort", "/ann/cohort/a", "/ann/cohort/later", "/ann/cohort/later/d");
     assertRefused(DENIED, "write to", () -> put("bob", "/ann/cohort/stray"));
     assertRefused(DENIED, "read /ann:", () -> log.run(by("bob", job("/ann", ""))));
     log.run(by("ann", move("/ann/cohort", "/ann/private/moved")));
-    assertThat(seenBy("bob", "/ann/private"))
+    assertThat(log.seenBy("bob", "/ann/private"))
         .contains("/ann/private/moved/a")
         .doesNotContain("/ann/private/b");
     group(it -> it.addRemove("bob"));
-    assertThat(seenBy("bob", "/")).containsExactly("/bob", "/bob/c");
+    assertThat(log.seenBy("bob", "/")).containsExactly("/bob", "/bob/c");
   }
 
   @Test
@@ -120,12 +120,46 @@ class RightsTest {
     }
     log.run(by("bob", share("/ann/cohort/bobs", it -> it.addRead("carl"))));
     group(it -> it.addRemove("bob"));
-    assertRefused(DENIED, "lack that right", () -> seenBy("bob", "/ann/cohort/bobs/d"));
+    assertRefused(DENIED, "lack that right", () -> log.seenBy("bob", "/ann/cohort/bobs/d"));
 
     log.run(by("admin", chown("bob", "/ann/cohort/bobs")));
     put("bob", "/ann/cohort/bobs/sub/e");
     log.run(by("bob", share("/ann/cohort/bobs/sub", it -> it.addWrite("carl"))));
     put("carl", "/ann/cohort/bobs/sub/f");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"revoke", "move", "withdraw"})
+  void aGuestsShareEndsWithHerOwnRightUnlessTheOwnerGaveItToo(String loss) throws IOException {
+    log.run(by("ann", share("/ann/cohort", it -> it.addWrite("bob"))));
+    put("bob", "/ann/cohort/in/bobs/d");
+    log.run(by("bob", share("/ann/cohort/in/bobs", it -> it.addRead("carl").addRead("dora"))));
+    log.run(by("ann", share("/ann/cohort/in/bobs", it -> it.addRead("dora"))));
+    log.run(by("ann", move("/ann/cohort/in", "/ann/cohort/still")));
+    log.run(by("carl", job("/ann/cohort/still/bobs", "")));
+
+    log.run(
+        by(
+            "admin",
+            switch (loss) {
+              case "revoke" -> share("/ann/cohort", it -> it.addRevoke("bob"));
+              case "move" -> move("/ann/cohort/still", "/ann/private/in");
+              default -> Command.newBuilder().setWithdraw(Withdraw.newBuilder().setAnalyst("bob"));
+            }));
+
+    assertThat(log.seenBy("carl", "/")).isEmpty();
+    assertThat(log.jobChanges.getLast().getState()).isEqualTo(JobState.FAILED);
+    assertThat(log.seenBy("dora", "/").getLast()).endsWith("/bobs/d");
+  }
+
+  @Test
+  void anAdminsRestoreGivesMissingParentsToTheirFormerOwners() throws IOException {
+    log.run(by("admin", chown("bob", "/ann/cohort")));
+    log.run(by("ann", toTrash("/ann")));
+    log.run(by("admin", restore(log.trash("/ann/cohort/a").getFirst(), "/ann/cohort/a")));
+
+    put("ann", "/ann/new");
+    assertThat(log.seenBy("bob", "/ann")).containsExactly("/ann/cohort", "/ann/cohort/a");
   }
 
   @Test
@@ -143,7 +177,7 @@ class RightsTest {
         DENIED, "a folder of yours", () -> log.run(by("ann", restore(removed, "/batch"))));
     log.run(by("ann", restore(removed, "/new/batch")));
     log.run(by("ann", move("/ann/private", "/private")));
-    assertThat(seenBy("bob", "/")).containsExactly("/bob", "/bob/c");
+    assertThat(log.seenBy("bob", "/")).containsExactly("/bob", "/bob/c");
   }
 
   @Test
@@ -165,7 +199,7 @@ class RightsTest {
     log.run(by("ann", share("/ann/cohort", it -> it.addWrite("bob"))));
     put("bob", "/ann/cohort/bobs/d");
     log.run(by("ann", share("/ann/cohort/bobs", it -> it.addWrite("bob"))));
-    assertThat(seenBy("bob", "/ann/cohort"))
+    assertThat(log.seenBy("bob", "/ann/cohort"))
         .containsExactly("/ann/cohort/bobs", "/ann/cohort/bobs/d");
     assertRefused(
         DENIED, "lack that right", () -> log.run(by("bob", move("/ann/cohort/a", "/bob/a"))));
@@ -174,7 +208,7 @@ class RightsTest {
 
     log.run(by("ann", share("/ann", it -> it.addRevoke("bob"))));
     assertRefused(DENIED, "lack that right", () -> put("bob", "/ann/cohort/bobs/e"));
-    assertRefused(DENIED, "lack that right", () -> seenBy("bob", "/ann/cohort/bobs/d"));
+    assertRefused(DENIED, "lack that right", () -> log.seenBy("bob", "/ann/cohort/bobs/d"));
   }
 
   @Test
@@ -234,7 +268,7 @@ class RightsTest {
       log.run(by("admin", chown(owner, "/home/x")));
       put(owner, "/home/x/" + owner);
     }
-    assertThat(seenBy("bob", "/home")).hasSize(3);
+    assertThat(log.seenBy("bob", "/home")).hasSize(3);
     assertRefused(DENIED, "lack that right", () -> put("ann", "/home/x/again"));
   }
 
@@ -267,7 +301,7 @@ class RightsTest {
 
     assertThat(log.run(Command.newBuilder().setEndJob(end)).getJob().getState())
         .isEqualTo(JobState.FAILED);
-    assertThat(seenBy("ann", "/later")).containsExactly("/later/mine");
+    assertThat(log.seenBy("ann", "/later")).containsExactly("/later/mine");
   }
 
   @Test
@@ -313,19 +347,6 @@ class RightsTest {
             "admin",
             Command.newBuilder()
                 .setChangeGroup(change.apply(ChangeGroup.newBuilder().setName("lab")))));
-  }
-
-  private static Command.Builder job(String input, String output) {
-    return Command.newBuilder()
-        .setSubmitJob(
-            SubmitJob.newBuilder().setSpec(JobSpec.newBuilder().setInput(input).setOutput(output)));
-  }
-
-  private List<String> seenBy(String who, String path) throws IOException {
-    List<String> seen = new ArrayList<>();
-    new Sight(log.store, Rights.of(log.store, who))
-        .walk(FilePath.parse(path), true, (below, _, _) -> seen.add(below));
-    return seen;
   }
 
   private List<String> trashOf(String who) throws RoostException {

@@ -15,6 +15,8 @@ import roost.consensus.View;
 import roost.meta.blocks.Catalog;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Rights;
+import roost.meta.namespace.Sight;
 import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
@@ -51,6 +53,7 @@ import roost.wire.proto.Restore;
 import roost.wire.proto.Sender;
 import roost.wire.proto.Share;
 import roost.wire.proto.SubmitJob;
+import roost.wire.proto.TakeSnapshot;
 import roost.wire.proto.Upkeep;
 import roost.wire.proto.WorkerInfo;
 
@@ -171,6 +174,11 @@ final class TestLog {
     return Command.newBuilder().setRestore(Restore.newBuilder().setPart(part).setTo(to));
   }
 
+  static Command.Builder snapshot(String source, String path) {
+    return Command.newBuilder()
+        .setTakeSnapshot(TakeSnapshot.newBuilder().setSource(source).setPath(path));
+  }
+
   static Command.Builder chown(String owner, String path) {
     return Command.newBuilder().setChown(Chown.newBuilder().setOwner(owner).setPath(path));
   }
@@ -234,7 +242,8 @@ final class TestLog {
   }
 
   void upkeep(Upkeep.Builder upkeep) {
-    apply(Command.newBuilder().setTimeMillis(timeMillis).setUpkeep(upkeep).build());
+    apply(
+        Command.newBuilder().setTimeMillis(timeMillis).setFormat(format).setUpkeep(upkeep).build());
   }
 
   /** Reaps until nothing is left, and returns the number of entries that it took. */
@@ -255,6 +264,19 @@ final class TestLog {
             true,
             (path, link) -> entries.put(link.hasFolder() ? path + "/" : path, link.getFile()));
     return entries;
+  }
+
+  static Command.Builder job(String input, String output) {
+    return Command.newBuilder()
+        .setSubmitJob(
+            SubmitJob.newBuilder().setSpec(JobSpec.newBuilder().setInput(input).setOutput(output)));
+  }
+
+  List<String> seenBy(String who, String path) throws IOException {
+    List<String> seen = new ArrayList<>();
+    new Sight(store, Rights.of(store, who))
+        .walk(FilePath.parse(path), true, (below, _, _) -> seen.add(below));
+    return seen;
   }
 
   List<String> paths() throws IOException {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import roost.meta.jobs.Accounts;
+import roost.meta.namespace.FilePath;
 import roost.meta.objects.OpenUploads;
 import roost.meta.tables.Table;
 import roost.wire.Frames;
@@ -94,6 +95,21 @@ class UploadsTest {
     complete(1, 2);
 
     assertThat(new Accounts(log.store).ofOwner("ann").getBytes()).isEqualTo(30);
+  }
+
+  @Test
+  void partsCountInTheQuotaThatTheirFolderHadWhenTheyCame() throws IOException {
+    SetQuota.Builder quota = SetQuota.newBuilder();
+    quota.getAccountBuilder().setPath("/");
+    quota.getChangeBuilder().setBytes(100);
+    log.run(by("admin", Command.newBuilder().setSetQuota(quota)));
+
+    addPart(4, 90);
+    addPart(4, 95);
+    assertRefused(DENIED, "quota", () -> addPart(5, 6));
+    complete(1, 2);
+    assertThat(new Accounts(log.store).onTheWayTo(FilePath.parse("/")).getFirst().getBytes())
+        .isEqualTo(30);
   }
 
   private void addPart(int number, long size) throws RoostException {

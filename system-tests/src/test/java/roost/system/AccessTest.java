@@ -213,7 +213,9 @@ class AccessTest {
                 path);
 
     assertThat(opening.apply("/bob/in/c").exitCode()).isZero();
-    assertThat(opening.apply("/ann/private/a").err()).contains("lack that right");
+    Outcome refused = opening.apply("/ann/private/a");
+    assertThat(refused.exitCode()).isEqualTo(5);
+    assertThat(refused.err()).contains("lack that right");
     await(
         () ->
             trail("ann", "bob", "/ann/private/a").stream()
@@ -240,8 +242,11 @@ class AccessTest {
     assertThat(job.err()).contains("quota of 1,024 bytes");
     Path source = Files.createDirectories(scratch.resolve("source"));
     Files.copy(large, source.resolve("large"));
-    assertThat(cluster.roost("import", as("bob"), source, "/limited/in").err())
-        .contains("quota of 1,024 bytes");
+    Outcome imported = cluster.roost("import", as("bob"), source, "/limited/in");
+    assertThat(imported.exitCode()).isEqualTo(5);
+    assertThat(imported.err())
+        .contains("quota of 1,024 bytes")
+        .doesNotContain("Nothing was changed");
     assertThat(cluster.ok("quota", as("bob"), "/limited").out()).startsWith("5 of 1,024 bytes");
     assertThat(page("bob", "metrics").body()).contains("roost_owner_bytes{owner=\"ann\"}");
   }
@@ -305,14 +310,7 @@ class AccessTest {
                 .toList()));
     assertStillHolds();
 
-    Path backup = scratch.resolve("backup.gz");
-    cluster.ok("meta", "backup", backup);
-    cluster.stopNodes();
-    for (int i = 1; i <= 5; i++) {
-      Files.move(cluster.dir().resolve("meta" + i), scratch.resolve("lost" + i));
-    }
-    cluster.ok("meta", "restore", backup, "--dir", cluster.dir().resolve("meta1"));
-    cluster.startNodes();
+    cluster.backUpAndRestore();
     assertStillHolds();
     client("ann").access().revoke("/ann/lasting", List.of("bob"));
     assertDenied(() -> client("bob").open("/ann/lasting/f"));

@@ -176,6 +176,18 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Replaces all metadata with a backup of it. The cluster then waits for its resume. */
+  public void backUpAndRestore() throws IOException {
+    Path backup = scratch.resolve("backup.gz");
+    ok("meta", "backup", backup);
+    stopNodes();
+    for (int i = 1; i <= 5; i++) {
+      Files.move(dir().resolve("meta" + i), scratch.resolve("lost" + i));
+    }
+    ok("meta", "restore", backup, "--dir", dir().resolve("meta1"));
+    startNodes();
+  }
+
   public void stopNodes() {
     ok("cluster", "stop", "--dir", dir());
   }

@@ -15,8 +15,10 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
+import roost.wire.methods.AccessMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.WatchMethods;
+import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FolderRequest;
 import roost.wire.proto.Overview;
@@ -71,6 +73,8 @@ final class Api {
   private static Response lookUp(URI uri, Observer visitor) throws IOException {
     return switch (uri.getPath()) {
       case "/api/jobs" -> Response.json(visitor.jobs());
+      case "/api/snapshots" ->
+          Response.json(visitor.ask(AccessMethods.SNAPSHOTS, Empty.getDefaultInstance()));
       case "/api/job" -> Response.json(visitor.job(number(uri, "id")));
       case "/api/timeline" ->
           Response.json(

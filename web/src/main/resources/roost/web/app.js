@@ -6,12 +6,13 @@ import { h, link, quiet, update } from "./dom.js";
 import { filesView } from "./files.js";
 import { jobView } from "./job.js";
 import { jobsView } from "./jobs.js";
+import { snapshotsView } from "./snapshots.js";
 
 /** @import { Child } from "./dom.js" */
 /** @import { Overview } from "./types.js" */
 
 const REFRESH_MILLIS = 2000;
-const SECTIONS = { cluster: "Cluster", jobs: "Jobs", files: "Files" };
+const SECTIONS = { cluster: "Cluster", jobs: "Jobs", files: "Files", snapshots: "Snapshots" };
 
 const find = (/** @type {string} */ selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 const main = find("main");
@@ -36,6 +37,7 @@ async function render() {
   if (view === "cluster") return overview ? clusterView(overview, parameters) : [quiet("Asking the cluster…")];
   if (view === "jobs") return id ? jobView(id) : jobsView();
   if (view === "files") return filesView(parameters);
+  if (view === "snapshots") return snapshotsView();
   throw new ApiError(404, "The page has no such section.");
 }
 

@@ -3,6 +3,7 @@
 import { get } from "./api.js";
 import { badge, h, link, name, quiet, section, table } from "./dom.js";
 import { bytes, count } from "./format.js";
+import { inputsSection, snapshotTable } from "./snapshots.js";
 
 /** @import { FileData, GroupLocation } from "./types.js" */
 
@@ -15,7 +16,12 @@ export async function filesView(parameters) {
   const content = entry.data
     ? fileSection(entry.path, entry.data, locations, Math.max(0, Number.parseInt(from, 10) || 0))
     : await folderSection(entry.path, from);
-  return [trail(entry.path), content];
+  return [
+    trail(entry.path),
+    entry.snapshot && section("Read-only snapshot", snapshotTable([entry.snapshot])),
+    entry.provenance && inputsSection(entry.provenance),
+    content,
+  ];
 }
 
 /** @param {string} path */
@@ -41,7 +47,7 @@ const pager = (path, atStart, next) =>
 async function folderSection(path, from) {
   const { entries, next } = await get("folder", { path, from });
   const rows = entries.map((entry) => [
-    entry.data ? bytes(entry.data.size) : "folder",
+    entry.data ? bytes(entry.data.size) : entry.snapshot ? "snapshot" : "folder",
     link("files", { path: entry.path }, name(entry.path.slice(entry.path.lastIndexOf("/") + 1)), entry.folder && "/"),
   ]);
   const seek = h(

@@ -50,7 +50,18 @@ export type Overview = {
 
 export type FileData = { size: Int64; extents: { block: Int64; length: Int64 }[] };
 export type GroupLocation = { group: number; holders: WorkerInfo[]; incomplete: string[] };
-type Entry = { path: string; folder: boolean; data?: FileData };
+type Totals = Record<"files" | "bytes", Int64>;
+
+export type Snapshot = Record<"path" | "source" | "takenBy", string> &
+  Record<"takenMillis" | "changedMillis", Int64> & { totals: Totals; purged?: Totals };
+
+export type Provenance = {
+  job: Int64;
+  submittedMillis: Int64;
+  inputs: { path: string; totals?: Totals; snapshot?: Snapshot }[];
+};
+
+type Entry = { path: string; folder: boolean; data?: FileData; snapshot?: Snapshot; provenance?: Provenance };
 
 export type AttemptLog = {
   attempt: { job: Int64; phase: Phase; task: number; epoch: Int64; number: number };
@@ -128,4 +139,5 @@ export type Answers = {
   timeline: { marks: Mark[]; next: Int64; more: boolean };
   stat: { entry: Entry; locations: GroupLocation[] };
   folder: { entries: Entry[]; next: string };
+  snapshots: { snapshots: Snapshot[] };
 };

@@ -24,7 +24,7 @@ import roost.wire.proto.Use;
 @Command(
     name = "quota",
     description = {
-      "Limit what a folder or an owner may hold, as an admin. The trash and running jobs' output count.",
+      "Limit what a folder or an owner may hold, as an admin. The trash, what only snapshots hold, and running jobs' output count.",
       "With no limit, print the use. With no PATH either, print every owner's."
     },
     footer = {

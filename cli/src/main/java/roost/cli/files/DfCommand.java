@@ -25,14 +25,15 @@ public final class DfCommand implements Callable<Integer> {
 
   @Mixin Connection connection = new Connection();
 
-  @Option(names = "--json", description = "One object: stored, trash and free_bytes.")
+  @Option(names = "--json", description = "One object: stored, trash, snapshots and free_bytes.")
   boolean json;
 
   @Override
   public Integer call() throws IOException {
     try (RoostClient client = connection.open()) {
-      Totals stored = client.totals("/");
+
       WorkerList workers = client.meta().call(MetaMethods.WORKERS, Empty.getDefaultInstance());
+      Totals stored = workers.hasStored() ? workers.getStored() : client.totals("/");
       return Stdout.lines(out -> print(stored, workers, out));
     }
   }
@@ -49,12 +50,18 @@ public final class DfCommand implements Callable<Integer> {
       JsonWriter line = out.jsonLine().beginObject();
       DuCommand.addTo(line.name("stored").beginObject(), stored).endObject();
       DuCommand.addTo(line.name("trash").beginObject(), trash).endObject();
+      DuCommand.addTo(line.name("snapshots").beginObject(), workers.getFrozen()).endObject();
       line.name("free_bytes").value(free).endObject();
     } else {
       out.text("Stored " + DuCommand.describe(stored));
       out.endLine();
       out.text("Trash  " + DuCommand.describe(trash));
       out.endLine();
+      if (workers.getFrozen().getFiles() > 0) {
+        out.text(
+            "Frozen " + DuCommand.describe(workers.getFrozen()) + "  that only snapshots hold");
+        out.endLine();
+      }
       out.text("Free   %10s  for new files, with the trash".formatted(ProgressLine.size(free)));
     }
     out.endLine();

@@ -31,7 +31,8 @@ public final class RmCommand implements Callable<Integer> {
 
   @Option(
       names = "--purge",
-      description = "Remove it for good, and also all that the trash holds from this path.")
+      description =
+          "Remove it for good, and also all that the trash and snapshots hold from this path.")
   boolean purge;
 
   @Parameters(index = "0", paramLabel = "PATH", description = "A file or a folder.")
@@ -41,7 +42,13 @@ public final class RmCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (RoostClient client = connection.open()) {
       if (purge) {
-        client.purge(path, recursive);
+        int changed = client.trash().purge(path, recursive).size();
+        if (changed > 0) {
+          System.err.println(
+              "This also changed "
+                  + (changed == 1 ? "a snapshot" : changed + " snapshots")
+                  + ". See `roost snapshot`.");
+        }
       } else {
         client.remove(path, recursive);
       }

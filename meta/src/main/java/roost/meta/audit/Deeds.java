@@ -51,8 +51,13 @@ public final class Deeds {
     }
     return describe(command).stream()
         .map(deed -> deed.setWho(who).setMillis(command.getTimeMillis()).setRefused(refused))
+        .map(deed -> withSnapshots(deed, reply.getPurged().getSnapshotsList()))
         .map(deed -> (reply.hasJob() ? deed.setJob(reply.getJob().getId()) : deed).build())
         .toList();
+  }
+
+  private static AuditEntry.Builder withSnapshots(AuditEntry.Builder purge, List<Long> changed) {
+    return changed.isEmpty() ? purge : detailed(purge, "changed the snapshots " + changed);
   }
 
   public static List<AuditEntry.Builder> describe(Command command) {
@@ -76,6 +81,12 @@ public final class Deeds {
                   command.getRestore().getPart().getPath(),
                   command.getRestore().getTo()));
       case MOVE -> List.of(deed("move", command.getMove().getFrom(), command.getMove().getTo()));
+      case TAKE_SNAPSHOT ->
+          List.of(
+              deed(
+                  "snapshot",
+                  command.getTakeSnapshot().getSource(),
+                  command.getTakeSnapshot().getPath()));
       case CHOWN ->
           List.of(
               detailed(deed("chown", command.getChown().getPath()), command.getChown().getOwner()));

@@ -10,9 +10,11 @@ import java.util.stream.Stream;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.access.Members;
+import roost.meta.namespace.Attic;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderQuotas;
 import roost.meta.namespace.FolderTotals;
+import roost.meta.namespace.Snapshots;
 import roost.meta.namespace.Trash;
 import roost.meta.namespace.Tree;
 import roost.meta.objects.OpenUploads;
@@ -31,8 +33,8 @@ import roost.wire.proto.Totals;
 import roost.wire.proto.Use;
 
 /**
- * What folders and owners use, from their totals, the trash and the running jobs. No tree is
- * walked.
+ * What folders and owners use, from their totals, the trash, the attic and the running jobs. No
+ * tree is walked.
  */
 public record Accounts(View view) {
   public static void setQuota(Transaction store, long index, SetQuota request)
@@ -46,6 +48,10 @@ public record Accounts(View view) {
       return;
     }
     Link link = Tree.current(store).get(FilePath.parse(account.getPath()));
+    if (Snapshots.idOf(link) != 0) {
+      throw new RoostException(
+          ErrorCode.INVALID, account.getPath() + " is frozen, so it needs no quota");
+    }
     if (link.hasFile()) {
       throw new RoostException(
           ErrorCode.INVALID, account.getPath() + " is a file. Only a folder has a quota");
@@ -73,6 +79,7 @@ public record Accounts(View view) {
   public List<Use> owners() {
     Set<String> owners = new TreeSet<>(FolderTotals.read(view, Tree.ROOT).getOwnedMap().keySet());
     owners.addAll(FolderTotals.read(view, Trash.FOLDER).getOwnedMap().keySet());
+    owners.addAll(FolderTotals.read(view, Attic.FOLDER).getOwnedMap().keySet());
     List<RunningJob> running = running();
     running.forEach(job -> owners.add(job.getOwner()));
     try (View.Cursor quotas = Table.OWNER_QUOTAS.scan(view)) {
@@ -98,7 +105,9 @@ public record Accounts(View view) {
 
   private Use ofOwner(
       String owner, FolderRecord named, FolderRecord removed, List<RunningJob> running) {
-    long removedBytes = removed.getOwnedBytesOrDefault(owner, 0);
+    FolderRecord frozen = FolderTotals.read(view, Attic.FOLDER);
+    long removedBytes =
+        removed.getOwnedBytesOrDefault(owner, 0) + frozen.getOwnedBytesOrDefault(owner, 0);
     Use.Builder use =
         Use.newBuilder()
             .setAccount(Account.newBuilder().setOwner(owner))
@@ -107,7 +116,10 @@ public record Accounts(View view) {
                 named.getOwnedBytesOrDefault(owner, 0)
                     + removedBytes
                     + OpenUploads.bytesOf(view, owner))
-            .setFiles(named.getOwnedOrDefault(owner, 0) + removed.getOwnedOrDefault(owner, 0))
+            .setFiles(
+                named.getOwnedOrDefault(owner, 0)
+                    + removed.getOwnedOrDefault(owner, 0)
+                    + frozen.getOwnedOrDefault(owner, 0))
             .setRemovedBytes(removedBytes);
     List<RunningJob> hers = running.stream().filter(job -> job.getOwner().equals(owner)).toList();
     return withOutputs(use.setRunningJobs(hers.size()), hers);
@@ -121,7 +133,7 @@ public record Accounts(View view) {
         Use.newBuilder()
             .setAccount(Account.newBuilder().setPath(path.toString()))
             .setQuota(stored.getQuota())
-            .setBytes(below.getBytes() + stored.getRemovedBytes())
+            .setBytes(below.getBytes() + stored.getRemovedBytes() + stored.getUploadedBytes())
             .setFiles(below.getFiles() + stored.getRemovedFiles())
             .setRemovedBytes(stored.getRemovedBytes());
     return withOutputs(

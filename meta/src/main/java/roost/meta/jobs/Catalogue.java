@@ -86,7 +86,7 @@ final class Catalogue {
     for (String text : JobInputs.of(spec)) {
       FilePath input = FilePath.parse(text);
       Link link = Tree.current(store).get(input);
-      Totals totals = FolderTotals.of(store, link).orElseThrow();
+      Totals totals = FolderTotals.shown(store, link).orElseThrow();
       kept.setFiles(kept.getFiles() + totals.getFiles())
           .setBytes(kept.getBytes() + totals.getBytes());
       watched.addInputs(input.toString());

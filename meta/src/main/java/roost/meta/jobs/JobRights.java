@@ -2,13 +2,16 @@ package roost.meta.jobs;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Rights;
+import roost.meta.namespace.Snapshots;
 import roost.meta.namespace.Tree;
-import roost.wire.JobInputs;
+import roost.meta.stored.RunningJob;
 import roost.wire.JobTrust;
 import roost.wire.RoostException;
 import roost.wire.Runs;
@@ -32,6 +35,22 @@ public final class JobRights {
     }
   }
 
+  /**
+   * The snapshots that a job will read. Fails with DENIED unless its owner may read their sources.
+   */
+  static Set<Long> snapshotsOf(View view, Actor actor, JobSpec spec) throws RoostException {
+    Set<Long> snapshots = new TreeSet<>();
+    Rights rights = Rights.of(view, actor);
+    for (FilePath path : Pins.readBy(spec)) {
+      for (long snapshot : new Snapshots(view).reachedFrom(path)) {
+        if (snapshots.add(snapshot) && !rights.mayReadSourceOf(snapshot)) {
+          throw rights.deniedAtSource(path.toString());
+        }
+      }
+    }
+    return snapshots;
+  }
+
   /** The same end, or a failure if the output would now land in another's folder. */
   public static EndJob checked(View view, Actor actor, EndJob end) throws RoostException {
     if (actor.format() < Rights.SINCE_FORMAT || end.getState() != JobState.SUCCEEDED) {
@@ -51,13 +70,19 @@ public final class JobRights {
   /** The ends of the running jobs whose owners could not submit them now. */
   public static List<EndJob> forfeited(View view, long epoch) throws RoostException {
     List<EndJob> ends = new ArrayList<>();
-    for (JobRecord job : new JobRecords(view).running()) {
+    JobRecords records = new JobRecords(view);
+    for (RunningJob running : records.index().getRunningList()) {
+      JobRecord job = records.get(running.getId());
       try {
+        Rights now = Rights.of(view, job.getOwner());
         requireInputs(pinned(view, job.getId(), job.getOwner()), job.getSpec());
-        requireOutput(Rights.of(view, job.getOwner()), job.getSpec());
+        requireOutput(now, job.getSpec());
+        if (!running.getSnapshotsList().stream().allMatch(now::mayReadSourceOf)) {
+          throw now.deniedAtSource("its input");
+        }
       } catch (RoostException refusal) {
         EndJob.Builder end = EndJob.newBuilder().setJob(Runs.currentId(job)).setEpoch(epoch);
-        ends.add(failure(end.setReport(job.getProgress().getReport()), refusal));
+        ends.add(failure(end.setReport(records.progress(job.getId()).getReport()), refusal));
       }
     }
     return ends;
@@ -78,11 +103,8 @@ public final class JobRights {
   }
 
   private static void requireInputs(Rights rights, JobSpec spec) throws RoostException {
-    for (List<String> paths :
-        List.of(JobInputs.of(spec), spec.getReferencesList(), spec.getPinnedList())) {
-      for (String path : paths) {
-        rights.requireReadable(FilePath.parse(path));
-      }
+    for (FilePath path : Pins.readBy(spec)) {
+      rights.requireReadable(path);
     }
   }
 

@@ -119,12 +119,14 @@ public final class Jobs {
                     .setId(index)
                     .setOwner(actor.owner())
                     .setRecordBytes(recordBytes)
+                    .addAllSnapshots(JobRights.snapshotsOf(store, actor, spec))
                     .setFolder(names.newHiddenFolder())
                     .setPins(
                         !spec.getInput().isEmpty()
                             || spec.getReferencesCount() > 0
                             || spec.getPinnedCount() > 0)
                     .addAllPaths(actor.format() == 1 ? List.of() : Pins.pathsOf(spec))));
+    Provenances.begin(store, actor, index, spec);
     catalogue.join(job);
     return save(job);
   }
@@ -370,6 +372,7 @@ public final class Jobs {
     JobIndex jobs = records.index();
     JobIndex.Builder next = jobs.toBuilder().removeRunning(jobs.getRunningList().indexOf(running));
     store.delete(Table.PROGRESS.key(running.getId()));
+    Provenances.end(store, running);
     if (jobs.getEndedCount() >= JobRecords.LISTED_ENDED) {
       Timelines.delete(store, records.latestEnded().getFirst());
     }

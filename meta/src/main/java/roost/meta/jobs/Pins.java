@@ -2,12 +2,17 @@ package roost.meta.jobs;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import roost.consensus.Transaction;
+import roost.consensus.View;
 import roost.meta.namespace.Actor;
+import roost.meta.namespace.Attic;
+import roost.meta.namespace.Erasures;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Rights;
+import roost.meta.namespace.Thaws;
 import roost.meta.namespace.Trash;
 import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.TrashSearch;
@@ -38,7 +43,16 @@ public final class Pins {
   /** Every removal reads the paths of all running jobs. */
   private static final int MOST_CHARS_FOR_A_JOB = 4096;
 
+  /**
+   * A purge's own entry does this much of its erasure, which covers some hundreds of moved files.
+   */
+  private static final int ERASED_AT_ONCE = 8000;
+
+  /** As a purge's next id: the trash is done, and only snapshots are left. */
+  private static final long PAST_THE_TRASH = Long.MAX_VALUE;
+
   private final Transaction store;
+  private final long index;
   private final Actor actor;
   private final Namespace names;
   private final Trash trash;
@@ -46,29 +60,33 @@ public final class Pins {
 
   public Pins(Transaction store, long index, Actor actor) {
     this.store = store;
+    this.index = index;
     this.actor = actor;
     this.names = new Namespace(store, index, Tree.ROOT, actor);
     this.trash = new Trash(store, index, actor);
     this.jobs = new JobRecords(store).index();
   }
 
+  /** A job's inputs, its references and what else it pins. */
+  static List<FilePath> readBy(JobSpec spec) throws RoostException {
+    List<FilePath> paths = new ArrayList<>();
+    for (List<String> kind :
+        List.of(JobInputs.of(spec), spec.getReferencesList(), spec.getPinnedList())) {
+      for (String path : kind) {
+        paths.add(FilePath.parse(path));
+      }
+    }
+    return paths;
+  }
+
   static List<String> pathsOf(JobSpec spec) throws RoostException {
-    List<String> paths = new ArrayList<>();
-    for (String input : JobInputs.of(spec)) {
-      paths.add(withSlash(FilePath.parse(input)));
-    }
-    for (String reference : spec.getReferencesList()) {
-      paths.add(withSlash(FilePath.parse(reference)));
-    }
-    for (String pinned : spec.getPinnedList()) {
-      paths.add(withSlash(FilePath.parse(pinned)));
-    }
+    List<String> paths = readBy(spec).stream().map(Pins::withSlash).toList();
     return String.join("", paths).length() > MOST_CHARS_FOR_A_JOB ? List.of() : paths;
   }
 
   /** The running jobs that may read something that is in the trash. */
   static List<Long> readers(JobIndex jobs, RemovedPart part) throws RoostException {
-    return readers(jobs, FilePath.parse(part.getPath()), part.getId());
+    return readers(jobs, FilePath.parse(part.getPath()), Attic.indexOf(part.getId()));
   }
 
   private static List<Long> readers(JobIndex jobs, FilePath path, long removedAt) {
@@ -88,7 +106,8 @@ public final class Pins {
       if (actor.format() == 1) {
         names.purgeThroughHistory(path);
       } else {
-        names.purge(path, readers(jobs, path, Long.MAX_VALUE));
+        names.erase(path, readers(jobs, path, Long.MAX_VALUE));
+        var _ = erase(ERASED_AT_ONCE);
       }
     }
   }
@@ -131,11 +150,35 @@ public final class Pins {
     }
   }
 
+  /** The leader's own is an expiry, which leaves snapshots as they are. */
   public void purgeParts(Purge request) throws RoostException {
     for (RemovedPart part : request.getPartsList()) {
       trash.requirePurgeable(part, request.getRecursive());
-      trash.purge(part, readers(jobs, part));
+      if (actor.owner().isEmpty()) {
+        trash.expire(part, readers(jobs, part));
+      } else {
+        trash.purge(part, readers(jobs, part));
+      }
     }
+    var _ = erase(ERASED_AT_ONCE);
+  }
+
+  private Set<Long> erase(int budget) throws RoostException {
+    return Erasures.run(store, index, actor.millis(), jobs, budget);
+  }
+
+  /** Whether {@link #tidySnapshots} would do anything. */
+  public static boolean snapshotsNeedTidying(View view) {
+    return Erasures.hasWork(view)
+        || Attic.hasWork(view)
+        || Thaws.hasWork(view, new JobRecords(view).index());
+  }
+
+  /** Each kind of work has the whole budget, so that none waits for another. */
+  public void tidySnapshots(int budget) throws RoostException {
+    var _ = erase(budget);
+    Thaws.run(store, index, jobs, budget);
+    Attic.sift(store, trash, part -> readers(jobs, part), budget);
   }
 
   /** The path itself goes last, so that nothing that is restored meanwhile can outlast it. */
@@ -171,9 +214,14 @@ public final class Pins {
       }
     }
     if (exists && purged.getNextId() == 0) {
-      names.purge(path, readers(jobs, path, Long.MAX_VALUE));
+      names.erase(path, readers(jobs, path, Long.MAX_VALUE));
     }
-    return purged.setAny(!found.parts().isEmpty() || (exists && purged.getNextId() == 0)).build();
+    purged.setAny(!found.parts().isEmpty() || (exists && purged.getNextId() == 0));
+    purged.addAllSnapshots(erase(ERASED_AT_ONCE));
+    if (purged.getNextId() == 0 && Erasures.hasWork(store)) {
+      purged.setNextId(PAST_THE_TRASH);
+    }
+    return purged.build();
   }
 
   private static boolean allHadThePath(List<RemovedPart> parts, FilePath path) {

@@ -81,6 +81,7 @@ public final class QuotaCheck {
         watchOwner(actor.owner());
         watchPath(command.getChangeObject().getPath());
       }
+      case TAKE_SNAPSHOT -> watchOwner(actor.owner());
       case MOVE -> watchPath(command.getMove().getTo());
       case RESTORE -> watchPath(command.getRestore().getTo());
       case SUBMIT_JOB -> {
@@ -171,7 +172,7 @@ public final class QuotaCheck {
     }
     return String.format(
         Locale.ROOT,
-        "This would take %s past its quota of %,d %s, which counts the trash and running jobs' output. Free some with `roost rm --purge`, or ask an admin for more.",
+        "This would take %s past its quota of %,d %s, which counts the trash, what only snapshots hold, and running jobs' output. Free some with `roost rm --purge`, or ask an admin for more.",
         after.getAccount().hasOwner()
             ? "the account of " + after.getAccount().getOwner()
             : after.getAccount().getPath(),

@@ -10,6 +10,11 @@ public record Clearance(boolean read, boolean write, boolean owns, boolean isRoo
   static final Clearance FULL = new Clearance(true, true, true, false);
   static final Clearance NONE = new Clearance(false, false, false, false);
 
+  /** Whether she may know that it is there. She can own a snapshot that she may not read. */
+  public boolean maySee() {
+    return read || owns;
+  }
+
   /** For a folder: whether she may add entries, and use those that she has added. */
   public boolean mayAdd() {
     return write || isRoot;

@@ -41,14 +41,13 @@ public final class FileScan {
     }
   }
 
-  private final Tree tree;
   private final Executor readers;
 
   private final FileSink files;
   private final Deque<Step> queue = new ArrayDeque<>();
 
-  private FileScan(Tree tree, Executor readers, FileSink files) {
-    this.tree = tree;
+  private FileScan(Executor readers, FileSink files) {
+
     this.readers = readers;
     this.files = files;
   }
@@ -60,7 +59,7 @@ public final class FileScan {
     if (top.hasFile()) {
       files.accept(named(start.toString(), top));
     } else {
-      new FileScan(tree, readers, files).scan(Span.all(top.getFolder(), Route.of(start)));
+      new FileScan(readers, files).scan(Span.all(tree.content(top), Route.of(start)));
     }
   }
 
@@ -116,14 +115,15 @@ public final class FileScan {
   private Read read(Span span) {
     try {
       FileSink.Collector found = files.beginStretch();
-      List<Span> rest = new Walk(tree, true, new Collecting(tree, found), STRETCH).run(span);
+      List<Span> rest =
+          new Walk(Walk.Depth.TREE_AND_SNAPSHOTS, new Collecting(found), STRETCH).run(span);
       return new Read(found.finish(), rest);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private record Collecting(Tree tree, FileSink.Collector found) implements Walk.Visitor {
+  private record Collecting(FileSink.Collector found) implements Walk.Visitor {
     @Override
     public void visit(byte[] path, StoredLink link) {
       if (link.extents == 1) {
@@ -136,6 +136,7 @@ public final class FileScan {
     @Override
     public Packing takeWhole(Span folder) throws IOException {
       byte[] route = folder.route.bytes();
+      Tree tree = folder.content.tree();
       return tree.visitPacked(
           folder,
           (name, block, offset, length) -> {
@@ -143,7 +144,7 @@ public final class FileScan {
             System.arraycopy(name, 0, path, route.length, name.length);
             FilePath.requireWithinReach(path);
             if (block == PackedNames.SEE_LINK) {
-              Link link = tree.storedChild(folder.folder, new String(name, UTF_8));
+              Link link = tree.storedChild(folder.content.folder(), new String(name, UTF_8));
               found.add(named(new String(path, UTF_8), requireNonNull(link)));
             } else {
               found.add(path, block, offset, length);

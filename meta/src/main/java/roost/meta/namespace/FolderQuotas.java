@@ -54,6 +54,20 @@ public final class FolderQuotas {
     return found;
   }
 
+  /** Counts a part of an open upload, or with a sign of -1 takes it off. */
+  public static void chargePart(Transaction store, Link part, int sign) {
+    for (long folder : part.getChargedToList()) {
+      FolderQuota quota = of(store, folder);
+      if (quota != null && quota.getSince() < part.getBorn()) {
+        save(
+            store,
+            folder,
+            quota.toBuilder()
+                .setUploadedBytes(quota.getUploadedBytes() + sign * part.getFile().getSize()));
+      }
+    }
+  }
+
   /** Counts a part of a removal into the trash, or with a sign of -1 out of it. */
   static void charge(Transaction store, RemovalOrBuilder removal, long id, Link part, int sign) {
     for (long folder : removal.getChargedToList()) {

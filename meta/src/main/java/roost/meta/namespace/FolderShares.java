@@ -1,6 +1,6 @@
 package roost.meta.namespace;
 
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,14 +79,14 @@ public final class FolderShares {
               .formatted(path, actor.owner()));
     }
     Link link = Tree.current(store).get(path);
+    rights.requireOutsideSnapshots(path);
     if (link.hasFile()) {
       throw new RoostException(
           ErrorCode.INVALID,
           path + " is a file, and only folders are shared. Share a folder that holds it");
     }
-    if (request.getWriteCount() > 0
-        && !actor.admin()
-        && isGuest(store, rights.way(path), actor.owner())) {
+    boolean guest = !actor.admin() && isGuest(store, rights.way(path), actor.owner());
+    if (guest && request.getWriteCount() > 0) {
       throw new RoostException(
           ErrorCode.DENIED,
           "You can share %s only for reading, since it lies in another's folder. Nothing was changed. Ask that folder's owner or an admin"
@@ -113,7 +113,28 @@ public final class FolderShares {
           ErrorCode.INVALID,
           "A folder may have " + MOST_NAMES + " readers and as many writers. Use a group");
     }
+    List<String> before = of(store, folder).getReadersList();
     save(store, folder, changed);
+    if (guest) {
+      GuestShares.note(
+          store,
+          folder,
+          request.getReadList().stream().filter(reader -> !before.contains(reader)).toList(),
+          actor.owner());
+    } else {
+      request.getReadList().forEach(reader -> GuestShares.forget(store, folder, reader));
+    }
+  }
+
+  static void dropReader(Transaction store, long folder, String reader) {
+    Shares shares = of(store, folder);
+    save(
+        store,
+        folder,
+        shares.toBuilder()
+            .clearReaders()
+            .addAllReaders(change(shares.getReadersList(), List.of(reader), List.of()))
+            .build());
   }
 
   /** A guest owns only through a share further up, which a share of her own would outlast. */
@@ -164,9 +185,9 @@ public final class FolderShares {
         });
   }
 
-  /** The folders that one lies in, or was removed from. */
+  /** The folders that one lies in, or was removed from, the nearest first. */
   static Set<Long> above(View view, long folder) {
-    Set<Long> above = new HashSet<>();
+    Set<Long> above = new LinkedHashSet<>();
     Long next = Lineage.above(view, folder);
     while (next != null && above.add(next)) {
       next = Lineage.above(view, next);
@@ -195,6 +216,11 @@ public final class FolderShares {
   }
 
   private static void save(Transaction store, long folder, Shares shares) {
+    for (String reader : of(store, folder).getReadersList()) {
+      if (!shares.getReadersList().contains(reader)) {
+        GuestShares.forget(store, folder, reader);
+      }
+    }
     if (folder != Tree.ROOT && shares.equals(Shares.getDefaultInstance())) {
       store.delete(Table.SHARES.key(folder));
     } else {
@@ -205,7 +231,7 @@ public final class FolderShares {
   /** For a folder that is being freed. */
   static void forget(Transaction store, long folder) {
     if (isShared(store, folder)) {
-      store.delete(Table.SHARES.key(folder));
+      save(store, folder, Shares.getDefaultInstance());
     }
   }
 
@@ -213,7 +239,7 @@ public final class FolderShares {
   public static PathRights describe(View view, Rights asker, FilePath path) throws RoostException {
     PathRights.Builder described = PathRights.newBuilder();
     List<Rights.Step> way = asker.way(path);
-    for (int depth = 0; depth < way.size(); depth++) {
+    for (int depth = 0; depth < way.size() && way.get(depth).link().getSeenIn() == 0; depth++) {
       Link link = way.get(depth).link();
       FilePath here = path.prefix(depth);
       boolean counts =

@@ -37,6 +37,8 @@ public final class FolderTotals {
     long files;
     long folders;
     long bytes;
+    long snapshots;
+    Totals frozen = Totals.getDefaultInstance();
     final Map<String, Long> owned = new TreeMap<>();
     final Map<String, Long> ownedBytes = new TreeMap<>();
 
@@ -44,6 +46,8 @@ public final class FolderTotals {
       files += sign * other.files;
       folders += sign * other.folders;
       bytes += sign * other.bytes;
+      snapshots += sign * other.snapshots;
+      frozen = sum(frozen, other.frozen, sign);
       other.owned.forEach((owner, entries) -> owned.merge(owner, sign * entries, Long::sum));
       other.ownedBytes.forEach((owner, size) -> ownedBytes.merge(owner, sign * size, Long::sum));
     }
@@ -61,6 +65,8 @@ public final class FolderTotals {
       below.files = stored.getTotals().getFiles();
       below.folders = stored.getTotals().getFolders();
       below.bytes = stored.getTotals().getBytes();
+      below.snapshots = stored.getSnapshots();
+      below.frozen = stored.getFrozen();
       below.owned.putAll(stored.getOwnedMap());
       below.ownedBytes.putAll(stored.getOwnedBytesMap());
       parent = stored.hasParent() ? stored.getParent() : null;
@@ -87,6 +93,9 @@ public final class FolderTotals {
       if (packing.getFiles() > 0) {
         stored.setPacking(packing);
       }
+      if (below.snapshots != 0) {
+        stored.setSnapshots(below.snapshots).setFrozen(below.frozen);
+      }
       return (parent == null ? stored : stored.setParent(parent)).build();
     }
   }
@@ -109,7 +118,37 @@ public final class FolderTotals {
     return Arrays.equals(countedUntil(view), PAST_ALL_LINKS);
   }
 
-  /** Empty for a folder until the totals are complete. */
+  /** What a listing shows: as {@link #of}, but snapshots count with their content. */
+  public static Optional<Totals> shown(View view, Link link) {
+    if (link.hasFolder() && link.getSeenIn() != 0) {
+      return Optional.of(
+          link.hasTotals() ? link.getTotals() : withoutSnapshots(view, link.getFolder()));
+    }
+    return of(view, link)
+        .map(
+            stored ->
+                link.hasFile() ? stored : sum(stored, read(view, link.getFolder()).getFrozen(), 1));
+  }
+
+  /** What a snapshot of the folder would show now. */
+  static Totals withoutSnapshots(View view, long folder) {
+    FolderRecord record = read(view, folder);
+    return record.getTotals().toBuilder()
+        .setFolders(record.getTotals().getFolders() - record.getSnapshots())
+        .build();
+  }
+
+  static Totals sum(Totals one, Totals other, int sign) {
+    return other.equals(Totals.getDefaultInstance())
+        ? one
+        : Totals.newBuilder()
+            .setFiles(one.getFiles() + sign * other.getFiles())
+            .setFolders(one.getFolders() + sign * other.getFolders())
+            .setBytes(one.getBytes() + sign * other.getBytes())
+            .build();
+  }
+
+  /** What is stored. Empty for a folder until the totals are complete. */
   public static Optional<Totals> of(View view, Link link) {
     if (link.hasFile()) {
       return Optional.of(
@@ -146,6 +185,9 @@ public final class FolderTotals {
     store.delete(Table.FOLDERS.key(folder));
     FolderShares.forget(store, folder);
     FolderQuotas.forget(store, folder);
+    if (store.get(Table.PROVENANCE.key(folder)) != null) {
+      store.delete(Table.PROVENANCE.key(folder));
+    }
   }
 
   /** Takes the pass over all links up to {@code most} links further. */
@@ -198,6 +240,13 @@ public final class FolderTotals {
     if (isCounted(key)) {
       edit(folder).name = name;
     }
+  }
+
+  /** Adds to what a snapshot's own folder shows, and to the number of snapshots, and saves that. */
+  void changeFrozen(long folder, Totals change, int snapshots) {
+    pendingAt(folder).frozen = change;
+    pendingAt(folder).snapshots = snapshots;
+    save();
   }
 
   void noteRemoval(long folder, long removal) {

@@ -93,7 +93,7 @@ final class Lineage {
   /** The folder that one is in, or was removed from. */
   static @Nullable Long above(View view, long id) {
     FolderRecord folder = FolderTotals.read(view, id);
-    if (!folder.hasParent() || folder.getParent() != Trash.FOLDER) {
+    if (!Trash.isTop(folder)) {
       return folder.hasParent() ? folder.getParent() : null;
     }
     return removalOf(view, folder).filter(Removal::hasFolder).map(Removal::getFolder).orElse(null);
@@ -101,7 +101,7 @@ final class Lineage {
 
   private static Optional<Removal> removalOf(View view, FolderRecord folder) {
     return Optional.ofNullable(
-            Tree.current(view).storedChild(Trash.FOLDER, Trash.name(folder.getRemoval())))
+            Tree.current(view).storedChild(folder.getParent(), Trash.nameOf(folder)))
         .map(Link::getRemoval);
   }
 
@@ -110,7 +110,7 @@ final class Lineage {
     if (!folder.hasParent()) {
       return Set.of();
     }
-    if (folder.getParent() == Trash.FOLDER) {
+    if (Trash.isTop(folder)) {
       Optional<Removal> removal = removalOf(view, folder);
       return removal.isPresent() ? depths(removal.get()) : Set.of();
     }

@@ -47,6 +47,10 @@ public final class Namespace {
   private final Tree tree;
   private final FolderTotals totals;
   private final ChangeFeed feed;
+
+  /** Null until the cluster has had a snapshot. */
+  private final @Nullable FrozenLinks frozen;
+
   private final Map<Name, Link> knownFolders = new HashMap<>();
 
   public Namespace(Transaction store, long index, long root, Actor actor) {
@@ -57,6 +61,7 @@ public final class Namespace {
     this.tree = Tree.current(store, root);
     this.totals = new FolderTotals(store, index);
     this.feed = new ChangeFeed(store);
+    this.frozen = new Snapshots(store).anyEver() ? new FrozenLinks(store, index) : null;
   }
 
   public Link get(FilePath path) throws RoostException {
@@ -121,6 +126,9 @@ public final class Namespace {
       if (link.hasFile() && depth < path.names().size()) {
         throw fileInTheWay(path.prefix(depth));
       }
+      if (link.getSnapshot() != 0 && depth < path.names().size()) {
+        throw Snapshots.readOnly(path.prefix(depth));
+      }
       folder = link.getFolder();
     }
     throw exists(path);
@@ -134,8 +142,10 @@ public final class Namespace {
           ErrorCode.INVALID, "Cannot remove the root folder. Remove its entries one by one");
     }
     var _ = owns(path, "remove", shown);
-    Link link = tree.get(path);
-    if (!recursive && link.hasFolder() && !tree.isEmpty(link.getFolder())) {
+    Link link = find(path).link;
+    if (!recursive
+        && link.hasFolder()
+        && (link.getSnapshot() != 0 || !tree.isEmpty(link.getFolder()))) {
       throw new RoostException(
           ErrorCode.INVALID,
           "Cannot remove " + shown + ": the folder is not empty. Use -r to remove its content too");
@@ -147,10 +157,15 @@ public final class Namespace {
   public void requirePurgeable(FilePath path, FilePath shown, boolean recursive)
       throws RoostException {
     requireRemovable(path, shown, recursive);
+    Link link = find(path).link;
+    if (!recursive && link.hasFolder() && frozen != null && frozen.showsContent(link.getFolder())) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "A snapshot shows what was below " + shown + ". Give -r to purge that too");
+    }
     if (actor.admin() || actor.legacy()) {
       return;
     }
-    Link link = find(path).link;
     if (link.getOwner().isEmpty()
         || (link.hasFolder() && FolderTotals.unowned(store, link.getFolder()) > 0)) {
       throw denied("purge " + shown, "only an admin purges what has no owner");
@@ -158,7 +173,36 @@ public final class Namespace {
   }
 
   /**
-   * Frees an entry for good, whoever owns it.
+   * As {@link #purge}, but it is also taken out of all snapshots, once the {@link Erasures} have
+   * run.
+   */
+  public void erase(FilePath path, List<Long> readers) throws RoostException {
+    if (!mattersToSnapshots(path)) {
+      purge(path, readers);
+      return;
+    }
+    Place place = detach(path);
+    if (!readers.isEmpty()) {
+      keepInHistory(place, false);
+    }
+    Erasures.add(store, binFor(place), place.name, readers);
+  }
+
+  boolean mattersToSnapshots(FilePath path) throws RoostException {
+    return frozen != null && Trails.matter(store, find(path).link);
+  }
+
+  void markTrail(FilePath path) throws RoostException {
+    for (Place place : placesDownTo(path)) {
+      Trails.mark(store, place.folder, place.name);
+      if (place.link.hasRemoval()) {
+        Trails.mark(store, place.link.getRemoval().getFolder(), Trails.ofRemoval(place.name));
+      }
+    }
+  }
+
+  /**
+   * Frees an entry for good, whoever owns it. No snapshot may show any of its bytes.
    *
    * @param readers the running jobs that may see it. Without any, it needs no history
    */
@@ -169,7 +213,11 @@ public final class Namespace {
     }
     Place place = detach(path);
     if (readers.isEmpty()) {
-      discard(place.link.hasFolder() ? place.link.getFolder() : binFor(place));
+      // The reaper must meet a snapshot's link.
+      discard(
+          place.link.hasFolder() && place.link.getSnapshot() == 0
+              ? place.link.getFolder()
+              : binFor(place));
     } else {
       keepInHistory(place, false);
       Held.add(store, binFor(place), readers);
@@ -320,6 +368,9 @@ public final class Namespace {
       totals.noteRemoval(link.getFolder(), index);
     }
     totals.save();
+    if (frozen != null && Trails.matter(store, link)) {
+      markTrail(path);
+    }
   }
 
   private FilePath parseNew(String path) throws RoostException {
@@ -335,6 +386,9 @@ public final class Namespace {
     List<Place> places = new ArrayList<>();
     Link link = rootLink();
     for (String name : path.names()) {
+      if (link.getSnapshot() != 0) {
+        throw Snapshots.readOnly(path.prefix(places.size()));
+      }
       places.add(new Place(link.getFolder(), name, requireNonNull(descend(link, name))));
       link = places.getLast().link;
     }
@@ -353,11 +407,17 @@ public final class Namespace {
     return bin;
   }
 
-  /** Stores a grant on its way down, so that the totals are true wherever something changes. */
+  /**
+   * Copies the link for snapshots, and stores a grant, so that the totals are true wherever
+   * something changes.
+   */
   private @Nullable Link descend(Link folder, String name) {
     Link stored = tree.storedChild(folder.getFolder(), name);
     if (stored == null) {
       return null;
+    }
+    if (frozen != null) {
+      stored = frozen.preserve(folder.getFolder(), name, stored, this::newHiddenFolder);
     }
     Link link = Grants.inherit(folder, stored);
     if (link.getGranted() != stored.getGranted()) {
@@ -394,6 +454,9 @@ public final class Namespace {
               next -> descendOrMake(parent, next.name, kind));
       if (folder.hasFile()) {
         throw fileInTheWay(path.prefix(depth + 1));
+      }
+      if (folder.getSnapshot() != 0) {
+        throw Snapshots.readOnly(path.prefix(depth + 1));
       }
     }
     return folder.getFolder();
@@ -446,12 +509,19 @@ public final class Namespace {
 
   private void unlink(Place place) {
     store.delete(place.key());
+    if (frozen != null) {
+      Trails.unmark(store, place.folder, place.name);
+      if (place.link.hasRemoval()) {
+        Trails.unmark(store, place.link.getRemoval().getFolder(), Trails.ofRemoval(place.name));
+      }
+    }
     totals.went(place.key(), place.link);
     knownFolders.clear();
   }
 
   private void keepInHistory(Place place, boolean removed) {
-    byte[] historyKey = Children.historyKey(place.folder, place.name.getBytes(UTF_8), index);
+    byte[] historyKey =
+        Children.pastKey(Table.HISTORY, place.folder, place.name.getBytes(UTF_8), index);
     store.put(historyKey, place.link.toByteArray());
     Reaper.DEPARTURES.add(
         store,

@@ -47,9 +47,7 @@ public final class NewFiles {
       parentLink = tree.find(parent);
     }
     Link link =
-        parentLink == null || parentLink.hasFile()
-            ? null
-            : tree.storedChild(parentLink.getFolder(), path.name());
+        parentLink == null || parentLink.hasFile() ? null : tree.child(parentLink, path.name());
     if (link == null) {
       return;
     }

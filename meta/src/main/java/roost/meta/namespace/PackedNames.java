@@ -95,7 +95,7 @@ final class PackedNames {
    * @return what it has visited, which has no files if the folder must be walked
    */
   static Packing visit(View view, long index, Span whole, Visitor visitor) throws IOException {
-    FolderRecord folder = FolderTotals.read(view, whole.folder);
+    FolderRecord folder = FolderTotals.read(view, whole.content.folder());
     Packing packing = folder.getPacking();
     if (packing.getFiles() == 0
         || folder.getChanged() > index
@@ -105,7 +105,8 @@ final class PackedNames {
     }
     Queue<FileRuns.Cursor> runs =
         new PriorityQueue<>(Comparator.comparing(FileRuns.Cursor::path, Arrays::compareUnsigned));
-    try (View.Cursor packets = Table.PACKED_NAMES.scan(view, whole.folder, Tree.FIRST_NAME)) {
+    try (View.Cursor packets =
+        Table.PACKED_NAMES.scan(view, whole.content.folder(), Tree.FIRST_NAME)) {
       while (packets.next()) {
         for (FileRun packed : Values.parse(NamePacket.parser(), packets.value()).getRunsList()) {
           FileRuns.Cursor run = new FileRuns.Cursor(packed);

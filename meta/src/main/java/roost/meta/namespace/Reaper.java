@@ -1,6 +1,7 @@
 package roost.meta.namespace;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.function.ToIntFunction;
@@ -82,12 +83,17 @@ public final class Reaper {
     return first != null && pins.headSet(first.getGone()).isEmpty() ? first : null;
   }
 
-  private void handOn(Hold hold, int lookUps) {
-    if (hold.getJobsCount() > 0) {
-      Held.add(store, hold.getBin(), hold.getJobsList());
+  /** Has a hidden folder freed once these jobs have ended. */
+  static void freeAfter(Transaction store, long bin, List<Long> jobs) {
+    if (jobs.isEmpty()) {
+      ORPHANS.add(store, Orphan.newBuilder().setFolder(bin).build());
     } else {
-      ORPHANS.add(store, Orphan.newBuilder().setFolder(hold.getBin()).build());
+      Held.add(store, bin, jobs);
     }
+  }
+
+  private void handOn(Hold hold, int lookUps) {
+    freeAfter(store, hold.getBin(), hold.getJobsList());
     budget -= QUEUE_COST + lookUps;
   }
 
@@ -122,6 +128,9 @@ public final class Reaper {
   }
 
   private void release(Link link) {
+    if (link.getSnapshot() != 0) {
+      Snapshots.forget(store, link);
+    }
     if (link.hasFile()) {
       budget -= 1 + free.applyAsInt(link.getFile());
     } else {

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.access.Members;
@@ -13,6 +14,7 @@ import roost.meta.access.Withdrawals;
 import roost.meta.stored.FolderRecord;
 import roost.meta.stored.Link;
 import roost.meta.stored.Removal;
+import roost.meta.stored.SnapshotRecord;
 import roost.wire.RoostException;
 import roost.wire.access.Credential;
 import roost.wire.access.Security;
@@ -31,11 +33,14 @@ public final class Rights {
   /** Earlier formats knew only the owners of single entries. */
   private static final Clearance BEFORE_RIGHTS = new Clearance(true, true, false, false);
 
-  /** An entry, with the clearance for it and for the folder that it is in. */
+  /**
+   * An entry, with the clearance for it and for the folder that it is in. Anywhere inside a
+   * snapshot, that is the snapshot's own.
+   */
   public record Step(Link link, Clearance clearance, long folder, Clearance inFolder) {
     /** What reading it rests on, if she may. */
     public ReadRight.Builder readRight() {
-      return link.hasFolder()
+      return link.hasFolder() && link.getSeenIn() == 0
           ? ReadRight.newBuilder().setFolder(link.getFolder())
           : ReadRight.newBuilder().setFolder(folder).setOwn(!inFolder.read());
     }
@@ -51,12 +56,14 @@ public final class Rights {
     }
   }
 
+  private record Known(Link link, Clearance clearance) {}
+
   private final View view;
   private final Tree tree;
   private final String who;
   private final @Nullable Clearance everywhere;
   private final Map<String, Boolean> covering = new HashMap<>();
-  private final Map<Long, Clearance> byFolder = new HashMap<>();
+  private final Map<Long, Known> byFolder = new HashMap<>();
 
   /** The last path's way. Its neighbours share most of it. */
   private final List<Step> steps = new ArrayList<>();
@@ -101,14 +108,29 @@ public final class Rights {
   public void requireReadable(FilePath path) throws RoostException {
     Reach reach = reach(path);
     if (!reach.last.clearance.read() && (reach.whole || !reach.ofFolder().mayAdd())) {
-      throw denied("read", path);
+      throw Snapshots.idOf(reach.last.link) != 0 && reach.last.clearance.owns()
+          ? deniedAtSource(path.toString())
+          : denied("read", path);
     }
   }
 
   /** Fails with DENIED unless she may make an entry at the path, or in the folder that is there. */
   public void requireWritable(FilePath path) throws RoostException {
+    if (everywhere == null || new Snapshots(view).anyEver()) {
+      requireOutsideSnapshots(path);
+    }
     if (everywhere == null && !reach(path).ofFolder().mayAdd()) {
       throw denied("write to", path);
+    }
+  }
+
+  /** It says so only to those who can see the snapshot. */
+  public void requireOutsideSnapshots(FilePath path) throws RoostException {
+    var _ = reach(path);
+    for (int depth = 1; depth < Math.min(steps.size(), path.names().size()); depth++) {
+      if (steps.get(depth).link.getSnapshot() != 0 && steps.get(depth).clearance.maySee()) {
+        throw Snapshots.readOnly(path.prefix(depth));
+      }
     }
   }
 
@@ -199,7 +221,8 @@ public final class Rights {
       if (link == null) {
         return new Reach(last, false);
       }
-      way.add(new Step(link, into(last.clearance, link), last.link.getFolder(), last.clearance));
+      long folder = last.link.getSeenIn() == 0 ? last.link.getFolder() : last.folder;
+      way.add(new Step(link, into(last.clearance, link), folder, last.clearance));
     }
     return new Reach(way.getLast(), true);
   }
@@ -210,43 +233,72 @@ public final class Rights {
    * @param hint a path that may have the names of the folders above it, or empty
    */
   public Clearance ofFolder(long folder, String hint) {
+    Link root = Link.newBuilder().setFolder(Tree.ROOT).build();
     Deque<Long> unknown = new ArrayDeque<>();
     Long next = folder;
     while (everywhere == null && next != null && next != Tree.ROOT && !byFolder.containsKey(next)) {
       unknown.push(next);
-      byFolder.put(next, Clearance.NONE);
+      byFolder.put(next, new Known(root, Clearance.NONE));
       next = Lineage.above(view, next);
     }
     // A purged folder gives no right, whether or not it has been reaped.
     while (next == null
         && !unknown.isEmpty()
-        && FolderTotals.read(view, unknown.element()).getParent() != Trash.FOLDER) {
+        && !Trash.isTop(FolderTotals.read(view, unknown.element()))) {
       byFolder.remove(unknown.pop());
     }
     // What has lost its place has only the rights of the root.
-    Clearance clearance =
+    Known known =
         next == null
-            ? plus(atRoot(), Shares.getDefaultInstance())
-            : byFolder.getOrDefault(next, atRoot());
-    Link link = Link.newBuilder().setFolder(Tree.ROOT).build();
+            ? new Known(root, plus(atRoot(), Shares.getDefaultInstance()))
+            : byFolder.getOrDefault(next, new Known(root, atRoot()));
     List<String> names = List.of(hint.split("/"));
     for (long id : unknown) {
+      FolderRecord record = FolderTotals.read(view, id);
+      Clearance above = known.clearance;
       boolean ownerMatters =
-          !clearance.owns()
-              && (clearance.mayAdd() || isNamed(FolderShares.of(view, id).getWritersList()));
-      Link stored = ownerMatters ? linkTo(id, names) : Link.newBuilder().setFolder(id).build();
-      link = stored.hasRemoval() ? stored : Grants.inherit(link, stored);
-      clearance = into(clearance, link);
-      byFolder.put(id, clearance);
+          !above.owns() && (above.mayAdd() || isNamed(FolderShares.of(view, id).getWritersList()));
+      Link stored =
+          ownerMatters || !record.getName().isEmpty()
+              ? linkTo(view, id, record, names)
+              : Link.newBuilder().setFolder(id).build();
+      Link link = below(known.link, stored);
+      known = new Known(link, into(above, link));
+      byFolder.put(id, known);
     }
-    return clearance;
+    return known.clearance;
+  }
+
+  /**
+   * The folders from the top down to this one, through removals too. Empty if one of them has been
+   * purged.
+   */
+  static List<Link> wayTo(View view, long folder, String hint) {
+    List<Long> ids = new ArrayList<>(FolderShares.above(view, folder)).reversed();
+    List<Link> way = new ArrayList<>();
+    if (ids.contains(Tree.ROOT)) {
+      for (long id : Stream.concat(ids.stream().skip(1), Stream.of(folder)).toList()) {
+        Link stored = linkTo(view, id, FolderTotals.read(view, id), List.of(hint.split("/")));
+        way.add(way.isEmpty() ? stored : below(way.getLast(), stored));
+      }
+    }
+    return way;
+  }
+
+  /** A change of owner doesn't reach what was removed before it. */
+  private static Link below(Link folder, Link stored) {
+    return stored.hasRemoval() ? stored : Grants.inherit(folder, stored);
+  }
+
+  /** Reading a snapshot takes this, beside the right to read where it lies. */
+  public boolean mayReadSourceOf(long snapshot) {
+    SnapshotRecord record = new Snapshots(view).find(snapshot);
+    return record != null && (record.getEmptied() || ofFolder(record.getSource(), "").read());
   }
 
   /** A folder that only earlier formats have changed doesn't know its name. */
-  private Link linkTo(long id, List<String> likelyNames) {
-    FolderRecord folder = FolderTotals.read(view, id);
-    String own =
-        folder.getParent() == Trash.FOLDER ? Trash.name(folder.getRemoval()) : folder.getName();
+  private static Link linkTo(View view, long id, FolderRecord folder, List<String> likelyNames) {
+    String own = Trash.isTop(folder) ? Trash.nameOf(folder) : folder.getName();
     Tree now = Tree.current(view);
     for (String name : own.isEmpty() ? likelyNames : List.of(own)) {
       Link link = now.storedChild(folder.getParent(), name);
@@ -272,8 +324,15 @@ public final class Rights {
     return new Clearance(shared.read(), shared.write(), false, true);
   }
 
-  /** What she made in another's folder is hers only for as long as she may write there. */
   Clearance into(Clearance folder, Link entry) {
+    Clearance here = entry.getSeenIn() == 0 ? grown(folder, entry) : folder;
+    return entry.getSnapshot() == 0 || (here.read() && mayReadSourceOf(entry.getSnapshot()))
+        ? here
+        : new Clearance(false, false, here.owns(), false);
+  }
+
+  /** What she made in another's folder is hers only for as long as she may write there. */
+  private Clearance grown(Clearance folder, Link entry) {
     if (everywhere != null || folder.owns()) {
       return folder;
     }
@@ -301,6 +360,13 @@ public final class Rights {
       }
     }
     return false;
+  }
+
+  public RoostException deniedAtSource(String path) {
+    return new RoostException(
+        ErrorCode.DENIED,
+        "Cannot read %s: you are %s, and lack the right to read the source of a snapshot there. That folder's owner or an admin can give it with `roost share`"
+            .formatted(path, who));
   }
 
   /** The same whether or not anything is at the path. */

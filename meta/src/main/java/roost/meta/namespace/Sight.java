@@ -57,11 +57,11 @@ public final class Sight {
     return last;
   }
 
-  /** As {@link Tree#walk}. */
+  /** As {@link Tree#walk}, but it enters the snapshots that she may read. */
   public void walk(FilePath path, boolean recursive, Visitor visitor) throws IOException {
     Rights.Step top = get(path);
     if (top.clearance().read()) {
-      tree.walk(path, recursive, (below, link) -> visitor.visit(below, link, top));
+      tree.walk(path, recursive, below(top, recursive, visitor));
     } else {
       pick(new Level(path, top, ByteString.EMPTY), recursive, Long.MAX_VALUE, visitor);
     }
@@ -71,10 +71,30 @@ public final class Sight {
   public void page(FilePath folder, String from, int most, Visitor visitor) throws IOException {
     Rights.Step top = get(folder);
     if (top.clearance().read()) {
-      tree.page(folder, from, most, (below, link) -> visitor.visit(below, link, top));
+      tree.page(folder, from, most, below(top, false, visitor));
     } else {
       pick(new Level(folder, top, ByteString.copyFromUtf8(from)), false, most, visitor);
     }
+  }
+
+  /** The right to a folder covers all below it but snapshots. */
+  private Tree.Visitor below(Rights.Step top, boolean recursive, Visitor visitor) {
+    long inside = Snapshots.idOf(top.link());
+    return (path, link) -> {
+      if (link.getSnapshot() == 0) {
+        visitor.visit(
+            path,
+            inside == 0 || link.hasFile() ? link : link.toBuilder().setSeenIn(inside).build(),
+            top);
+        return;
+      }
+      FilePath snapshot = FilePath.parse(path);
+      Rights.Step own = rights.reach(snapshot).last();
+      visitor.visit(path, link, own);
+      if (recursive && own.clearance().read()) {
+        walk(snapshot, true, visitor);
+      }
+    };
   }
 
   private void pick(Level start, boolean recursive, long most, Visitor visitor) throws IOException {
@@ -87,7 +107,7 @@ public final class Sight {
         if (recursive && next.folder.link().hasFolder()) {
           if (next.folder.clearance().read()) {
             walk(next.path, true, visitor);
-          } else {
+          } else if (next.folder.link().getSnapshot() == 0) {
             levels.push(next);
           }
         }
@@ -104,7 +124,7 @@ public final class Sight {
         Link link = Grants.inherit(folder, child.link.parse());
         Rights.Step step =
             new Rights.Step(link, rights.into(inFolder, link), folder.getFolder(), inFolder);
-        if (step.clearance().read() || leadsToAShare(step)) {
+        if (step.clearance().maySee() || leadsToAShare(step)) {
           levels.push(
               new Level(level.path, level.folder, ByteString.copyFrom(Children.after(child.name))));
           return new Level(
@@ -117,6 +137,7 @@ public final class Sight {
 
   private boolean leadsToAShare(Rights.Step step) {
     return step.link().hasFolder()
+        && Snapshots.idOf(step.link()) == 0
         && !step.clearance().read()
         && ways().contains(step.link().getFolder());
   }

@@ -10,20 +10,20 @@ import roost.meta.namespace.Children.Child;
 final class Span {
   private static final int MOST_PARTS = 64;
 
-  final long folder;
+  final Tree.Content content;
   final Route route;
   final byte[] from;
   private final byte @Nullable [] until;
 
-  Span(long folder, Route route, byte[] from, byte @Nullable [] until) {
-    this.folder = folder;
+  Span(Tree.Content content, Route route, byte[] from, byte @Nullable [] until) {
+    this.content = content;
     this.route = route;
     this.from = from;
     this.until = until;
   }
 
-  static Span all(long folder, Route route) {
-    return new Span(folder, route, Tree.FIRST_NAME, null);
+  static Span all(Tree.Content content, Route route) {
+    return new Span(content, route, Tree.FIRST_NAME, null);
   }
 
   boolean endsBefore(byte[] name) {
@@ -33,11 +33,11 @@ final class Span {
   /**
    * Cuts it where the first {@code prefixBytes} of its names change, with one seek for each part.
    */
-  List<Span> cut(Tree tree, int prefixBytes) {
+  List<Span> cut(int prefixBytes) {
     List<Span> parts = new ArrayList<>();
     for (byte[] start = from; ; ) {
       Child first;
-      try (Children children = tree.children(folder, start)) {
+      try (Children children = content.children(start)) {
         first = children.next();
       }
       if (first == null || endsBefore(first.name)) {
@@ -45,10 +45,10 @@ final class Span {
       }
       byte[] end = afterPrefix(first.name, prefixBytes);
       if (endsBefore(end) || parts.size() == MOST_PARTS) {
-        parts.add(new Span(folder, route, start, until));
+        parts.add(new Span(content, route, start, until));
         return parts;
       }
-      parts.add(new Span(folder, route, start, end));
+      parts.add(new Span(content, route, start, end));
       start = end;
     }
   }
@@ -64,6 +64,6 @@ final class Span {
   }
 
   Span resumed(byte[] next) {
-    return new Span(folder, route, next, until);
+    return new Span(content, route, next, until);
   }
 }

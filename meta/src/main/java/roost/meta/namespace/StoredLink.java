@@ -16,6 +16,8 @@ final class StoredLink {
 
   private final byte[] stored;
   long born;
+  long purged;
+  boolean isSnapshot;
   boolean isFolder;
   int extents;
 
@@ -41,6 +43,8 @@ final class StoredLink {
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
       switch (tag >>> TAG_TYPE_BITS) {
         case Link.BORN_FIELD_NUMBER -> born = in.readInt64();
+        case Link.PURGED_FIELD_NUMBER -> purged = in.readInt64();
+        case Link.SNAPSHOT_FIELD_NUMBER -> isSnapshot = in.readInt64() != 0;
         case Link.FILE_FIELD_NUMBER -> readFile(in);
         default -> {
           isFolder |= tag >>> TAG_TYPE_BITS == Link.FOLDER_FIELD_NUMBER;

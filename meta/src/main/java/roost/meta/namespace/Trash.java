@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
+import roost.meta.stored.FolderRecord;
 import roost.meta.stored.Link;
 import roost.meta.stored.Removal;
 import roost.wire.RoostException;
@@ -25,14 +26,30 @@ public final class Trash {
   private final long index;
   private final Actor actor;
   private final Namespace names;
-  private final Namespace removed;
+  private final Namespace trash;
+  private final Namespace attic;
 
   public Trash(Transaction store, long index, Actor actor) {
     this.store = store;
     this.index = index;
     this.actor = actor;
     names = new Namespace(store, index, Tree.ROOT, actor);
-    removed = new Namespace(store, index, FOLDER, actor);
+    trash = new Namespace(store, index, FOLDER, actor);
+    attic = new Namespace(store, index, Attic.FOLDER, actor);
+  }
+
+  /** Whether a folder is the top of a removal, here or in the attic. */
+  static boolean isTop(FolderRecord folder) {
+    return folder.getParent() == FOLDER || folder.getParent() == Attic.FOLDER;
+  }
+
+  /** The name of such a folder. */
+  static String nameOf(FolderRecord top) {
+    return top.getParent() == FOLDER ? name(top.getRemoval()) : top.getName();
+  }
+
+  static long folderOf(long id) {
+    return Attic.holds(id) ? Attic.FOLDER : FOLDER;
   }
 
   static String name(long id) {
@@ -64,26 +81,58 @@ public final class Trash {
     }
     removal.addAllChargedTo(FolderQuotas.onTheWayTo(store, path.parent()).keySet());
     FolderQuotas.charge(store, removal, index, names.get(path), 1);
-    removed.put(place(index, path, path), names.take(path).setRemoval(removal));
+    if (names.mattersToSnapshots(path)) {
+      names.markTrail(path.parent());
+    }
+    trash.put(place(index, path, path), names.take(path).setRemoval(removal));
   }
 
   public void restore(RemovedPart part, FilePath to) throws RoostException {
-    FilePath place = find(part);
+    FilePath place = Attic.holds(part.getId()) ? null : find(part);
     if (place == null) {
       throw new RoostException(
           ErrorCode.NOT_FOUND,
           part.getPath() + " is no longer in the trash. `roost trash` lists what is");
     }
-    removed.requireOwn(place, "restore", FilePath.parse(part.getPath()));
+    trash.requireOwn(place, "restore", FilePath.parse(part.getPath()));
     Rights.of(store, actor).requireWritable(to);
-    discharge(part, place);
-    names.arrive(to, removed.take(place).clearRemoval());
+    if (actor.admin() && actor.format() >= Rights.SINCE_FORMAT && FolderTotals.areComplete(store)) {
+      restoreParents(place, FilePath.parse(part.getPath()), to);
+    }
+    discharge(part.getId(), place);
+    names.arrive(to, trash.take(place).clearRemoval());
+  }
+
+  /**
+   * Of the missing folders above its new path, those that were above its old one go to their former
+   * owners.
+   */
+  private void restoreParents(FilePath place, FilePath was, FilePath to) throws RoostException {
+    long left =
+        place.names().size() == 1
+            ? trash.get(place).getRemoval().getFolder()
+            : trash.get(place.parent()).getFolder();
+    List<Link> former = Rights.wayTo(store, left, was.toString());
+    if (former.size() != was.names().size() - 1) {
+      return;
+    }
+    for (int depth = 1; depth <= former.size() && to.isBelow(was.prefix(depth)); depth++) {
+      Link old = former.get(depth - 1);
+      FilePath path = was.prefix(depth);
+      if (!old.getOwner().isEmpty() && Tree.current(store).find(path) == null) {
+        long folder = names.newHiddenFolder();
+        names.put(path, actor.as(old.getOwner()).newLink().setFolder(folder));
+        if (FolderShares.of(store, old.getFolder()).getWritersList().contains(old.getOwner())) {
+          FolderShares.changeOwner(store, folder, old.getOwner(), old.getOwner());
+        }
+      }
+    }
   }
 
   public void requirePurgeable(RemovedPart part, boolean recursive) throws RoostException {
     FilePath place = find(part);
     if (place != null) {
-      removed.requirePurgeable(place, FilePath.parse(part.getPath()), recursive);
+      holding(part.getId()).requirePurgeable(place, FilePath.parse(part.getPath()), recursive);
     }
   }
 
@@ -91,19 +140,52 @@ public final class Trash {
   public void purge(RemovedPart part, List<Long> readers) throws RoostException {
     FilePath place = find(part);
     if (place != null) {
-      discharge(part, place);
-      removed.purge(place, readers);
+      discharge(part.getId(), place);
+      holding(part.getId()).erase(place, readers);
     }
   }
 
-  private void discharge(RemovedPart part, FilePath place) throws RoostException {
+  /** As {@link #purge}, but snapshots keep what they show of a whole removal. */
+  public void expire(RemovedPart part, List<Long> readers) throws RoostException {
+    FilePath place = find(part);
+    if (place == null || place.names().size() > 1 || !trash.mattersToSnapshots(place)) {
+      purge(part, readers);
+      return;
+    }
+    long id = Attic.idOf(part.getId());
+    attic.put(new FilePath(List.of(name(id))), trash.take(place));
+    Attic.siftOne(store, id);
+  }
+
+  /** Whether snapshots may need anything at or below a place in the attic. */
+  boolean isNeeded(FilePath place) throws RoostException {
+    return attic.mattersToSnapshots(place);
+  }
+
+  /** For a place in the attic that no snapshot needs. */
+  void free(long id, FilePath place, List<Long> readers) throws RoostException {
+    discharge(id, place);
+    attic.purge(place, readers);
+  }
+
+  private Namespace holding(long id) {
+    return Attic.holds(id) ? attic : trash;
+  }
+
+  private void discharge(long id, FilePath place) throws RoostException {
+    Namespace removed = holding(id);
     FolderQuotas.charge(
-        store, removed.get(place.prefix(1)).getRemoval(), part.getId(), removed.get(place), -1);
+        store,
+        removed.get(place.prefix(1)).getRemoval(),
+        Attic.indexOf(id),
+        removed.get(place),
+        -1);
   }
 
   private @Nullable FilePath find(RemovedPart part) throws RoostException {
-    Tree tree = Tree.current(store, FOLDER);
-    Link top = tree.storedChild(FOLDER, name(part.getId()));
+    long folder = folderOf(part.getId());
+    Tree tree = Tree.current(store, folder);
+    Link top = tree.storedChild(folder, name(part.getId()));
     if (top == null) {
       return null;
     }
@@ -117,7 +199,7 @@ public final class Trash {
         .reachRemoved(top, place.names().subList(1, place.names().size()))
         .last()
         .clearance()
-        .read()) {
+        .maySee()) {
       throw notHers(actor.owner());
     }
     return tree.find(place) == null ? null : place;
@@ -127,7 +209,7 @@ public final class Trash {
   static RoostException notHers(String who) {
     return new RoostException(
         ErrorCode.DENIED,
-        "The trash holds something from there that is not shared with "
+        "The trash or a snapshot holds something from there that is not shared with "
             + who
             + ". Nothing was changed. Ask its owner or an admin");
   }

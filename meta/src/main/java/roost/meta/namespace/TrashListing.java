@@ -64,7 +64,11 @@ public final class TrashListing {
               .get(new FilePath(List.of(Trash.name(removed.getPart().getId()))));
       List<String> names = FilePath.parse(removed.getPart().getPath()).names();
       int depth = FilePath.parse(top.getRemoval().getPath()).names().size();
-      if (rights.reachRemoved(top, names.subList(depth, names.size())).last().clearance().read()) {
+      if (rights
+          .reachRemoved(top, names.subList(depth, names.size()))
+          .last()
+          .clearance()
+          .maySee()) {
         visible.addRemoved(removed);
       }
     }

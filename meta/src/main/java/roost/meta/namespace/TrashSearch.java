@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.stored.Link;
 import roost.meta.stored.Removal;
@@ -13,7 +14,8 @@ import roost.wire.proto.Purge;
 import roost.wire.proto.RemovedPart;
 
 /**
- * One log entry's share of the search for what a purge of a path takes from the trash.
+ * One log entry's share of the search for what a purge of a path takes from the trash and the
+ * attic.
  *
  * @param doubtful the path of an earlier release's removal that may be from there too, or empty
  * @param nextId where the search goes on, or 0 if it has seen all
@@ -31,15 +33,16 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
       throws RoostException {
     boolean recursive = request.getRecursive();
     long fromId = request.getFromId();
-    Tree tree = Tree.current(view, Trash.FOLDER);
+    byte[] from = Trash.name(fromId).getBytes(UTF_8);
     Lineage lineage = new Lineage(view, path);
     List<RemovedPart> parts = new ArrayList<>();
     String doubtful = "";
     OldFolders stray = null;
     List<Link> relatedFolders = new ArrayList<>();
     long work = 0;
-    try (Children all = tree.children(Trash.FOLDER, Trash.name(fromId).getBytes(UTF_8))) {
-      for (Children.Child child = all.next(); child != null; child = all.next()) {
+    try (Children trash = Tree.current(view).children(Trash.FOLDER, from);
+        Children attic = Tree.current(view).children(Attic.FOLDER, from)) {
+      for (Children.Child child = next(trash, attic); child != null; child = next(trash, attic)) {
         long id = Trash.id(child.name);
         if (work + lineage.foldersSeen() > MOST_WORK) {
           return new TrashSearch(parts, doubtful, id);
@@ -65,15 +68,18 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
           }
           throw new RoostException(
               ErrorCode.INVALID,
-              "The trash holds %s from below %s. Restore it, or give -r to purge it too"
-                  .formatted(was, path));
+              Attic.holds(id)
+                  ? "A snapshot holds %s from below %s. Give -r to purge it too"
+                      .formatted(was, path)
+                  : "The trash holds %s from below %s. Restore it, or give -r to purge it too"
+                      .formatted(was, path));
         }
         if (stray != null && link.hasFolder() && !meant.isEmpty()) {
           relatedFolders.add(link);
         }
         for (FilePath part : meant) {
           work += (long) WORK_PER_NAME * part.names().size();
-          if (tree.find(Trash.place(id, was, part)) != null) {
+          if (Tree.current(view, Trash.folderOf(id)).find(Trash.place(id, was, part)) != null) {
             parts.add(RemovedPart.newBuilder().setId(id).setPath(part.toString()).build());
           }
         }
@@ -81,6 +87,11 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
     }
     boolean cleared = stray == null || (fromId == 0 && !stray.mayHaveComeTo(path, relatedFolders));
     return new TrashSearch(parts, cleared ? "" : doubtful, 0);
+  }
+
+  private static Children.@Nullable Child next(Children first, Children then) {
+    Children.Child child = first.next();
+    return child == null ? then.next() : child;
   }
 
   /** Whether a part needs the folder at this path to follow the moves of the folders above. */
@@ -92,7 +103,7 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
     }
     Lineage lineage = new Lineage(view, path);
     return parts.stream()
-        .map(part -> tree.storedChild(Trash.FOLDER, Trash.name(part.getId())))
+        .map(part -> tree.storedChild(Trash.folderOf(part.getId()), Trash.name(part.getId())))
         .anyMatch(
             top -> top != null && lineage.passesThrough(top.getRemoval(), folder.getFolder()));
   }

@@ -15,27 +15,34 @@ import roost.meta.tables.Values;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
-/** Reads the namespace as it is, or as it was at a log index that a running job pins. */
+/**
+ * Reads the namespace as it is, or as it was at a log index that a running job pins. Paths from the
+ * real root lead into snapshots.
+ */
 public final class Tree {
   public static final long ROOT = 0;
   static final byte[] FIRST_NAME = {};
-  private static final long NOW = Long.MAX_VALUE;
 
   /** Receives the entries of a walk. */
   public interface Visitor {
     void visit(String path, Link link) throws IOException;
   }
 
+  /** Where a folder's entries are. */
+  record Content(Tree tree, long folder) {
+    Children children(byte[] from) {
+      return tree.children(folder, from);
+    }
+  }
+
   private final View view;
   private final long root;
-  private final long index;
-  private final boolean withHistory;
+  private final Moment moment;
 
-  private Tree(View view, long root, long index, boolean withHistory) {
+  private Tree(View view, long root, Moment moment) {
     this.root = root;
     this.view = view;
-    this.index = index;
-    this.withHistory = withHistory;
+    this.moment = moment;
   }
 
   public static Tree current(View view) {
@@ -43,12 +50,16 @@ public final class Tree {
   }
 
   public static Tree current(View view, long root) {
-    return new Tree(view, root, NOW, false);
+    return new Tree(view, root, Moment.NOW);
   }
 
   public static Tree pinned(View view, long index) {
     Departure latest = Reaper.DEPARTURES.last(view);
-    return new Tree(view, ROOT, index, latest != null && latest.getGone() > index);
+    return new Tree(
+        view,
+        ROOT,
+        new Moment(
+            index, latest != null && latest.getGone() > index ? Table.HISTORY : null, index));
   }
 
   /** Fails with NOT_FOUND if nothing has this path. */
@@ -67,14 +78,20 @@ public final class Tree {
     return link;
   }
 
-  /** Visits a folder's content depth first, in bytewise name order. A file visits itself. */
+  /**
+   * Visits a folder's content depth first, in bytewise name order. A file visits itself. Snapshots
+   * below the start are not entered.
+   */
   public void walk(FilePath start, boolean recursive, Visitor visitor) throws IOException {
     Link top = get(start);
     if (top.hasFile()) {
       visitor.visit(start.toString(), top);
     } else {
-      new Walk(this, recursive, Walk.telling(Grants.below(top, visitor)), Walk.Limit.NONE)
-          .run(Span.all(top.getFolder(), Route.of(start)));
+      new Walk(
+              recursive ? Walk.Depth.TREE : Walk.Depth.FOLDER,
+              Walk.telling(Grants.below(top, visitor)),
+              Walk.Limit.NONE)
+          .run(Span.all(content(top), Route.of(start)));
     }
   }
 
@@ -85,11 +102,10 @@ public final class Tree {
       throw new RoostException(ErrorCode.INVALID, folder + " is a file, not a folder");
     }
     new Walk(
-            this,
-            false,
+            Walk.Depth.FOLDER,
             Walk.telling(Grants.below(top, visitor)),
             new Walk.Limit(most, Long.MAX_VALUE))
-        .run(Span.all(top.getFolder(), Route.of(folder)).resumed(from.getBytes(UTF_8)));
+        .run(Span.all(content(top), Route.of(folder)).resumed(from.getBytes(UTF_8)));
   }
 
   public @Nullable Link find(FilePath path) {
@@ -102,23 +118,56 @@ public final class Tree {
 
   /** With its true owner. */
   @Nullable Link child(Link folder, String name) {
-    Link stored = storedChild(folder.getFolder(), name);
-    return stored == null ? null : Grants.inherit(folder, stored);
+    Content content = content(folder);
+    Link stored = content.tree.storedChild(content.folder, name);
+    if (stored == null) {
+      return null;
+    }
+    Link link = Grants.inherit(folder, stored);
+    return content.tree.moment.isFrozen()
+        ? link.toBuilder().setSeenIn(Snapshots.idOf(folder)).build()
+        : link;
+  }
+
+  Content content(Link folder) {
+    long snapshot = Snapshots.idOf(folder);
+    if (snapshot == 0 || root != ROOT) {
+      return new Content(this, folder.getFolder());
+    }
+    Tree frozen = new Tree(view, root, moment.inside(snapshot));
+    // Once its source is purged, a snapshot has only its own, empty folder.
+    Link source = folder.getSnapshot() == 0 ? null : frozen.storedChild(folder.getFolder(), "");
+    return new Content(frozen, (source == null ? folder : source).getFolder());
   }
 
   @Nullable Link storedChild(long folder, String name) {
     byte[] bytes = name.getBytes(UTF_8);
+    if (moment.isFrozen()) {
+      return frozenChild(folder, bytes);
+    }
     Link live = Values.find(view, Table.LINKS.key(folder, bytes), Link.parser());
-    if (live != null && live.getBorn() <= index) {
+    if (live != null && live.getBorn() <= moment.index()) {
       return live;
     }
-    if (!withHistory) {
+    if (moment.past() == null) {
       return null;
     }
     try (Children children = children(folder, bytes)) {
       Child first = children.next();
       return first != null && Arrays.equals(first.name, bytes) ? first.link.parse() : null;
     }
+  }
+
+  private @Nullable Link frozenChild(long folder, byte[] name) {
+    byte[] stored;
+    try (View.Cursor copies =
+        view.scan(
+            FrozenLinks.key(folder, name, moment.index() + 1),
+            FrozenLinks.key(folder, name, Long.MAX_VALUE))) {
+      stored = copies.next() ? copies.value() : view.get(Table.LINKS.key(folder, name));
+    }
+    StoredLink link = stored == null ? null : new StoredLink(stored);
+    return link == null || link.born > moment.index() || moment.hides(link) ? null : link.parse();
   }
 
   boolean isEmpty(long folder) {
@@ -137,10 +186,10 @@ public final class Tree {
   }
 
   Packing visitPacked(Span folder, PackedNames.Visitor visitor) throws IOException {
-    return PackedNames.visit(view, index, folder, visitor);
+    return PackedNames.visit(view, moment.index(), folder, visitor);
   }
 
   Children children(long folder, byte[] from) {
-    return new Children(view, folder, from, index, withHistory);
+    return new Children(view, folder, from, moment);
   }
 }

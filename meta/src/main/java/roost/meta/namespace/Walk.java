@@ -32,8 +32,14 @@ final class Walk {
     static final Limit NONE = new Limit(Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
-  private final Tree tree;
-  private final boolean recursive;
+  /** How far down a walk goes. */
+  enum Depth {
+    FOLDER,
+    TREE,
+    TREE_AND_SNAPSHOTS
+  }
+
+  private final Depth depth;
   private final Visitor visitor;
   private final Deque<Level> levels = new ArrayDeque<>();
   private final Limit limit;
@@ -43,9 +49,8 @@ final class Walk {
   /** Every level's route is a start of this, but for its last slash. */
   private byte[] lastPath = {};
 
-  Walk(Tree tree, boolean recursive, Visitor visitor, Limit limit) {
-    this.tree = tree;
-    this.recursive = recursive;
+  Walk(Depth depth, Visitor visitor, Limit limit) {
+    this.depth = depth;
     this.visitor = visitor;
     this.limit = limit;
   }
@@ -86,8 +91,11 @@ final class Walk {
     lastPath = path;
     links++;
     pathBytes += path.length;
-    if (recursive && child.link.isFolder) {
-      enter(level, Span.all(child.link.parse().getFolder(), route.into(child.name)));
+    if (child.link.isSnapshot
+        ? depth == Depth.TREE_AND_SNAPSHOTS
+        : child.link.isFolder && depth != Depth.FOLDER) {
+      Tree.Content content = level.span.content.tree().content(child.link.parse());
+      enter(level, Span.all(content, route.into(child.name)));
     }
   }
 
@@ -117,8 +125,7 @@ final class Walk {
 
     @Nullable Child next() {
       if (children == null) {
-        children =
-            tree.children(span.folder, lastName == null ? span.from : Children.after(lastName));
+        children = span.content.children(lastName == null ? span.from : Children.after(lastName));
       }
       Child child = children.next();
       if (child == null || span.endsBefore(child.name)) {
@@ -142,7 +149,7 @@ final class Walk {
         return List.of(rest);
       }
       int shared = Arrays.mismatch(firstName, lastName);
-      return rest.cut(tree, shared < 0 ? lastName.length : shared + 1);
+      return rest.cut(shared < 0 ? lastName.length : shared + 1);
     }
 
     /** Gives up the cursor. The next one starts after the last name. */

@@ -15,6 +15,7 @@ import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Sight;
+import roost.meta.namespace.Snapshots;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
 import roost.wire.access.Credential;
@@ -41,6 +42,7 @@ import roost.wire.proto.ReadRight;
 import roost.wire.proto.Reply;
 import roost.wire.proto.RightHeld;
 import roost.wire.proto.RightsRequest;
+import roost.wire.proto.SnapshotList;
 import roost.wire.proto.Timeline;
 import roost.wire.proto.TimelineRequest;
 import roost.wire.proto.Uses;
@@ -52,6 +54,7 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
     server.handleWithCaller(AccessMethods.RIGHTS, this::rights);
     server.handle(AccessMethods.PEOPLE, _ -> people());
     server.handleWithCaller(AccessMethods.USE, this::use);
+    server.handleWithCaller(AccessMethods.SNAPSHOTS, (_, caller) -> snapshots(caller));
     server.handle(AccessMethods.CHECK_RIGHT, this::check);
     server.handleWithCaller(AccessMethods.AUDIT, this::audit);
     server.screen(
@@ -121,6 +124,12 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
                   ? List.of(accounts.ofOwner(account.getOwner()))
                   : accounts.owners())
           .build();
+    }
+  }
+
+  private SnapshotList snapshots(Caller caller) throws RoostException {
+    try (View.Snapshot view = log.readLatest()) {
+      return new Snapshots(view).list(Rights.of(view, caller.owner()));
     }
   }
 

@@ -13,12 +13,14 @@ import roost.meta.access.Withdrawals;
 import roost.meta.audit.Deeds;
 import roost.meta.audit.ReadRecorder;
 import roost.meta.blocks.Catalog;
+import roost.meta.jobs.Provenances;
 import roost.meta.jobs.Timelines;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Occupancy;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Sight;
+import roost.meta.namespace.Snapshots;
 import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
@@ -86,15 +88,19 @@ final class ReadService {
 
   private FolderPage folder(FolderRequest request, Caller caller) throws IOException {
     FolderPage.Builder page = FolderPage.newBuilder();
-    Sight.Visitor fill =
-        (child, link, _) -> {
-          if (page.getEntriesCount() < ENTRIES_TO_BROWSE) {
-            page.addEntries(entry(child, link, false));
-          } else {
-            page.setNext(child.substring(child.lastIndexOf('/') + 1));
-          }
-        };
     try (View.Snapshot snapshot = log.readLatest()) {
+      Sight.Visitor fill =
+          (child, link, _) -> {
+            if (page.getEntriesCount() < ENTRIES_TO_BROWSE) {
+              Entry.Builder entry = entry(child, link, false).toBuilder();
+              if (link.getSnapshot() != 0) {
+                new Snapshots(snapshot).around(link).ifPresent(entry::setSnapshot);
+              }
+              page.addEntries(entry);
+            } else {
+              page.setNext(child.substring(child.lastIndexOf('/') + 1));
+            }
+          };
       FilePath path = FilePath.parse(request.getPath());
       Sight sight = sight(snapshot, caller);
       var _ = enter(sight, path, caller, "list");
@@ -125,6 +131,12 @@ final class ReadService {
           enter(sight(snapshot, caller), path, caller, request.getOnlyLooking() ? "list" : "read");
       Entry entry =
           withTotals(snapshot, step.link(), step, entry(path.toString(), step.link(), true));
+      if (request.getOnlyLooking() && step.clearance().read()) {
+        Entry.Builder described = entry.toBuilder();
+        new Snapshots(snapshot).around(step.link()).ifPresent(described::setSnapshot);
+        Provenances.of(snapshot, step.link()).ifPresent(described::setProvenance);
+        entry = described.build();
+      }
       if (step.link().hasFile() && !request.getOnlyLooking()) {
         recorder.note(caller, Deeds.deed("read", path.toString()).setShallow(true));
         entry =
@@ -277,7 +289,7 @@ final class ReadService {
     }
     return link.hasFile()
         ? entry
-        : FolderTotals.of(view, link)
+        : FolderTotals.shown(view, link)
             .map(all -> entry.toBuilder().setTotals(all).build())
             .orElse(entry);
   }

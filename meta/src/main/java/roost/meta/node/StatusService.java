@@ -9,7 +9,10 @@ import roost.meta.blocks.Catalog;
 import roost.meta.jobs.Accounts;
 import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
+import roost.meta.namespace.Attic;
+import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.TrashListing;
+import roost.meta.namespace.Tree;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.WatchMethods;
@@ -34,6 +37,10 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
       WorkerList.Builder workers = current.callWithLog(Controller::workers).toBuilder();
       workers.setUnwitnessedSaves(current.unwitnessedSaves());
       TrashListing.totals(snapshot).ifPresent(workers::setRemoved);
+      if (FolderTotals.areComplete(snapshot)) {
+        workers.setStored(FolderTotals.read(snapshot, Tree.ROOT).getTotals());
+        workers.setFrozen(FolderTotals.read(snapshot, Attic.FOLDER).getTotals());
+      }
       workers.addAllOwners(new Accounts(snapshot).owners());
       if (Restoration.mayHaveLostChanges(snapshot, log.lastRecovery())) {
         workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);

@@ -1,5 +1,7 @@
 package roost.meta.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,6 +37,27 @@ public enum Table {
   TRASH_CLOCK('Y'),
   /** There while the space of purged removals is awaited. */
   TRASH_GIVING('y'),
+  /** Snapshot id to SnapshotRecord. The letter alone is there once any has been taken. */
+  SNAPSHOTS('s'),
+  /** Folder id, name, a zero byte and the index at which the link was copied, to Link. */
+  FROZEN('z'),
+  /** A folder's id or a file's identity, to FrozenCopies. */
+  FROZEN_COPIES('i'),
+  /** Folder id and a name, to nothing. */
+  TRAILS('t'),
+  /** A queue of Erasure. */
+  ERASURES('x'),
+  /** A queue of PurgedCopies. */
+  PURGED_COPIES('h'),
+  /** A queue of Thaw. */
+  THAWS('m'),
+  /** A queue of Sift. */
+  SIFTS('n'),
+  /**
+   * The id of a job's output folder, to Provenance. A running job's is under its id and a zero
+   * byte.
+   */
+  PROVENANCE('j'),
   /** Upload id to OpenUpload. */
   UPLOADS('u'),
   /** Upload id and a part's number, to Link. */
@@ -43,6 +66,8 @@ public enum Table {
   UPLOADED('v'),
   /** Folder id to Shares, for folders that have any, and for a root that has been changed. */
   SHARES('r'),
+  /** Folder id and a reader's name, to the name of the guest who gave that share. */
+  GUEST_SHARES('k'),
   /** A group's name, a zero byte and an analyst's name, to nothing. */
   MEMBERS('g'),
   /** Log index to AuditEntries. The letter alone leads to the AuditEnds. */
@@ -130,6 +155,11 @@ public enum Table {
   /** The number that follows a key's letter. */
   public static long number(byte[] key) {
     return ByteBuffer.wrap(key).getLong(1);
+  }
+
+  /** The name that follows that number. */
+  public static String name(byte[] key) {
+    return new String(key, SUFFIX_AT, key.length - SUFFIX_AT, UTF_8);
   }
 
   public View.Cursor scan(View view) {

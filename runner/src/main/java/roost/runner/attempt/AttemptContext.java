@@ -250,7 +250,7 @@ final class AttemptContext implements TaskContext {
     return cause instanceof RoostException refusal
             && (refusal.code() == ErrorCode.NOT_FOUND || refusal.code() == ErrorCode.INVALID)
         ? new FileNotFoundException(cause.getMessage())
-        : attempt.faults().record(cause);
+        : attempt.faults().recordAnswer(cause);
   }
 
   @Override

@@ -31,15 +31,19 @@ public final class ClusterFaults {
     this.progress = progress;
   }
 
-  /**
-   * A missing right or a full quota is recorded as INVALID, since no other try would get further.
-   */
+  /** A worker's denial is recorded as INVALID, so that it uses up a try. */
   public IOException record(IOException fault) {
     first.compareAndSet(
         null,
         fault instanceof RoostException refusal && refusal.code() == ErrorCode.DENIED
             ? new RoostException(ErrorCode.INVALID, refusal.failure().getMessage())
             : fault);
+    return fault;
+  }
+
+  /** For an answer of the metadata service, whose denial no other try would get past. */
+  public IOException recordAnswer(IOException fault) {
+    first.compareAndSet(null, fault);
     return fault;
   }
 

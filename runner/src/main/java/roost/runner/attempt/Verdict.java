@@ -41,6 +41,11 @@ final class Verdict {
           "The job's code left its thread interrupted, which stopped its reading or writing: "
               + describe(clusterFault));
     }
+    if (clusterFault instanceof RoostException refusal && refusal.code() == ErrorCode.DENIED) {
+      // An import may have saved other files.
+      String message = refusal.failure().getMessage().replaceAll(" Nothing was changed\\.?", "");
+      return failure(Blame.INPUT, message).toBuilder().setDenied(true).build();
+    }
     if (clusterFault instanceof InventoryMissing) {
       return failure(Blame.INVENTORY, String.valueOf(clusterFault.getMessage()));
     }

@@ -33,7 +33,7 @@ final class TaskProgress extends Progress {
     try {
       step.run(importer);
     } catch (RoostException e) {
-      throw attempt.faults().record(e);
+      throw attempt.faults().recordAnswer(e);
     } finally {
       attempt.usage().mergeFrom(importer.usage());
     }

@@ -85,7 +85,10 @@ final class Outcomes {
     job.chronicle.failed(attempt, ended.getFailure().getMessage());
     task.avoided.add(attempt.worker.name());
     switch (ended.getFailure().getBlame()) {
-      case INPUT -> job.fail(ErrorCode.INTERNAL, Reports.messageOf(ended));
+      case INPUT ->
+          job.fail(
+              ended.getFailure().getDenied() ? ErrorCode.DENIED : ErrorCode.INTERNAL,
+              Reports.messageOf(ended));
       case CLUSTER -> {
         job.crew.noteHeldUp();
         if (task.readsShuffle()) {

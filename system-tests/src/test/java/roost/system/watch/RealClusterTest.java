@@ -116,6 +116,25 @@ class RealClusterTest {
   }
 
   @Test
+  void aSnapshotShowsItsSourceAndWhetherAPurgeHasChangedIt() throws IOException {
+    cluster.ok(
+        "put",
+        Files.writeString(scratch.resolve("person"), "calls\n"),
+        "/live/" + MARKUP + "/person");
+    cluster.ok("snapshot", "/live/" + MARKUP, "/frozen");
+    cluster.ok("stream", "--input=/frozen", "--output=/counted", "--mapper=wc", "--reduces=0");
+    browser.open(urls.getFirst() + "#snapshots");
+    browser.press("/frozen");
+    browser.awaitText("Read-only snapshot", MARKUP, "unchanged", "person");
+    browser.screenshot("snapshot");
+    cluster.ok("rm", "--purge", "/live/" + MARKUP + "/person");
+    browser.awaitText("Files purged: 1");
+    browser.open(urls.getFirst() + "#files?path=/counted");
+    browser.awaitText("What its job read", "/frozen", "unchanged");
+    browser.screenshot("inputs");
+  }
+
+  @Test
   void aFolderComesInPages() throws IOException {
     Path tree = Files.createDirectory(scratch.resolve("many"));
     for (int i = 0; i < 250; i++) {

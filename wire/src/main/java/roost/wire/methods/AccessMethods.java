@@ -9,10 +9,11 @@ import roost.wire.proto.PathRights;
 import roost.wire.proto.People;
 import roost.wire.proto.RightHeld;
 import roost.wire.proto.RightsRequest;
+import roost.wire.proto.SnapshotList;
 import roost.wire.proto.Uses;
 import roost.wire.rpc.Method;
 
-/** What any metadata node serves about rights. Ids 140 to 149. */
+/** What any metadata node serves about rights, use and snapshots. Ids 140 to 149. */
 public final class AccessMethods {
   public static final Method<RightsRequest, PathRights> RIGHTS =
       new Method<>(140, Role.ANALYST, RightsRequest::parser, PathRights::parser);
@@ -30,6 +31,9 @@ public final class AccessMethods {
   /** For a path, each folder on its way that has a quota. For no account, every owner. */
   public static final Method<Account, Uses> USE =
       new Method<>(144, Role.ANALYST, Account::parser, Uses::parser);
+
+  public static final Method<Empty, SnapshotList> SNAPSHOTS =
+      new Method<>(145, Role.ANALYST, Empty::parser, SnapshotList::parser);
 
   private AccessMethods() {}
 }

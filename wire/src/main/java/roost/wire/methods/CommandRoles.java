@@ -11,7 +11,8 @@ public final class CommandRoles {
   public static Role needed(Command command) {
     return switch (command.getKindCase()) {
       case CREATE_FILES -> Role.TASK;
-      case REMOVE, CHANGE_OBJECT, PURGE, RESTORE, MOVE, SHARE, SUBMIT_JOB -> Role.ANALYST;
+      case REMOVE, CHANGE_OBJECT, PURGE, RESTORE, MOVE, SHARE, TAKE_SNAPSHOT, SUBMIT_JOB ->
+          Role.ANALYST;
       case CHOWN, SET_QUOTA, CHANGE_GROUP, WITHDRAW, SET_DRAINING, RELOCATE -> Role.ADMIN;
       case END_JOB ->
           command.getEndJob().getState() == JobState.CANCELLED ? Role.ANALYST : Role.NODE;

@@ -1,0 +1,88 @@
+package roost.meta.namespace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import roost.consensus.Transaction;
+import roost.consensus.View;
+import roost.meta.access.Withdrawals;
+import roost.meta.stored.Link;
+import roost.meta.tables.Table;
+import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.ErrorCode;
+
+/** A share for reading that a guest gave lasts only as long as the folder is hers. */
+public final class GuestShares {
+  /** A revocation, and a move of a folder, look at all of them. */
+  private static final int MOST = 2000;
+
+  private record Given(long folder, String reader, String guest) {}
+
+  private GuestShares() {}
+
+  static void note(Transaction store, long folder, List<String> readers, String guest)
+      throws RoostException {
+    readers.forEach(reader -> store.put(key(folder, reader), guest.getBytes(UTF_8)));
+    if (all(store).size() > MOST) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "Guests may give " + MOST + " shares in all. Use a group, or ask the folder's owner");
+    }
+  }
+
+  /** For a share that has ended, or that an owner has given too. */
+  static void forget(Transaction store, long folder, String reader) {
+    if (store.get(key(folder, reader)) != null) {
+      store.delete(key(folder, reader));
+    }
+  }
+
+  /**
+   * Ends those whose guests have lost their folders by this command, and says whether there were
+   * any.
+   */
+  public static boolean endLapsed(Transaction store, Command command) throws RoostException {
+    String moved = command.getMove().getTo() + command.getRestore().getTo();
+    Link top =
+        moved.isEmpty()
+            ? Link.getDefaultInstance()
+            : Tree.current(store).get(FilePath.parse(moved));
+    if (!top.hasFolder() && !Withdrawals.follow(command)) {
+      return false;
+    }
+    Set<String> ownersBelow = FolderTotals.read(store, top.getFolder()).getOwnedMap().keySet();
+    boolean any = false;
+    for (Given given : all(store)) {
+      boolean concerned =
+          moved.isEmpty()
+              || given.guest.equals(top.getOwner())
+              || ownersBelow.contains(given.guest);
+      if (concerned
+          && (Withdrawals.has(store, given.guest)
+              || !Rights.of(store, given.guest).ofFolder(given.folder, "").owns())) {
+        FolderShares.dropReader(store, given.folder, given.reader);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  private static List<Given> all(View view) {
+    List<Given> all = new ArrayList<>();
+    try (View.Cursor rows = Table.GUEST_SHARES.scan(view)) {
+      while (rows.next()) {
+        all.add(
+            new Given(
+                Table.number(rows.key()), Table.name(rows.key()), new String(rows.value(), UTF_8)));
+      }
+    }
+    return all;
+  }
+
+  private static byte[] key(long folder, String reader) {
+    return Table.GUEST_SHARES.key(folder, reader.getBytes(UTF_8));
+  }
+}
