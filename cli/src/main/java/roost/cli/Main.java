@@ -32,6 +32,7 @@ public final class Main {
   boolean help;
 
   public static void main(String[] args) {
+    System.setProperty("java.util.logging.SimpleFormatter.format", "roost: %5$s%6$s%n");
     HeadStart.begin();
     WatchedOutput out = WatchedOutput.install();
     int exitCode = 0;

@@ -2,6 +2,7 @@ package roost.consensus;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.logging.LogManager;
 import org.slf4j.Logger;
@@ -12,6 +13,7 @@ import roost.consensus.raft.Member;
 import roost.wire.RoostException;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.MemberStatus;
+import roost.wire.proto.WorkerState;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
 
@@ -87,6 +89,11 @@ public final class RaftMember implements ReplicatedLog, AutoCloseable {
   @Override
   public long lastRecovery() {
     return member.lastRecovery();
+  }
+
+  @Override
+  public void offerNotaries(List<WorkerState> workers) {
+    member.offerNotaries(workers);
   }
 
   @Override

@@ -1,7 +1,9 @@
 package roost.consensus;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import roost.wire.RoostException;
+import roost.wire.proto.WorkerState;
 
 /** One member's handle on the replicated state. Thread-safe. */
 public interface ReplicatedLog {
@@ -23,8 +25,14 @@ public interface ReplicatedLog {
   /** A snapshot of what this member has applied, which may be behind. */
   View.Snapshot readLocal();
 
-  /** The random mark of the last recovery that this history went through, or 0. */
+  /** The random mark of the last recovery that an operator forced on this history, or 0. */
   long lastRecovery();
+
+  /**
+   * Lets a leader pick its {@link roost.consensus.notary notaries} among these workers. Only once
+   * every member and worker reads format 5. It may wait for the name service.
+   */
+  void offerNotaries(List<WorkerState> workers);
 
   /** The NOT_LEADER error that sends a caller on to the leader, as far as it is known. */
   RoostException notLeader();

@@ -124,6 +124,10 @@ public final class BlockStore implements AutoCloseable {
 
   static BlockStore start(LocalWorker localWorker, DiskSet disks, RpcServer server, MetaClient meta)
       throws IOException {
+    Notary notary =
+        new Notary(localWorker.self().getName(), localWorker.folder().disks(), localWorker.disk());
+    server.handle(StoreMethods.ATTEST, notary::serve);
+    server.startOnly(StoreMethods.ATTEST);
     Registration registration =
         register(disks.registration().setWorker(localWorker.self()).build(), meta);
     disks.join(registration.getClusterId());

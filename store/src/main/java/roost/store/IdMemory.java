@@ -33,6 +33,7 @@ import roost.wire.proto.SpentIds;
  */
 final class IdMemory implements EraWitness {
   static final String FILE = SpentIdsFile.NAME;
+  static final String INDEX_FILE = "applied-index";
 
   /** The applied index changes all the time. Only {@link #witness} saves it at once. */
   private static final long INDEX_SAVE_NANOS = Duration.ofSeconds(5).toNanos();
@@ -52,7 +53,7 @@ final class IdMemory implements EraWitness {
   private final Map<Path, Long> savedChanges = new ConcurrentHashMap<>();
 
   /** Guarded by {@link #saving}. */
-  private final Map<Path, AppliedIndexFile> indexFiles = new HashMap<>();
+  private final Map<Path, TwinPages> indexFiles = new HashMap<>();
 
   private Horizon horizon = Horizon.getDefaultInstance();
   private Era lastListed = Era.getDefaultInstance();
@@ -82,7 +83,7 @@ final class IdMemory implements EraWitness {
     for (Path folder : folders) {
       SpentIds stored = SpentIdsFile.read(folder);
       reach(stored.getHorizon());
-      learnApplied(Math.max(stored.getAppliedIndex(), indexFile(folder).read()));
+      learnApplied(Math.max(stored.getAppliedIndex(), indexFile(folder).read(1)[0]));
       for (Era era : stored.getErasList()) {
         if (clashOf(era) == null) {
           note(era);
@@ -178,8 +179,8 @@ final class IdMemory implements EraWitness {
     }
   }
 
-  private AppliedIndexFile indexFile(Path folder) {
-    return indexFiles.computeIfAbsent(folder, AppliedIndexFile::new);
+  private TwinPages indexFile(Path folder) {
+    return indexFiles.computeIfAbsent(folder, _ -> new TwinPages(folder.resolve(INDEX_FILE)));
   }
 
   private static RoostException noRoom() {

@@ -161,7 +161,7 @@ class IdMemoryTest {
   @Test
   void aTornWriteOfTheIndexLeavesTheOneBefore() throws IOException {
     IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of());
-    Path file = root.resolve(AppliedIndexFile.NAME);
+    Path file = root.resolve(IdMemory.INDEX_FILE);
     ids.witness(76);
     Object inode = Files.getAttribute(file, "fileKey");
     for (long index = 77; index < 80; index++) {

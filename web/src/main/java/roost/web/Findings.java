@@ -2,6 +2,7 @@ package roost.web;
 
 import java.util.List;
 import java.util.function.Predicate;
+import roost.wire.proto.MemberStatus;
 import roost.wire.proto.Overview;
 import roost.wire.proto.WorkerState;
 
@@ -20,6 +21,14 @@ final class Findings {
     warnOf(overview, "Metadata nodes that are silent or catching up", laggards);
     if (!overview.hasWorkers()) {
       overview.addProblems("No metadata node leads, so files and jobs must wait.");
+      overview.getMembersList().stream()
+          .map(Overview.Member::getStatus)
+          .filter(MemberStatus::getNeedsOperator)
+          .findFirst()
+          .ifPresent(
+              node ->
+                  overview.addProblems(
+                      node.getName() + " waits for " + node.getWaitingFor() + "."));
       return;
     }
     if (!overview.getWorkers().getWriteObstacle().isEmpty()) {

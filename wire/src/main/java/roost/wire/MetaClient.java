@@ -9,6 +9,8 @@ import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.LoggerFactory;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
@@ -30,6 +32,9 @@ public final class MetaClient {
 
   /** Far longer than a silent member takes to fail: such a one showed life, and got nowhere. */
   private static final Duration STALL = DEFAULT_PATIENCE.dividedBy(2);
+
+  private static final Duration ADVICE_PAUSE = Duration.ofSeconds(20);
+  private static final AtomicLong ADVICE_DUE_NANOS = new AtomicLong(System.nanoTime());
 
   private static final long HEAD_START_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 200;
@@ -121,6 +126,7 @@ public final class MetaClient {
     ErrorCode verdict = ErrorCode.UNAVAILABLE;
     String address = choose();
     int stalls = 0;
+    RoostException advice = null;
     for (int tries = 0; ; tries++) {
       long tried = System.nanoTime();
       try {
@@ -132,6 +138,10 @@ public final class MetaClient {
           // A refusal now says nothing of an earlier try that may still be in a log.
           default -> throw verdict == ErrorCode.OUTCOME_UNKNOWN ? gaveUp(verdict, e) : e;
         }
+        if (e.failure().getNeedsOperator()) {
+          passOn(e);
+          advice = e;
+        }
         moveOn(address, e.failure().getLeader(), tries);
         long now = System.nanoTime();
         // A sick minority must not use up the patience before a sound member is asked.
@@ -139,7 +149,7 @@ public final class MetaClient {
           start += now - tried;
         }
         if (now - start > patience.toNanos()) {
-          throw gaveUp(verdict, e);
+          throw gaveUp(verdict, advice == null ? e : advice);
         }
         try {
           pause(tries);
@@ -148,6 +158,16 @@ public final class MetaClient {
           throw verdict == ErrorCode.OUTCOME_UNKNOWN ? gaveUp(verdict, interrupt) : interrupt;
         }
       }
+    }
+  }
+
+  /** A process may have thousands of calls waiting, and tells its user only now and then. */
+  private static void passOn(RoostException advice) {
+    long now = System.nanoTime();
+    long due = ADVICE_DUE_NANOS.get();
+    if (now - due >= 0 && ADVICE_DUE_NANOS.compareAndSet(due, now + ADVICE_PAUSE.toNanos())) {
+      // Not in a field, since starting the logging would slow every command.
+      LoggerFactory.getLogger(MetaClient.class).warn("Still trying: {}", advice.getMessage());
     }
   }
 

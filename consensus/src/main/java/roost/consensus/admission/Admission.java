@@ -65,6 +65,15 @@ public final class Admission {
   public record AwaitMembers(
       List<String> absent, List<String> foreign, String leader, boolean recoverable)
       implements Step {
+    public boolean needOperator() {
+      return recoverable && leader.isEmpty();
+    }
+
+    /** Whether more than a majority is there, so that the notaries' word can do for the rest. */
+    public boolean mayBeProvedNeedless(int members) {
+      return needOperator() && foreign.isEmpty() && members - absent.size() > quorum(members);
+    }
+
     public String reason() {
       if (!leader.isEmpty()) {
         return "its link to " + leader + ", which leads";

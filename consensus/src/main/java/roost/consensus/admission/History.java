@@ -1,7 +1,9 @@
 package roost.consensus.admission;
 
-import java.util.Comparator;
+import static roost.wire.Attestations.ORDER;
+
 import java.util.List;
+import roost.wire.proto.Attestation;
 import roost.wire.proto.Lineage;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.Start;
@@ -17,8 +19,15 @@ public record History(List<Start> starts) {
   /** That of a new folder, and of one from before there were marks. */
   public static final History UNMARKED = new History(List.of());
 
-  private static final Comparator<LogPosition> ORDER =
-      Comparator.comparingLong(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
+  /** Who took part in a start. */
+  public enum Kind {
+    /** All members. */
+    FULL,
+    /** All but one, with the notaries' word that nothing is missing. */
+    PROVEN,
+    /** A majority, on an operator's order. */
+    FORCED
+  }
 
   /** What may become of a member's log under a leader. */
   public enum Fate {
@@ -45,14 +54,36 @@ public record History(List<Start> starts) {
     return starts.isEmpty() ? 0 : starts.getLast().getMark();
   }
 
-  /** The mark of the last recovery, or 0. */
+  /** The mark of the first start, which only a restore changes. */
+  public long origin() {
+    return starts.isEmpty() ? 0 : starts.getFirst().getMark();
+  }
+
+  /** A leader's word that a majority has this history's log so far. */
+  public Attestation attest(LogPosition position) {
+    return Attestation.newBuilder()
+        .setOrigin(origin())
+        .setMark(upTo(position).mark())
+        .setPosition(position)
+        .build();
+  }
+
+  /** The mark of the last recovery that an operator forced, or 0. */
   public long lastRecovery() {
-    return new History(starts.stream().filter(Start::getRecovery).toList()).mark();
+    return new History(
+            starts.stream().filter(start -> start.getRecovery() && !start.getProven()).toList())
+        .mark();
   }
 
   /** This history, begun anew after a log's last entry. */
-  public History then(long mark, LogPosition last, boolean recovery) {
-    Start start = Start.newBuilder().setMark(mark).setAfter(last).setRecovery(recovery).build();
+  public History then(long mark, LogPosition last, Kind kind) {
+    Start start =
+        Start.newBuilder()
+            .setMark(mark)
+            .setAfter(last)
+            .setRecovery(kind != Kind.FULL)
+            .setProven(kind == Kind.PROVEN)
+            .build();
     return of(upTo(last).toWire().toBuilder().addStarts(start).build());
   }
 
@@ -80,6 +111,19 @@ public record History(List<Start> starts) {
       return recovered ? Fate.OUTLIVED : Fate.GIVEN_UP;
     }
     return theirs.getLast().getRecovery() && !recovered ? Fate.OUTLIVED : Fate.RIVAL;
+  }
+
+  /**
+   * Whether the leader's history left this one by a proven start, and yet without an entry that was
+   * applied. More than two machines had then lost their data, and nobody gave the entry up.
+   */
+  public boolean wasOverlookedBy(History leader, LogPosition applied) {
+    History own = upTo(applied);
+    int shared = own.shared(leader);
+    return shared < leader.starts.size()
+        && leader.starts.get(shared).getProven()
+        && ORDER.compare(leader.starts.get(shared).getAfter(), applied) < 0
+        && leader.lastRecovery() == own.lastRecovery();
   }
 
   /** Whether a recovery of the other history has all of this log but its starts' own entries. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -16,10 +17,13 @@ import roost.consensus.admission.Admission;
 import roost.consensus.admission.Standing;
 import roost.wire.RoostException;
 import roost.wire.methods.MemberMethods;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Failure;
 import roost.wire.proto.JoinRequest;
 import roost.wire.proto.MemberChange;
 import roost.wire.proto.MemberMove;
 import roost.wire.proto.MemberStatus;
+import roost.wire.proto.Seating;
 
 /** Carries out {@link Admission}'s decisions: gets this member admitted, and the group a leader. */
 final class AdmissionDriver {
@@ -36,11 +40,15 @@ final class AdmissionDriver {
   private final Engine engine;
   private final Gate gate;
   private final Proposer proposer;
+  private final PanelKeeper panel;
   private final Arrears arrears = new Arrears();
   private volatile Set<String> excused = Set.of();
-  private volatile String waitingFor = "the other members to answer";
+  private volatile Wait wait = new Wait("the other members to answer", false);
+  private @Nullable ColdStart coldStart;
   private @Nullable TermIndex admission;
   private CompletableFuture<?> loggingMove = CompletableFuture.completedFuture(true);
+
+  private record Wait(String reason, boolean needsOperator) {}
 
   AdmissionDriver(
       Peers peers,
@@ -48,7 +56,9 @@ final class AdmissionDriver {
       Replica replica,
       Engine engine,
       Gate gate,
-      Proposer proposer) {
+      Proposer proposer,
+      PanelKeeper panel) {
+    this.panel = panel;
     this.proposer = proposer;
     this.peers = peers;
     this.standing = standing;
@@ -61,7 +71,7 @@ final class AdmissionDriver {
     return engine.with(this::status);
   }
 
-  private MemberStatus status(Ratis ratis) {
+  private MemberStatus status(Ratis ratis) throws IOException {
     Role role = ratis.role();
     TermIndex lastEntry = ratis.lastEntry();
     TermIndex position = replica.applied();
@@ -72,12 +82,25 @@ final class AdmissionDriver {
     boolean caughtUp =
         settled && gate.leaderCommit() - applied <= TOLERATED_LAG && !lacksOldEntries(ratis);
     boolean leader = standing.voter() && role.proof() != null;
-    return MemberStatus.newBuilder()
+    Optional<Wait> stuck = stuckOn(role);
+    boolean serves = (caughtUp || leader) && stuck.isEmpty();
+    String reason =
+        stuck.map(Wait::reason).orElse(settled ? entriesFrom(role.leader()) : wait.reason());
+    MemberStatus.Builder status = MemberStatus.newBuilder();
+    if (role.leader().isEmpty()) {
+      Seating seating = ratis.lastSeating();
+      // With none, the log proves nothing.
+      status.setSeating(
+          lastEntry.equals(ratis.lastEntry()) ? seating : Seating.getDefaultInstance());
+    }
+    return status
         .setName(peers.self())
         .setLeader(leader)
-        .setCaughtUp(caughtUp || leader)
+        .setCaughtUp(serves)
         .setAppliedIndex(applied)
-        .setWaitingFor(caughtUp || leader ? "" : settled ? entriesFrom(role.leader()) : waitingFor)
+        .setWaitingFor(serves ? "" : reason)
+        .setNeedsOperator(stuck.filter(Wait::needsOperator).isPresent())
+        .setTerm(role.term())
         .setIncarnation(standing.incarnation())
         .setVoter(standing.voter())
         .setFollows(role.leader())
@@ -97,8 +120,25 @@ final class AdmissionDriver {
     return "the entries that it lacks, from " + leader;
   }
 
-  String waitingFor() {
-    return waitingFor;
+  /** What keeps the whole group from serving, as far as this member knows. */
+  private Optional<Wait> stuckOn(Role role) {
+    return role.leader().isEmpty()
+        ? Optional.of(wait)
+        : panel.obstacle().map(reason -> new Wait(reason, true));
+  }
+
+  RoostException notLeader() {
+    Role role = engine.role();
+    return stuckOn(role)
+        .map(
+            stuck ->
+                new RoostException(
+                    Failure.newBuilder()
+                        .setCode(ErrorCode.NOT_LEADER)
+                        .setMessage(peers.self() + " waits for " + stuck.reason())
+                        .setNeedsOperator(stuck.needsOperator())
+                        .build()))
+        .orElseGet(() -> peers.notLeader(role));
   }
 
   /** Lets elections go ahead without these members. */
@@ -107,11 +147,16 @@ final class AdmissionDriver {
   }
 
   Admission.Step decide(Set<String> without) throws IOException {
-    List<MemberStatus> answers = survey();
-    if (!standing.voter() && new Whereabouts(peers).seek(answers)) {
-      answers = survey();
-    }
+    return decide(seek(), without);
+  }
+
+  private Admission.Step decide(List<MemberStatus> answers, Set<String> without) {
     return Admission.decide(peers.names(), peers.group(), answers, without);
+  }
+
+  private List<MemberStatus> seek() throws IOException {
+    List<MemberStatus> answers = survey();
+    return !standing.voter() && new Whereabouts(peers).seek(answers) ? survey() : answers;
   }
 
   private List<MemberStatus> survey() throws IOException {
@@ -127,7 +172,16 @@ final class AdmissionDriver {
     Role role = engine.role();
     settleAddresses(role);
     String leader = role.leader();
-    Admission.Step step = leader.isEmpty() ? decide(excused) : new Admission.Follow(leader);
+    List<MemberStatus> answers = leader.isEmpty() ? seek() : List.of();
+    Admission.Step step =
+        leader.isEmpty() ? decide(answers, excused) : new Admission.Follow(leader);
+    if (step instanceof Admission.AwaitMembers members
+        && members.mayBeProvedNeedless(peers.names().size())
+        && decide(answers, Set.copyOf(members.absent())) instanceof Admission.Restart restart) {
+      goOnIfProven(members, restart, answers);
+      return;
+    }
+    coldStart = null;
     boolean candidate =
         step instanceof Admission.Restart restart && restart.candidate().equals(peers.self());
     if (!candidate) {
@@ -136,8 +190,8 @@ final class AdmissionDriver {
     switch (step) {
       case Admission.Follow follow -> join(follow.leader());
       case Admission.AwaitElection _ -> await("the voters to elect a leader");
-      case Admission.AwaitMembers members -> await(members.reason());
-      case Admission.AwaitChoice choice -> await(choice.reason());
+      case Admission.AwaitMembers members -> await(members.reason(), members.needOperator());
+      case Admission.AwaitChoice choice -> await(choice.reason(), true);
       case Admission.Restart restart -> {
         await(
             "every member to vote for "
@@ -149,6 +203,47 @@ final class AdmissionDriver {
         }
       }
     }
+  }
+
+  private void goOnIfProven(
+      Admission.AwaitMembers members, Admission.Restart restart, List<MemberStatus> answers)
+      throws IOException {
+    if (coldStart == null || !coldStart.isOf(restart.electorate())) {
+      coldStart = new ColdStart(peers, restart.electorate());
+    }
+    ColdStart start = coldStart;
+    MemberStatus best =
+        answers.stream()
+            .filter(member -> member.getName().equals(restart.candidate()))
+            .findAny()
+            .orElseThrow();
+    Optional<String> doubt = start.doubt(best);
+    String absent = members.absent().getFirst();
+    await(
+        doubt
+            .map(why -> members.reason() + ". " + why)
+            .orElse(
+                absent
+                    + " for a few seconds. Nothing is missing, so the others then go on without it"),
+        doubt.isPresent());
+    if (doubt.isPresent() || !start.isDue() || !restart.candidate().equals(peers.self())) {
+      standing.standBefore(Map.of());
+      return;
+    }
+    if (!start.hasOwnTerm()) {
+      LOG.warn(
+          "{} goes on without {}, as the notaries show that nothing is missing",
+          peers.self(),
+          absent);
+      // As a voter it could win the new term in an ordinary election, of which two would not hear.
+      standing.resign();
+      admission = null;
+      long latest = answers.stream().mapToLong(MemberStatus::getTerm).max().orElseThrow();
+      engine.with(
+          ratis -> ratis.skipTerms(latest - best.getTerm() + Divergence.termsForRecovery()));
+      start.noteOwnTerm();
+    }
+    standing.standBefore(restart.electorate(), true);
   }
 
   /** Under a leader only the log says where members are, so the leader logs where it found them. */
@@ -169,7 +264,7 @@ final class AdmissionDriver {
 
   private void join(String leader) throws InterruptedException {
     if (standing.voter()) {
-      waitingFor = "a leader";
+      wait = new Wait("a leader", false);
       return;
     }
     if (admission == null) {
@@ -198,8 +293,12 @@ final class AdmissionDriver {
   }
 
   private void await(String what) {
-    if (!what.equals(waitingFor)) {
-      waitingFor = what;
+    await(what, false);
+  }
+
+  private void await(String what, boolean needsOperator) {
+    if (!what.equals(wait.reason())) {
+      wait = new Wait(what, needsOperator);
       LOG.info("{} waits for {}", peers.self(), what);
     }
   }

@@ -39,12 +39,13 @@ record HistoryCheck(Peers peers, Standing standing, Engine engine) {
       engine.with(ratis -> ratis.adopt(theirs, leader.getTerm()));
       return true;
     }
-    if (fate != History.Fate.GIVEN_UP) {
+    boolean overlooked = own.wasOverlookedBy(theirs, Positions.toWire(engine.with(Ratis::applied)));
+    if (fate != History.Fate.GIVEN_UP || overlooked) {
       // A leader that was paused or cut off must cost nobody their data or their process.
       requireQuorum(leader);
     }
     // A voter's process has outlived the leader's start, so it voted in that or was given up.
-    if (fate == History.Fate.RIVAL && !standing.voter()) {
+    if (overlooked || (fate == History.Fate.RIVAL && !standing.voter())) {
       throw engine.stop(Divergence.ofRival(leader.getName()));
     }
     return false;

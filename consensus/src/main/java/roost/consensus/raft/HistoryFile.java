@@ -38,11 +38,11 @@ final class HistoryFile {
    * This member has won a term's ballot, with a log that ends at {@code last}. On a slow disk the
    * election is over before the start is saved, so a start without entries serves the next one too.
    */
-  synchronized void begin(long term, LogPosition last, boolean recovery) throws IOException {
+  synchronized void begin(long term, LogPosition last, History.Kind kind) throws IOException {
     if (term > begunTerm) {
-      if (!history.equals(history.then(begunMark, last, recovery))) {
+      if (!history.equals(history.then(begunMark, last, kind))) {
         begunMark = ByteBuffer.wrap(Nonces.next()).getLong() | 1;
-        save(history.then(begunMark, last, recovery));
+        save(history.then(begunMark, last, kind));
       }
       begunTerm = term;
     }

@@ -47,6 +47,13 @@ final class LeaderProof {
     return round.get();
   }
 
+  /** Has an append sent to every follower, and returns the round that those carry. */
+  long newRound() {
+    long next = round.incrementAndGet();
+    wakeSenders();
+    return next;
+  }
+
   /** A follower whose word counts has accepted an append that was sent in this round. */
   synchronized void answered(String follower, long sentInRound) {
     Answer last = answers.getOrDefault(follower, new Answer(0, 0));
@@ -56,8 +63,7 @@ final class LeaderProof {
 
   /** Whether a quorum followed this leader at some moment after the call began. */
   boolean confirm(Duration patience) throws InterruptedException {
-    long asked = round.incrementAndGet();
-    wakeSenders();
+    long asked = newRound();
     Predicate<Answer> confirms = answer -> answer.round() >= asked;
     Monitors.await(this, () -> over || quorum(confirms), patience);
     return quorum(confirms);

@@ -23,13 +23,14 @@ import roost.wire.methods.MemberMethods;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.Software;
+import roost.wire.proto.WorkerState;
 import roost.wire.rpc.Nonces;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
 
 /**
- * Puts a member's parts together, and runs its threads: one looks after its standing, one tells the
- * application of its role, and one logs proposals.
+ * Puts a member's parts together, and runs its threads: one looks after its standing, one after its
+ * notaries, one tells the application of its role, and one logs proposals.
  */
 public final class Member implements ReplicatedLog, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
@@ -47,12 +48,14 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   private final Gate gate;
   private final AdmissionDriver driver;
   private final Proposer proposer;
+  private final PanelKeeper panel;
   private final ReadIndex readIndex;
   private final Hearing hearing;
   private final Leadership leadership;
   private final Consumer<Throwable> onFailure;
   private final Software software = Versions.software();
   private final Wakeup tending = new Wakeup();
+  private final Wakeup seating = new Wakeup();
   private final Wakeup announcing = new Wakeup();
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
   private volatile boolean closed;
@@ -91,7 +94,8 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     engine = new Engine(folder, replica, peers, standing, limits, new Events());
     gate = new Gate(peers, standing, replica, engine);
     proposer = new Proposer(peers, engine);
-    driver = new AdmissionDriver(peers, standing, replica, engine, gate, proposer);
+    panel = new PanelKeeper(peers, replica, engine, proposer);
+    driver = new AdmissionDriver(peers, standing, replica, engine, gate, proposer, panel);
     readIndex = new ReadIndex(peers, engine);
     hearing = new Hearing(peers, engine, rpc);
   }
@@ -104,7 +108,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
       close();
       throw e;
     }
-    Membership membership = new Membership(peers, engine, proposer, driver);
+    Membership membership = new Membership(peers, engine, proposer, driver, panel);
     server.handle(MemberMethods.STATUS, _ -> status());
     server.handle(MemberMethods.RECOVER, membership::recover);
     server.handle(MemberMethods.REPLACE, membership::replace);
@@ -121,6 +125,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     disk.start(() -> closed);
     hearing.start();
     repeat("admission", this::tend);
+    repeat("notaries", this::seatNotaries);
     repeat("leadership", this::announce);
     repeat("proposer", () -> proposer.logQueued(TICK));
   }
@@ -158,6 +163,15 @@ public final class Member implements ReplicatedLog, AutoCloseable {
       announcing.signal();
     }
     tending.await(standing.voter() ? TICK : EAGER_TICK);
+  }
+
+  private void seatNotaries() throws InterruptedException {
+    try {
+      panel.step();
+    } catch (IOException e) {
+      LOG.debug("{} has yet to seat its notaries: {}", peers.self(), e.toString());
+    }
+    seating.await(TICK);
   }
 
   private void announce() throws InterruptedException {
@@ -230,12 +244,13 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
+  public void offerNotaries(List<WorkerState> workers) {
+    panel.chooseAmong(workers);
+  }
+
+  @Override
   public RoostException notLeader() {
-    Role role = engine.role();
-    return role.leader().isEmpty()
-        ? new RoostException(
-            ErrorCode.NOT_LEADER, peers.self() + " waits for " + driver.waitingFor())
-        : peers.notLeader(role);
+    return driver.notLeader();
   }
 
   /** A leader is told to follow before the state closes. */
@@ -245,6 +260,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     proposer.stop();
     hearing.close();
     tending.signal();
+    seating.signal();
     announcing.signal();
     try (folder;
         replica) {
@@ -262,6 +278,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     @Override
     public void roleChanged() {
       tending.signal();
+      seating.signal();
       announcing.signal();
     }
 

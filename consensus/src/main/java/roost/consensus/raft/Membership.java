@@ -24,12 +24,13 @@ final class Membership {
   private final AdmissionDriver driver;
   private final Recovery recovery;
 
-  Membership(Peers peers, Engine engine, Proposer proposer, AdmissionDriver driver) {
+  Membership(
+      Peers peers, Engine engine, Proposer proposer, AdmissionDriver driver, PanelKeeper panel) {
     this.peers = peers;
     this.engine = engine;
     this.proposer = proposer;
     this.driver = driver;
-    recovery = new Recovery(peers, engine, driver);
+    recovery = new Recovery(peers, engine, driver, panel);
   }
 
   LogPosition join(JoinRequest request) throws IOException {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +40,7 @@ import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.admission.History;
@@ -46,7 +48,9 @@ import roost.consensus.admission.Standing;
 import roost.consensus.storage.MemberFolder;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.MemberChange;
 import roost.wire.proto.MemberMove;
+import roost.wire.proto.Seating;
 
 /** One run of a Ratis server. Its configuration never changes: the peer ids are the names. */
 final class Ratis implements AutoCloseable {
@@ -69,6 +73,9 @@ final class Ratis implements AutoCloseable {
   private final RaftServer.Division division;
   private volatile long heardNanos = System.nanoTime();
   private volatile boolean appending;
+  private volatile @Nullable SeatingAt seatingAt;
+
+  private record SeatingAt(TermIndex end, Seating seating) {}
 
   Ratis(
       MemberFolder folder,
@@ -97,6 +104,7 @@ final class Ratis implements AutoCloseable {
             files,
             history,
             () -> appending,
+            this::lastSeating,
             candidacy,
             new SnapshotSender(peers, replica, trimmer, headway, folder.scratch()),
             listener);
@@ -130,9 +138,41 @@ final class Ratis implements AutoCloseable {
   private void findMoves() throws IOException {
     for (long index = trimmer.floor().getIndex() + 1; index < log().getNextIndex(); index++) {
       LogEntryProto entry = log().get(index);
-      Replica.moveIn(entry.getStateMachineLogEntry().getLogData())
+      changeIn(entry)
+          .filter(MemberChange::hasMove)
+          .map(MemberChange::getMove)
           .ifPresent(move -> movesAtStart.put(TermIndex.valueOf(entry), move));
     }
+  }
+
+  private static Optional<MemberChange> changeIn(LogEntryProto entry) throws IOException {
+    return Replica.memberChangeIn(entry.getStateMachineLogEntry().getLogData());
+  }
+
+  /** The last in the log, even if it is not known to be committed. */
+  Seating lastSeating() throws IOException {
+    TermIndex end = lastEntry();
+    SeatingAt known = seatingAt;
+    if (known == null || !known.end().equals(end)) {
+      known = new SeatingAt(end, findSeating(end.getIndex()));
+      if (!end.equals(lastEntry()) && !log().contains(end)) {
+        return lastSeating();
+      }
+      seatingAt = known;
+    }
+    return known.seating();
+  }
+
+  private Seating findSeating(long end) throws IOException {
+    for (long index = end; index > replica.applied().getIndex(); index--) {
+      LogEntryProto entry = log().get(index);
+      Optional<MemberChange> change =
+          entry == null ? Optional.empty() : changeIn(entry).filter(MemberChange::hasSeating);
+      if (change.isPresent()) {
+        return change.get().getSeating();
+      }
+    }
+    return replica.roster().getSeating();
   }
 
   /** In order, the moves that the start found in the log, and that still wait to be applied. */
@@ -266,7 +306,12 @@ final class Ratis implements AutoCloseable {
         term,
         leader == null ? "" : leader.toString(),
         ready && term == info.getCurrentTerm() ? transport.proof(term) : null,
+        info.isLeader() ? transport.fourthCopy(term) : null,
         commitIndex);
+  }
+
+  TermIndex applied() {
+    return replica.applied();
   }
 
   TermIndex lastEntry() {

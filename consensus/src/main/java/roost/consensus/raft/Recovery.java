@@ -36,10 +36,12 @@ final class Recovery {
   private final Peers peers;
   private final Engine engine;
   private final AdmissionDriver driver;
+  private final PanelKeeper panel;
   private final AtomicReference<@Nullable CompletableFuture<RecoverReply>> underWay =
       new AtomicReference<>();
 
-  Recovery(Peers peers, Engine engine, AdmissionDriver driver) {
+  Recovery(Peers peers, Engine engine, AdmissionDriver driver, PanelKeeper panel) {
+    this.panel = panel;
     this.peers = peers;
     this.engine = engine;
     this.driver = driver;
@@ -138,6 +140,7 @@ final class Recovery {
     long since = System.nanoTime();
     Set<Long> termsLed = new TreeSet<>();
     while (true) {
+      panel.dismissIfAwaited();
       MemberStatus status = driver.status();
       if (status.getCaughtUp()) {
         return status.getFollows();

@@ -16,7 +16,6 @@ import roost.consensus.storage.BufferedTransaction;
 import roost.consensus.storage.RocksStore;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.MemberChange;
-import roost.wire.proto.MemberMove;
 import roost.wire.proto.Roster;
 
 /**
@@ -54,10 +53,10 @@ public final class Replica implements AutoCloseable {
         ByteBuffer.allocate(1 + body.length).put(kind).put(body).array());
   }
 
-  static Optional<MemberMove> moveIn(ByteString entry) throws IOException {
+  static Optional<MemberChange> memberChangeIn(ByteString entry) throws IOException {
     return entry.isEmpty() || entry.byteAt(0) != MEMBER_CHANGE
         ? Optional.empty()
-        : Optional.of(changeIn(entry)).filter(MemberChange::hasMove).map(MemberChange::getMove);
+        : Optional.of(changeIn(entry));
   }
 
   private static MemberChange changeIn(ByteString entry) throws IOException {
@@ -163,6 +162,9 @@ public final class Replica implements AutoCloseable {
   private Roster changed(MemberChange change) {
     if (change.hasMove()) {
       return roster.toBuilder().putMoves(change.getMove().getName(), change.getMove()).build();
+    }
+    if (change.hasSeating()) {
+      return roster.toBuilder().setSeating(change.getSeating()).build();
     }
     // The first incarnation to be admitted lends the group its random id.
     return roster.getGroup() == 0

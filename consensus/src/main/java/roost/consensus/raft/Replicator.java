@@ -15,9 +15,11 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.consensus.notary.Release;
 
 /**
  * The leader's thread for one follower, with one append in flight. It takes the place of Ratis's
@@ -35,6 +37,7 @@ final class Replicator extends LogAppenderBase {
 
   private final String member;
   private final LeaderProof proof;
+  private final FourthCopy fourthCopy;
   private final FollowerLink link;
   private final SnapshotSender snapshots;
   private final Wakeup wakeup = new Wakeup();
@@ -44,6 +47,7 @@ final class Replicator extends LogAppenderBase {
 
   private boolean reachable = true;
   private volatile boolean voter;
+  private volatile long acknowledged = RaftLog.INVALID_LOG_INDEX;
   private long sentRound;
   private long sentCommit;
   private long heartbeatDueNanos = System.nanoTime();
@@ -55,6 +59,7 @@ final class Replicator extends LogAppenderBase {
       LeaderState state,
       FollowerInfo follower,
       LeaderProof proof,
+      FourthCopy fourthCopy,
       FollowerLink link,
       SnapshotSender snapshots) {
     super(server, state, follower);
@@ -62,7 +67,9 @@ final class Replicator extends LogAppenderBase {
     this.proof = proof;
     this.link = link;
     this.snapshots = snapshots;
+    this.fourthCopy = fourthCopy;
     proof.addSender(member, wakeup);
+    fourthCopy.addFollower(member, this::reportMatch);
   }
 
   @Override
@@ -145,9 +152,11 @@ final class Replicator extends LogAppenderBase {
       Thread.startVirtualThread(() -> onFollowerTerm(reply.getTerm()));
       Thread.sleep(RETRY_PAUSE);
     } else if (matched) {
-      if (outcome.counts() && getFollower().updateMatchIndex(last)) {
-        getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+      if (outcome.counts()) {
+        acknowledged = last;
       }
+      fourthCopy.held(member, new Release.Holding(last, sentRound, outcome.counts()));
+      reportMatch();
 
       getFollower().updateNextIndex(last + 1);
       if (!entries.isEmpty() || next == getRaftLog().getNextIndex()) {
@@ -156,6 +165,13 @@ final class Replicator extends LogAppenderBase {
       }
     } else {
       backUp(next, reply);
+    }
+  }
+
+  /** Any thread may call it. */
+  private void reportMatch() {
+    if (getFollower().updateMatchIndex(Math.min(acknowledged, fourthCopy.limit()))) {
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }
   }
 

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.Parameters;
@@ -31,12 +33,15 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.admission.Ballot;
+import roost.consensus.admission.History;
 import roost.consensus.admission.Standing;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.RaftAnswer;
 import roost.wire.proto.RaftCall;
+import roost.wire.proto.Seating;
 import roost.wire.rpc.Addresses;
 
 /** What Ratis sends, carried by Roost's RPC. {@link Gate} is the receiving side. */
@@ -49,11 +54,13 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final LogFolder files;
   private final HistoryFile history;
   private final BooleanSupplier appending;
+  private final CheckedSupplier<Seating, IOException> lastSeating;
   private final Candidacy candidacy;
   private final SnapshotSender snapshots;
   private final Engine.Listener listener;
   private volatile @Nullable RaftServer server;
   private LeaderProof proof;
+  private volatile @Nullable FourthCopy fourthCopy;
   private @Nullable Canvass canvass;
   private long lastPreVoteTerm = -1;
 
@@ -76,6 +83,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
       LogFolder files,
       HistoryFile history,
       BooleanSupplier appending,
+      CheckedSupplier<Seating, IOException> lastSeating,
       Candidacy candidacy,
       SnapshotSender snapshots,
       Engine.Listener listener) {
@@ -84,6 +92,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
     this.files = files;
     this.history = history;
     this.appending = appending;
+    this.lastSeating = lastSeating;
     this.candidacy = candidacy;
     this.snapshots = snapshots;
     this.listener = listener;
@@ -110,12 +119,39 @@ final class Transport implements ServerFactory, RaftServerRpc {
     LeaderProof ofTerm = proof(division.getInfo().getCurrentTerm());
     FollowerLink link =
         new FollowerLink(state, follower, ofTerm, peers, standing, history, snapshots.headway());
-    return new Replicator(division, state, follower, ofTerm, link, snapshots);
+    return new Replicator(
+        division, state, follower, ofTerm, fourthCopy(ofTerm, division), link, snapshots);
+  }
+
+  private synchronized FourthCopy fourthCopy(LeaderProof ofTerm, RaftServer.Division division) {
+    FourthCopy copy = fourthCopy(ofTerm.term());
+    if (copy == null) {
+      endFourthCopy();
+      copy = new FourthCopy(ofTerm, division.getRaftLog(), peers, history);
+      fourthCopy = copy;
+      try {
+        copy.seat(lastSeating.get().getSitting(), List.of());
+      } catch (IOException unreadable) {
+        // Commits need a fourth member until PanelKeeper has read the log.
+      }
+    }
+    return copy;
+  }
+
+  /** Null unless this member has led in that term. */
+  @Nullable FourthCopy fourthCopy(long term) {
+    FourthCopy copy = fourthCopy;
+    return copy != null && copy.term() == term ? copy : null;
+  }
+
+  private void endFourthCopy() {
+    Optional.ofNullable(fourthCopy).ifPresent(FourthCopy::end);
   }
 
   @Override
   public synchronized void notifyNotLeader(RaftGroupId group) {
     proof.end();
+    endFourthCopy();
     listener.roleChanged();
   }
 
@@ -178,8 +214,15 @@ final class Transport implements ServerFactory, RaftServerRpc {
     history.begin(
         request.getCandidateTerm(),
         Positions.toWire(TermIndex.valueOf(request.getCandidateLastEntry())),
-        ballot.electorate().size() < peers.names().size());
+        kindOf(ballot));
     requireTermOf(request);
+  }
+
+  private History.Kind kindOf(Ballot ballot) {
+    if (ballot.electorate().size() == peers.names().size()) {
+      return History.Kind.FULL;
+    }
+    return ballot.isProven() ? History.Kind.PROVEN : History.Kind.FORCED;
   }
 
   private void requireTermOf(RequestVoteRequestProto request) throws IOException {
@@ -301,5 +344,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   public void handleException(RaftPeerId member, Exception e, boolean reconnect) {}
 
   @Override
-  public void close() {}
+  public void close() {
+    endFourthCopy();
+  }
 }

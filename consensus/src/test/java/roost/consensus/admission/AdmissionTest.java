@@ -79,8 +79,8 @@ class AdmissionTest {
 
   @Test
   void unlessItHasEntriesThatTheOtherGaveUp() {
-    History cut = History.UNMARKED.then(1, member("a", 1, 7).getLastEntry(), true);
-    History other = History.UNMARKED.then(3, member("b", 1, 5).getLastEntry(), true);
+    History cut = History.UNMARKED.then(1, member("a", 1, 7).getLastEntry(), History.Kind.FORCED);
+    History other = History.UNMARKED.then(3, member("b", 1, 5).getLastEntry(), History.Kind.FORCED);
 
     assertThat(
             decide(
@@ -98,8 +98,13 @@ class AdmissionTest {
     LogPosition parted = member("a", 1, 5).getLastEntry();
     return decide(
         Set.of(),
-        member("a", 2, 6).setLineage(History.UNMARKED.then(1, parted, ofRecovery).toWire()),
-        member("b", 9, 20).setLineage(History.UNMARKED.then(3, parted, true).toWire()),
+        member("a", 2, 6)
+            .setLineage(
+                History.UNMARKED
+                    .then(1, parted, ofRecovery ? History.Kind.FORCED : History.Kind.FULL)
+                    .toWire()),
+        member("b", 9, 20)
+            .setLineage(History.UNMARKED.then(3, parted, History.Kind.FORCED).toWire()),
         empty("c"),
         empty("d"),
         empty("e"));
@@ -147,13 +152,13 @@ class AdmissionTest {
   @Test
   void aBallotNeedsEveryVoteFromTheSurveyedIncarnations() {
     Map<String, Long> electorate = Map.of("a", 1L, "b", 2L, "c", 3L);
-    Ballot won = new Ballot("a", electorate);
+    Ballot won = new Ballot("a", electorate, false);
     won.grant("b", 2);
     assertThat(won.won()).isNotDone();
     won.grant("c", 3);
     assertThat(won.won()).isCompletedWithValue(true);
 
-    Ballot restarted = new Ballot("a", electorate);
+    Ballot restarted = new Ballot("a", electorate, false);
     restarted.grant("b", 2);
     restarted.grant("c", 4);
     assertThat(restarted.won()).isCompletedWithValue(false);
@@ -178,7 +183,7 @@ class AdmissionTest {
     assertThat(leader.counts(5, "b", answer)).isFalse();
     assertThat(leader.counts(5, "b", answer.toBuilder().setVoter(true).build())).isTrue();
 
-    leader.elected(5, new Ballot("a", Map.of("a", 1L, "b", 2L)));
+    leader.elected(5, new Ballot("a", Map.of("a", 1L, "b", 2L), false));
     assertThat(leader.counts(5, "b", answer)).isTrue();
     assertThat(leader.counts(6, "b", answer)).isFalse();
     assertThat(leader.counts(5, "b", answer.toBuilder().setIncarnation(3).build())).isFalse();

@@ -40,9 +40,13 @@ class HistoryTest {
   }
 
   private static History history(String starts, long firstMark) {
-    History history = History.UNMARKED.then(1, at(0), false);
+    History history = History.UNMARKED.then(1, at(0), History.Kind.FULL);
     for (int i = 0; i < starts.length(); i++) {
-      history = history.then(firstMark + i, at(10L * (i + 1)), starts.charAt(i) == 'r');
+      history =
+          history.then(
+              firstMark + i,
+              at(10L * (i + 1)),
+              starts.charAt(i) == 'r' ? History.Kind.FORCED : History.Kind.FULL);
     }
     return history;
   }

@@ -26,7 +26,7 @@ class HistoryFileTest implements Engine.Listener {
   void theEndOfAnElectionIsNoFailureOfTheDisk() throws IOException {
     Thread.currentThread().interrupt();
     try {
-      file.begin(2, LAST, false);
+      file.begin(2, LAST, History.Kind.FULL);
     } finally {
       assertThat(Thread.interrupted()).isTrue();
     }
@@ -37,10 +37,10 @@ class HistoryFileTest implements Engine.Listener {
 
   @Test
   void theNextElectionTakesTheStartThatWasSavedTooLate() throws IOException {
-    file.begin(2, LAST, false);
+    file.begin(2, LAST, History.Kind.FULL);
     History saved = file.get();
 
-    file.begin(3, LAST, false);
+    file.begin(3, LAST, History.Kind.FULL);
 
     assertThat(file.get()).isEqualTo(saved);
   }
@@ -48,13 +48,13 @@ class HistoryFileTest implements Engine.Listener {
   @Test
   void aRecoveryALongerLogOrARestartGetsAMarkOfItsOwn() throws IOException {
     LogPosition later = LogPosition.newBuilder().setTerm(3).setIndex(10).build();
-    file.begin(2, LAST, false);
+    file.begin(2, LAST, History.Kind.FULL);
     long first = file.get().mark();
-    file.begin(3, LAST, true);
+    file.begin(3, LAST, History.Kind.FORCED);
     long recovery = file.get().mark();
-    file.begin(4, later, true);
+    file.begin(4, later, History.Kind.FORCED);
     HistoryFile restarted = open();
-    restarted.begin(5, later, true);
+    restarted.begin(5, later, History.Kind.FORCED);
 
     assertThat(new long[] {first, recovery, file.get().mark(), restarted.get().mark()})
         .doesNotHaveDuplicates();

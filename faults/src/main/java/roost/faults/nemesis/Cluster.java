@@ -140,6 +140,18 @@ public final class Cluster implements AutoCloseable {
         : Result.of(Outcome.FAILED, "only " + serving + " workers have caught up");
   }
 
+  /** Whether no member leads, and one gives this cause for calling an operator. */
+  Result awaitsOperator(String cause) {
+    List<MemberStatus> members = metas().stream().map(this::status).toList();
+    boolean waits =
+        members.stream().allMatch(member -> member.getFollows().isEmpty())
+            && members.stream()
+                .anyMatch(
+                    member -> member.getNeedsOperator() && member.getWaitingFor().contains(cause));
+    return Result.unless(
+        !waits, members.stream().map(MemberStatus::getWaitingFor).toList().toString());
+  }
+
   WorkerList workerList() throws IOException {
     return client.meta().call(MetaMethods.WORKERS, Empty.getDefaultInstance());
   }

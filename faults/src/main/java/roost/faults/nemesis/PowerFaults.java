@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import roost.faults.history.History;
+import roost.faults.history.Result;
 
 /** Power cuts. Each strikes every machine at once, and drops whatever was not synced. */
 final class PowerFaults {
@@ -27,6 +29,67 @@ final class PowerFaults {
     List<Machine> lost = twoMachines(stage);
     stage.awaitMoment();
     cutAndLose(stage, lost);
+  }
+
+  /**
+   * The last changes reach only three members. After the cut one of those stays dead, another has
+   * an old or empty folder, and the four must go on by themselves.
+   */
+  static void cutLeavingOneDead(Stage stage) throws InterruptedException {
+    List<Machine> holders = cutWithChangesOnThree(stage);
+    if (stage.random().nextBoolean()) {
+      DiskFaults.rollBack(holders.subList(1, 2));
+    } else {
+      DiskFaults.wipe(holders.subList(1, 2));
+    }
+    startWithout(stage, holders.subList(0, 1));
+  }
+
+  /** The leader and a worker, as if on one machine, don't come back. */
+  static void cutKillingTheLeader(Stage stage) throws InterruptedException {
+    stage.awaitMoment();
+    List<Machine> dead =
+        List.of(stage.leader(), stage.pick(stage.cluster().workers(), 1).getFirst());
+    cutAndLose(stage, List.of());
+    startWithout(stage, dead);
+  }
+
+  /** Two of the three have forgotten the last changes, so four must wait for the slow third. */
+  static void cutWithoutProof(Stage stage) throws InterruptedException {
+    List<Machine> holders = cutWithChangesOnThree(stage);
+    DiskFaults.rollBack(holders.subList(1, 3));
+    each(stage.allBut(holders.subList(0, 1)), Machine::start);
+    History.Action asksForHelp = () -> stage.cluster().awaitsOperator("knows of changes");
+    stage.history().require("the nodes name the command", Stage.PROGRESS, asksForHelp);
+    stage.endure(holders.getFirst() + " alone has the last changes", 15);
+    stage.history().require("the nodes still wait", Duration.ZERO, asksForHelp);
+  }
+
+  /** Returns the three. The last two have backups from before those changes. */
+  private static List<Machine> cutWithChangesOnThree(Stage stage) throws InterruptedException {
+    List<Machine> metas = stage.pick(stage.cluster().metas(), 5);
+    List<Machine> lagging = metas.subList(3, 5);
+    DiskFaults.backUp(metas.subList(1, 3));
+    stage.part(lagging);
+    stage.tolerate(lagging + " lag", 3);
+    stage.awaitMoment();
+    cutAndLose(stage, List.of());
+    each(stage.cluster().all, Machine::hearAll);
+    return metas.subList(0, 3);
+  }
+
+  private static void startWithout(Stage stage, List<Machine> dead) throws InterruptedException {
+    each(stage.allBut(dead), Machine::start);
+    stage
+        .history()
+        .require(
+            "the others go on, and hold no deletion",
+            Stage.PROGRESS,
+            () -> {
+              String obstacle = stage.cluster().workerList().getDeletionObstacle();
+              return Result.unless(!obstacle.isEmpty(), obstacle);
+            });
+    stage.tolerate(dead + " stay dead");
   }
 
   /** Strikes once emptied workers have begun to fetch their blocks. */

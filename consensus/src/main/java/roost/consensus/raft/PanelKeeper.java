@@ -1,0 +1,120 @@
+package roost.consensus.raft;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.consensus.notary.PanelChoice;
+import roost.consensus.notary.Panels;
+import roost.wire.proto.MemberChange;
+import roost.wire.proto.NotaryInfo;
+import roost.wire.proto.Panel;
+import roost.wire.proto.Seating;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WorkerState;
+
+/** Seats the panel of notaries that a leader's log names, and logs the way to a better one. */
+final class PanelKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(PanelKeeper.class);
+
+  private record Wish(long term, Panel panel) {}
+
+  private final Peers peers;
+  private final Replica replica;
+  private final Engine engine;
+  private final Proposer proposer;
+  private final Hosts hosts = new Hosts();
+  private volatile Wish wish = new Wish(-1, Panel.getDefaultInstance());
+  private volatile long dismissedInTerm = -1;
+  private long seatedTerm = -1;
+
+  /** The last in the leader's log, or the one that it is logging. */
+  private Seating seating = Seating.getDefaultInstance();
+
+  private CompletableFuture<?> logging = CompletableFuture.completedFuture(true);
+
+  PanelKeeper(Peers peers, Replica replica, Engine engine, Proposer proposer) {
+    this.peers = peers;
+    this.replica = replica;
+    this.engine = engine;
+    this.proposer = proposer;
+  }
+
+  /** It may wait for the name service. */
+  void chooseAmong(List<WorkerState> workers) {
+    long term = engine.role().term();
+    Predicate<WorkerInfo> besideMember =
+        hosts.besideAny(peers.names().stream().map(peers::address).toList());
+    wish =
+        new Wish(
+            term,
+            PanelChoice.among(workers, besideMember, replica.roster().getSeating().getSitting()));
+  }
+
+  /** What this member waits for, if it leads and lacks both a fourth member and its notaries. */
+  Optional<String> obstacle() {
+    FourthCopy copy = engine.role().fourthCopy();
+    List<String> awaited = copy == null ? List.of() : copy.awaited();
+    return awaited.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "a fourth metadata node, or the workers %s. If they are lost, run `roost meta recover`"
+                .formatted(String.join(", ", awaited)));
+  }
+
+  /** On an operator's order, goes on without a panel that is such an obstacle. */
+  void dismissIfAwaited() {
+    long term = engine.role().term();
+    if (obstacle().isPresent()) {
+      dismissedInTerm = term;
+    }
+  }
+
+  /** Does what is due. One thread calls it, again and again. */
+  void step() throws IOException {
+    Role role = engine.role();
+    FourthCopy copy = role.fourthCopy();
+    if (copy == null) {
+      return;
+    }
+    if (seatedTerm != copy.term()) {
+      // An earlier term's proposal could still enter this term's log.
+      if (!logging.isDone()) {
+        return;
+      }
+      seating = engine.with(Ratis::lastSeating);
+      seatedTerm = copy.term();
+    }
+    Wish latest = wish;
+    Panel wanted = latest.term() == copy.term() ? latest.panel() : seating.getSitting();
+    Optional<Seating> next = Optional.empty();
+    if (dismissedInTerm == copy.term()) {
+      dismissedInTerm = -1;
+      LOG.warn("{} goes on without its notaries, on an operator's order", peers.self());
+      seating = Seating.getDefaultInstance();
+    } else if (role.proof() != null && logging.isDone() && peers.group() != 0) {
+      next =
+          seating.equals(replica.roster().getSeating())
+              ? Panels.next(seating, copy.answers(wanted) ? wanted : seating.getSitting())
+              : Optional.of(seating);
+    }
+    seating = next.orElse(seating);
+    copy.seat(
+        seating.getSitting(),
+        Stream.concat(Panels.namedBy(seating).stream(), Stream.of(wanted)).toList());
+    next.ifPresent(this::log);
+  }
+
+  private void log(Seating next) {
+    if (next.getChangeCase() == Seating.ChangeCase.CHANGE_NOT_SET) {
+      LOG.info(
+          "The notaries are {}",
+          next.getSitting().getNotariesList().stream().map(NotaryInfo::getName).toList());
+    }
+    logging = proposer.propose(Replica.entry(MemberChange.newBuilder().setSeating(next).build()));
+  }
+}
