@@ -138,7 +138,7 @@ class Nights:
         result |= {name: round(now - before[name], 2) for name, now in after.items()}
         if len(ready) == len(self.workers):
             result |= {"ready_seconds": sorted(seconds for seconds, _ in ready.values()), "ready_cpu_seconds": round(sum(cpu for _, cpu in ready.values()), 1)}
-        return result | {"variants": done["counters"]["variants"], "pieces": done["pieces"]}
+        return result | {"variants": done["counters"]["variants"], "pieces": done.get("pieces", 0)}
 
     def warm_up(self, size: str, kind: str, count: int, missing: str) -> None:
         """Otherwise the first size alone would pay for compiling, and the difference would be too small."""
@@ -172,15 +172,32 @@ class Nights:
         shutil.rmtree(local)
         return {"digest": digest.hexdigest()[:16], "check": verdict.strip()}
 
-    def scan_pgen(self, study: plink.Study, kept: bool = False) -> plink.Spent:
-        """Loading is not timed. Decoding is, unless the timed scan reads what an earlier one kept."""
+    def load(self, study: plink.Study, *suffixes: str) -> None:
         self.clear()
-        for suffix in ".pgen", ".pvar", ".psam":
+        for suffix in suffixes:
             self.roost("put", study.prefix.with_suffix(suffix), f"/later/calls/calls{suffix}")
         self.roost("put", study.table, TABLE)
-        flags = ["--dosage=DS"] if self.options.dosages else []
-        if kept:
-            self.scan("/later/calls", TABLE, study.phenotypes, "/later/first", *flags)
-        result = self.timed_scan("/later/calls", TABLE, study.phenotypes, ROWS, *flags)
-        study.check(self.roost("results", ROWS, f"--pheno-name={study.phenotypes[0]}").splitlines())
+        self.covariates = f"--covar-name={','.join(study.covariates)}"
+
+    def scan_loaded(self, study: plink.Study, output: str) -> tuple[float, float]:
+        result = self.timed_scan("/later/calls", TABLE, study.phenotypes, output, *(["--dosage=DS"] if self.options.dosages else []))
         return result["seconds"], result["cpu_seconds"]
+
+    def scan_pgen(self, study: plink.Study) -> plink.Spent:
+        """Loading is not timed. The first scan decodes and shuffles, and the second reads what that one kept."""
+        self.load(study, ".pgen", ".pvar", ".psam")
+        spent = {}
+        for night in "first", "later":
+            spent[f"roost, {night} night"] = self.scan_loaded(study, f"/later/{night}")
+            study.check(self.roost("results", f"/later/{night}", f"--pheno-name={study.phenotypes[0]}").splitlines())
+        return spent
+
+    def scan_vcf(self, study: plink.Study) -> plink.Spent:
+        """For a release that reads no PGEN, and has no roost results."""
+        run("plink2", "--pfile", study.prefix, "--export", "vcf", "id-paste=iid", *(["vcf-dosage=DS-force"] if self.options.dosages else []),
+            "--memory", 4000, "--out", study.prefix)
+        self.load(study, ".vcf")
+        spent = self.scan_loaded(study, ROWS)
+        first = study.phenotypes[0]
+        study.check([f"{first}\t{line}" for line in self.roost("cat", ROWS if len(study.phenotypes) == 1 else f"{ROWS}/{first}").splitlines()])
+        return {"release": spent}

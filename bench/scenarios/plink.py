@@ -3,7 +3,7 @@
 import os
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -14,8 +14,8 @@ MISSING_CALLS, BATCH = 0.02, 1050
 DISTINCT_VARIANTS = 200
 """A larger file repeats them."""
 DOSAGE_UNIT = 1 << 14
-Spent = tuple[float, float]
-"""Seconds, and CPU seconds."""
+Spent = dict[str, tuple[float, float]]
+"""Seconds and CPU seconds, by what was timed."""
 
 
 def frequency(shape: str, draw: float, samples: int) -> float:
@@ -95,11 +95,11 @@ class Study:
             raise SystemExit(f"Expected {self.variants} rows and a first statistic of {expected}, not {len(lines) - 1} and {lines[1]}")
 
 
-def timed(*command: object) -> Spent:
+def timed(program: str, *arguments: object) -> Spent:
     """On one thread, which is a peer's best for each core: idle threads of OpenBLAS spin."""
     start, cpu = time.monotonic(), sum(os.times()[2:4])
-    run(*command, "--threads", 1, env=os.environ | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"})
-    return time.monotonic() - start, sum(os.times()[2:4]) - cpu
+    run(program, *arguments, "--threads", 1, env=os.environ | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"})
+    return {program: (time.monotonic() - start, sum(os.times()[2:4]) - cpu)}
 
 
 def plink2(study: Study) -> Spent:
@@ -114,10 +114,10 @@ def regenie(study: Study) -> Spent:
                  "--covarFile", study.table, "--covarColList", ",".join(study.covariates), *model, "--minMAC", 0.5, "--ignore-pred",
                  "--bsize", 400, "--out", study.prefix)
     seconds = sum(map(int, re.findall(r"block \[.*done \((\d+)ms", study.prefix.with_suffix(".log").read_text()))) / 1000
-    return seconds, seconds
+    return {"regenie": (seconds, seconds)}
 
 
-def measure(program: Callable[[Study], Spent], cohort: Path, phenotypes: list[str], variants: int, dense: bool) -> dict[str, object]:
+def measure(program: Callable[[Study], Spent], cohort: Path, phenotypes: list[str], variants: int, dense: bool) -> Iterator[dict[str, object]]:
     """Runs it on so many variants and on three times as many, which tells a variant's cost from the start's. REGENIE tells them itself."""
     table, prefix = cohort / "peer.tsv", cohort / "calls"
     shape = dict(line.split("=") for line in (cohort / "cohort.properties").read_text().split())["shape"]
@@ -129,7 +129,8 @@ def measure(program: Callable[[Study], Spent], cohort: Path, phenotypes: list[st
     for count in counts:
         if count:
             write_pgen(prefix, [row.split("\t", 1)[0] for row in rows], distinct, count, dense)
-        spent.append(program(Study(prefix, table, phenotypes, covariates, count, distinct[0])) if count else (0, 0))
-    seconds, cpu = ([round(each, 2) for each in pair] for pair in zip(*spent))
-    return {"variants": counts, "seconds": seconds, "cpu_seconds": cpu,
-            "row_microseconds": round(1e6 * (cpu[1] - cpu[0]) / (counts[1] - counts[0]) / len(phenotypes), 1)}
+        spent.append(program(Study(prefix, table, phenotypes, covariates, count, distinct[0])) if count else {"regenie": (0, 0)})
+    for name in spent[0]:
+        seconds, cpu = ([round(each, 2) for each in pair] for pair in zip(spent[0][name], spent[1][name]))
+        yield {"program": name, "variants": counts, "seconds": seconds, "cpu_seconds": cpu,
+               "row_microseconds": round(1e6 * (cpu[1] - cpu[0]) / (counts[1] - counts[0]) / len(phenotypes), 1)}

@@ -58,19 +58,18 @@ final class Information {
   }
 
   void addSample(double[] row, int level, double weight) {
-    addSquare(row, 0, 0, weight);
+    addSquare(row, weight);
     addScaled(values, (columns + level) * stride, weight, row, stride);
   }
 
-  /** Adds a multiple of a row's outer product to the columns' rows, from the first one on. */
-  void addSquare(double[] source, int at, int first, double factor) {
+  /** Adds a multiple of a row's outer product to the columns' rows. */
+  private void addSquare(double[] row, double factor) {
     double[] values = this.values;
-    for (int j = first / LANES * LANES; j < columns; j += LANES) {
-      DoubleVector part = fromArray(DOUBLES, source, at + j).mul(factor);
+    for (int j = 0; j < columns; j += LANES) {
+      DoubleVector part = fromArray(DOUBLES, row, j).mul(factor);
       int end = Math.min(columns, j + LANES);
-      for (int i = first, to = first * stride + j; i < end; i++, to += stride) {
-        part.fma(broadcast(DOUBLES, source[at + i]), fromArray(DOUBLES, values, to))
-            .intoArray(values, to);
+      for (int i = 0, to = j; i < end; i++, to += stride) {
+        part.fma(broadcast(DOUBLES, row[i]), fromArray(DOUBLES, values, to)).intoArray(values, to);
       }
     }
   }

@@ -2,6 +2,7 @@ package roost.scan.casecontrol;
 
 import java.util.ArrayList;
 import java.util.List;
+import roost.scan.casecontrol.TileSummer.Role;
 import roost.scan.sums.CarrierBits;
 import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Carriers;
@@ -11,6 +12,11 @@ import roost.scan.sums.Listed;
 final class PanelSums {
   /** A list with fewer than one slot in so many goes through a whole stretch at each visit. */
   private static final int SPARSE = 128;
+
+  /** So many lists are fetched together, or each visit would wait for memory several times. */
+  private static final int FETCHED_AT_ONCE = 16;
+
+  private static final int INTS_IN_LINE = 16;
 
   /** One variant's. */
   static final class OfVariant {
@@ -24,8 +30,6 @@ final class PanelSums {
     final SlotSums uncalledWeights;
 
     boolean common;
-    private int nextUncalled;
-    private int nextCarrier;
 
     private OfVariant(Samples samples, int lanes) {
       uncalled = new SlotSums(samples, lanes);
@@ -34,11 +38,58 @@ final class PanelSums {
     }
   }
 
+  /** One list on its way through the slots. */
+  private final class Walk {
+    private final Carriers list;
+    private final Role role;
+    private final SlotSums into;
+
+    /** Empty for bits. */
+    private final int[] slots;
+
+    private int next;
+
+    /** No slot is left before this one, so a short list is passed at a glance. */
+    private int nextSlot;
+
+    Walk(Carriers list, Role role, SlotSums into) {
+      this.list = list;
+      this.role = role;
+      this.into = into;
+      slots = list instanceof Listed listed ? listed.slots() : new int[0];
+      next = list instanceof Listed listed ? listed.from() : 0;
+    }
+
+    /** Reads a little from each cache line with which a visit starts. */
+    int touch() {
+      int sum = into.touch() + (list instanceof Listed listed ? listed.to() : 0);
+      for (int i = 0; slots.length > 0 && i <= SlotSums.RUN; i += INTS_IN_LINE) {
+        sum += slots[Math.min(next + i, slots.length - 1)];
+      }
+      return sum;
+    }
+
+    void visit(int from, int to) {
+      switch (list) {
+        case Listed listed -> {
+          next = tile.add(listed, next, to, role, into);
+          nextSlot = next < listed.to() ? slots[next] : Integer.MAX_VALUE;
+        }
+        case CarrierBits bits -> tile.add(lister.of(bits, from, to), 0, to, role, into);
+      }
+    }
+  }
+
   private final Samples samples;
   private final TileSummer widest;
   private final CarrierLister lister = new CarrierLister();
   private final List<OfVariant> sums = new ArrayList<>();
+  private final List<Walk> dense = new ArrayList<>();
+  private final List<Walk> sparse = new ArrayList<>();
   private TileSummer tile;
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
+  private int touched;
 
   PanelSums(Samples samples, int width) {
     this.samples = samples;
@@ -71,58 +122,42 @@ final class PanelSums {
       int end = Math.min(samples.slots, first + tile.stretch);
       tile.load(panel, first, end);
       for (int from = first; from < end; from += tile.size) {
-        add(block, true, from, Math.min(end, from + tile.size));
+        visit(dense, from, Math.min(end, from + tile.size));
       }
-      add(block, false, first, end);
+      visit(sparse, first, end);
     }
-    for (OfVariant own : sums.subList(0, block.size())) {
-      own.uncalled.settle();
-      own.carriers.settle();
-      own.uncalledWeights.settle();
+    for (List<Walk> walks : List.of(dense, sparse)) {
+      walks.forEach(walk -> walk.into.settle());
+      walks.clear();
     }
   }
 
   private void start(Genotype genotype, OfVariant own) {
+    Listed missing = genotype.missing;
     own.common = genotype.common;
-    own.uncalled.clear(tile.lanes);
-    own.carriers.clear(tile.lanes);
+    start(new Walk(missing, Role.RESIDUALS, own.uncalled), missing.size());
     if (own.common) {
-      own.uncalledWeights.clear(tile.lanes);
+      start(new Walk(missing, Role.WEIGHTS, own.uncalledWeights), missing.size());
     }
-    own.nextUncalled = genotype.missing.from();
-    own.nextCarrier = genotype.calls.carriers() instanceof Listed list ? list.from() : 0;
+    start(new Walk(genotype.calls.carriers(), Role.CARRIERS, own.carriers), genotype.carriers);
   }
 
-  /** Adds some slots of the dense lists, or of the others. */
-  private void add(List<Genotype> block, boolean dense, int from, int to) {
-    for (int i = 0; i < block.size(); i++) {
-      Genotype genotype = block.get(i);
-      if (isDense(genotype.missing.size()) == dense) {
-        addUncalled(genotype.missing, to, sums.get(i));
+  private void start(Walk walk, int size) {
+    walk.into.clear(tile.lanes);
+    (size > samples.slots / SPARSE ? dense : sparse).add(walk);
+  }
+
+  private void visit(List<Walk> walks, int from, int to) {
+    for (int first = 0; first < walks.size(); first += FETCHED_AT_ONCE) {
+      int end = Math.min(walks.size(), first + FETCHED_AT_ONCE);
+      for (int i = first; i < end; i++) {
+        touched += walks.get(i).nextSlot < to ? walks.get(i).touch() : 0;
       }
-      if (isDense(genotype.carriers) == dense) {
-        addCarriers(genotype.calls.carriers(), from, to, sums.get(i));
+      for (int i = first; i < end; i++) {
+        if (walks.get(i).nextSlot < to) {
+          walks.get(i).visit(from, to);
+        }
       }
-    }
-  }
-
-  private boolean isDense(int size) {
-    return size > samples.slots / SPARSE;
-  }
-
-  private void addUncalled(Listed missing, int to, OfVariant own) {
-    if (own.common) {
-      tile.add(missing, own.nextUncalled, to, false, false, own.uncalledWeights);
-    }
-    own.nextUncalled = tile.add(missing, own.nextUncalled, to, false, true, own.uncalled);
-  }
-
-  private void addCarriers(Carriers carriers, int from, int to, OfVariant own) {
-    switch (carriers) {
-      case Listed list ->
-          own.nextCarrier = tile.add(list, own.nextCarrier, to, true, false, own.carriers);
-      case CarrierBits bits ->
-          tile.add(lister.of(bits, from, to), 0, to, true, false, own.carriers);
     }
   }
 }

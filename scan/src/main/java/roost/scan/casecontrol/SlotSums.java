@@ -75,9 +75,14 @@ final class SlotSums {
     if (++runs == RUNS) {
       settle();
     }
-    if (byLevel.length > 0) {
+    if (ofLevels > 0) {
       Floats.addWidened(byLevel, level * OF_LEVEL * lanes, 1, run, COUNT * lanes, OF_LEVEL * lanes);
     }
+  }
+
+  /** Fetches the start of its arrays. The result means nothing. */
+  int touch() {
+    return totals.length + recent.length;
   }
 
   /** Must follow the last run. */
@@ -94,7 +99,7 @@ final class SlotSums {
   }
 
   double ofLevel(int kind, int level, int lane) {
-    return byLevel.length == 0
+    return ofLevels == 0
         ? total(kind, lane)
         : byLevel[(level * OF_LEVEL + kind - COUNT) * lanes + lane];
   }

@@ -11,6 +11,13 @@ import roost.scan.sums.Listed;
  * take the same steps for each disease, and so give the same bits.
  */
 abstract sealed class TileSummer permits NarrowSummer, WideSummer {
+  /** A slot's factor: r, w, or w times its units. Only the last has an amount other than 1. */
+  enum Role {
+    RESIDUALS,
+    WEIGHTS,
+    CARRIERS
+  }
+
   /** The most diseases in a panel. */
   static final int WIDEST = 2 * Floats.STRIP;
 
@@ -63,20 +70,19 @@ abstract sealed class TileSummer permits NarrowSummer, WideSummer {
   abstract void sumWeights(int[] slots, int from, int count, char[] units, int firstUnits);
 
   /**
-   * Adds the slots of a list that come before an end. Without units, each has an amount of 1.
+   * Adds the slots of a list that come before an end.
    *
    * @param from where they start in the list
-   * @param byResidual whether a slot's factor is r, and not wg
    * @return where they end
    */
-  final int add(
-      Listed list, int from, int end, boolean hasUnits, boolean byResidual, SlotSums sums) {
+  final int add(Listed list, int from, int end, Role role, SlotSums sums) {
+    boolean hasUnits = role == Role.CARRIERS;
     int[] slots = list.slots();
     int at = from;
     while (at < list.to() && slots[at] < end) {
       int most = Math.min(RUN, list.to() - at);
       int count = countBefore(Math.min(end, samples.design.endOfLevel(slots[at])), slots, at, most);
-      if (byResidual) {
+      if (role == Role.RESIDUALS) {
         sumResiduals(slots, at, count);
       } else {
         sumWeights(slots, at, count, hasUnits ? list.units() : ONES, hasUnits ? at : 0);

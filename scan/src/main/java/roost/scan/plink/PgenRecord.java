@@ -153,7 +153,7 @@ final class PgenRecord implements RecordCalls {
   }
 
   /** Returns false unless all 64 are dosages. */
-  private static boolean readWholeWord(byte[] bytes, int from, char[] units, int first) {
+  static boolean readWholeWord(byte[] bytes, int from, char[] units, int first) {
     for (int i = 0; i < Long.SIZE; i += Units.SHORTS.length()) {
       ShortVector steps =
           ByteVector.fromArray(BYTES, bytes, from + Character.BYTES * i).reinterpretAsShorts();

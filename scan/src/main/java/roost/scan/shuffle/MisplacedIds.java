@@ -53,10 +53,11 @@ public final class MisplacedIds {
     contig.set(text, start, colons[0] - start);
     return Math.abs(position - variant.position()) + drift <= NEAR
         && contig.length() > 0
-&& isSameContig(LocusKey.encode(contig, 0, speltKey), LocusKey.encode(variant.contig(), 0, ownKey));
-}
+        && isSameContig(
+            LocusKey.encode(contig, 0, speltKey), LocusKey.encode(variant.contig(), 0, ownKey));
+  }
 
-private static boolean isSameContig(Bytes key, Bytes other) {
-return Arrays.equals(key.array(), 0, key.length(), other.array(), 0, other.length());
+  private static boolean isSameContig(Bytes key, Bytes other) {
+    return Arrays.equals(key.array(), 0, key.length(), other.array(), 0, other.length());
   }
 }

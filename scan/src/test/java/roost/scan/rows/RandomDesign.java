@@ -25,9 +25,8 @@ final class RandomDesign {
 
   /** Groups are the sexes, and often many small levels that cut across the batches. */
   RandomDesign(long seed, int mostSamples, int variants, boolean hasGroups) {
-    random = new Random(new Random(seed).nextLong());
-    int samples =
-        (int) (mostSamples * Math.pow(40.0 / mostSamples, Math.pow(random.nextDouble(), 3)));
+    random = random(seed);
+    int samples = samples(random, mostSamples);
     cohort = new Cohort(samples, random.nextLong());
     int[] ends =
         IntStream.concat(random.ints(random.nextInt(7), 10, samples), IntStream.of(samples))
@@ -48,6 +47,19 @@ final class RandomDesign {
     for (int variant = 0; variant < variants; variant++) {
       addVariant();
     }
+  }
+
+  private static Random random(long seed) {
+    return new Random(new Random(seed).nextLong());
+  }
+
+  /** Those that a design will have. */
+  static int samples(long seed, int most) {
+    return samples(random(seed), most);
+  }
+
+  private static int samples(Random random, int most) {
+    return (int) (most * Math.pow(40.0 / most, Math.pow(random.nextDouble(), 3)));
   }
 
   private boolean oneIn(int count) {

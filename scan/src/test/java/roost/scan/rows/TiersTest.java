@@ -22,6 +22,7 @@ import roost.scan.casecontrol.Samples;
 import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Result.Tier;
 import roost.scan.text.DoubleStore;
+import roost.testing.KnownBug;
 
 /**
  * Holds the quick case/control rows to the full fits. Try other random designs with -Dseed,
@@ -147,6 +148,17 @@ class TiersTest {
   }
 
   @Test
+  @KnownBug("Where many levels have no case, rows in the tails need the slow full fits")
+  void strongEffectsBesideManyLevelsWithoutCases() throws IOException {
+    Cohort cohort = new Cohort(8000, 1);
+    cohort.category("PLATE", i -> i % 40);
+    double[] y = cohort.phenotype("CASE", i -> i < 80 && i % 40 < 25 ? 1 : 0);
+    cohort.batches(cohort.samples);
+    cohort.variant(i -> cohort.call(y[i] == 1 ? 0.08 : 0.01));
+    assertThat(check(cohort, folder).tiers).doesNotContainKey(Tier.FULL);
+  }
+
+  @Test
   void everyTierKeepsTheOffsets() throws IOException {
     Cohort cohort = cohort(Hardship.NONE);
     cohort.covariates.remove("AGE");
@@ -236,6 +248,7 @@ class TiersTest {
   static TierCheck check(Cohort cohort, Path folder) throws IOException {
     Reduction reduction = new Reduction(cohort, folder);
     reduction.phenotypes = List.of("CASE");
+    reduction.reducers = 0; // Printed rows are needed only where the tiers differ.
     Study study = reduction.run().study();
     double[] outcomes = reduction.bySlot(cohort.columns.get("CASE"));
     TierCheck check =
@@ -245,7 +258,11 @@ class TiersTest {
             outcomes,
             _ -> 0,
             reduction.calls());
-    List<Reduction.Row> rows = reduction.rows("CASE");
+    if (check.differing.isEmpty()) {
+      return check;
+    }
+    reduction.reducers = 1;
+    List<Reduction.Row> rows = reduction.run().rows("CASE");
     assertThat(
             new CaseControlJudge(cohort, "CASE")
                 .misses(check.differing.stream().map(rows::get).toList()))
