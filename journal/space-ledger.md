@@ -1,45 +1,51 @@
-# A plan for a ledger of space
-
-None of this is built. It would replace `Space`, `Overflow`, `FullDisks`, `FullWorkers`, `Comebacks` and `Room` in the scheduler, and `DiskWatch` and `WorkDisk` in the runner.
+# A ledger of space
 
 ## The problem
 
-Nobody knows who holds a disk's bytes. A job learns that it doesn't fit by being refused, and the scheduler then [guesses whose fault that was](full-disks.md) from timers and shares.
-Three known issues follow: of jobs that fit only one at a time the largest fails, a task that fills and empties a disk quickly loses a try, and a shuffle with uneven partitions fails at 85% of the room.
+Nobody knew who held a disk's bytes. A job learned that it didn't fit by being refused, and the scheduler then [guessed whose fault that was](full-disks.md), from each worker's free bytes in sum and from its maps' reports.
+Of jobs that fitted only one at a time the largest failed. A task that filled and emptied a disk quickly lost a try. All partitions were taken for equal, so uneven ones failed at about 85% of the room.
+And kept output left any disk that had under 4 GiB or a quarter free, whether or not anybody wanted that room.
 
-## The ledger
+## On a worker
 
-One object on each worker, in `folders`, with bytes by disk, holder and kind. It has no I/O of its own. Its only measurement is each disk's free space, and what that doesn't explain is *foreign*.
+`SpaceLedger` has one list of what gives way, in place of four callbacks. The shuffle asks at each append. Staging and repair reserve. Each second the worker sends the scheduler a statement: its room in sum, on its roomiest disk and for the shuffle, and each job's bytes.
+A fresh one goes before each failure for space, so the scheduler knows what room the task had.
 
-| Kind | Holder | Counted by | Gives way |
-|---|---|---|---|
-| Cached chunks, unused staged copies | None | `ChunkCache`, `StagingCache` | First |
-| Mirrors | A kept shuffle | `ShuffleFile`, at each append and removal | Second |
-| Kept output that no job uses | A kept shuffle | The same | Third, the longest unused first |
-| Blocks of the trash | None | The leader | Fourth, when the leader is asked |
-| Logs, runs, work folders, staged copies in use | A run | `ShuffleFile`; a walk of the job's folders each second, and at a failure | With their job |
-| Open blocks | The run in the writer's credential, or none | `Replica` | With their job |
-| Sealed blocks, foreign bytes | None | The store; subtraction | Never |
+| For writers that don't ask | Why not |
+|---|---|
+| Evict early, as before | Loses a night's kept output on a disk where nothing is being written |
+| A new block reserves its size | Blocks stay open and nearly empty for minutes, and would keep the shuffle out. An eviction on the store's threads could wait for a save, and look like a hung disk |
+| Project quotas for work folders | Exact, but they need XFS and root |
+| **Keep a margin free, ten times a second** | Chosen. A disk would have to take 10 GB/s to outrun 1 GiB. On a small one a task can, and is then tried again for nothing once the kept output has gone |
 
-`reserve(holder, kind, bytes)` picks a disk, evicts in that order, and returns a lease or a refusal. The refusal lists the disk's holders, so nobody guesses. Today's four callbacks that free space become the ledger's one list.
-A work folder can't be made to ask first. It gets a lease that follows its measured size, and a task's `No space left on device` is believed only if the ledger finds that disk full. Project quotas would be exact, but need XFS and root.
+A task's `No space left on device` may be of `/dev/shm`, and a lack of space can [purge the trash](bugs/other-disk-empties-trash.md). No measuring is quick enough to prove every case, so there are three outcomes.
+It is believed if a disk is or was seen full, or if the task wrote more than a low disk's last bytes. Otherwise it is free four times, and then costs tries.
+I first left the second proof out. A task that met 12 MB of room on tmpfs then went unseen eight times in a row, and failed its job.
 
-## The scheduler's rule
+## In the scheduler
 
-Workers send their ledgers' changes with their signs of life. Logged results and temporary files are added from the log.
+**A task** goes to workers with a quarter more room than it has outgrown. That bound only rises, so the search ends without any list of workers that were tried.
 
-1. **Homes reserve first.** The sample, or the first maps, give output for each input byte and partition. A home is asked for its partitions' bytes when it gets them, and those that it refuses go to the roomiest. That replaces `Overflow`, and moving partitions away and back to free their runs.
-2. **A refused task** goes to a worker whose ledger has room for twice what it had written.
-3. **If there is none,** the job is compared with all the room that isn't held for ever. If it needs more, and no worker is away, it fails at once, with the figures.
-4. **Otherwise it is a matter of order.** Jobs rank by priority and then by age. The last in rank that holds anything is *rewound*: its run is forgotten, its results are withdrawn, and it waits, naming the job ahead. `Jobs.withdrawAllResults` already does that in the log.
-   The first in rank is never rewound, so one job always ends.
+**Partitions.** The plan was that homes reserve their partitions' bytes at the start. That needs sizes from every map, which is 30 million numbers on a night that almost never lacks room.
+So sources count bytes by partition, and are asked only when a home has stayed full. `Packing` then moves what doesn't fit, or deals all afresh.
+In `JoiningWorkerTest`'s model, with a fifth of the partitions eight times as large and 93% of the disks needed, 30 of 30 jobs fit, where [18 did](bugs/shuffle-piled-on-late-worker.md), on other seeds. One case at 97.5% fits too.
+A home's runs mix its partitions, so those that stay still leave for a moment, and are pulled again.
 
-A rewound run needs a new id on the workers, or an acknowledgement that they have forgotten it. The plan's fingerprint in each attempt's id can carry a count of rewinds.
+**Jobs** rank by priority and age, and a later one gives way to a stuck earlier one.
 
-## Steps that each leave it working
+| To give way | Why not |
+|---|---|
+| Fail | The known issue |
+| Drop only the shuffle, with no log entry | Leaves its output and earlier stages' files, and a new leader forgets the wait |
+| Withdraw the results under the same run id | A worker that missed the order could offer a result again whose bytes were freed |
+| **End the run, and begin another with a new id** | Chosen. The count of rewinds is a byte of the id, so what fences stages fences this too. It is one field of the failure's entry, which format 4 drops: the job then fails as before |
 
-1. Count only, and show use by job and kind on the page. Compare the sums with `du` in the fault runner's space faults.
-2. Move eviction into the ledger.
-3. Replace `Space.heldBytes` and `hasUsedItsRoom` with its figures, and delete the runner's watch.
-4. Rewind in place of failing. `SpaceTest.twoJobsThatFitOnlyOneAtATimeBothGoOn` then passes.
-5. Let homes reserve, and delete `Overflow` and `FullWorkers`.
+I meant to delete the timers too, and failed. A ledger tells what a job holds, but not what it will need, nor whether a foreign file will go. So a job still fails by its share of the disks and by how long it was stuck.
+At first its time began again whenever the trash had given. `job-too-big` then took 48 of its 60 s at a load of 170, so now one fresh refusal is enough, as before.
+
+## Left
+
+- A job that gives way starts from its first stage, and a scan then plans its whole input. With several waiting, all begin together and may give way again.
+- An older job that can't fit even alone first makes the others give way, and then fails. If they had written much output, it keeps the disks full for the 15 minutes that this may take to go.
+- A kept shuffle is evicted whole from a worker, however little is wanted.
+- A worker doesn't know whose its open blocks are, so the scheduler counts a job's output from its results and failures.

@@ -1,6 +1,6 @@
 # A shuffle still piled on a worker that came late
 
-**Found by** an independent model tester (`jobs11`), in [an earlier fix](restart-fails-large-shuffle.md). **Open** for uneven shuffles that nearly fill the disks.
+**Found by** an independent model tester (`jobs11`), in [an earlier fix](restart-fails-large-shuffle.md). [The ledger](../space-ledger.md) has since replaced `Overflow`, and ended what is called open here.
 
 **How it showed.** A shuffle needed 330 MB on each of four 400 MB workers. It failed for space, with disks half empty, if one was away when the job was submitted, during a change of leader, or while most maps ran.
 

@@ -54,6 +54,10 @@ public final class SpaceLedger {
       return Math.min(MARGIN_BYTES, totalBytes / 16);
     }
 
+    public boolean isLow() {
+      return freeBytes < totalBytes / LOW_SHARE;
+    }
+
     /** What is free beyond the margin. */
     public long spareBytes() {
       return freeBytes - marginBytes();

@@ -15,6 +15,7 @@ import roost.faults.history.Op.Outcome;
 import roost.faults.history.Result;
 import roost.faults.nemesis.Stage.Moment;
 import roost.faults.workload.JobKind;
+import roost.faults.workload.SideJobs;
 import roost.wire.proto.WorkerState;
 
 /** Links, disks and slots that run out. */
@@ -28,6 +29,9 @@ final class LoadFaults {
   private static final Duration FLOOD_LASTS = Duration.ofMinutes(4);
   private static final int FREE_MIB = 150;
   private static final int ROOM_FOR_OTHERS_MIB = 40;
+  private static final int ROOM_FOR_ONE_MIB = 420;
+  private static final int LINES_OF_A_TURN = 250_000;
+  private static final Duration TO_TAKE_TURNS = Duration.ofMinutes(5);
 
   /** Three leases and the delete delay. What was purged before would add to {@link #FREE_MIB}. */
   private static final Duration TO_SETTLE = Duration.ofSeconds(35);
@@ -108,6 +112,31 @@ final class LoadFaults {
           .history()
           .require("the space of " + job + " returns", Stage.HEALING, () -> hasRoom(workers));
       stage.tolerate("after " + job, 2);
+    }
+    each(workers, machine -> machine.disk.unfill());
+  }
+
+  /** Three shuffles fit only one at a time, and the leader dies while one waits for its turn. */
+  static void jobsTakeTurns(Stage stage) throws IOException, InterruptedException {
+    List<Machine> workers = stage.cluster().workers();
+    SideJobs jobs = stage.workload().sideJobs();
+    List<String> names = List.of("first", "second", "third");
+    each(workers, machine -> machine.disk.fillAllBut(ROOM_FOR_ONE_MIB));
+    for (String name : names) {
+      stage.check("the " + name + " job is submitted", jobs.submitShuffle(name, LINES_OF_A_TURN));
+    }
+    stage.history().require("a job gives its space back", TO_TAKE_TURNS, jobs::someJobGaveItsSpace);
+    Machine leader = stage.leader();
+    leader.kill();
+    leader.start();
+    for (String name : names) {
+      stage
+          .history()
+          .require(
+              "the " + name + " job ends with the right count",
+              TO_TAKE_TURNS,
+              () -> jobs.counted(name, LINES_OF_A_TURN));
+      stage.say("the " + name + " job has ended");
     }
     each(workers, machine -> machine.disk.unfill());
   }

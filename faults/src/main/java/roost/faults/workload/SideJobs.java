@@ -22,6 +22,8 @@ public final class SideJobs {
   private static final byte[] LINE = ("x".repeat(99) + "\n").getBytes(UTF_8);
   private static final int LINES_OF_A_LARGE_FILE = 3_000_000;
 
+  private static final Duration TO_SUBMIT = Duration.ofSeconds(60);
+
   private final Session session;
   private final Inputs inputs;
   private final String folder;
@@ -48,6 +50,40 @@ public final class SideJobs {
     } finally {
       clear();
     }
+  }
+
+  /** Submits a job that shuffles so many lines of 77 bytes for each file, and counts them. */
+  public Result submitShuffle(String name, int lines) throws IOException, InterruptedException {
+    return session
+        .cli()
+        .runWithin(
+            TO_SUBMIT,
+            List.of(
+                "stream",
+                "--detach",
+                "--whole-file",
+                "--input=" + inputs.lines(),
+                "--output=" + folder + "/" + name,
+                "--mapper=head -c " + 57L * lines + " /dev/urandom | base64",
+                "--reducer=wc -l",
+                "--reduces=12"));
+  }
+
+  public Result someJobGaveItsSpace() throws IOException {
+    return Result.unless(
+        running().stream().noneMatch(job -> job.getRewind().getBehind() != 0),
+        "none waits behind another");
+  }
+
+  /** Checks the output of {@link #submitShuffle}, and removes it. */
+  public Result counted(String name, int lines) throws IOException {
+    long count = 0;
+    for (String part : session.files(folder + "/" + name)) {
+      count += Long.parseLong(new String(session.bytes(part), UTF_8).strip());
+    }
+    return count == (long) lines * session.files(inputs.lines()).size()
+        ? session.discard(folder + "/" + name)
+        : Result.of(Outcome.FAILED, "it counted " + count);
   }
 
   public Result saveSmallFile() throws IOException {

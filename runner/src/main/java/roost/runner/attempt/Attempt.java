@@ -214,12 +214,11 @@ public final class Attempt {
         usage.getShuffleBytes()
             + Trees.bytesUnder(folder)
             + temporary.stream().mapToLong(Trees::bytesUnder).sum();
-    AttemptFailure.Builder sized =
+    return ownFiles.complete(
         failure.toBuilder()
             .setLocalBytes(local)
-            .setWrittenBytes(local + outputFiles.bytesWritten());
-    return (failure.hasUnprovenBytes() ? sized.setUnprovenBytes(ownFiles.mostBytes()) : sized)
-        .build();
+            .setWrittenBytes(local + outputFiles.bytesWritten()),
+        disks);
   }
 
   private void release(AutoCloseable resource) {

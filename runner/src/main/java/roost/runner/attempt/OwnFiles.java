@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import roost.folders.Room;
 import roost.folders.SpaceLedger;
+import roost.wire.proto.AttemptFailure;
 
 /** What an attempt may have put on its worker's disks by itself, for when it fails. */
 final class OwnFiles {
@@ -16,8 +17,30 @@ final class OwnFiles {
 
   private final OptionalLong writtenBefore = writtenByThisProcess();
 
+  /**
+   * Adds what the attempt may have removed again. A disk's last bytes can fill too quickly for the
+   * ledger to see, so an attempt that wrote more than those is believed here.
+   */
+  AttemptFailure complete(AttemptFailure.Builder failure, List<SpaceLedger.Gauge> disks) {
+    if (!failure.hasUnprovenBytes()) {
+      return failure.build();
+    }
+    long most = mostBytes();
+    for (SpaceLedger.Gauge disk : disks) {
+      if (disk.isLow() && disk.freeBytes() <= Math.min(most, SpaceLedger.MARGIN_BYTES)) {
+        return failure
+            .setBlame(AttemptFailure.Blame.SPACE)
+            .clearUnprovenBytes()
+            .setLocalBytes(failure.getLocalBytes() + disk.freeBytes())
+            .setWrittenBytes(failure.getWrittenBytes() + disk.freeBytes())
+            .build();
+      }
+    }
+    return failure.setUnprovenBytes(most).build();
+  }
+
   /** No more can be the attempt's than its runner has written since it began. */
-  long mostBytes() {
+  private long mostBytes() {
     OptionalLong written = writtenByThisProcess();
     return written.isPresent() && writtenBefore.isPresent()
         ? written.getAsLong() - writtenBefore.getAsLong()

@@ -1,9 +1,6 @@
 package roost.runner.task;
 
-import roost.api.KeyRange;
-import roost.api.Bytes;
 import com.google.protobuf.ByteString;
-import roost.wire.KeyRanges;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -12,20 +9,23 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import roost.api.Bytes;
 import roost.api.Finisher;
+import roost.api.KeyRange;
 import roost.api.Pipeline;
 import roost.api.ReduceCost;
 import roost.api.Split;
 import roost.api.Trailer;
 import roost.runner.attempt.Attempt;
 import roost.wire.JobTotals;
+import roost.wire.KeyRanges;
 import roost.wire.proto.Launch;
 import roost.wire.proto.NamedFile;
 
 /** Runs an attempt by its phase. */
 public final class Tasks {
   private static final int MOST_RANGE_BYTES = 1 << 20;
-private static final int MOST_SUMMARY_CHARS = 1 << 20;
+  private static final int MOST_SUMMARY_CHARS = 1 << 20;
 
   private Tasks() {}
 
@@ -119,16 +119,19 @@ private static final int MOST_SUMMARY_CHARS = 1 << 20;
                   "A stage can't have %d maps and %d reduces".formatted(maps, reduces));
             }
             attempt.result().getNextStageBuilder().setMaps(maps).setReduces(reduces);
-}
+          }
 
-@Override
-public void narrowNextStage(List<KeyRange<Bytes>> encoded) {
-List<ByteString> edges = KeyRanges.edgesOf(encoded, range -> range.from().copy(), range -> range.to().copy());
-if (edges.stream().mapToLong(ByteString::size).sum() > MOST_RANGE_BYTES) {
-throw new IllegalArgumentException("A stage's key ranges may take 1 MiB. Join neighbours.");
-}
-attempt.result().getNextStageBuilder().clearKeyRanges().addAllKeyRanges(edges);
-}
+          @Override
+          public void narrowNextStage(List<KeyRange<Bytes>> encoded) {
+            List<ByteString> edges =
+                KeyRanges.edgesOf(
+                    encoded, range -> range.from().copy(), range -> range.to().copy());
+            if (edges.stream().mapToLong(ByteString::size).sum() > MOST_RANGE_BYTES) {
+              throw new IllegalArgumentException(
+                  "A stage's key ranges may take 1 MiB. Join neighbours.");
+            }
+            attempt.result().getNextStageBuilder().clearKeyRanges().addAllKeyRanges(edges);
+          }
         };
     String summary = finisher.finish(attempt.context(), results);
     if (summary.length() > MOST_SUMMARY_CHARS) {

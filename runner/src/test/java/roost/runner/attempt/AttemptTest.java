@@ -157,6 +157,20 @@ class AttemptTest {
     assertThat(verdict(new IOException(NO_SPACE), used, 2).getBlame()).isEqualTo(Blame.SPACE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"12, 1000, SPACE", "12, 50, TASK", "900, 9000, TASK"})
+  void aTaskThatWroteMoreThanADisksLastBytesIsBelievedUnseen(
+      long freeMib, long totalMib, Blame blame) throws IOException {
+    OwnFiles files = new OwnFiles();
+    Files.delete(Files.write(scratch.resolve("file"), new byte[13 << 20]));
+    var disk = new SpaceLedger.Gauge(totalMib << 20, freeMib << 20);
+    assertThat(
+            files
+                .complete(AttemptFailure.newBuilder().setUnprovenBytes(0), List.of(disk))
+                .getBlame())
+        .isEqualTo(blame);
+  }
+
   @Test
   void norIsALargeDiskWithATenthFreeToBlame() {
     var large = new SpaceLedger.Gauge(2000L << 30, 200L << 30);
