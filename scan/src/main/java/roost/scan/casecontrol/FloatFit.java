@@ -73,7 +73,10 @@ final class FloatFit {
 
   /** The samples that it calls certain only seem so. */
   Optional<Fitted> fit(int[] slots, Runnable progress) {
-    double cases = Arrays.stream(slots).filter(slot -> outcomes[slot] > 0).count() + 0.5;
+    double cases = 0.5;
+    for (int slot : slots) {
+      cases += outcomes[slot] > 0 ? 1 : 0;
+    }
     double level = StrictMath.log(cases / (slots.length + 1 - cases));
     Arrays.fill(coefficients, samples.slopes + 1, step.length, level);
     for (int slot : slots) {
@@ -83,12 +86,21 @@ final class FloatFit {
     for (int steps = 0; steps < MAX_STEPS; steps++) {
       progress.run();
       chooseStep();
-      if (Arrays.stream(slots).allMatch(slot -> isSettled(slot) || isLeaving(slot))) {
+      if (areAllSettledOrLeaving(slots)) {
         return Optional.of(finish(slots));
       }
       takeStep(slots);
     }
     return Optional.empty();
+  }
+
+  private boolean areAllSettledOrLeaving(int[] slots) {
+    for (int slot : slots) {
+      if (!isSettled(slot) && !isLeaving(slot)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isSettled(int slot) {

@@ -3,11 +3,11 @@ package roost.scan.casecontrol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import roost.scan.stats.LogisticFit;
 import roost.scan.stats.LogisticFit.Fitted;
 import roost.scan.stats.Trait;
 import roost.scan.text.DoubleStore;
+import roost.scan.text.Indexes;
 
 /** Makes null models. Thread-safe. */
 final class NullFitter {
@@ -40,8 +40,7 @@ final class NullFitter {
   /** Raises {@link UncheckedIOException} if it can't be stored. */
   NullModel fit(Disease disease) {
     double[] outcomes = disease.outcomes().get();
-    int[] slots =
-        IntStream.range(0, samples.slots).filter(s -> !Double.isNaN(outcomes[s])).toArray();
+    int[] slots = Indexes.below(samples.slots, slot -> !Double.isNaN(outcomes[slot]));
     Draft draft =
         new FloatFit(samples, tiles, outcomes, disease.offsets())
             .fit(slots, progress)
@@ -96,9 +95,8 @@ final class NullFitter {
 
   private static NullModel.Deep deep(int[] slots, Fitted fit) {
     int[] places =
-        IntStream.range(0, slots.length)
-            .filter(i -> Math.abs(fit.logOdds()[i]) > Odds.DEPTH && !fit.certain().get(i))
-            .toArray();
+        Indexes.below(
+            slots.length, i -> Math.abs(fit.logOdds()[i]) > Odds.DEPTH && !fit.certain().get(i));
     return new NullModel.Deep(
         Arrays.stream(places).map(i -> slots[i]).toArray(),
         Arrays.stream(places).mapToDouble(i -> Math.abs(fit.logOdds()[i]) - Odds.DEPTH).toArray());

@@ -6,6 +6,7 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import roost.scan.stats.Vectors;
 import roost.scan.sums.Grid;
+import roost.scan.text.Indexes;
 
 /** A null model's sums over all of its samples. */
 final class Overall {
@@ -103,9 +104,7 @@ final class Overall {
 
   private boolean anyCertainIsFar(Solver total, float[] odds) {
     int[] certain =
-        IntStream.range(0, samples.slots)
-            .filter(slot -> odds[slot] != 0 && !Odds.varies(odds[slot]))
-            .toArray();
+        Indexes.below(samples.slots, slot -> odds[slot] != 0 && !Odds.varies(odds[slot]));
     double[] spreads = new double[certain.length];
     double[] direction = samples.newVector();
     double weight = Arrays.stream(levelWeights).sum();

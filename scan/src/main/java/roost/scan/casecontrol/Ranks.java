@@ -1,6 +1,6 @@
 package roost.scan.casecontrol;
 
-import java.util.Arrays;
+import roost.scan.text.Indexes;
 
 /**
  * How many covariates aren't redundant in a disease's null model.
@@ -13,7 +13,7 @@ record Ranks(int slopes, int varyingSlopes, int groups) {
   /** Takes the covariates that are more than rounding in its sums. */
   static Ranks of(
       Disease disease, Samples samples, int[] slots, float[] odds, int clear, Runnable progress) {
-    int[] varying = Arrays.stream(slots).filter(slot -> Odds.varies(odds[slot])).toArray();
+    int[] varying = Indexes.below(samples.slots, slot -> Odds.varies(odds[slot]));
     int levels = levels(samples, slots);
     boolean spanned = clear == samples.raw.columns() || clear + levels == disease.rank();
     int slopes = spanned ? clear : samples.raw.slopesAmong(slots, progress);

@@ -104,7 +104,11 @@ public final class Slots {
   }
 
   private int[] rowsOf(int[] slots) {
-    return Arrays.stream(slots).map(slot -> rows[slot]).toArray();
+    int[] own = new int[slots.length];
+    for (int i = 0; i < own.length; i++) {
+      own[i] = rows[slots[i]];
+    }
+    return own;
   }
 
   public RawCovariates covariates(Budget budget, Runnable progress) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.scan.table.TableOptions.ZeroOneTwo;
+import roost.scan.text.Indexes;
 
 /** A phenotype that can be tested. No other phenotype plays a part in it. Immutable. */
 public final class Phenotype {
@@ -75,7 +76,7 @@ public final class Phenotype {
     complete = usable;
     predictions = null;
 
-    int[] rows = usable.stream().toArray();
+    int[] rows = Indexes.of(usable);
     if (rows.length == 0) {
       throw error(column, "has no row with a value and every covariate");
     }
@@ -139,7 +140,7 @@ public final class Phenotype {
   }
 
   private int[] usableAmong(BitSet rows) {
-    return both(usable, rows).stream().toArray();
+    return Indexes.of(both(usable, rows));
   }
 
   private static BitSet both(BitSet first, BitSet second) {
