@@ -238,6 +238,22 @@ class ReuseTest {
     assertThat(reusedBy(moved, first.replace("\told\t", "\tnew\t"))).isZero();
   }
 
+  @Test
+  void aConditionIsSoughtOnlyAtItsPlaceUntilAnIdIsMisplaced() throws IOException {
+    put(vcf(5, "condition", "0/1").replace("./1", "0/0"), "/places/in/a.vcf");
+    put(vcf(6, "tested", "0/0").replace("./1", "0/1"), "/places/in/tested.vcf");
+    put(vcf(900_000, "far", "0/0"), "/places/in/b.vcf");
+    put(vcf(900_000, "far", "0/0"), "/places/in/refused-if-read.vcf");
+    put("IID PHENO1\nA 1.5\nB 2.5\nC 4\nD 3\n", "/places/pheno.tsv");
+    String flags =
+        "--input=/places/in --pheno=/places/pheno.tsv --region=1:1-9 --condition=1:5:A:C";
+    assertThat(scan(flags).text()).contains("Covariates: 1:5:A:C");
+
+    cluster.ok("rm", "/places/in/refused-if-read.vcf");
+    put(vcf(700_000, "1:5:A:C", "0/1"), "/places/in/lifted.vcf");
+    assertThat(scan(flags).text()).contains("which is 2 variants");
+  }
+
   private static String vcf(int position, String id, String firstCall) {
     return "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT A B C D\n1 %d %s A C . . . GT %s 0/0 ./1 1/1\n"
         .formatted(position, id, firstCall)

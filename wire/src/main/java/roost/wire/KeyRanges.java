@@ -1,14 +1,14 @@
 package roost.wire;
 
-import java.util.function.BinaryOperator;
-import java.util.function.Function;
-import java.util.TreeMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.JobSpec;
 
@@ -28,8 +28,12 @@ public final class KeyRanges {
     edges = spec.getKeyRangesCount() == 0 ? List.of(ByteString.EMPTY) : spec.getKeyRangesList();
   }
 
-  /** As a spec has them: start, end, start, end, in rising order. Ranges that overlap or touch become one. */
-  public static <R> List<ByteString> edgesOf(List<R> ranges, Function<R, byte[]> start, Function<R, byte[]> end) {
+  /**
+   * As a spec has them: start, end, start, end, in rising order. Ranges that overlap or touch
+   * become one.
+   */
+  public static <R> List<ByteString> edgesOf(
+      List<R> ranges, Function<R, byte[]> start, Function<R, byte[]> end) {
     BinaryOperator<ByteString> later = BinaryOperator.maxBy(ORDER);
     Map<ByteString, ByteString> endByStart = new TreeMap<>(ORDER);
     for (R range : ranges) {

@@ -107,9 +107,9 @@ public final class Runs {
       spec.setMaps(sized.getMaps());
     }
     if (sized.getKeyRangesCount() > 0 && !shape.getKeptForm().isEmpty()) {
-spec.clearKeyRanges().addAllKeyRanges(sized.getKeyRangesList());
-}
-boolean mapOnly = spec.hasReduces() && spec.getReduces() == 0;
+      spec.clearKeyRanges().addAllKeyRanges(sized.getKeyRangesList());
+    }
+    boolean mapOnly = spec.hasReduces() && spec.getReduces() == 0;
     if (sized.getReduces() > 0 && !mapOnly) {
       spec.setReduces(sized.getReduces());
     }

@@ -1,13 +1,13 @@
 package roost.cli.jobs;
 
 import com.google.protobuf.ByteString;
-import roost.wire.KeyRanges;
 import java.util.List;
 import java.util.Objects;
 import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
 import roost.api.Stage;
+import roost.wire.KeyRanges;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.StageInput;
 
@@ -68,7 +68,10 @@ final class Shapes {
     return shape;
   }
 
-private static <K> List<ByteString> edgesOf(Pipeline<?, K, ?> pipeline) {
-return KeyRanges.edgesOf(pipeline.keyRanges(), range -> pipeline.keys().encode(range.from()).copy(), range -> pipeline.keys().encode(range.to()).copy());
-}
+  private static <K> List<ByteString> edgesOf(Pipeline<?, K, ?> pipeline) {
+    return KeyRanges.edgesOf(
+        pipeline.keyRanges(),
+        range -> pipeline.keys().encode(range.from()).copy(),
+        range -> pipeline.keys().encode(range.to()).copy());
+  }
 }
