@@ -111,7 +111,7 @@ def parts():
         assert got["PartsCount"] == 1 and got["Body"].read() == wanted, key
         assert not wanted or got["ContentRange"] == f"bytes 0-{len(wanted) - 1}/{len(wanted)}"
     assert s3.head_object(**BIG, PartNumber=1)["ContentLength"] == FILES["tree/big"].stat().st_size
-    assert refusal(s3.get_object, **BIG, PartNumber=2).startswith("InvalidPartNumber")
+    assert refusal(s3.get_object, **BIG, PartNumber=2).startswith("InvalidPart:")
     assert refusal(s3.get_object, **BIG, PartNumber=0).startswith("InvalidArgument")
     assert refusal(s3.get_object, **BIG, PartNumber=1, Range="bytes=0-1").startswith("InvalidRequest")
 

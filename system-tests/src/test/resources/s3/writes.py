@@ -9,9 +9,11 @@ import pathlib
 import random
 import re
 import signal
+import socket
 import subprocess
 import sys
 import urllib.error
+import urllib.parse
 import urllib.request
 import zlib
 
@@ -57,6 +59,76 @@ def http(url, method="GET", body=None, headers=None):
             return answer.read()
     except urllib.error.HTTPError as error:
         return re.search("<Code>(.*)</Code>", error.read().decode())[1]
+
+
+def signed(method, name, body=b"", headers=None):
+    """For what an older boto3 won't send."""
+    request = AWSRequest(method, f"{os.environ['AWS_ENDPOINT_URL']}/roost/ann/{name}", headers, body)
+    keys = Credentials(os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"])
+    S3SigV4Auth(keys, "s3", "any").add_auth(request)
+    return request.url, method, body, dict(request.headers)
+
+
+def etag_of(data):
+    return f'"{hashlib.md5(data).hexdigest()}"'
+
+
+def one_part(name, data):
+    """Returns what completes a new upload."""
+    upload = s3.create_multipart_upload(**at(name))["UploadId"]
+    s3.upload_part(**at(name), UploadId=upload, PartNumber=1, Body=data)
+    part = f"<Part><PartNumber>1</PartNumber><ETag>{etag_of(data)}</ETag></Part>"
+    return "POST", f"{name}?uploadId={upload}", f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+
+
+def repeats():
+    s3.put_object(**at("repeats/a"), Body=b"same")
+    completion = signed(*one_part("repeats/a", b"same"))
+    for _ in "first", "a retry":
+        assert etag_of(b"same") in str(http(*completion))
+    assert http(*signed("PUT", "repeats/a", b"other", {"If-Match": "*"})) == "KeyAlreadyExists"
+
+
+def short_body():
+    url, _, body, headers = signed("PUT", "short", noise(1000))
+    url = urllib.parse.urlsplit(url)
+    head = "".join(f"{name}: {value}\r\n" for name, value in (headers | {"Host": url.netloc, "Content-Length": 1000}).items())
+    with socket.create_connection((url.hostname, url.port)) as connection:
+        connection.sendall(f"PUT {url.path} HTTP/1.1\r\n{head}\r\n".encode() + body[:500])
+        connection.shutdown(socket.SHUT_WR)
+        answer = connection.makefile().read()
+    assert answer.startswith("HTTP/1.1 400") and "IncompleteBody" in answer, answer
+    assert refusal(s3.get_object, **at("short")).startswith("NoSuchKey")
+
+
+def conditions():
+    """Needs an endpoint that may overwrite."""
+    name = "conditions/count"
+    assert http(*signed("PUT", name, b"0", {"If-Match": "*"})) == "NoSuchKey"
+    assert http(*signed("PUT", name, b"0", {"If-None-Match": etag_of(b"0")})) == b""
+    assert http(*signed("PUT", name, b"0", {"If-None-Match": etag_of(b"0")})) == "PreconditionFailed"
+
+    def add_one(_):
+        while True:
+            seen = read(name)
+            answer = http(*signed("PUT", name, b"%d" % (int(seen) + 1), {"If-Match": etag_of(seen)}))
+            if answer != "PreconditionFailed":
+                return answer
+
+    with concurrent.futures.ThreadPoolExecutor(6) as pool:
+        assert set(pool.map(add_one, range(18))) == {b""}
+    assert read(name) == b"18"
+
+    completion = one_part(name, b"parts")
+    assert http(*signed(*completion, {"If-Match": etag_of(b"17")})) == "PreconditionFailed"
+    assert b"<ETag>" in http(*signed(*completion, {"If-Match": etag_of(b"18")}))
+    for unmet in {"If-Match": etag_of(b"18")}, {"x-amz-if-match-size": "2"}, {"x-amz-if-match-last-modified-time": "Thu, 01 Jan 2015 00:00:00 GMT"}:
+        assert http(*signed("DELETE", name, headers=unmet)) == "PreconditionFailed"
+    assert read(name) == b"parts"
+    met = {"If-Match": s3.head_object(**at(name))["ETag"], "x-amz-if-match-size": "5"}
+    for _ in "first", "a retry":
+        assert http(*signed("DELETE", name, headers=met)) == b""
+    assert refusal(s3.get_object, **at(name)).startswith("NoSuchKey")
 
 
 def objects():

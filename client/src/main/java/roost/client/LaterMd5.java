@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.zip.CRC32C;
 import roost.wire.Checksums;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
@@ -44,7 +45,7 @@ public final class LaterMd5 {
   /** Does nothing if this client may not change the file, or the file has gone. */
   public static void store(RoostClient client, Entry file, ByteString md5) throws IOException {
     Describe.Builder describe = Describe.newBuilder().setLaterMd5(md5);
-    file.getData().getExtentsList().stream().findFirst().ifPresent(describe::setFirst);
+    describe.setFirst(Frames.firstExtent(file.getData()));
     ChangeObject.Builder change = ChangeObject.newBuilder().setPath(file.getPath());
     try {
       client.meta().mutate(Command.newBuilder().setChangeObject(change.setDescribe(describe)));

@@ -3,6 +3,7 @@ package roost.s3;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -68,7 +69,7 @@ final class Body {
     trailers = chunks == null ? Map.of() : chunks.trailers();
     incoming =
         new Incoming(
-            chunks == null ? raw::read : chunks,
+            blamingTheSender(chunks == null ? raw::read : chunks),
             plain ? request.getLength() : decodedLength(),
             sent == null ? wanted : sent,
             hashed ? Set.of(Algorithm.SHA256) : Set.of(),
@@ -96,6 +97,16 @@ final class Body {
       body.transferTo(text);
       return XmlRequest.parse(text.toByteArray());
     }
+  }
+
+  private static Incoming.Source blamingTheSender(Incoming.Source body) {
+    return (into, offset, length) -> {
+      try {
+        return body.read(into, offset, length);
+      } catch (EOFException e) {
+        throw new Refusal(Code.IncompleteBody, "The body ended early. Nothing was saved");
+      }
+    };
   }
 
   private AwsChunks chunks(InputStream raw) throws Refusal {

@@ -8,11 +8,13 @@ import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.jspecify.annotations.Nullable;
 import roost.client.RoostClient;
 import roost.client.cluster.Namespace;
 import roost.s3.Refusal.Code;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
+import roost.wire.proto.Entry;
 import roost.wire.proto.Reply;
 
 /** A request whose signature is good, with the client of whoever signed it. */
@@ -36,6 +38,12 @@ record Call(
 
   Namespace namespace() {
     return new Namespace(client.meta());
+  }
+
+  /** Null unless a file is there. */
+  @Nullable Entry fileAt(String path) throws IOException {
+    Entry entry = namespace().find(path, true);
+    return entry == null || entry.getFolder() ? null : entry;
   }
 
   /** The path of the file that the request would write. */

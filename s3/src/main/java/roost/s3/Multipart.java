@@ -13,6 +13,7 @@ import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.CompleteUpload;
+import roost.wire.proto.Describe;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
@@ -97,7 +98,7 @@ record Multipart(Saver saver) {
     } catch (Refusal e) {
       // The answer to an earlier try may have been lost.
       file = e.code == Code.NoSuchUpload ? call.namespace().find(call.newPath()) : null;
-      if (file == null || !file.getData().getFacts().getPartsMd5().equals(choice.md5())) {
+      if (file == null || !cameAs(file, choice)) {
         throw e;
       }
     }
@@ -112,7 +113,12 @@ record Multipart(Saver saver) {
     ObjectFacts.Builder facts = stored.getUpload().getFacts().toBuilder().clearChecksums();
     facts.putAllChecksums(PartChoice.checksums(call, stored.getUpload(), parts));
     CompleteUpload.Builder complete = CompleteUpload.newBuilder().setUpload(id(call));
-    complete.setFacts(facts.setPartsMd5(choice.md5())).setReplaces(saver.replaces(call));
+    Replacement replacement = Replacement.of(call, saver.overwrites());
+    complete.setFacts(facts.setPartsMd5(choice.md5())).setReplaces(replacement.replaces());
+    ChangeObject.Builder change = ChangeObject.newBuilder();
+    if (replacement.onlyIf() != null) {
+      change.setOnlyIf(replacement.onlyIf());
+    }
     long size = 0;
     for (PartSummary part : parts) {
       complete.addPartsBuilder().setNumber(part.getNumber()).setMd5(part.getMd5());
@@ -123,7 +129,7 @@ record Multipart(Saver saver) {
       throw new Refusal(Code.InvalidRequest, "The parts have " + size + " bytes");
     }
     try {
-      change(call, ChangeObject.newBuilder().setCompleteUpload(complete));
+      change(call, change.setCompleteUpload(complete));
       return Entry.newBuilder()
           .setData(FileData.newBuilder().setSize(size).setFacts(facts))
           .build();
@@ -131,15 +137,31 @@ record Multipart(Saver saver) {
       Entry file =
           saver.acceptRepeat(
               call,
-              saver.occupant(call, e, size),
+              saver.occupant(call, replacement, e, size),
               size,
               facts.build(),
-              found ->
-                  found.getEntry().getData().getFacts().getPartsMd5().equals(choice.md5())
-                      || hasParts(call, found, parts));
+              found -> cameAs(found.getEntry(), choice) || hasParts(call, found, parts));
+      noteRepeat(call, file, choice);
       abort(call);
       return file;
     }
+  }
+
+  /** So that the completion can be repeated too, once the upload has gone. */
+  private static void noteRepeat(Call call, Entry file, PartChoice choice) throws IOException {
+    try {
+      Saver.describe(call, file, Describe.newBuilder().setRepeatMd5(choice.md5()));
+    } catch (RoostException e) {
+      // Another's file with the same bytes still counts as saved.
+      if (e.code() != ErrorCode.DENIED) {
+        throw e;
+      }
+    }
+  }
+
+  private static boolean cameAs(Entry file, PartChoice choice) throws Refusal {
+    ObjectFacts facts = file.getData().getFacts();
+    return List.of(facts.getPartsMd5(), facts.getRepeatMd5()).contains(choice.md5());
   }
 
   /** Reads a file that was saved in another way. */

@@ -6,23 +6,32 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.eclipse.jetty.http.HttpDateTime;
+import org.eclipse.jetty.http.HttpFields;
 import roost.s3.Refusal.Code;
-import roost.wire.RoostException;
+import roost.wire.Frames;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Empty;
-import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Entry;
 
 /** Answers DeleteObject and DeleteObjects. What is deleted goes to the trash. */
 final class ObjectDelete {
   private static final int MOST_KEYS = 1000;
   private static final int AT_ONCE = 32;
 
+  private static final String TAG = "if-match";
+  private static final String SIZE = "x-amz-if-match-size";
+  private static final String TIME = "x-amz-if-match-last-modified-time";
+  private static final Set<String> ELEMENTS =
+      Set.of("Object", "Key", "VersionId", "ETag", "Size", "LastModifiedTime");
+
   private ObjectDelete() {}
 
   static void one(Call call) throws IOException {
     call.target().allowOnly(Set.of());
-    call.refuseHeaders("if-", "x-amz-if-");
-    delete(call, call.target().key());
+    call.refuseHeaders("if-none-match", "if-modified-since", "if-unmodified-since");
+    delete(call, call.target().key(), call.headers());
   }
 
   static Xml many(Call call, Turns turns) throws IOException {
@@ -51,12 +60,16 @@ final class ObjectDelete {
 
   private static Optional<Refusal> refusalOf(Call call, Map<String, String> object) {
     try {
-      if (!Set.of("Object", "Key", "VersionId").containsAll(object.keySet())
+      if (!ELEMENTS.containsAll(object.keySet())
           || !object.getOrDefault("VersionId", "null").equals("null")) {
-        throw new Refusal(
-            Code.NotImplemented, "Roost deletes by key, with no version or condition");
+        throw new Refusal(Code.NotImplemented, "Roost deletes by key, and keeps no versions");
       }
-      delete(call, object.getOrDefault("Key", ""));
+      HttpFields conditions =
+          HttpFields.build()
+              .put(TAG, object.get("ETag"))
+              .put(SIZE, object.get("Size"))
+              .put(TIME, object.get("LastModifiedTime"));
+      delete(call, object.getOrDefault("Key", ""), conditions);
       return Optional.empty();
     } catch (IOException e) {
       return Optional.of(Refusal.of(e));
@@ -64,7 +77,7 @@ final class ObjectDelete {
   }
 
   /** A key that names nothing counts as deleted. */
-  private static void delete(Call call, String key) throws IOException {
+  private static void delete(Call call, String key, HttpFields conditions) throws IOException {
     String path = Stored.withoutSlash(key);
     if (!Stored.isPath(path)) {
       return;
@@ -72,13 +85,32 @@ final class ObjectDelete {
     Empty empty = Empty.getDefaultInstance();
     ChangeObject.Builder change = ChangeObject.newBuilder();
     try {
+      if (Stream.of(TAG, SIZE, TIME).anyMatch(conditions::contains)) {
+        Entry file = Stored.find(key, call.namespace(), false).getEntry();
+        if (!meets(file, conditions)) {
+          throw Replacement.unmet("/" + key);
+        }
+        if (!key.endsWith("/")) {
+          change.setOnlyIf(Frames.firstExtent(file.getData()));
+        }
+      }
       call.change(
           "/" + path,
           key.endsWith("/") ? change.setUnmarkFolder(empty) : change.setDeleteFile(empty));
-    } catch (RoostException e) {
-      if (e.code() != ErrorCode.NOT_FOUND) {
-        throw e;
+    } catch (IOException e) {
+      Code code = Refusal.of(e).code;
+      if (code != Code.NoSuchKey) {
+        throw code == Code.KeyAlreadyExists ? Replacement.unmet("/" + key) : e;
       }
     }
+  }
+
+  private static boolean meets(Entry file, HttpFields conditions) {
+    String size = conditions.get(SIZE);
+    String time = conditions.get(TIME);
+    return !new Conditions(conditions, "", file).wantAnother()
+        && (size == null || size.equals(Long.toString(file.getData().getSize())))
+        && (time == null
+            || HttpDateTime.parseToEpoch(time) == Stored.modified(file).toEpochMilli());
   }
 }

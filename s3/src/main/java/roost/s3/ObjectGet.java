@@ -133,7 +133,7 @@ final class ObjectGet {
     List<Long> sizes = stored.isEmpty() ? List.of(size) : stored;
     if (number > sizes.size()) {
       throw new Refusal(
-          Code.InvalidPartNumber, "%s has only %d part(s)".formatted(file.getPath(), sizes.size()));
+          Code.InvalidPart, "%s has only %d part(s)".formatted(file.getPath(), sizes.size()));
     }
     response.getHeaders().put("x-amz-mp-parts-count", sizes.size());
     long start = sizes.stream().limit(number - 1L).mapToLong(Long::longValue).sum();

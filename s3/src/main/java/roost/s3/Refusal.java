@@ -32,7 +32,6 @@ final class Refusal extends IOException {
     KeyAlreadyExists(409),
     PreconditionFailed(412),
     InvalidRange(416),
-    InvalidPartNumber(416),
     InternalError(500),
     NotImplemented(501),
     SlowDown(503),

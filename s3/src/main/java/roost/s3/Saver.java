@@ -3,11 +3,11 @@ package roost.s3;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import roost.client.RoostOutputStream;
 import roost.client.write.Description;
 import roost.s3.Refusal.Code;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Describe;
@@ -29,14 +29,6 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
     boolean of(StatReply stored) throws IOException;
   }
 
-  Replaces replaces(Call call) throws Refusal {
-    call.refuseHeaders("if-match");
-    if (!Set.of("", "*").contains(call.header("if-none-match"))) {
-      call.refuseHeaders("if-none-match");
-    }
-    return overwrites && !onlyIfNew(call) ? Replaces.ANY_FILE : Replaces.NO_FILE;
-  }
-
   /** Returns the object that is at the request's key afterwards, or at least its ETag's makings. */
   Entry saveObject(Call call, Incoming bytes, ObjectFacts.Builder facts) throws IOException {
     NamedFile.Builder name = NamedFile.newBuilder().setPath(call.newPath()).setImpliesFolders(true);
@@ -48,10 +40,14 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
           }
           return facts.build();
         };
+    Replacement replacement = Replacement.of(call, overwrites);
+    if (replacement.onlyIf() != null) {
+      name.setOnlyIf(replacement.onlyIf());
+    }
     try {
-      return write(call, name.setReplaces(replaces(call)).build(), bytes, described);
+      return write(call, name.setReplaces(replacement.replaces()).build(), bytes, described);
     } catch (RoostException e) {
-      StatReply stored = occupant(call, e, bytes.statedSize);
+      StatReply stored = occupant(call, replacement, e, bytes.statedSize);
       bytes.transferTo(OutputStream.nullOutputStream());
       return acceptRepeat(
           call,
@@ -89,7 +85,8 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
    *
    * @param size of the write, or -1 if that is not known yet
    */
-  StatReply occupant(Call call, RoostException refusal, long size) throws IOException {
+  StatReply occupant(Call call, Replacement replacement, RoostException refusal, long size)
+      throws IOException {
     if (refusal.code() != ErrorCode.ALREADY_EXISTS) {
       throw refusal;
     }
@@ -101,8 +98,8 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
           "%s is a %s, and in Roost no name is both a file and a folder. Choose another key"
               .formatted(obstacle.getPath(), obstacle.getFolder() ? "folder" : "file"));
     }
-    if (onlyIfNew(call)) {
-      throw new Refusal(Code.PreconditionFailed, path + " already exists");
+    if (replacement.conditional()) {
+      throw Replacement.unmet(path);
     }
     if (obstacle == null) {
       throw new Refusal(Code.ServiceUnavailable, path + " changed meanwhile. Try again");
@@ -127,14 +124,14 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
     if (!file.getData().getFacts().getHeadersMap().equals(headers)) {
       Describe.Builder describe = Describe.newBuilder();
       describe.getFactsBuilder().putAllHeaders(headers);
-      file.getData().getExtentsList().stream().findFirst().ifPresent(describe::setFirst);
-      call.change(file.getPath(), ChangeObject.newBuilder().setDescribe(describe));
+      describe(call, file, describe);
     }
     return file;
   }
 
-  private static boolean onlyIfNew(Call call) {
-    return call.header("if-none-match").equals("*");
+  static void describe(Call call, Entry file, Describe.Builder change) throws IOException {
+    change.setFirst(Frames.firstExtent(file.getData()));
+    call.change(file.getPath(), ChangeObject.newBuilder().setDescribe(change));
   }
 
   private static Refusal otherBytes(String path) {

@@ -45,13 +45,13 @@ class S3WritesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"objects", "bad_bodies", "parts", "folders", "presigned", "owners"})
+  @ValueSource(strings = {"objects", "bad_bodies", "parts", "folders", "presigned", "owners", "repeats", "short_body"})
   void boto3(String check) throws Exception {
     shell.run(asAnn + Shell.python("writes.py", check));
   }
 
   @Test
-  void anEndpointThatOverwritesKeepsTheOldFileInTheTrash() throws Exception {
+  void anEndpointThatOverwritesKeepsTheOldFileInTheTrashAndHeedsConditions() throws Exception {
     String url = shell.serve("s3 --conf ann.conf --overwrite");
     shell.run(
         asAnn
@@ -62,6 +62,7 @@ class S3WritesTest {
             cmp <(roost cat /ann/restored /ann/replaced) <(printf 'old\\nnewer\\n')
             """
                 .formatted(url));
+    shell.run(asAnn + "export AWS_ENDPOINT_URL=" + url + "\n" + Shell.python("writes.py", "conditions"));
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
 
 /**
  * How file bytes lie in a block, on disk and on the wire: a run of frames, each a length, a
@@ -45,6 +46,11 @@ public final class Frames {
   /** The bytes that an extent of this length takes in its block. */
   public static long storedLength(long length) {
     return length + HEADER_BYTES * Numbers.ceilDiv(length, DATA_BYTES);
+  }
+
+  /** It tells a file from all others, except that all empty ones have the same. */
+  public static Extent firstExtent(FileData file) {
+    return file.getExtentsCount() == 0 ? Extent.getDefaultInstance() : file.getExtents(0);
   }
 
   public static long storedEnd(Extent extent) {

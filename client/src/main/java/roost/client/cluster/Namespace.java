@@ -112,7 +112,8 @@ public record Namespace(MetaClient meta) {
     return find(path, false);
   }
 
-  private @Nullable Entry find(String path, boolean onlyLooking) throws IOException {
+  /** The same for {@link #look} too. */
+  public @Nullable Entry find(String path, boolean onlyLooking) throws IOException {
     try {
       return (onlyLooking ? look(path) : stat(path)).getEntry();
     } catch (RoostException e) {

@@ -21,9 +21,11 @@ import roost.meta.stored.JobIndex;
 import roost.meta.stored.Link;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
+import roost.wire.Frames;
 import roost.wire.JobInputs;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.Move;
 import roost.wire.proto.NamedFile;
@@ -117,6 +119,9 @@ public final class Pins {
       Transaction store, long index, Actor actor, List<NamedFile> files) throws RoostException {
     boolean trashed = false;
     for (NamedFile file : files) {
+      if (file.hasOnlyIf()) {
+        requireStill(store, actor, FilePath.parseNew(file.getPath()), file.getOnlyIf());
+      }
       if (file.getReplaces() == Replaces.NO_FILE) {
         continue;
       }
@@ -147,6 +152,16 @@ public final class Pins {
         pins.remove(Remove.newBuilder().setPath(file.getPath()).setToTrash(true).build());
         trashed = true;
       }
+    }
+  }
+
+  /** Fails with ALREADY_EXISTS unless the path has the file that starts with this extent. */
+  public static void requireStill(View view, Actor actor, FilePath path, Extent first)
+      throws RoostException {
+    Rights.of(view, actor).requireReadable(path);
+    Link link = Tree.current(view).find(path);
+    if (link == null || !link.hasFile() || !Frames.firstExtent(link.getFile()).equals(first)) {
+      throw new RoostException(ErrorCode.ALREADY_EXISTS, path + " has changed meanwhile");
     }
   }
 

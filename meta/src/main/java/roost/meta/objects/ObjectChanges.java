@@ -11,11 +11,11 @@ import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Describe;
 import roost.wire.proto.ErrorCode;
-import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
 import roost.wire.proto.FolderKind;
 import roost.wire.proto.Remove;
@@ -41,6 +41,9 @@ public final class ObjectChanges {
     FilePath path = FilePath.parseNew(change.getPath());
     if (!change.hasAbortUpload()) {
       Rights.of(store, actor).requireWritable(path);
+    }
+    if (change.hasOnlyIf()) {
+      Pins.requireStill(store, actor, path, change.getOnlyIf());
     }
     switch (change.getKindCase()) {
       case MARK_FOLDER -> names.markFolder(path);
@@ -103,14 +106,14 @@ public final class ObjectChanges {
 
   private void describe(FilePath path, Describe change) throws RoostException {
     Link link = names.get(path);
-    Extent first =
-        link.getFile().getExtentsList().stream().findFirst().orElse(Extent.getDefaultInstance());
-    if (!link.hasFile() || !first.equals(change.getFirst())) {
+    if (!link.hasFile() || !Frames.firstExtent(link.getFile()).equals(change.getFirst())) {
       throw new RoostException(ErrorCode.NOT_FOUND, path + " is another file now");
     }
     FileData.Builder data = link.getFile().toBuilder();
     if (change.hasFacts()) {
       data.getFactsBuilder().clearHeaders().putAllHeaders(change.getFacts().getHeadersMap());
+    } else if (change.hasRepeatMd5()) {
+      data.getFactsBuilder().setRepeatMd5(change.getRepeatMd5());
     } else {
       data.setLaterMd5(change.getLaterMd5());
     }
