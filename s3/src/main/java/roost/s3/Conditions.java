@@ -1,5 +1,6 @@
 package roost.s3;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpDateTime;
@@ -13,6 +14,8 @@ import roost.wire.proto.Entry;
  * @param start what their names start with, before "if-"
  */
 record Conditions(HttpFields asked, String start, Entry file) {
+  private static final Duration FAR_OFF = Duration.ofDays(1);
+
   /** Whether the client wants only a file that this one is not. */
   boolean wantAnother() {
     return Boolean.TRUE.equals(differs("if-match", "if-unmodified-since"));
@@ -38,6 +41,8 @@ record Conditions(HttpFields asked, String start, Entry file) {
     // An older file may have been moved into place, so any other time is a change.
     String time = asked.get(start + byTime);
     long millis = time == null ? -1 : HttpDateTime.parseToEpoch(time);
-    return millis < 0 ? null : Stored.modified(file).toEpochMilli() != millis;
+    boolean differs = Stored.modified(file).toEpochMilli() != millis;
+    // A time that is still far off was no file's.
+    return millis < 0 || (differs && millis > System.currentTimeMillis() + FAR_OFF.toMillis()) ? null : differs;
   }
 }

@@ -46,6 +46,9 @@ final class ObjectGet {
   /** Returns once the body is sent. */
   static void answer(Call call, Sender sender, Md5s md5s) throws IOException {
     call.target().allowOnly(PARAMETERS);
+    if (call.headers().contains("x-amz-server-side-encryption")) {
+      throw new Refusal(Code.InvalidArgument, "Only a write can ask for encryption");
+    }
     boolean withBody = HttpMethod.GET.is(call.request().getMethod());
     StatReply found = Stored.find(call.target().key(), call.namespace(), withBody);
     ObjectGet get = new ObjectGet(call.headers(), call.response(), found.getEntry());

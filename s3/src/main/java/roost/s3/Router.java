@@ -55,6 +55,9 @@ final class Router extends Handler.Abstract {
         response.reset();
         response.setStatus(refusal.code.status);
         response.getHeaders().put(REQUEST_ID, id);
+        if (refusal.code == Code.NoSuchKey) {
+          response.getHeaders().put("x-amz-delete-marker", "false");
+        }
         if (refusal.code.status == HttpStatus.INTERNAL_SERVER_ERROR_500) {
           LOGGER.warn("Request {} failed: {}", id, refusal.getMessage());
         }
