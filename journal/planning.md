@@ -63,6 +63,34 @@ the defaults are at least 96 and 12, where the input is large enough. These numb
 **The sample** is drawn by bytes from windows of 64 KiB. A plain gzip file yields keys only from its first window, so an input of large
 plain gzip files gives few keys and uneven reduces. The answer is still right.
 
+## Packed names
+
+On 600 workers the first plan took 20 s, with every disk idle. The walk was four fifths of it, at a row for each file, and half of that was RocksDB's iterator and JNI.
+
+| Option | Verdict |
+|---|---|
+| Tune the walk | At most twice as fast, by the profile. 300 million files would still take over a minute. Not built |
+| Start maps while the plan is made | A scan's maps need the boundaries, which need a sample of the whole input |
+| Each member packs folders in the background | It needs no stored format, but is cold after a restart, and purged names would lie in one more place |
+| Rows that each cover a range of names | They would serve any folder, but a commit would rewrite them. Not built |
+| **Each commit appends a row to its folder, with its files as runs** | Chosen. The planner merges a folder's rows by name |
+
+One rule keeps it right. The folder's record counts the packed files, and all rows go as soon as that is not the number of its entries, or any entry leaves. A job uses them only if the folder has not changed since its pin.
+So these are still walked: a folder with subfolders, with over 16,384 files, filled by over 256 commits, or from which a file was removed.
+
+`bench/scenarios/PlanBench.java` applies 200 loaders' commits to a real state machine and database, and plans in a new JVM with a metadata node's options and 8 cores. Folders have 1,000 files, in runs of 100.
+The plans' digests are the same. The machine was shared, at a load of 12 before and 40 after, so trust the CPU.
+
+| 10 million files | Before | After |
+|---|---|---|
+| First plan, CPU seconds | 17.8, 17.2 | 9.2, 9.6, of which about 5 are the JVM warming up |
+| Its wall time | 3.3, 3.5 | 2.2, 2.4 |
+| Second plan, CPU seconds | 10.3, 11.7 | 3.8, 4.4 |
+| Its wall time | 2.3, 2.6 | 1.0, 1.2 |
+| The database, MiB | 477 | 533 |
+
+What is left is a quarter seeks, a quarter unpacking and packing names, and a tenth on the one thread that deals runs to buckets.
+
 ## Later nights
 
 [The catalogue](catalogue.md) has since replaced this.

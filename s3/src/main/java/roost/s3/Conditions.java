@@ -43,6 +43,7 @@ record Conditions(HttpFields asked, String start, Entry file) {
     long millis = time == null ? -1 : HttpDateTime.parseToEpoch(time);
     boolean differs = Stored.modified(file).toEpochMilli() != millis;
     // A time that is still far off was no file's.
-    return millis < 0 || (differs && millis > System.currentTimeMillis() + FAR_OFF.toMillis()) ? null : differs;
+    boolean farOff = differs && millis > System.currentTimeMillis() + FAR_OFF.toMillis();
+    return (millis < 0 || farOff) ? null : differs;
   }
 }

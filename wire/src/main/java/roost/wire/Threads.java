@@ -1,6 +1,8 @@
 package roost.wire;
 
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 
 /** Makes threads for the modules that also run on Java 17. None keeps a process alive. */
@@ -8,8 +10,12 @@ public final class Threads {
   /** Before this release, a virtual thread that waits in a synchronized block holds its carrier. */
   private static final int FIRST_JAVA_WITHOUT_PINNING = 24;
 
-  private static final ThreadFactory LIGHT =
-      Runtime.version().feature() < FIRST_JAVA_WITHOUT_PINNING ? daemons("roost") : virtual();
+  private static final boolean VIRTUAL = Runtime.version().feature() >= FIRST_JAVA_WITHOUT_PINNING;
+  private static final ThreadFactory LIGHT = VIRTUAL ? virtual() : daemons("roost");
+
+  /** Starting a platform thread takes as long as reading a small file. */
+  private static final Executor STARTER =
+      VIRTUAL ? work -> LIGHT.newThread(work).start() : Executors.newCachedThreadPool(LIGHT);
 
   private Threads() {}
 
@@ -18,9 +24,9 @@ public final class Threads {
     return LIGHT.newThread(work);
   }
 
-  /** Runs the work on a thread from {@link #unstarted}. */
+  /** Runs the work on such a thread, which may be an idle one. */
   public static void start(Runnable work) {
-    unstarted(work).start();
+    STARTER.execute(work);
   }
 
   /** Runs all at once, and waits until all have ended. An interrupt is passed on, and stays set. */

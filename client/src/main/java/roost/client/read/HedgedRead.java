@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -113,7 +114,7 @@ final class HedgedRead {
     } catch (InterruptedException e) {
       throw Pause.interrupted();
     } finally {
-      running.forEach(stream -> stream.thread.interrupt());
+      running.forEach(Stream::stop);
     }
   }
 
@@ -151,7 +152,7 @@ final class HedgedRead {
     if (source != null) {
       Stream stream = new Stream(source, next);
       running.add(stream);
-      stream.thread.start();
+      Threads.start(stream.receiving);
     }
     return source != null;
   }
@@ -163,7 +164,7 @@ final class HedgedRead {
     }
     for (Stream loser : running) {
       if (loser != winner) {
-        loser.thread.interrupt();
+        loser.stop();
         waiting.addLast(loser.source);
       }
     }
@@ -199,7 +200,7 @@ final class HedgedRead {
   private void dropOverdueFetch() {
     if (running.size() == 1 && running.get(0).source.method().equals(StoreMethods.FETCH)) {
       Stream fetch = running.remove(0);
-      fetch.thread.interrupt();
+      fetch.stop();
       suspects.add(fetch.source.worker().getName());
     }
   }
@@ -207,16 +208,27 @@ final class HedgedRead {
   /** Receives from one source on its own thread, which an interrupt ends. */
   private final class Stream {
     final Source source;
-    final Thread thread;
+    final FutureTask<?> receiving;
     final Semaphore consumed = new Semaphore(0);
 
     Stream(Source source, long start) {
       this.source = source;
-      thread = Threads.unstarted(() -> receiveFrom(start));
-      thread.setUncaughtExceptionHandler((unused, e) -> events.add(new Failed(this, e)));
+      receiving = new FutureTask<>(() -> receiveFrom(start), true);
+    }
+
+    void stop() {
+      receiving.cancel(true);
     }
 
     private void receiveFrom(long start) {
+      try {
+        receiveAll(start);
+      } catch (RoostException | InterruptedException | RuntimeException | Error e) {
+        events.add(new Failed(this, e));
+      }
+    }
+
+    private void receiveAll(long start) throws RoostException, InterruptedException {
       ReadRequest rest = request.toBuilder().setOffset(start).setStoredLength(end - start).build();
       ByteBuffer page = PagePool.take();
       String address = source.worker().getAddress();
@@ -224,8 +236,6 @@ final class HedgedRead {
         for (long offset = start; offset < end; ) {
           offset += receiveChunk(exchange, page, offset);
         }
-      } catch (RoostException | InterruptedException e) {
-        events.add(new Failed(this, e));
       } finally {
         PagePool.giveBack(page);
       }

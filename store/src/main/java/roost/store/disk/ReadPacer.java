@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.apache.commons.io.IOUtils;
 import roost.client.cluster.Pause;
 import roost.throttle.QueuedFile;
@@ -19,7 +22,7 @@ public final class ReadPacer implements AutoCloseable {
   private static final int MOST_UNIT_BYTES = 8 << 20;
 
   private record Unit(
-      long start, long end, Thread loader, CompletableFuture<QueuedFile.Loaded> loaded) {}
+      long start, long end, Future<?> loader, CompletableFuture<QueuedFile.Loaded> loaded) {}
 
   private final QueuedFile file;
   private final Traffic traffic;
@@ -45,22 +48,22 @@ public final class ReadPacer implements AutoCloseable {
       }
     }
     while (orderedEnd < offset) {
-      Pause.until(order().loaded());
+      Pause.until(order(Runnable::run).loaded());
     }
     if (orderedEnd < end && units.getLast().start() < offset) {
-      order();
+      order(Thread::startVirtualThread);
     }
   }
 
   @Override
   public void close() {
     for (Unit unit : units) {
-      unit.loader().interrupt();
+      unit.loader().cancel(true);
       release(unit);
     }
   }
 
-  private Unit order() {
+  private Unit order(Executor thread) {
     long from = orderedEnd;
     long to = Math.min(end, from + Math.min(file.unitBytes(), MOST_UNIT_BYTES));
     CompletableFuture<QueuedFile.Loaded> loaded = new CompletableFuture<>();
@@ -73,11 +76,20 @@ public final class ReadPacer implements AutoCloseable {
           }
         };
     orderedEnd = to;
-    units.add(new Unit(from, to, Thread.startVirtualThread(load), loaded));
+    FutureTask<?> loader = new FutureTask<>(load, true);
+    units.add(new Unit(from, to, loader, loaded));
+    thread.execute(loader);
     return units.getLast();
   }
 
   private static void release(Unit unit) {
-    var _ = unit.loaded().thenAcceptAsync(IOUtils::closeQuietly, Thread::startVirtualThread);
+    var _ =
+        unit.loaded()
+            .thenAccept(
+                range -> {
+                  if (range.cameFromDisk()) {
+                    Thread.startVirtualThread(() -> IOUtils.closeQuietly(range));
+                  }
+                });
   }
 }
