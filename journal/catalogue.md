@@ -79,12 +79,10 @@ By arithmetic it is 2% of them at the real size.
 
 ## What is left
 
-- **A first night, and any night with a change, still costs maps × homes:** each home gets each map's end, and the list of all outputs. Carried maps are merged to one for each group, which is a third as many.
-  A manifest for each source would end it. Batches have serials, and pulls are served in their order. Bind serials to a random log id and save their high-water mark. A manifest is then the log id, the last serial, the outputs that don't count and the claims of the source's maps;
-  a receipt is one serial for each source; and a rerun with an equal digest is logged as standing for a dead source's maps.
+- Each home still gets each map's end. [outlines.md](outlines.md) has what has been done about that, and what is left.
 - **A crowded partition is not split.** A series keeps its shuffle, so nothing is lost, but one home reads more than its share. That needs homes that own a key range of a partition. `Layout.Read` has that shape.
 - **A boundary keeps what two keys began with** after their files' purge. Replacing it needs all jobs on the shuffle to change boundaries at one moment.
 - Files that are withdrawn one by one, all over the input, take most bundles apart. That costs what every night did before, but for the walk.
 - An inventory's mirror is in its rack, so a rack's outage costs a whole plan.
 - The table of origins should be cut by key, as the records are.
-- The simulation has a budget for the scheduler's briefings, which allows for each map's line. It has none for pulls, or for seeks, since it models no logs.
+

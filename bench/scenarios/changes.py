@@ -5,6 +5,7 @@ import os
 import signal
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -15,17 +16,12 @@ from harness.shell import wait_until
 from scenarios.overhead import fresh
 
 PAGE_PORT_OFFSET = 10_000
+LONGER_THAN_A_SWEEP_SECONDS = 75
 
 
 def changes(cluster: Cluster) -> Iterator[Result]:
     """erase the local cluster, and time nights of the `full` shape with nothing, little and 3% changed, a follow-up and a new leader"""
-    if not isinstance(cluster, Local):
-        raise SystemExit("changes runs on one machine")
-    scratch = fresh(cluster)
-    generate = "--shape=full", "--seed", cluster.options.seed, *cluster.options.cohort_flags
-    cluster.roost("generate", scratch / "1", *generate, "--put=/g")
-    cluster.roost("generate", scratch / "2", *generate, "--night=2", "--put=/arrivals")
-    nights = Nights(cluster)
+    nights = load_two_nights(cluster)
     yield nights.step("first night", "first")
     yield from (nights.step("nothing new", f"same{run}", like="first") for run in range(3))
     chromosome, position = cluster.roost("cat", "/out/first").splitlines()[100].split("\t")[:2]
@@ -36,15 +32,43 @@ def changes(cluster: Cluster) -> Iterator[Result]:
     yield nights.step("one folder renamed", "renamed")
     cluster.roost("mv", folder + "x", folder)
     cluster.roost("mv", "/arrivals/vcf", "/g/vcf/night2")
-    for withdrawn in (scratch / "2/withdrawn.txt").read_text().split():
-        cluster.roost(*cluster.purge, f"/g/vcf/{Path(withdrawn).name}")
+    nights.withdraw()
     yield nights.step("2% new and 1% withdrawn", "later")
     yield nights.step("no reuse, and a new leader", "fresh", "--no-reuse", like="later", meanwhile=nights.lose_leader)
 
 
+def withdrawal(cluster: Cluster) -> Iterator[Result]:
+    """erase the local cluster, scan, purge 1% of the files, and count the kept bytes that each worker then rewrites"""
+    nights = load_two_nights(cluster)
+    nights.step("first night", "first")
+    nights.watch_kept_files()
+    before = nights.kept_files()
+    nights.withdraw()
+    written = {path: size for path, size in nights.watch_kept_files().items() if path not in before}
+    kept, rewritten = Counter(), Counter()
+    for files, by_worker in (before, kept), (written, rewritten):
+        for path, size in files.items():
+            by_worker[path.parents[2]] += size
+    yield {"run": "1% withdrawn", "kept_bytes": kept.total(), "rewritten_bytes": rewritten.total(),
+           "most_passes": round(max(rewritten[worker] / kept[worker] for worker in kept), 2)}
+    nights.step("after the sweep", "swept")
+    yield nights.step("no reuse", "fresh", "--no-reuse", like="swept")
+
+
+def load_two_nights(cluster: Cluster) -> "Nights":
+    if not isinstance(cluster, Local):
+        raise SystemExit("This scenario runs on one machine")
+    scratch = fresh(cluster)
+    generate = "--shape=full", "--seed", cluster.options.seed, *cluster.options.cohort_flags
+    cluster.roost("generate", scratch / "1", *generate, "--put=/g")
+    cluster.roost("generate", scratch / "2", *generate, "--night=2", "--put=/arrivals")
+    return Nights(cluster, (scratch / "2/withdrawn.txt").read_text().split())
+
+
 class Nights:
-    def __init__(self, cluster: Local):
+    def __init__(self, cluster: Local, withdrawn: list[str]):
         self.cluster = cluster
+        self.withdrawn = withdrawn
         self.submitted = self.lost_at = 0.0
         self.nodes = cluster.nodes("meta") + cluster.nodes("worker")
         self.token = cluster.roost("token").strip()
@@ -60,9 +84,11 @@ class Nights:
             meanwhile(job)
         report = json.loads(self.cluster.roost("job", "wait", job, "--json"))
         after, read = self.cpu_seconds(), self.read_bytes() - read
-        starts = [mark for mark in self.marks(job) if mark.get("kind", "STARTED") == "STARTED"]
+        marks = self.marks(job)
+        starts = [mark for mark in marks if mark.get("kind", "STARTED") == "STARTED"]
         result: Result = {"run": name} | {key: report[key] for key in ("seconds", "plan_seconds", "maps", "reused_input_bytes")}
         result["first_reduce_seconds"] = min(int(mark.get("millis", 0)) for mark in starts if mark.get("phase") == "REDUCE") / 1000
+        result["last_map_seconds"] = max((int(mark.get("millis", 0)) for mark in marks if mark.get("phase") == "MAP"), default=0) / 1000
         result["workers_read_bytes"] = read
         result["cpu_seconds"] = {role: round(sum(used - before.get(key, 0) for key, used in after.items() if key[0] == role), 1)
                                  for role in ("leader", "meta", "worker", "runner")}
@@ -73,6 +99,29 @@ class Nights:
         if like:
             result["right"] = self.cluster.roost("cat", f"/out/{output}") == self.cluster.roost("cat", f"/out/{like}")
         return result
+
+    def withdraw(self) -> None:
+        for path in self.withdrawn:
+            self.cluster.roost(*self.cluster.purge, f"/g/vcf/{Path(path).name}")
+
+    def kept_files(self) -> dict[Path, int]:
+        sizes = {}
+        for path in self.cluster.options.dir.glob("roost/*/kept/*/*"):
+            with suppress(FileNotFoundError):
+                sizes[path] = path.stat().st_size
+        return sizes
+
+    def watch_kept_files(self) -> dict[Path, int]:
+        """All that appear until none has for a long time."""
+        seen: dict[Path, int] = {}
+        quiet_from = time.monotonic()
+        while time.monotonic() - quiet_from < LONGER_THAN_A_SWEEP_SECONDS:
+            files = self.kept_files()
+            if files.keys() - seen.keys():
+                quiet_from = time.monotonic()
+            seen |= files
+            time.sleep(0.2)
+        return seen
 
     def lose_leader(self, job: str) -> None:
         """When half of the maps are done."""
@@ -122,4 +171,4 @@ class Nights:
                 return
 
 
-SCENARIOS = [changes]
+SCENARIOS = [changes, withdrawal]

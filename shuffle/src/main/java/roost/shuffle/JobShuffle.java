@@ -159,8 +159,14 @@ public final class JobShuffle implements AutoCloseable {
     if (known != null) {
       name(known, outputs);
       // While a map runs again, an output that is not named may yet be.
-      if (!outputs.getRecalled() && !outputs.getSourcesList().contains(-1)) {
-        known.source.dropAllBut(Set.copyOf(outputs.getOutputsList()));
+      boolean rerunning =
+          outputs.getOutline().getRerunning() || outputs.getSourcesList().contains(-1);
+      if (!outputs.getRecalled() && !rerunning) {
+        known.source.dropAllBut(
+            Set.copyOf(
+                outputs.hasOutline()
+                    ? outputs.getOutline().getOwnList()
+                    : outputs.getOutputsList()));
       }
     }
   }

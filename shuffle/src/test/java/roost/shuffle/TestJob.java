@@ -33,6 +33,7 @@ import roost.shuffle.task.BlockRanges;
 import roost.shuffle.task.MapOutput;
 import roost.shuffle.task.SectionInput;
 import roost.wire.Layout;
+import roost.wire.MapDigests;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.FindKept;
@@ -59,6 +60,7 @@ final class TestJob implements AutoCloseable {
   private record Made(Worker source, long output, long digest) {}
 
   final List<OutputsMissing> missing = new CopyOnWriteArrayList<>();
+  final Set<Worker> wantingList = ConcurrentHashMap.newKeySet();
   final Set<String> barred = new HashSet<>();
 
   /** Homes don't pull from these, which to them is as if all homes had stalled. */
@@ -73,10 +75,12 @@ final class TestJob implements AutoCloseable {
   private final JobRecord record;
   private final int reduces;
   private final Worker[] homes;
-  private final Map<Worker, JobShuffle> shuffles = new LinkedHashMap<>();
+  private final Map<Worker, JobShuffle> shuffles =
+      Collections.synchronizedMap(new LinkedHashMap<>());
   private final Map<Worker, PartitionsReady> ready = new ConcurrentHashMap<>();
   private final Map<Integer, Made> made = Collections.synchronizedMap(new TreeMap<>());
   private long digest;
+  private volatile MapOutputs list = MapOutputs.getDefaultInstance();
 
   /** Partitions go round the workers that are up. */
   TestJob(TestCluster cluster, JobRecord record, int reduces) {
@@ -100,6 +104,9 @@ final class TestJob implements AutoCloseable {
     }
     if (event.hasReady()) {
       ready.put(worker, event.getReady());
+      if (event.getReady().getWantsList() && wantingList.add(worker)) {
+        Thread.startVirtualThread(() -> brief(worker));
+      }
     } else if (event.hasOutputsMissing()) {
       missing.add(event.getOutputsMissing());
     }
@@ -226,7 +233,7 @@ final class TestJob implements AutoCloseable {
   }
 
   /** Tells the homes which outputs count. */
-  void name() {
+  synchronized void name() {
     digest = made.values().stream().map(Made::digest).toList().hashCode();
     MapOutputs.Builder outputs = MapOutputs.newBuilder().setJob(record.getId()).setDigest(digest);
     for (Made one : made.values()) {
@@ -236,7 +243,21 @@ final class TestJob implements AutoCloseable {
           .addSources(outputs.getWorkersCount())
           .addWorkers(one.source.info);
     }
-    shuffles.values().forEach(shuffle -> shuffle.sources(outputs.build()));
+    list = outputs.build();
+    List.copyOf(shuffles.keySet()).forEach(this::brief);
+  }
+
+  private synchronized void brief(Worker home) {
+    MapOutputs.Builder outline = MapOutputs.newBuilder().setJob(list.getJob()).setDigest(digest);
+    outline
+        .getOutlineBuilder()
+        .setMaps(list.getOutputsCount())
+        .setCheck(MapDigests.inOrder(list.getMapDigestsList()));
+    IntStream.range(0, list.getOutputsCount())
+        .filter(map -> list.getWorkers(map).getName().equals(home.info.getName()))
+        .forEach(map -> outline.getOutlineBuilder().addOwn(list.getOutputs(map)));
+    Optional.ofNullable(shuffles.get(home))
+        .ifPresent(shuffle -> shuffle.sources(wantingList.contains(home) ? list : outline.build()));
   }
 
   boolean isReady(int partition) {

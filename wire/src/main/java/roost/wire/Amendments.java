@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import roost.wire.proto.Boundaries;
 import roost.wire.proto.HomesChanged;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.PartitionHome;
@@ -26,9 +28,25 @@ public final class Amendments {
   private final Map<Long, JobSetup> setups = new HashMap<>();
   private final Map<Long, MapOutputs> outputs = new HashMap<>();
 
-  /** The two may differ only in their homes and mappers. */
+  /** Whether the later record is the earlier one with its parts cut. */
+  public static boolean isCutOf(JobRecord old, JobRecord latest) {
+    return old.getBoundaries().getUncut() && withCut(old, latest.getBoundaries()).equals(latest);
+  }
+
+  private static JobRecord withCut(JobRecord old, Boundaries cut) {
+    return old.toBuilder()
+        .setBoundaries(cut.toBuilder().setKept(old.getBoundaries().getKept()))
+        .build();
+  }
+
+  /** The two may differ only in their homes and mappers, and in {@link #isCutOf a cut}. */
   public static HomesChanged between(JobSetup old, JobSetup latest) {
     HomesChanged.Builder change = HomesChanged.newBuilder().setJob(latest.getJob().getId());
+    if (!old.getJob().equals(latest.getJob())) {
+      change
+          .setCut(latest.getJob().getBoundaries().toBuilder().clearKept())
+          .setReduces(latest.getReduces());
+    }
     Map<String, PartitionHome> unmatched = homesByName(old);
     for (PartitionHome home : latest.getHomesList()) {
       if (!home.equals(unmatched.remove(home.getWorker().getName()))) {
@@ -89,6 +107,9 @@ public final class Amendments {
     change.getGoneMappersList().forEach(mappers::remove);
     change.getNewMappersList().forEach(mapper -> mappers.put(mapper.getName(), mapper));
     JobSetup.Builder latest = old.toBuilder().clearHomes().clearMappers();
+    if (change.hasCut()) {
+      latest.setJob(withCut(old.getJob(), change.getCut())).setReduces(change.getReduces());
+    }
     return latest.addAllHomes(inOrder).addAllMappers(mappers.values()).build();
   }
 

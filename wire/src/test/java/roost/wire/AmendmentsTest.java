@@ -3,12 +3,15 @@ package roost.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import roost.wire.proto.Boundaries;
+import roost.wire.proto.HomesChanged;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
@@ -40,6 +43,21 @@ class AmendmentsTest {
       old = expand(order().setSourcesChanged(Amendments.between(old, latest))).getMapOutputs();
       assertThat(old).isEqualTo(latest);
     }
+  }
+
+  @Test
+  void aCutComesWithoutThePartitionsKeys() {
+    JobSetup.Builder setup = randomSetup().toBuilder();
+    Boundaries.Builder boundaries = setup.getJobBuilder().getBoundariesBuilder().setUncut(true);
+    boundaries.getKeptBuilder().addKeys(ByteString.copyFrom(new byte[1000]));
+    JobSetup old = expand(order().setSetup(setup)).getSetup();
+    boundaries.clearUncut().addKeys(ByteString.copyFromUtf8("part"));
+    setup.setReduces(2);
+
+    assertThat(Amendments.isCutOf(old.getJob(), setup.getJob())).isTrue();
+    HomesChanged change = Amendments.between(old, setup.build());
+    assertThat(change.getSerializedSize()).isLessThan(100);
+    assertThat(expand(order().setHomesChanged(change)).getSetup()).isEqualTo(setup.build());
   }
 
   @Test

@@ -255,9 +255,7 @@ final class Job {
   Optional<JobRecord> toPlanAgain() {
     return succession.isAbandoning() && record.getKeptInput().getAbandoned() && !recorder.ending()
         ? Optional.of(
-            record.toBuilder()
-                .setProgress(chronicle.handOver(tally.progress(figures()).clearCountedMaps()))
-                .build())
+            record.toBuilder().setProgress(chronicle.handOver(tally.progress(figures()))).build())
         : Optional.empty();
   }
 
@@ -265,6 +263,7 @@ final class Job {
     context.note("Job %s will plan its whole input: %s".formatted(Runs.name(id), why));
     recalled = null;
     succession.abandon();
+    tally.forgetMaps();
   }
 
   /** Reduces keep failing, and what they read of an earlier job's gatherer may be lost. */

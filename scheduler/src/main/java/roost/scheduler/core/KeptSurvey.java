@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.PlannedTask;
@@ -189,10 +190,16 @@ final class KeptSurvey {
   }
 
   boolean isSource(Worker worker) {
+    return holdingOf(worker).anyMatch(holding -> holding.getInputBytesByGroupCount() > 0);
+  }
+
+  boolean isHome(Worker worker) {
+    return holdingOf(worker).anyMatch(holding -> holding.getOutputsByPartitionCount() > 0);
+  }
+
+  private Stream<KeptHolding> holdingOf(Worker worker) {
     return answers.getOrDefault(worker, KeptAnswer.getDefaultInstance()).getShufflesList().stream()
-        .anyMatch(
-            holding ->
-                holding.getLayout().getId() == chosen && holding.getInputBytesByGroupCount() > 0);
+        .filter(holding -> holding.getLayout().getId() == chosen);
   }
 
   Map<Integer, List<WorkerInfo>> sourcesByGroup() {

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import roost.wire.MapDigests;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.TaskResult;
@@ -134,12 +135,11 @@ final class MapSources {
 
   /** Fixes the job's digest. Every map must be done. */
   long seal() {
-    long hash = inSeries ? 0 : digests.length;
-    for (long each : digests) {
-      // Each step is a bijection, so a change in any one map always changes the result. A sum over
-      // cells is the same however they are dealt to maps.
-      hash = inSeries ? hash + each : (Long.rotateLeft(hash, 27) ^ each) * 0x9e3779b97f4a7c15L;
-    }
+    // A sum over cells is the same however they are dealt to maps.
+    long hash =
+        inSeries
+            ? Arrays.stream(digests).sum()
+            : MapDigests.inOrder(Arrays.stream(digests).boxed().toList());
     recalled = false;
     digest = OptionalLong.of(hash);
     changed = true;

@@ -175,6 +175,10 @@ final class ShuffleTracker {
 
   void keptAnswered(Worker worker, KeptAnswer answer) {
     kept.answered(worker, answer);
+    if (kept.isHome(worker) && record.getSpec().getKeyRangesCount() == 0) {
+      // It can fetch and read the job's references while the job is checked.
+      briefings.involve(worker);
+    }
     if (collecting && !recalling && kept.isSource(worker)) {
       // Before any map can adopt its output.
       addMapper(worker);
@@ -265,6 +269,9 @@ final class ShuffleTracker {
 
   void ready(Worker home, PartitionsReady ready) {
     homes.setReady(home, ready);
+    if (ready.getWantsList()) {
+      briefings.listOutputsFor(home);
+    }
     if (ready.getForgotten() && !awaitedOn(home).isEmpty()) {
       stopRecalling();
     }
@@ -272,6 +279,10 @@ final class ShuffleTracker {
   }
 
   private void reconsiderReaders(int partition) {
+    if (record.getBoundaries().getUncut() && partition != homes.notices()) {
+      // No reduce can start yet, and the first stands for all, so weighing it visits every home.
+      return;
+    }
     double costPerByte =
         Math.max(1, record.getBoundaries().getPieceCost().getNanosPerByte() / NANOS_PER_COST);
     for (Task task : readersOf(partition)) {

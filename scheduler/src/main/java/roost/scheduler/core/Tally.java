@@ -54,11 +54,32 @@ final class Tally {
 
   void ended(AttemptEnded ended) {
     if (unaccounted.remove(ended.getAttempt())) {
-      add(ended.getUsage());
+      add(withoutReuse(ended.getUsage()));
       if (ended.hasResult() && ended.getAttempt().getPhase() == Phase.MAP) {
-        countedMaps.set(ended.getAttempt().getTask());
+        countMap(ended.getAttempt().getTask(), ended.getUsage());
       }
     }
+  }
+
+  /** Input counts as reused once, however often its map runs. False if the map was counted. */
+  private boolean countMap(int map, Usage used) {
+    if (countedMaps.get(map)) {
+      return false;
+    }
+    countedMaps.set(map);
+    add(Usage.newBuilder().setReusedInput(used.getReusedInput()).build());
+    return true;
+  }
+
+  private static Usage withoutReuse(Usage usage) {
+    return usage.toBuilder().clearReusedInput().build();
+  }
+
+  /** The job will be planned again, into other maps. */
+  void forgetMaps() {
+    countedMaps.clear();
+    unaccounted.removeIf(attempt -> attempt.getPhase() == Phase.MAP);
+    usage = withoutReuse(usage);
   }
 
   void add(Usage more) {
@@ -67,9 +88,8 @@ final class Tally {
 
   /** Counts a map that ended under an earlier scheduler, unless its totals include the map. */
   void addEarlierMap(int map, Usage used) {
-    if (!handedOver && !countedMaps.get(map)) {
-      countedMaps.set(map);
-      add(used);
+    if (countMap(map, used) && !handedOver) {
+      add(withoutReuse(used));
     }
   }
 
@@ -107,7 +127,10 @@ final class Tally {
   /** Every figure only grows, so the largest is the latest. */
   void inherit(Handover handover) {
     handedOver |= handover.hasUsage();
-    usage = JobTotals.combine(usage, handover.getUsage(), Math::max);
+    // Unless no map is needed again, this scheduler counts what they reused itself.
+    Usage used =
+        handover.getMapsCounted() ? handover.getUsage() : withoutReuse(handover.getUsage());
+    usage = JobTotals.combine(usage, used, Math::max);
     mapsRerun = Math.max(mapsRerun, handover.getMapsRerun());
     attemptsFailed = Math.max(attemptsFailed, handover.getAttemptsFailed());
   }

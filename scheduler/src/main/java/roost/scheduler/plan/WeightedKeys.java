@@ -80,10 +80,12 @@ public final class WeightedKeys {
   /** The keys of a kept pipeline's maps. */
   public static GenerationSummary.Builder ofMaps(List<TaskResult> results) {
     GenerationSummary.Builder all = GenerationSummary.newBuilder();
-    results.forEach(
-        map ->
-            all.addAllSampledKeys(map.getSampledKeysList().subList(0, map.getKeyWeightsCount()))
-                .addAllKeyWeights(map.getKeyWeightsList()));
+    for (TaskResult map : results) {
+      // Each addAll would copy the whole list.
+      for (int i = 0; i < map.getKeyWeightsCount(); i++) {
+        all.addSampledKeys(map.getSampledKeys(i)).addKeyWeights(map.getKeyWeights(i));
+      }
+    }
     return all;
   }
 

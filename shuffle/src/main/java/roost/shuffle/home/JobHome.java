@@ -250,7 +250,7 @@ public final class JobHome implements AutoCloseable {
         (lot, plan) -> {
           Selection selection = selectionOf(lot, plan, digest);
           if (selection == null) {
-            ready.setForgotten(recalls);
+            ready.setForgotten(recalls).setWantsList(ready.getWantsList() || plan.wantsList());
           } else {
             selections.add(selection);
             lot.expectReaders();

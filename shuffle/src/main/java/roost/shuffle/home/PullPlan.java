@@ -14,12 +14,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.records.BitSets;
+import roost.wire.MapDigests;
 import roost.wire.proto.Claim;
 import roost.wire.proto.LogCursor;
 import roost.wire.proto.MapOutputs;
+import roost.wire.proto.Outline;
 import roost.wire.proto.OutputEnd;
 import roost.wire.proto.OutputsMissing;
 import roost.wire.proto.Pulled;
@@ -30,9 +33,11 @@ import roost.wire.proto.WantedOutput;
  * Decides what one lot asks of which source, and when it has everything. It does no I/O and has no
  * clock. Not thread-safe.
  *
- * <p>While maps run, it follows the log of every mapper. Once the scheduler has named the outputs
- * that count, it asks for what is lacking by name. A source has one pull at a time, so no slice is
- * sent twice, and is given up only for silence or for its own word, never for being slow.
+ * <p>While maps run, it follows the log of every mapper. When they are done, the scheduler sends an
+ * {@link Outline}, and the lot follows the logs to their ends. Usually it then has one output of
+ * each map, and their digests fit the outline. Otherwise it has the scheduler name the outputs that
+ * count, and asks for what is lacking by name. A source has one pull at a time, so no slice is sent
+ * twice, and is given up only for silence or for its own word, never for being slow.
  */
 public final class PullPlan {
   /**
@@ -68,6 +73,13 @@ public final class PullPlan {
     final Map<Long, Set<Integer>> needs = new LinkedHashMap<>();
 
     boolean inAHurry;
+
+    /** Whether the last message said that the source's log has no more. */
+    boolean atLogsEnd;
+
+    /** Whether the pull under way began after the outline came, and follows the log. */
+    boolean finishing;
+
     long reportDue;
   }
 
@@ -90,6 +102,10 @@ public final class PullPlan {
   /** The maps to look at again. */
   private final BitSet stale = new BitSet();
 
+  /** The mappers whose logs have not been followed to their ends since the outline came. */
+  private final Set<String> unfinished = new HashSet<>();
+
+  private boolean wantsList;
   private Selection selection = new Selection();
   private @Nullable MapOutputs named;
 
@@ -117,6 +133,7 @@ public final class PullPlan {
 
   public void mappers(Set<String> names, long now) {
     rounds.list(names, now);
+    wantsList |= !names.containsAll(unfinished);
     names.forEach(name -> review(name, now));
     sources.keySet().stream().filter(name -> !names.contains(name)).forEach(suspects::add);
   }
@@ -129,6 +146,10 @@ public final class PullPlan {
         || before.getPlan() != outputs.getPlan()) {
       startOver();
       rounds.resume(now);
+      wantsList = false;
+      unfinished.clear();
+      unfinished.addAll(rounds.listed());
+      unfinished.forEach(name -> review(name, now).finishing = false);
     } else {
       forgetNeeds();
     }
@@ -138,7 +159,8 @@ public final class PullPlan {
   public void startOver() {
     selection = new Selection();
     unsettled.clear();
-    unsettled.set(0, named == null ? 0 : named.getMapDigestsCount());
+    unsettled.set(
+        0, named == null ? 0 : Math.max(named.getMapDigestsCount(), named.getOutline().getMaps()));
     forgetNeeds();
   }
 
@@ -157,15 +179,25 @@ public final class PullPlan {
     return named != null && named.getDigest() == digest && unsettled.isEmpty() ? selection : null;
   }
 
+  /** Whether the outline is not enough, and the scheduler must name each map's output. */
+  public boolean wantsList() {
+    return goesByOutline() && (wantsList || unfinished.isEmpty());
+  }
+
+  private boolean goesByOutline() {
+    return named != null && named.hasOutline() && !unsettled.isEmpty();
+  }
+
   /** A pull that may start now, which must then be {@link #ended}. */
   public @Nullable Order next(long now) {
     assess(now);
-    boolean narrow = named != null && rounds.size() > LANES * NARROW_PER_LANE;
+    boolean narrow = named != null && rounds.listed().size() > LANES * NARROW_PER_LANE;
     int lanes = narrow ? LANES * NARROW_PER_LANE : LANES;
     for (String name = rounds.next(lanes, now); name != null; name = rounds.next(lanes, now)) {
       Source source = source(name, now);
       List<WantedOutput> wanted = askable(source).limit(MOST_NAMED).map(this::rest).toList();
-      if (named == null || !wanted.isEmpty()) {
+      source.finishing = goesByOutline() && unfinished.contains(name);
+      if (named == null || source.finishing || !wanted.isEmpty()) {
         return new Order(name, source.cursor, wanted, rounds.isFailing(name), narrow);
       }
       rounds.passOver(name, now);
@@ -206,6 +238,7 @@ public final class PullPlan {
       source.cursor = message.getCursor();
     }
     source.inAHurry = message.getHurry();
+    source.atLogsEnd = message.hasLast() && !message.getLast() && !message.getHurry();
     if (message.hasLacking() && source.lacking.add(message.getOutput())) {
       source.reportDue = now;
     }
@@ -232,15 +265,20 @@ public final class PullPlan {
   /** A pull that broke off after it had brought something counts as answered. */
   public void ended(Order pull, boolean answered, long bytes, long now) {
     Source source = source(pull.source, now);
-    boolean hasMore = named != null || bytes >= WORTH_ASKING_AGAIN_BYTES;
+    boolean hasMore = (named != null && !source.finishing) || bytes >= WORTH_ASKING_AGAIN_BYTES;
+    if (source.finishing && source.atLogsEnd) {
+      unfinished.remove(pull.source);
+    }
+    source.atLogsEnd = false;
     if (!answered) {
+      wantsList = true;
       rounds.failed(pull.source, now);
     } else if (source.inAHurry) {
       rounds.hurry(pull.source, now);
       // By name, only the shared pass is in a hurry, and that has nothing more just now.
       rounds.answered(pull.source, hasMore && pull.wanted.isEmpty(), now);
     } else {
-      rounds.answered(pull.source, hasMore, now);
+      rounds.answered(pull.source, hasMore || source.finishing, now);
     }
     forgetNeeds(source);
   }
@@ -248,6 +286,11 @@ public final class PullPlan {
   private void assess(long now) {
     MapOutputs outputs = named;
     if (outputs == null || stale.isEmpty()) {
+      return;
+    }
+    if (outputs.hasOutline()) {
+      stale.clear();
+      settleAll(outputs.getOutline());
       return;
     }
     stale.and(unsettled);
@@ -261,6 +304,25 @@ public final class PullPlan {
         addNeeds(map, source, outputs.getOutputs(map), now);
       }
     }
+  }
+
+  /** Once every map has an end, takes the latest of each if their digests are the outline's. */
+  private void settleAll(Outline outline) {
+    if (outputsByMap.size() < outline.getMaps() || wantsList) {
+      return;
+    }
+    List<Long> digests =
+        IntStream.range(0, outline.getMaps())
+            .mapToObj(outputsByMap::get)
+            .filter(Objects::nonNull)
+            .map(ofMap -> endOf(ofMap.getLast()).getDigest())
+            .toList();
+    if (digests.size() == outline.getMaps() && MapDigests.inOrder(digests) == outline.getCheck()) {
+      for (int map : unsettled.stream().toArray()) {
+        unsettled.set(map, !settle(map, digests.get(map)));
+      }
+    }
+    wantsList = !unsettled.isEmpty();
   }
 
   private boolean settle(int map, long digest) {

@@ -10,6 +10,7 @@ import roost.shuffle.streams.Payloads;
 import roost.shuffle.streams.Uplink;
 import roost.wire.RoostException;
 import roost.wire.methods.ShuffleMethods;
+import roost.wire.proto.BatchIndex;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Pull;
 import roost.wire.proto.Pulled;
@@ -75,6 +76,7 @@ public final class Puller {
       Pulled message;
       do {
         message = exchange.receive(Pulled.parser());
+        acceptEmptyBatches(lot, source, message);
         if (message.hasSlices()) {
           try (HomeMemory.Lease room =
               memory.admit(Lot.weight(message.getSlices()), PATIENCE_FOR_ROOM)) {
@@ -104,6 +106,15 @@ public final class Puller {
       if (!order.probe()) {
         lanes.release(width);
       }
+    }
+  }
+
+  private static void acceptEmptyBatches(Lot lot, WorkerInfo source, Pulled message) {
+    int next = message.hasEnd() ? message.getEnd().getBatches() : message.getBatch();
+    for (int number = next - message.getEmptyBefore(); number < next; number++) {
+      lot.accept(
+          source.getName(),
+          new Batch(message.getOutput(), number, BatchIndex.getDefaultInstance(), new byte[0]));
     }
   }
 }

@@ -72,8 +72,8 @@ final class Rounds {
     List.copyOf(sources.keySet()).forEach(name -> change(name, now, _ -> {}));
   }
 
-  int size() {
-    return listed.size();
+  Set<String> listed() {
+    return listed;
   }
 
   /** It has turns until it is {@link #passOver passed over}. */

@@ -5,7 +5,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +25,13 @@ import roost.wire.rpc.Exchange;
 
 /** Answers one {@link Pull}, with batches in the order in which they came. */
 public final class PullAnswer {
-  /** What a message counts for against the limit, so that empty batches end an answer too. */
+  /** What a message counts for against the limit, so that ends alone can fill an answer. */
   private static final int MESSAGE_BYTES = 64;
 
   private static final int MOST_FOLLOWED = 4096;
+
+  /** Batches of one output, one after the other, that have nothing for the home. */
+  private record Empties(HeldBatch last, int count) {}
 
   private final Outputs outputs;
   private final Pull pull;
@@ -38,6 +43,11 @@ public final class PullAnswer {
 
   /** The outputs that the home has been told it can't have. */
   private final Set<Long> lacking = new HashSet<>();
+
+  /**
+   * The next message about their output counts them. Most batches of notes and notices are such.
+   */
+  private final Map<Output, Empties> unsent = new LinkedHashMap<>();
 
   private long sent;
 
@@ -108,6 +118,14 @@ public final class PullAnswer {
       for (int i = 0; i < entries.size() && sendOne(entries.get(i), reader); i++) {
         place++;
       }
+      for (Empties empties : unsent.values()) {
+        sendSmall(
+            Pulled.newBuilder()
+                .setOutput(empties.last.output.id())
+                .setBatch(empties.last.number)
+                .setEmptyBefore(empties.count - 1)
+                .setSlices(BatchIndex.getDefaultInstance()));
+      }
     } finally {
       if (log != null) {
         log.followers.endPull(lot);
@@ -144,8 +162,11 @@ public final class PullAnswer {
       last.setHurry(true);
       return false;
     }
-    if (!canGive(output)
-        || !LogReader.send(output, slices, home, index -> announce(batch, index))) {
+    if (!canGive(output)) {
+      lack(output.id());
+    } else if (slices.isEmpty()) {
+      unsent.put(output, new Empties(batch, takeUnsent(output) + 1));
+    } else if (!LogReader.send(output, slices, home, index -> announce(batch, index))) {
       lack(output.id());
     }
     passed += batch.bytes;
@@ -170,8 +191,14 @@ public final class PullAnswer {
     return message(batch.output).setBatch(batch.number).setSlices(slices).build();
   }
 
+  private int takeUnsent(Output output) {
+    Empties empties = unsent.remove(output);
+    return empties == null ? 0 : empties.count;
+  }
+
   private Pulled.Builder message(Output output) {
-    Pulled.Builder message = Pulled.newBuilder().setOutput(output.id());
+    Pulled.Builder message =
+        Pulled.newBuilder().setOutput(output.id()).setEmptyBefore(takeUnsent(output));
     return log == null || pull.getWantedCount() > 0
         ? message
         : message.setCursor(log.cursorAt(place + 1));

@@ -56,6 +56,10 @@ final class Slices {
     copies.add(slice);
   }
 
+  boolean isEmpty() {
+    return positions.isEmpty();
+  }
+
   BatchIndex index() {
     return index.build();
   }

@@ -15,9 +15,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.api.FileId;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.records.Origin;
+import roost.wire.MapDigests;
 import roost.wire.proto.Claim;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.OutputEnd;
@@ -181,6 +185,63 @@ class PullPlanTest {
     assertThat(plan.missing(0))
         .singleElement()
         .matches(report -> report.getSource().equals("b") && !report.getUnreachable());
+  }
+
+  /** Two maps, with the digests 5 and 6, which ran on a or b. */
+  private void outline() {
+    plan.mappers(Set.of("a", "b"), 0);
+    MapOutputs.Builder outputs = MapOutputs.newBuilder().setDigest(DIGEST);
+    outputs.getOutlineBuilder().setMaps(2).setCheck(MapDigests.inOrder(List.of(5L, 6L)));
+    plan.name(outputs.build(), 0);
+  }
+
+  /** The next source's whole log is one output. */
+  private void followLog(long output, int map, long digest) {
+    PullPlan.Order order = plan.next(0);
+    assertThat(order.wanted()).isEmpty();
+    receipts.put(output, Receipt.newBuilder().setWhole(true).build());
+    OutputEnd.Builder end = OutputEnd.newBuilder().setMap(map).setDigest(digest);
+    plan.received(order, Pulled.newBuilder().setOutput(output).setEnd(end).build(), 0);
+    plan.received(order, Pulled.newBuilder().setLast(false).build(), 0);
+    plan.ended(order, true, 0, 0);
+  }
+
+  @Test
+  void theOutlineIsEnoughForAHomeThatFindsEachMapInTheLogs() {
+    outline();
+    followLog(10, 0, 5);
+    assertThat(plan.wantsList()).isFalse();
+    followLog(11, 1, 6);
+
+    assertThat(plan.next(0)).isNull();
+    assertThat(plan.wantsList()).isFalse();
+    assertThat(plan.selection(DIGEST)).accepts(Origin.ofMap(10, 0), Origin.ofMap(11, 1));
+  }
+
+  /** The second log has an attempt with other bytes, or the first map again. */
+  @ParameterizedTest
+  @CsvSource({"1, 7", "0, 5"})
+  void anyOtherHomeWantsTheList(int map, long digest) {
+    outline();
+    followLog(10, 0, 5);
+    followLog(11, map, digest);
+
+    assertThat(plan.next(0)).isNull();
+    assertThat(plan.wantsList()).isTrue();
+    assertThat(plan.selection(DIGEST)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneWhoseSourceFailsOrIsGivenUp(boolean givenUp) {
+    outline();
+    PullPlan.Order order = plan.next(0);
+    if (givenUp) {
+      plan.mappers(Set.of("a"), 0);
+    } else {
+      plan.ended(order, false, 0, 0);
+    }
+    assertThat(plan.wantsList()).isTrue();
   }
 
   private static OutputEnd.Builder claiming() {

@@ -7,6 +7,7 @@ import static roost.simulation.world.World.SECOND;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import roost.simulation.jobs.Agents;
 import roost.simulation.jobs.Sums;
 import roost.simulation.meta.MetaCaller;
 import roost.simulation.store.Frame;
@@ -138,6 +139,7 @@ final class User {
     boolean fickle = world.chance(0.5);
     boolean kept = world.chance(0.5);
     return JobSpec.newBuilder()
+        .setJobCode(Agents.JOB_CODE)
         .setInput(world.pick(FOLDERS))
         .setOutput("/out/" + world.random.nextInt(12))
         .setMaps(1 + world.random.nextInt(12))

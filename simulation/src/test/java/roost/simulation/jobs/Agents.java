@@ -10,6 +10,8 @@ import roost.wire.proto.Attach;
 
 /** The task side of every worker's latest process. */
 public final class Agents implements Machines.Tenant {
+  public static final String JOB_CODE = "simulated";
+
   final int slots;
   final double eagerness;
   final long longestTaskNanos;
@@ -31,6 +33,7 @@ public final class Agents implements Machines.Tenant {
   public void start(Machine machine, MetaCaller meta, long incarnation) {
     Attach identity =
         Attach.newBuilder()
+            .setJobCode(JOB_CODE)
             .setWorker(machine.info)
             .setSlots(slots)
             .setIncarnation(incarnation)

@@ -131,6 +131,12 @@ final class Home {
       partitions.stream()
           .filter(partition -> read(partition, named.getDigest()) != null)
           .forEach(ready::addPartitions);
+      ready.setWantsList(plans.values().stream().anyMatch(PullPlan::wantsList));
+      if (ready.getWantsList()) {
+        agent.node.world.reach(RarePath.OUTLINE_NOT_ENOUGH);
+      } else if (named.hasOutline() && ready.getPartitionsCount() > 0) {
+        agent.node.world.reach(RarePath.READY_BY_OUTLINE);
+      }
       if (named.getRecalled()) {
         ready.setForgotten(ready.getPartitionsCount() < partitions.size());
         agent.node.world.reach(

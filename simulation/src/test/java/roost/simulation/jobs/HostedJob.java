@@ -92,6 +92,8 @@ final class HostedJob {
       answer.add(new Sent(message.build(), output));
       agent.node.world.reach(RarePath.OUTPUT_PULLED_WHILE_MAPS_RAN);
     }
+    boolean more = order.wanted().isEmpty() && next < log.size();
+    answer.add(new Sent(Pulled.newBuilder().setLast(more).build(), null));
     return answer;
   }
 

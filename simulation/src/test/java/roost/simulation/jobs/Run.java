@@ -170,7 +170,7 @@ final class Run {
     MapOutputs named = job.home.named();
     if (named != null
         && named.getPlan() == id.getPlan()
-        && !named.getRecalled()
+        && named.getMapDigestsCount() > 0
         && named.getMapDigests(id.getTask()) != output.end().getDigest()) {
       world.reach(RarePath.MAP_RERUN_GAVE_OTHER_BYTES);
     }

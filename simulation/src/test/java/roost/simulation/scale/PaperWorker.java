@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import roost.meta.blocks.Topology;
+import roost.simulation.jobs.Agents;
 import roost.simulation.meta.MetaCaller;
 import roost.simulation.meta.MetaService;
 import roost.simulation.meta.SchedulerLink;
@@ -102,7 +103,11 @@ final class PaperWorker implements SchedulerLink.Party {
 
   @Override
   public Attach.Builder state() {
-    return Attach.newBuilder().setWorker(info).setSlots(SLOTS).setIncarnation(incarnation);
+    return Attach.newBuilder()
+        .setJobCode(Agents.JOB_CODE)
+        .setWorker(info)
+        .setSlots(SLOTS)
+        .setIncarnation(incarnation);
   }
 
   @Override
@@ -155,7 +160,7 @@ final class PaperWorker implements SchedulerLink.Party {
 
   private void reportReady(long job) {
     MapOutputs outputs = outputsByJob.get(job);
-    if (outputs != null && !outputs.getSourcesList().contains(-1)) {
+    if (outputs != null && !outputs.getOutline().getRerunning()) {
       PartitionsReady.Builder ready =
           PartitionsReady.newBuilder().setJob(job).setDigest(outputs.getDigest());
       ready.addAllPartitions(partitionsByJob.getOrDefault(job, List.of()));

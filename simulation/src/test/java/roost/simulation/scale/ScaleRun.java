@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import roost.consensus.storage.RocksStore;
 import roost.meta.leader.Controller;
 import roost.scheduler.plan.Planner;
+import roost.simulation.jobs.Agents;
 import roost.simulation.meta.MetaCaller;
 import roost.simulation.meta.MetaService;
 import roost.simulation.meta.Meter;
@@ -47,7 +48,7 @@ public final class ScaleRun {
   private static final int SMALL_JOBS = 19;
   private static final int SMALL_JOB_FILES = 500;
   private static final long MOST_BRIEFINGS = 60;
-  private static final long BRIEFED_BYTES_PER_MAP = 30;
+
   private static final long BRIEFED_BYTES_PER_WORKER = 300;
   private static final double SCANNED_SHARE = 0.3;
   private static final double SHUFFLED_SHARE = 0.2;
@@ -169,7 +170,7 @@ public final class ScaleRun {
     Arrays.stream(Meter.Work.values()).map(work -> meter.describe(work, start)).forEach(out);
   }
 
-  /** Each worker hears of each map and each worker a few times, however many changes there are. */
+  /** Each worker hears of each worker a few times, however many maps and changes there are. */
   private void checkBriefings(JobReport report) {
     List<LongSummaryStatistics> heard =
         workers.stream()
@@ -180,8 +181,7 @@ public final class ScaleRun {
     out.accept(
         "A worker was briefed on it in %,d messages and %,d bytes at most"
             .formatted(messages, bytes));
-    long budget =
-        BRIEFED_BYTES_PER_MAP * report.getMaps() + BRIEFED_BYTES_PER_WORKER * workers.size();
+    long budget = BRIEFED_BYTES_PER_WORKER * workers.size();
     require(
         messages <= MOST_BRIEFINGS && bytes <= budget,
         "Briefings stay within their budget",
@@ -228,7 +228,10 @@ public final class ScaleRun {
   /** Its argument is the number of bytes that it shuffles. */
   private static JobSpec.Builder spec(String input, long files) {
     long shuffled = (long) (SHUFFLED_SHARE * files * Loader.MEAN_FILE_BYTES);
-    return JobSpec.newBuilder().setInput(input).addArgs(Long.toString(shuffled));
+    return JobSpec.newBuilder()
+        .setJobCode(Agents.JOB_CODE)
+        .setInput(input)
+        .addArgs(Long.toString(shuffled));
   }
 
   private void submit(JobSpec.Builder spec) {

@@ -133,7 +133,11 @@ final class HostedJob {
     return cache.placesOf(folder);
   }
 
+  /** Before a job has homes, it is set up where its base had them, and where it is checked. */
   boolean reducesOn(String worker) {
+    if (!setup.getJob().hasBoundaries() && setup.getJob().getKeptInput().getBase() != 0) {
+      return true;
+    }
     return setup.getHomesList().stream()
         .anyMatch(home -> home.getWorker().getName().equals(worker));
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.RunnerOrder;
 
 /**
@@ -142,7 +143,8 @@ final class RunnerPool {
       return;
     }
     Use use = chosen.getValue();
-    if (job.description().getJob().hasBoundaries()
+    JobRecord record = job.description().getJob();
+    if ((record.hasBoundaries() || record.getKeptInput().getBase() != 0)
         && !use.exclusive
         && use.prepared.add(job.id())) {
       describe(job, chosen.getKey(), use);
