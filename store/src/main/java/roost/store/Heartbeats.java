@@ -2,6 +2,7 @@ package roost.store;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -64,7 +65,12 @@ final class Heartbeats {
   }
 
   private HeartbeatReply send(String member) throws RoostException {
-    Heartbeat beat = report.get().toBuilder().addAllOutOfReach(meta.rpc().outOfReach()).build();
+    List<String> lost = meta.rpc().outOfReach();
+    Heartbeat beat =
+        report.get().toBuilder()
+            .addAllOutOfReach(lost)
+            .addAllSmallPacketsOnly(lost.stream().filter(meta.rpc()::hasSmallPacketsOnly).toList())
+            .build();
     return meta.rpc().call(member, MetaMethods.HEARTBEAT, beat, TIMEOUT);
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Pause;
+import roost.wire.Delivery;
 import roost.wire.RackBudget;
 import roost.wire.RoostException;
 import roost.wire.Threads;
@@ -221,6 +222,7 @@ final class WriteSession {
   }
 
   private void listen() {
+    Delivery delivery = new Delivery();
     try {
       while (!isOver()) {
         WriteAck ack = exchange.receive(WriteAck.parser());
@@ -230,6 +232,8 @@ final class WriteSession {
           breakOff(new BrokenPipeline());
         } else if (!ack.getAlive()) {
           acknowledge(ack);
+        } else {
+          delivery.judge(ack, exchange, "the writer");
         }
       }
     } catch (RoostException e) {

@@ -117,7 +117,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     server.handle(MemberMethods.VOTE, gate::vote);
     server.handle(MemberMethods.APPEND, gate::append);
     server.handle(MemberMethods.READ_INDEX, readIndex::serve);
-    server.handle(MemberMethods.PADDING, _ -> Hearing.PADDING);
+    server.handle(MemberMethods.HEARS_QUORUM, _ -> hearing.hearsQuorum());
     server.stream(
         MemberMethods.SNAPSHOT,
         new SnapshotReceiver(peers, gate, replica, folder.scratch(), this::fail)::receive);
@@ -201,7 +201,9 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   /** One that could not log the next entry has not caught up, though it may lack none. */
   public MemberStatus status() throws IOException {
     MemberStatus.Builder status = driver.status().toBuilder().setSoftware(software);
-    disk.trouble(System.nanoTime()).ifPresent(why -> status.setCaughtUp(false).setWaitingFor(why));
+    disk.trouble(System.nanoTime())
+        .or(hearing::trouble)
+        .ifPresent(why -> status.setCaughtUp(false).setWaitingFor(why));
     return status.build();
   }
 

@@ -334,6 +334,10 @@ final class Ratis implements AutoCloseable {
                 .build());
   }
 
+  Candidacy candidacy() {
+    return candidacy;
+  }
+
   void watchElections() {
     candidacy.observe(role());
   }

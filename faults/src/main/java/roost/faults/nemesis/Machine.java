@@ -139,7 +139,7 @@ final class Machine {
   }
 
   void hearAll() throws IOException, InterruptedException {
-    Shell.run("nsenter --net=/run/netns/$1 nft flush ruleset", name);
+    Racks.nft(name, "flush ruleset");
   }
 
   void setClock(long offsetSeconds) throws IOException {
@@ -147,10 +147,20 @@ final class Machine {
     Files.move(next, clock, ATOMIC_MOVE);
   }
 
-  private void filter(String rule) throws IOException, InterruptedException {
-    String table =
-        "table ip faults { chain in { type filter hook input priority 0; " + rule + "; }; }";
-    Shell.run("nsenter --net=/run/netns/$1 nft \"$2\"", name, table);
+  /** Another address of the node. A caller that has sent it so many bytes is heard no more. */
+  String addressThatFailsAfter(int bytes) throws IOException, InterruptedException {
+    int port = PORT + 100;
+    String rule = "tcp dport " + port + " redirect to " + PORT;
+    Racks.nft(
+        name,
+        "table ip faults { chain door { type nat hook prerouting priority 0; " + rule + "; }; }");
+    filter("ct status dnat ct original bytes > " + bytes + " drop");
+    return ip + ":" + port;
+  }
+
+  /** Applies a rule to what arrives. */
+  void filter(String rule) throws IOException, InterruptedException {
+    Racks.nft(name, Racks.table("ip", "input", rule));
   }
 
   @Override

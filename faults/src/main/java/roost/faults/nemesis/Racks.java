@@ -81,13 +81,42 @@ final class Racks {
 
   /** Of all that passes from one rack to another. */
   static void losePackets(int percent) throws IOException, InterruptedException {
-    Shell.run(
-        "nft \"table ip racks { chain lossy { type filter hook forward priority 0; $1; }; }\"",
-        "numgen random mod 100 < " + percent + " drop");
+    filterRouter("forward", "numgen random mod 100 < " + percent + " drop");
+  }
+
+  /** The clients are on the router, so its {@code input} hook has what they receive. */
+  static void filterRouter(String hook, String rule) throws IOException, InterruptedException {
+    Shell.run("nft \"$1\"", table("ip", hook, rule));
+  }
+
+  /** Applies a rule to what enters a rack. */
+  static void filterUplink(String rack, String rule) throws IOException, InterruptedException {
+    nft(rack, table("ip", "forward", "iifname uplink " + rule));
+  }
+
+  /** Applies a rule to what passes a rack's switch. */
+  static void filterSwitch(String rack, String rule) throws IOException, InterruptedException {
+    nft(rack, table("bridge", "prerouting", rule));
+  }
+
+  static void unfilter() throws IOException, InterruptedException {
+    Shell.run("nft flush ruleset");
+    for (String rack : NAMES) {
+      nft(rack, "flush ruleset");
+    }
+  }
+
+  static String table(String family, String hook, String rule) {
+    return "table %s faults { chain at_%s { type filter hook %2$s priority 0; %s; }; }"
+        .formatted(family, hook, rule);
+  }
+
+  static void nft(String namespace, String command) throws IOException, InterruptedException {
+    Shell.run("nsenter --net=/run/netns/$1 nft \"$2\"", namespace, command);
   }
 
   static void restoreUplinks() throws IOException, InterruptedException {
-    Shell.run("nft flush ruleset");
+    unfilter();
     onUplinks("qdisc del", "root");
   }
 

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import roost.wire.Delivery;
 import roost.wire.RoostException;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.ReplicateRequest;
@@ -17,7 +18,6 @@ import roost.wire.rpc.Rpc;
 final class Downstream implements AutoCloseable {
   private record Expected(long offset, boolean last, CompletableFuture<Boolean> acked) {}
 
-  private final String self;
   private final WorkerInfo worker;
   private final Exchange exchange;
   private final Upstream upstream;
@@ -25,8 +25,7 @@ final class Downstream implements AutoCloseable {
   private final Delivery delivery = new Delivery();
   private volatile boolean done;
 
-  private Downstream(String self, WorkerInfo worker, Exchange exchange, Upstream upstream) {
-    this.self = self;
+  private Downstream(WorkerInfo worker, Exchange exchange, Upstream upstream) {
     this.worker = worker;
     this.exchange = exchange;
     this.upstream = upstream;
@@ -39,8 +38,8 @@ final class Downstream implements AutoCloseable {
     try {
       Exchange exchange =
           rpc.open(worker.getAddress(), StoreMethods.REPLICATE, request, Rpc.SILENCE);
-      Downstream downstream = new Downstream(self, worker, exchange, upstream);
-      Thread.startVirtualThread(downstream::listen);
+      Downstream downstream = new Downstream(worker, exchange, upstream);
+      Thread.startVirtualThread(() -> downstream.listen(self));
       return downstream;
     } catch (RoostException e) {
       upstream.fail(
@@ -74,7 +73,7 @@ final class Downstream implements AutoCloseable {
     close();
   }
 
-  private void listen() {
+  private void listen(String self) {
     try {
       while (!done) {
         WriteAck ack = exchange.receive(WriteAck.parser());
@@ -82,11 +81,8 @@ final class Downstream implements AutoCloseable {
           fail(ack.getFailedWorker(), ack.getReason());
         } else if (!ack.getAlive()) {
           accept(ack);
-        } else if (delivery.isStuckAfter(ack, exchange.bytesSent())) {
-          fail(
-              worker.getName(),
-              "it shows life, but no byte from %s has reached it for %d s. Check the MTU between them"
-                  .formatted(self, Delivery.LONGEST_STALL.toSeconds()));
+        } else {
+          delivery.judge(ack, exchange, self);
         }
       }
     } catch (RoostException e) {

@@ -4,11 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import roost.testing.KnownBug;
 
 class BufferPoolTest {
   @Test
-  @KnownBug("Sessions of lost clients can hold every spare too, until they time out")
   void aThousandLostSessionsHoldUpNoOther() {
     BufferPool pool = new BufferPool(32);
 

@@ -1,6 +1,6 @@
 package roost.wire.methods;
 
-import com.google.protobuf.BytesValue;
+import com.google.protobuf.BoolValue;
 import roost.wire.access.Role;
 import roost.wire.proto.Empty;
 import roost.wire.proto.JoinRequest;
@@ -54,9 +54,9 @@ public final class MemberMethods {
   public static final Method<Empty, MovedMembers> MOVED =
       new Method<>(29, Role.TASK, Empty::parser, MovedMembers::parser);
 
-  /** A reply that fills a packet, by which a leader learns that it can receive those. */
-  public static final Method<Empty, BytesValue> PADDING =
-      new Method<>(30, Role.NODE, Empty::parser, BytesValue::parser);
+  /** Whether large packets pass between the member and enough others for it to lead. */
+  public static final Method<Empty, BoolValue> HEARS_QUORUM =
+      new Method<>(30, Role.NODE, Empty::parser, BoolValue::parser);
 
   private MemberMethods() {}
 }

@@ -152,6 +152,14 @@ public final class Exchange implements AutoCloseable {
     return link.waitForBytes();
   }
 
+  /**
+   * For a client whose bytes have not arrived for so long, though the peer's signs of life do. It
+   * has the path tested, and fails if that carries no work. Never blocks.
+   */
+  public void failIfHeldUp(Duration stalled) throws RoostException {
+    link.failIfHeldUp(stalled);
+  }
+
   /** A client's word that both sides have said everything, so the connection can serve again. */
   public void finish() {
     if (over.compareAndSet(false, true)) {

@@ -21,6 +21,7 @@ final class Greeting {
   private static final int TLS_OFF = 1;
   private static final int SAME_MACHINE = 2;
   private static final int HAS_KEY = 4;
+  private static final int WANTS_ECHO = 8;
 
   private final byte[] bytes;
 
@@ -32,10 +33,18 @@ final class Greeting {
     boolean sameMachine = !tls.always() && (peer.isLoopbackAddress() || peer.equals(self));
     int flags =
         (tls.on() ? 0 : TLS_OFF) | (sameMachine ? SAME_MACHINE : 0) | (tls.hasKey() ? HAS_KEY : 0);
+    return of(flags, server.getPort(), server.getAddress().getAddress());
+  }
+
+  /** An {@link Echo} follows it, and no handshake. */
+  static Greeting beforeEcho() {
+    return of(WANTS_ECHO, 0, new byte[0]);
+  }
+
+  private static Greeting of(int flags, int port, byte[] host) {
     ByteBuffer buffer = ByteBuffer.allocate(BYTES).putInt(MAGIC);
     buffer.putChar((char) Versions.OLDEST_PROTOCOL).putChar((char) Versions.protocol());
-    buffer.put(Nonces.next()).put((byte) flags);
-    buffer.putShort((short) server.getPort()).put(server.getAddress().getAddress());
+    buffer.put(Nonces.next()).put((byte) flags).putShort((short) port).put(host);
     return new Greeting(buffer.array());
   }
 
@@ -61,6 +70,10 @@ final class Greeting {
         || (says(SAME_MACHINE)
             && other.says(SAME_MACHINE)
             && Arrays.equals(bytes, from, BYTES, other.bytes, from, BYTES));
+  }
+
+  boolean wantsEcho() {
+    return says(WANTS_ECHO);
   }
 
   boolean hasKey() {

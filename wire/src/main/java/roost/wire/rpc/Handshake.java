@@ -55,6 +55,10 @@ final class Handshake {
   static Caller asServer(Link link, Security node) throws RoostException {
     Greeting ours = greet(link, node.tls(), link.localAddress());
     Greeting theirs = Greeting.read(link);
+    if (theirs.wantsEcho()) {
+      Echo.answer(link, node);
+      throw new RoostException(ErrorCode.CONNECTION_LOST, link.peer() + " came only for an echo");
+    }
     byte[] binding = PLAIN;
     if (!ours.allowsPlainWith(theirs)) {
       requireKey(ours, link);

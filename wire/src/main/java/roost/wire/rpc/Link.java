@@ -22,6 +22,7 @@ import roost.wire.proto.ErrorCode;
  * One thread may read while another writes.
  */
 final class Link implements AutoCloseable, Watchdog.Watched {
+  private static final String NO_ANSWER = "no answer in time";
   private static final int PROBE_SECONDS = 2;
   private static final int RESTING_PROBE_SECONDS = 30;
   private static final long PROBE_RARELY_AFTER_NANOS = 1_500_000_000;
@@ -55,7 +56,8 @@ final class Link implements AutoCloseable, Watchdog.Watched {
   private final AtomicLong bytesReceived = new AtomicLong();
   private volatile long restingSince = NEVER;
   private volatile boolean dialing;
-  private volatile boolean expired;
+  private volatile boolean onTrial;
+  private volatile @Nullable String whyExpired;
   private boolean probesRarely;
 
   Link(SocketChannel socket, String peer, Duration timeout) {
@@ -72,19 +74,29 @@ final class Link implements AutoCloseable, Watchdog.Watched {
 
   /** The link is timed by the node's signs of life, and counts as one. */
   static Link connect(Peer node, Duration timeout) throws IOException {
-    Link link = new Link(SocketChannel.open(), node.address(), node, timeout);
-    try {
-      return link.dial(node::resolve);
-    } catch (RoostException e) {
-      if (!link.expired && !Thread.currentThread().isInterrupted()) {
-        node.lost();
-      }
-      throw e;
-    }
+    return new Link(SocketChannel.open(), node.address(), node, timeout).dial(node);
   }
 
   static Link connect(String address, Duration timeout) throws IOException {
     return new Link(SocketChannel.open(), address, timeout).dial(() -> Addresses.resolve(address));
+  }
+
+  /** The same for a {@link Trial}, which an earlier one's verdict must not cut short. */
+  static Link connectOnTrial(Peer node) throws IOException {
+    Link link = new Link(SocketChannel.open(), node.address(), node, Rpc.SILENCE);
+    link.onTrial = true;
+    return link.dial(node);
+  }
+
+  private Link dial(Peer node) throws RoostException {
+    try {
+      return dial(node::resolve);
+    } catch (RoostException e) {
+      if (whyExpired == null && !Thread.currentThread().isInterrupted()) {
+        node.lost();
+      }
+      throw e;
+    }
   }
 
   private Link dial(Supplier<InetSocketAddress> address) throws RoostException {
@@ -317,7 +329,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     close();
     String reason = cause.getMessage() == null ? cause.toString() : cause.getMessage();
     return new RoostException(
-        ErrorCode.CONNECTION_LOST, peer + ": " + (expired ? "no answer in time" : reason), cause);
+        ErrorCode.CONNECTION_LOST, peer + ": " + (whyExpired == null ? reason : whyExpired), cause);
   }
 
   @Override
@@ -339,14 +351,23 @@ final class Link implements AutoCloseable, Watchdog.Watched {
       if (silenceNanos >= TELLING_SILENCE_NANOS) {
         node.lost();
       }
-      expire();
+      expire(NO_ANSWER);
     } else if (waited >= stallNanos || now >= closeAt) {
       if (node != null && dialing && waited >= stallNanos) {
         node.shut();
       }
-      expire();
+      expire(NO_ANSWER);
+    } else if (node != null && !onTrial && node.holdsUp(waited)) {
+      expire(node.obstacle());
     } else if (probesRarely != (restingSince < now - PROBE_RARELY_AFTER_NANOS)) {
       switchProbing();
+    }
+  }
+
+  /** See {@link Exchange#failIfHeldUp}. */
+  void failIfHeldUp(Duration stalled) throws RoostException {
+    if (node != null && node.holdsUp(stalled.toNanos())) {
+      throw new RoostException(ErrorCode.CONNECTION_LOST, peer + ": " + node.obstacle());
     }
   }
 
@@ -367,8 +388,8 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     }
   }
 
-  private void expire() {
-    expired = true;
+  private void expire(String why) {
+    whyExpired = why;
     close();
   }
 }

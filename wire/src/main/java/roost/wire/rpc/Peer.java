@@ -12,8 +12,8 @@ import roost.wire.Threads;
 import roost.wire.access.Credential;
 
 /**
- * What a caller knows of one node's life, from all its connections to it and from pings.
- * Thread-safe.
+ * What a caller knows of one node's life, from all its connections to it and from pings, and of the
+ * path to it, from {@link Trial}s. Thread-safe.
  */
 final class Peer {
   /** Streams that wait show life twice a second, so they draw no pings. */
@@ -23,6 +23,11 @@ final class Peer {
   private static final Duration KNOCK_TIMEOUT = Duration.ofSeconds(2);
   private static final long BETWEEN_KNOCKS_NANOS = 900_000_000;
 
+  /** Work that stands still for this long, at a node that shows life, calls for a trial. */
+  private static final long DOUBT_NANOS = 1_000_000_000;
+
+  private static final long BETWEEN_TRIALS_NANOS = 3_000_000_000L;
+
   /** After this, a node that is gone for good costs no more knocks. */
   private static final long LOSS_REMEMBERED_NANOS = Duration.ofMinutes(10).toNanos();
 
@@ -30,7 +35,9 @@ final class Peer {
   private static final int MOST_HANDSHAKES = Lobby.SEATS / 8;
 
   private final String address;
+  private final Credential credential;
   private final Pinger pinger;
+  private final AtomicBoolean onTrial = new AtomicBoolean();
   private final AtomicBoolean knocking = new AtomicBoolean();
   private final Semaphore handshakes = new Semaphore(MOST_HANDSHAKES, true);
   private volatile @Nullable InetSocketAddress resolved;
@@ -38,10 +45,14 @@ final class Peer {
   private volatile long lostAt = LONG_AGO;
   private volatile long shutAt = LONG_AGO;
   private volatile long knockedAt = LONG_AGO;
+  private volatile long reachedAt = LONG_AGO;
+  private volatile long doubtedAt = LONG_AGO;
+  private volatile boolean smallPacketsOnly;
   private volatile @Nullable Peer detour;
 
   Peer(String address, Credential credential) {
     this.address = address;
+    this.credential = credential;
     pinger = new Pinger(credential, this::heard);
   }
 
@@ -88,6 +99,7 @@ final class Peer {
   /** Bytes came on a connection, which shows more than a ping's answer does. */
   void reached() {
     heard();
+    reachedAt = heardAt;
     if (shutAt != LONG_AGO) {
       shutAt = LONG_AGO;
       detour = null;
@@ -123,13 +135,78 @@ final class Peer {
     return Math.max(0, silence - RoundTrips.worstNanos(now));
   }
 
-  /** Whether it was lost, and not heard since. Asking keeps that up to date. Never blocks. */
+  /**
+   * Whether work that has stood still for so long should be given up, since the path carries none.
+   * Asking finds that out. Never blocks.
+   */
+  boolean holdsUp(long stalledNanos) {
+    long now = Watchdog.now();
+    if (stalledNanos <= DOUBT_NANOS + Watchdog.TICK_NANOS + RoundTrips.worstNanos(now)) {
+      return false;
+    }
+    if (smallPacketsOnly || shutAt != LONG_AGO) {
+      return isOutOfReach();
+    }
+    if (now - heardAt < DOUBT_NANOS && now - doubtedAt >= BETWEEN_TRIALS_NANOS) {
+      doubtedAt = now;
+      trySoon();
+    }
+    return false;
+  }
+
+  /** Why it {@link #holdsUp} work. */
+  String obstacle() {
+    return smallPacketsOnly
+        ? "only small packets get through. Check the MTU on the way to it"
+        : "it answers pings, but no connection. Check the firewalls on the way to it";
+  }
+
+  /** Starts a {@link Trial}, unless one runs or knocks already watch the path. Never blocks. */
+  void trySoon() {
+    if (!(smallPacketsOnly && isOutOfReach()) && onTrial.compareAndSet(false, true)) {
+      Threads.start(this::standTrial);
+    }
+  }
+
+  private void standTrial() {
+    long began = Watchdog.now();
+    try {
+      switch (new Trial(this, credential).run()) {
+        case SOUND -> smallPacketsOnly = false;
+        case SMALL_PACKETS_ONLY -> smallPacketsOnly = true;
+        case NO_CONNECTIONS -> {
+          // Old connections may still carry work.
+          if (reachedAt <= began) {
+            shut();
+          }
+        }
+        case NONE -> {}
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      onTrial.set(false);
+    }
+  }
+
+  /** Whether it was lost, or takes no connections, and has not been heard since. */
+  boolean isLost() {
+    return Watchdog.now() - Math.max(lostAt, shutAt) < LOSS_REMEMBERED_NANOS;
+  }
+
+  /** Whether work does not get through to it. Asking keeps that up to date. Never blocks. */
   boolean isOutOfReach() {
-    boolean lost = Watchdog.now() - Math.max(lostAt, shutAt) < LOSS_REMEMBERED_NANOS;
-    if (lost) {
+    boolean out =
+        isLost() || (smallPacketsOnly && Watchdog.now() - heardAt < LOSS_REMEMBERED_NANOS);
+    if (out) {
       knockSoon();
     }
-    return lost;
+    return out;
+  }
+
+  /** Whether small packets have lately got through, and large ones have not. */
+  boolean hasSmallPacketsOnly() {
+    return smallPacketsOnly && Watchdog.now() - reachedAt < 3 * KNOCK_TIMEOUT.toNanos();
   }
 
   private void knockSoon() {
@@ -145,6 +222,10 @@ final class Peer {
       resolved = link.remoteAddress();
       var unused = Greeting.read(link);
       reached();
+      if (smallPacketsOnly) {
+        Echo.ask(link, credential);
+        smallPacketsOnly = false;
+      }
     } catch (IOException ignored) {
       // It stays as it was.
     } finally {

@@ -4,11 +4,11 @@ import com.google.protobuf.Message;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import roost.wire.RoostException;
-import roost.wire.Threads;
 import roost.wire.access.Credential;
 import roost.wire.access.Security;
 import roost.wire.access.Tls;
@@ -32,6 +32,9 @@ public final class Rpc implements AutoCloseable {
 
   private static final Duration LONG_SILENCE = Duration.ofSeconds(30);
   private static final Duration ENDLESS = Duration.ofDays(365);
+
+  /** Enough to tell who is cut off, and few enough that reports don't grow with workers squared. */
+  private static final int MOST_LISTED = 64;
 
   private final Credential credential;
   private final Tls tls;
@@ -109,7 +112,9 @@ public final class Rpc implements AutoCloseable {
     if (known != null) {
       idle.add(known);
     } else {
-      greet(peer, timeout);
+      try (Link link = Link.connect(peer, timeout)) {
+        var unused = Greeting.read(link);
+      }
     }
   }
 
@@ -122,23 +127,26 @@ public final class Rpc implements AutoCloseable {
   }
 
   /**
-   * The addresses that took no connection or went silent, and have not been heard since. Asking
-   * tries them again in the background. Never blocks.
+   * Addresses to which work does not get through: all, or a sample that differs from caller to
+   * caller. Asking tries them all again in the background. Never blocks.
    */
   public List<String> outOfReach() {
-    return peers.values().stream().filter(Peer::isOutOfReach).map(Peer::address).toList();
+    return peers.values().stream()
+        .filter(Peer::isOutOfReach)
+        .sorted(Comparator.comparingInt(System::identityHashCode))
+        .limit(MOST_LISTED)
+        .map(Peer::address)
+        .toList();
+  }
+
+  /** Whether that is why an address is {@link #outOfReach}. */
+  public boolean hasSmallPacketsOnly(String address) {
+    return peer(address).hasSmallPacketsOnly();
   }
 
   /** Finds out in the background whether an address belongs in {@link #outOfReach}. */
   public void check(String address) {
-    Threads.start(
-        () -> {
-          try {
-            greet(peer(address), SILENCE);
-          } catch (IOException ignored) {
-            // The link has noted the loss.
-          }
-        });
+    peer(address).trySoon();
   }
 
   /** If a node is out of reach, calls go through {@code via} until it is back or that fails. */
@@ -146,12 +154,6 @@ public final class Rpc implements AutoCloseable {
     Peer peer = peer(address);
     if (peer.isOutOfReach()) {
       peer.detour(peer(via));
-    }
-  }
-
-  private static void greet(Peer peer, Duration timeout) throws IOException {
-    try (Link link = Link.connect(peer, timeout)) {
-      var unused = Greeting.read(link);
     }
   }
 
@@ -187,7 +189,7 @@ public final class Rpc implements AutoCloseable {
   }
 
   private Link direct(Peer peer, Duration timeout) throws IOException {
-    boolean lost = peer.isOutOfReach();
+    boolean lost = peer.isOutOfReach() && peer.isLost();
     Link link = lost ? null : idle.wake(peer.address());
     if (link != null) {
       return link;

@@ -1,4 +1,4 @@
-package roost.store.write;
+package roost.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,91 @@
+package roost.wire.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static roost.wire.rpc.EchoServer.SECRET;
+import static roost.wire.rpc.EchoServer.echo;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import roost.wire.access.Credential;
+import roost.wire.access.Security;
+import roost.wire.access.Tls;
+
+@Timeout(60)
+class TrialTest {
+  private static final Security PLAIN = new Security(SECRET, Tls.OFF, List.of());
+
+  private final CompletableFuture<Boolean> mended = new CompletableFuture<>();
+  private EchoServer server;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = new EchoServer(PLAIN);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    mended.complete(true);
+    server.close();
+  }
+
+  @Test
+  void aPathThatCarriesOnlyGreetingsIsOutOfReachUntilItIsMended() throws Exception {
+    try (Rpc rpc = new Rpc(PLAIN);
+        Wiretap path = pathThatHoldsWhatCallersSend()) {
+      while (!rpc.hasSmallPacketsOnly(path.address())) {
+        rpc.check(path.address());
+        Thread.sleep(20);
+      }
+      assertThat(rpc.outOfReach()).containsExactly(path.address());
+      assertThatThrownBy(() -> echo(rpc, path.address())).hasMessageContaining("Check the MTU");
+
+      mended.complete(true);
+      while (!rpc.outOfReach().isEmpty()) {
+        Thread.sleep(20);
+      }
+      echo(rpc, path.address());
+    }
+  }
+
+  @Test
+  void anEchoNeedsTheKey() throws Exception {
+    assertThat(verdictOn(server.address(), PLAIN.credential())).isEqualTo(Trial.Verdict.SOUND);
+    assertThat(verdictOn(server.address(), Credential.parse("guess")))
+        .isEqualTo(Trial.Verdict.NONE);
+  }
+
+  @Test
+  void aNodeThatIsSlowToGreetIsSound() throws Exception {
+    mended.completeOnTimeout(true, 5, TimeUnit.SECONDS);
+    try (Wiretap busy = new Wiretap(server.address(), (_, _, value) -> onceMended(value))) {
+      Peer node = new Peer(busy.address(), PLAIN.credential());
+      Watchdog.Watched pings = _ -> node.heard();
+      Watchdog.watch(pings);
+
+      assertThat(new Trial(node, PLAIN.credential()).run()).isEqualTo(Trial.Verdict.SOUND);
+      Watchdog.forget(pings);
+    }
+  }
+
+  private static Trial.Verdict verdictOn(String address, Credential caller)
+      throws InterruptedException {
+    return new Trial(new Peer(address, caller), caller).run();
+  }
+
+  private Wiretap pathThatHoldsWhatCallersSend() throws IOException {
+    return new Wiretap(
+        server.address(), (toServer, _, value) -> toServer ? onceMended(value) : value);
+  }
+
+  private int onceMended(int value) {
+    mended.join();
+    return value;
+  }
+}
