@@ -1,15 +1,15 @@
 package roost.consensus.raft;
 
-import java.io.IOException;
 import static java.util.Collections.frequency;
 
 import com.google.protobuf.BoolValue;
-import roost.wire.proto.Empty;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import roost.wire.RoostException;
 import roost.wire.methods.MemberMethods;
+import roost.wire.proto.Empty;
 import roost.wire.rpc.Rpc;
 
 /**

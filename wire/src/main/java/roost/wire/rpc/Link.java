@@ -358,7 +358,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
       }
       expire(NO_ANSWER);
     } else if (node != null && !onTrial && node.holdsUp(waited)) {
-      expire(node.obstacle());
+      expire(NO_ANSWER + ": " + node.obstacle());
     } else if (probesRarely != (restingSince < now - PROBE_RARELY_AFTER_NANOS)) {
       switchProbing();
     }
