@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import roost.simulation.meta.MetaService;
 import roost.simulation.store.Disk;
@@ -44,8 +45,10 @@ final class Nemesis {
             () -> restartTwice(anyMachine()),
             () -> serveOnlyInSpells(anyMachine(), 8),
             () -> pause(anyMachine()),
-            () -> cutOff(someNodes()),
-            () -> cutOff(anyRack().stream().map(Machine::name).toList()),
+            () -> cutOff(someNodes(), _ -> false),
+            () ->
+                cutOff(List.of(anyMachine().name()), other -> cluster.machines.get(other) == null),
+            () -> cutOff(anyRack().stream().map(Machine::name).toList(), _ -> false),
             () -> anyRack().forEach(this::restart),
             this::cutAllPower,
             () -> wound(1, this::replaceFolder),
@@ -140,10 +143,11 @@ final class Nemesis {
     world.after(outage(), machine.node()::resume);
   }
 
-  private void cutOff(List<String> side) {
+  private void cutOff(List<String> side, Predicate<String> spared) {
     int ways = 1 + world.random.nextInt(4);
     world.note(() -> "FAULT " + side + " cut off");
-    cluster.network.cut(new Network.Partition(Set.copyOf(side), ways != 1, ways != 2), outage());
+    cluster.network.cut(
+        new Network.Partition(Set.copyOf(side), ways != 1, ways != 2, spared), outage());
   }
 
   private void wound(int count, Consumer<Machine> harm) {

@@ -1,5 +1,6 @@
 package roost.simulation.meta;
 
+import roost.simulation.world.RarePath;
 import static roost.simulation.world.World.MILLI;
 import static roost.simulation.world.World.SECOND;
 
@@ -38,6 +39,7 @@ final class SchedulerShell {
   private final World world;
   private final MetaService.Parts parts;
 
+  private final HealthView health;
   private final SchedulerCore core;
   private final Map<Long, SchedulerLink.Session> sessions = new TreeMap<>();
   private Set<String> draining = Set.of();
@@ -45,6 +47,7 @@ final class SchedulerShell {
 
   SchedulerShell(Leader leader, HealthView health) {
     this.leader = leader;
+    this.health = health;
     world = leader.node.world;
     parts = leader.service.parts;
     core = new SchedulerCore(leader.term, 1, leader.nanoTime(), leader::locate, health);
@@ -85,6 +88,10 @@ final class SchedulerShell {
   }
 
   private void tick() {
+    if (!health.unfitForJobs().isEmpty()) {
+      world.reach(RarePath.WORKER_CUT_OFF);
+    }
+    post(new Event.CutOff(health.unfitForJobs()));
     post(new Event.Tick());
     leader.after(Event.Tick.INTERVAL.toNanos(), this::tick);
   }

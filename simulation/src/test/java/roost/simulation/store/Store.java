@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import roost.simulation.meta.MetaCaller;
 import roost.simulation.world.Node;
 import roost.simulation.world.RarePath;
@@ -34,6 +36,7 @@ final class Store {
   long incarnation;
   String clusterId;
   private final Map<Integer, Keeper> keepers = new TreeMap<>();
+  private final Set<String> outOfReach = new TreeSet<>();
   private boolean beating;
   private boolean hurried;
 
@@ -74,6 +77,7 @@ final class Store {
     scrub();
     node.every(SCRUB_INTERVAL, this::scrub);
     node.every(SECOND, this::hurry);
+    node.every(SECOND, () -> outOfReach.forEach(this::check));
     hurry();
     machines.tenant.start(machine, meta, incarnation);
   }
@@ -94,6 +98,7 @@ final class Store {
             .setIncarnation(incarnation)
             .setFreeBytes(disk.isFull() ? 0 : FREE_BYTES)
             .setCapacityBytes(machines.rebalances ? FREE_BYTES : 0)
+            .addAllOutOfReach(outOfReach)
             .addAllOpenBlocks(pipelines.openBlocks());
     keepers.values().forEach(keeper -> keeper.state.report(report));
     report.getListingBuilder().addAllGroups(keepers.keySet());
@@ -127,6 +132,22 @@ final class Store {
     keepers.forEach((group, keeper) -> keeper.state.assign(byGroup.get(group)));
     keepers.values().forEach(Keeper::wake);
     pipelines.openBlocks.retireSealed(reply.getSealedBlocksList());
+    reply.getToCheckList().forEach(this::check);
+  }
+
+  private void check(String other) {
+    machines.meta.network.<Boolean>call(
+        node,
+        machines.get(other).node(),
+        3 * SECOND,
+        echo -> echo.accept(true),
+        echo -> {
+          if (echo == null) {
+            outOfReach.add(other);
+          } else {
+            outOfReach.remove(other);
+          }
+        });
   }
 
   void written(long block) {

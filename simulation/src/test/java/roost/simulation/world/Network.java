@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Delays, loses, repeats and so reorders messages, and cuts nodes off. */
 public final class Network {
@@ -17,8 +18,15 @@ public final class Network {
     public static final Weather FAIR = new Weather(0, 0, 0);
   }
 
-  /** Nothing gets out of {@code side}, or nothing gets in, or both. */
-  public record Partition(Set<String> side, boolean blocksOut, boolean blocksIn) {}
+  /**
+   * Nothing gets out of {@code side}, or nothing gets in, or both, unless the other end is spared.
+   */
+  public record Partition(
+      Set<String> side, boolean blocksOut, boolean blocksIn, Predicate<String> spared) {
+    public Partition(Set<String> side, boolean blocksOut, boolean blocksIn) {
+      this(side, blocksOut, blocksIn, _ -> false);
+    }
+  }
 
   private final World world;
   private final List<Partition> partitions = new ArrayList<>();
@@ -46,6 +54,7 @@ public final class Network {
     for (Partition partition : partitions) {
       boolean leaving = partition.side.contains(from.name);
       if (leaving != partition.side.contains(to.name)
+          && !partition.spared.test(leaving ? to.name : from.name)
           && (leaving ? partition.blocksOut : partition.blocksIn)) {
         return true;
       }
