@@ -30,6 +30,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} is silent."
+      - alert: RoostWorkerUnwell
+        expr: max by (node, why) (roost_worker_unwell{why!~"silent|lost_disk"}) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} is unwell: {{ $labels.why }}."
       - alert: RoostDiskLost
         expr: max by (node) (roost_worker_lost_disks) > 0
         labels: { severity: ticket }

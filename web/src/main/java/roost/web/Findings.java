@@ -47,23 +47,9 @@ final class Findings {
     if (few > 0) {
       overview.addWarnings("Blocks with fewer than three copies: " + few + ".");
     }
-    warnOf(
-        overview,
-        "Silent workers",
-        workers(overview, state -> state.getWorker().getSilent() && !state.getDrain().getDone()));
-    warnOf(
-        overview,
-        "Workers that are cut off from others",
-        workers(overview, state -> state.getWorker().getCutOff()));
-    warnOf(overview, "Workers with a disk that hangs", workers(overview, WorkerState::getHung));
-    warnOf(
-        overview,
-        "Workers that keep coming and going",
-        workers(overview, WorkerState::getUnsteady));
-    warnOf(
-        overview,
-        "Workers that have lost a disk",
-        workers(overview, state -> state.getLostDisksCount() > 0));
+    for (Ailment ailment : Ailment.values()) {
+      warnOf(overview, ailment.heading, workers(overview, ailment::afflicts));
+    }
   }
 
   private static List<String> workers(Overview.Builder overview, Predicate<WorkerState> which) {

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import roost.wire.SpaceUses;
+import java.util.stream.Stream;
 import roost.wire.proto.Health;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobState;
@@ -123,6 +124,16 @@ final class Metrics {
     var workers = new Each<>(list.getWorkersList(), byName);
     workers.gauge(
         "worker_up", "1 unless the worker is silent.", w -> flag(!w.getWorker().getSilent()));
+    List<Labels> ailments =
+        Stream.of(Ailment.values())
+            .flatMap(
+                ailment ->
+                    list.getWorkersList().stream()
+                        .filter(ailment::afflicts)
+                        .map(w -> byName.apply(w).add("why", ailment.label())))
+            .toList();
+    new Each<>(ailments, labels -> labels)
+        .gauge("worker_unwell", "1 for each of its ailments.", _ -> 1);
     workers.gauge(
         "worker_caught_up", "1 if it holds all that it should.", w -> flag(w.getCaughtUp()));
     workers.gauge(

@@ -100,11 +100,13 @@ function memberRow({ name: node, address, url, status, silence }) {
 }
 
 /** @param {Worker} each @returns {State} */
-function stateOf({ worker, caughtUp, drain, lostDisks, hung }) {
+function stateOf({ worker, caughtUp, drain, lostDisks, hung, unsteady }) {
   if (drain?.done) return ["drained", "quiet"];
   if (worker.silent) return ["silent", "bad"];
-  if (drain) return ["draining", "busy"];
   if (hung) return ["hung", "bad"];
+  if (worker.cutOff) return ["cut off", "bad"];
+  if (drain) return ["draining", "busy"];
+  if (unsteady) return ["unsteady", "warn"];
   if (lostDisks.length > 0) return ["disk lost", "warn"];
   return caughtUp ? ["ready", "good"] : ["catching up", "warn"];
 }
@@ -146,10 +148,11 @@ function rackRow([rack, workers]) {
 }
 
 /** @param {Worker} each */
-function remark({ drain, lostDisks }) {
+function remark({ drain, losesLargePackets, lostDisks }) {
   const moving =
     drain && (drain.done ? "It may be switched off." : `${bytes(drain.bytesLeft)} left to move. ${drain.blocker}`);
-  return [moving ?? "", ...lostDisks].filter(Boolean).map((text) => h("div", {}, name(text)));
+  const packets = losesLargePackets ? "It loses large packets. Check its MTU." : "";
+  return [moving ?? "", packets, ...lostDisks].filter(Boolean).map((text) => h("div", {}, name(text)));
 }
 
 /** @param {Worker[]} workers @param {string} ifNone */

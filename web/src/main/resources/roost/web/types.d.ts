@@ -2,7 +2,7 @@
 
 type Int64 = string;
 export type Phase = "SAMPLE" | "MAP" | "GATHER" | "REDUCE" | "JOIN" | "FINISH";
-type WorkerInfo = { name: string; rack: string; address: string; silent: boolean };
+type WorkerInfo = { name: string; rack: string; address: string; silent: boolean; cutOff: boolean };
 
 export type Member = {
   name: string;
@@ -19,6 +19,8 @@ export type Worker = {
   freeBytes: Int64;
   lostDisks: string[];
   hung: boolean;
+  unsteady: boolean;
+  losesLargePackets: boolean;
   drain?: { bytesLeft: Int64; blocker: string; done: boolean };
 };
 

@@ -149,6 +149,9 @@ public final class StatusCommand implements Callable<Integer> {
     if (worker.hasDrain()) {
       return DrainCommand.describe(worker.getDrain());
     }
+    if (worker.getLosesLargePackets()) {
+      return "it loses large packets: check the MTU of its link and its uplink";
+    }
     if (info.getSilent()) {
       return "if it is gone for good: roost drain " + info.getName();
     }

@@ -313,7 +313,7 @@ public final class Controller {
               .setCaughtUp(roster.seemsWell(name))
               .setHung(roster.isLive(name) && roster.isHung(name))
               .setUnsteady(roster.isUnsteady(name))
-              .setLosesLargePackets(healthView.links().losesLargePackets(name))
+              .setLosesLargePackets(healthView.links().losingLargePackets().contains(name))
               .addAllLostDisks(roster.lostDisks(name))
               .setUsedBytes(roster.usedBytes(name))
               .setSpace(roster.space(name))

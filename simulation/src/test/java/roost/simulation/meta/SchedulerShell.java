@@ -1,6 +1,5 @@
 package roost.simulation.meta;
 
-import roost.simulation.world.RarePath;
 import static roost.simulation.world.World.MILLI;
 import static roost.simulation.world.World.SECOND;
 
@@ -20,6 +19,7 @@ import roost.scheduler.core.SchedulerCore;
 import roost.scheduler.plan.Base;
 import roost.scheduler.plan.ChangePlanner;
 import roost.scheduler.plan.Planner;
+import roost.simulation.world.RarePath;
 import roost.simulation.world.World;
 import roost.wire.FileRuns;
 import roost.wire.RoostException;

@@ -2,18 +2,26 @@ package roost.wire.health;
 
 import static java.util.Comparator.comparingInt;
 
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** Finds the few workers without whom all the others can reach each other. */
 public final class Cuts {
+  private record Suspect(String name, int lostLinks, int accusers) {}
+
+  private static final Comparator<Suspect> WORST_FIRST =
+      comparingInt(Suspect::lostLinks)
+          .thenComparingInt(Suspect::accusers)
+          .reversed()
+          .thenComparing(Suspect::name);
+
   private Cuts() {}
 
   /**
@@ -23,7 +31,7 @@ public final class Cuts {
    * @param lostByWorker the workers that each reports as out of its reach
    */
   public static Set<String> cutOff(Map<String, List<String>> lostByWorker) {
-    Map<String, Set<String>> lostLinks = new TreeMap<>();
+    Map<String, Set<String>> lostLinks = new HashMap<>();
     Map<String, Integer> accusers = new HashMap<>();
     lostByWorker.forEach(
         (worker, lost) -> {
@@ -33,16 +41,19 @@ public final class Cuts {
             accusers.merge(other, 1, Integer::sum);
           }
         });
-    Comparator<Map.Entry<String, Set<String>>> guilt =
-        comparingInt((Map.Entry<String, Set<String>> worker) -> worker.getValue().size())
-            .thenComparingInt(worker -> accusers.getOrDefault(worker.getKey(), 0));
+    Queue<Suspect> suspects = new PriorityQueue<>(WORST_FIRST);
+    lostLinks.forEach(
+        (name, links) ->
+            suspects.add(new Suspect(name, links.size(), accusers.getOrDefault(name, 0))));
     Set<String> cutOff = new HashSet<>();
-    while (!lostLinks.isEmpty()) {
-      String worst = Collections.max(lostLinks.entrySet(), guilt).getKey();
-      cutOff.add(worst);
-      for (String other : Objects.requireNonNull(lostLinks.remove(worst))) {
-        lostLinks.computeIfPresent(
-            other, (unused, links) -> links.remove(worst) && links.isEmpty() ? null : links);
+    while (!suspects.isEmpty()) {
+      Suspect worst = suspects.remove();
+      Set<String> links = Objects.requireNonNull(lostLinks.get(worst.name));
+      if (links.size() == worst.lostLinks) {
+        cutOff.add(worst.name);
+        links.forEach(other -> Objects.requireNonNull(lostLinks.get(other)).remove(worst.name));
+      } else if (!links.isEmpty()) {
+        suspects.add(new Suspect(worst.name, links.size(), worst.accusers));
       }
     }
     return Set.copyOf(cutOff);

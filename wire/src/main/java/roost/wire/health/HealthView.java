@@ -3,9 +3,9 @@ package roost.wire.health;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -72,18 +72,20 @@ public final class HealthView {
     links.weigh(workers.values(), live, now());
     List<String> hung =
         live.stream().filter(worker -> worker.report().getHung()).map(Vitals::name).toList();
+    Set<String> unfit = new HashSet<>(links.cutOff());
+    unfit.addAll(links.losingLargePackets());
     // If most disks hang, they are more likely busy than broken, and no others would do better.
-    unfitForJobs =
-        2 * hung.size() > live.size()
-            ? links.cutOff()
-            : Stream.concat(links.cutOff().stream(), hung.stream()).collect(toUnmodifiableSet());
+    if (2 * hung.size() <= live.size()) {
+      unfit.addAll(hung);
+    }
+    unfitForJobs = Set.copyOf(unfit);
   }
 
   public Links links() {
     return links;
   }
 
-  /** The live workers that are cut off, and those whose disks hang. */
+  /** The workers that show life, but whose links or disks carry no work. */
   public Set<String> unfitForJobs() {
     return unfitForJobs;
   }

@@ -66,9 +66,9 @@ public final class Links {
     return cutOff;
   }
 
-  /** Whether that is why a worker is cut off or silent. */
-  public boolean losesLargePackets(String worker) {
-    return losingLargePackets.contains(worker);
+  /** Those that are cut off or silent for this reason. */
+  public Set<String> losingLargePackets() {
+    return losingLargePackets;
   }
 
   /** The addresses that a worker should try after its report. */

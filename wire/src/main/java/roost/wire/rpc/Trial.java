@@ -44,7 +44,7 @@ final class Trial {
       int greeted = 0;
       while (greeted < TRIES && tries.size() - greeted < TRIES) {
         greeted += isNextTryGreeted() ? 1 : 0;
-        Verdict early = ends.poll(pauseNanos(), NANOSECONDS);
+        Verdict early = ends.poll(PAUSE_NANOS, NANOSECONDS);
         if (early != null) {
           return early;
         }
@@ -63,7 +63,7 @@ final class Trial {
     Thread next = Threads.unstarted(() -> ends.add(tryOnce(greeted)));
     tries.add(next);
     next.start();
-    return greeted.await(pauseNanos(), NANOSECONDS)
+    return greeted.await(PAUSE_NANOS + RoundTrips.worstNanos(Watchdog.now()), NANOSECONDS)
         || (machineAnswers && greeted.await(Rpc.SILENCE.toNanos(), NANOSECONDS));
   }
 
@@ -77,9 +77,5 @@ final class Trial {
     } catch (IOException e) {
       return Verdict.NONE;
     }
-  }
-
-  private static long pauseNanos() {
-    return PAUSE_NANOS + RoundTrips.worstNanos(Watchdog.now());
   }
 }

@@ -1,0 +1,129 @@
+package roost.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import roost.wire.health.HealthView;
+import roost.wire.health.Status;
+import roost.wire.health.Vitals;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.WorkerInfo;
+
+class HealthViewTest {
+  private static final Heartbeat REPORT = Heartbeat.getDefaultInstance();
+
+  private final HealthView health = new HealthView(Duration.ofMinutes(2), 0);
+  private final Vitals worker = join(0);
+  private long now;
+
+  @Test
+  void aDeathShowsToStorageAndToJobsAfterThreeSeconds() {
+    pass(2900, () -> health.pingTheQuiet((_, quiet) -> quiet));
+    assertStanding(Status.LIVE, false);
+    pass(100, () -> {});
+    assertStanding(Status.SILENT, true);
+  }
+
+  @Test
+  void reportsExcuseAQuietSessionButNotForEver() {
+    pass(29_900, () -> worker.hearReport(REPORT, now));
+    assertStanding(Status.LIVE, false);
+    pass(100, () -> worker.hearReport(REPORT, now));
+    assertStanding(Status.LIVE, true);
+  }
+
+  @Test
+  void aSessionExcusesLateReportsButNotForEver() {
+    pass(29_900, () -> worker.hearSession(now));
+    assertStanding(Status.LIVE, false);
+    pass(100, () -> worker.hearSession(now));
+    assertStanding(Status.SILENT, false);
+  }
+
+  @Test
+  void nothingExcusesASessionThatHasEnded() {
+    worker.detach(now);
+    pass(500, () -> worker.hearReport(REPORT, now));
+    assertStanding(Status.LIVE, true);
+  }
+
+  @Test
+  void oneWhoseReportsAreTooLargeToArriveStaysUnfitForJobsUntilItIsMended() {
+    Vitals other = join(1);
+    Heartbeat complaint = REPORT.toBuilder().addOutOfReach("w0").addSmallPacketsOnly("w0").build();
+    pass(
+        40_000,
+        () -> {
+          worker.hearSession(now);
+          other.hearReport(complaint, now);
+        });
+    health.weighReports();
+    assertStanding(Status.SILENT, false);
+    assertThat(health.links().losingLargePackets()).containsExactly("w0");
+    assertThat(health.unfitForJobs()).containsExactly("w0");
+
+    other.hearReport(REPORT, now);
+    health.weighReports();
+    assertThat(health.unfitForJobs()).isEmpty();
+  }
+
+  @Test
+  void aRackAndTwoMoreAreDeathsAndOneMoreMakesAMass() {
+    Function<Integer, Stream<WorkerInfo>> rackAnd =
+        more ->
+            IntStream.concat(IntStream.range(0, 25), IntStream.of(25, 50, 51).limit(more))
+                .mapToObj(HealthViewTest::info);
+    assertThat(HealthView.isMass(rackAnd.apply(2))).isFalse();
+    assertThat(HealthView.isMass(rackAnd.apply(3))).isTrue();
+  }
+
+  @Test
+  void samplesOfTheLostLinksShowTheSmallerSideOfALargeCut() {
+    Random random = new Random(1);
+    List<Vitals> all = IntStream.range(1, 2001).mapToObj(this::join).toList();
+    for (int i = 1; i <= all.size(); i++) {
+      IntStream lost = i <= 800 ? random.ints(64, 801, 2001) : random.ints(64, 1, 801);
+      List<String> addresses = lost.mapToObj(other -> info(other).getAddress()).toList();
+      all.get(i - 1).hearReport(REPORT.toBuilder().addAllOutOfReach(addresses).build(), now);
+    }
+
+    health.weighReports();
+
+    assertThat(health.links().cutOff()).hasSize(800).contains("w1", "w800");
+  }
+
+  private static WorkerInfo info(int number) {
+    String name = "w" + number;
+    return WorkerInfo.newBuilder()
+        .setName(name)
+        .setAddress(name)
+        .setRack("r" + number / 25)
+        .build();
+  }
+
+  private Vitals join(int number) {
+    Vitals vitals = health.of(info(number));
+    vitals.expect(info(number), now);
+    vitals.hearReport(REPORT, now);
+    vitals.attach(now);
+    return vitals;
+  }
+
+  private void pass(long millis, Runnable atEachTick) {
+    for (long end = now + millis; now < end; ) {
+      now = health.advance((now + 100) * 1_000_000);
+      atEachTick.run();
+    }
+  }
+
+  private void assertStanding(Status status, boolean gone) {
+    assertThat(worker.status(now)).isEqualTo(status);
+    assertThat(health.isGone(worker, now)).isEqualTo(gone);
+  }
+}
