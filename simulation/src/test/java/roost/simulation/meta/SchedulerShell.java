@@ -19,7 +19,6 @@ import roost.scheduler.core.SchedulerCore;
 import roost.scheduler.plan.Base;
 import roost.scheduler.plan.ChangePlanner;
 import roost.scheduler.plan.Planner;
-import roost.simulation.world.RarePath;
 import roost.simulation.world.World;
 import roost.wire.FileRuns;
 import roost.wire.RoostException;
@@ -88,9 +87,6 @@ final class SchedulerShell {
   }
 
   private void tick() {
-    if (!health.unfitForJobs().isEmpty()) {
-      world.reach(RarePath.WORKER_CUT_OFF);
-    }
     post(new Event.CutOff(health.unfitForJobs()));
     post(new Event.Tick());
     leader.after(Event.Tick.INTERVAL.toNanos(), this::tick);
