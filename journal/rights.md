@@ -82,14 +82,8 @@ I had guessed that batches behind the answers cost the reads nothing. Ten a seco
 waits until its member has applied all that is committed. Closes lost 10% on average, between a loss of 22% and a gain of 4%. Both miss the aim of a tenth in their worst runs. Next to try:
 end the walk of a write's check at the first folder that gives the right, and keep the root's shares and the withdrawals in memory, which together are about half of the added look-ups.
 
-## Snapshots: a plan
+## Later changes
 
-Not built.
-
-1. A snapshot is a link with a source folder's id and a log index. `Tree` and `Walk` take that index when they step through it, as `Tree.pinned` does for a whole job. `Namespace` refuses changes below it.
-2. A table lists snapshots by source. `keepInHistory` climbs from the link's folder. If a snapshot above is newer than the link, the link and its bytes are filed under that snapshot, as `Held` does
-   for jobs, and not in the reaper's one queue. So an old snapshot holds only its own subtree. Expiry from the trash hands a removal to the snapshots that it lay under.
-3. Moves out of a snapshotted folder are refused at first. Moves within it keep their history under the snapshot.
-4. A purge by a user also deletes the matching history, and stamps the snapshot as changed. Totals are copied into the link when it is made.
-5. `Rights.into` takes the lesser of the clearance at the snapshot and `ofFolder(source)`. Tickets name the source, so a revocation there ends open reads too.
-6. The change feed and `WalkMemory` must treat the link as an unchanged folder until a purge stamps it.
+- A guest's share for reading outlived her own right. Checking her right at each read would put a second person's rights on every path. Instead a small table names who gave each such share, and
+  revocations and moves of her folders end those that have lapsed.
+- [Snapshots](snapshots.md) did not follow the plan that was here.

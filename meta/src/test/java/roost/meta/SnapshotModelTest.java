@@ -235,6 +235,9 @@ class SnapshotModelTest {
 
   private void purge(String path) {
     if (!send(TestLog.purge(path), find(path) == null || isChangeable(path))) {
+      String advice = log.apply(log.stamp(TestLog.purge(path))).getFailure().getMessage();
+      purge(advice.substring(advice.lastIndexOf(' ') + 1));
+      assertThat(find(path)).as(advice).isNull();
       return;
     }
     Set<Node> gone = new HashSet<>();

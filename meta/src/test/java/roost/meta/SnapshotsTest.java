@@ -26,6 +26,7 @@ import roost.meta.jobs.Accounts;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Snapshots;
+import roost.testing.KnownBug;
 import roost.wire.RoostException;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
@@ -70,7 +71,7 @@ class SnapshotsTest {
                       ChangeObject.newBuilder()
                           .setPath("/bob/frozen/2")
                           .setDescribe(Describe.getDefaultInstance())))) {
-        assertRefused(DENIED, "/bob/frozen is a snapshot", () -> log.run(by(who, command)));
+        assertRefused(DENIED, "a snapshot, which is read-only", () -> log.run(by(who, command)));
       }
       assertRefused(
           ALREADY_EXISTS, "exists", () -> log.run(by(who, snapshot("/ann/in", "/bob/frozen"))));
@@ -160,6 +161,21 @@ class SnapshotsTest {
 
       assertThat(log.link("/old" + path).getFile()).isEqualTo(before);
     }
+  }
+
+  @Test
+  @KnownBug("An empty file that is replaced skips the trash, so no purge of its path finds it")
+  void aPurgeTakesAReplacedEmptyFileOutOfSnapshots() throws IOException {
+    log.run(by("ann", createFiles(log.file("/ann/empty", 0))));
+    log.run(by("ann", snapshot("/ann", "/old")));
+    log.run(
+        by(
+            "ann",
+            createFiles(
+                log.file("/ann/empty", 5).toBuilder().setReplaces(Replaces.ANY_FILE).build())));
+    log.run(by("ann", purge("/ann/empty")));
+
+    assertThat(log.seenBy("ann", "/old")).doesNotContain("/old/empty");
   }
 
   @Test

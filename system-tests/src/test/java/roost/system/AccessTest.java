@@ -252,6 +252,65 @@ class AccessTest {
   }
 
   @Test
+  void aSnapshotGivesTheSameScanUntilAPurgeChangesIt() throws Exception {
+    try (Shell shell = new Shell(scratch, cluster)) {
+      String said =
+          shell.run(
+              """
+          export ROOST_CONF=ann.conf
+          scan() {
+            roost scan --input=$1/vcf --pheno=$1/pheno.tsv --pheno-name=PHENO1 --output=/study/$2 --json "${@:3}" > $2.json
+            roost get /study/$2 $2
+          }
+          roost generate cohort --bytes=2m --files=8 --samples=200
+          roost put cohort /study/cohort
+          roost snapshot /study/cohort /study/frozen
+          scan /study/cohort live
+          roost mv /study/cohort/vcf /study/elsewhere
+          roost rm -r /study/cohort
+          scan /study/frozen first
+          diff -r live first
+          eval "$(roost s3 env ENDPOINT)"
+          rclone copy roost:roost/study/frozen by-s3
+          diff -r cohort by-s3
+          roost rm --purge /study/elsewhere/$(find cohort/vcf -name '*.vcf*' -printf '%P\\n' | sort | tail -1) 2>&1
+          scan /study/frozen second
+          scan /study/frozen fresh --no-reuse
+          diff -r second fresh
+          """
+                  .replace("ENDPOINT", shell.serve("s3")));
+      assertThat(said).contains("changed a snapshot");
+    }
+    assertThat(scratch.resolve("first.json"))
+        .content()
+        .containsPattern("\"reused_input_bytes\":[1-9]");
+    assertThat(
+            Files.mismatch(
+                scratch.resolve("first/_summary.txt"), scratch.resolve("second/_summary.txt")))
+        .isNotNegative();
+    assertThat(cluster.ok("inputs", "/study/first").out())
+        .contains("/study/frozen/vcf", "/study/frozen/pheno.tsv", "of /study/cohort", "unchanged");
+    assertThat(cluster.ok("inputs", "/study/second", "--json").out())
+        .contains("\"purged_files\":1");
+    assertThat(trail("admin", "ann", "/study/frozen"))
+        .anyMatch(entry -> entry.getAction().equals("snapshot"));
+  }
+
+  @Test
+  void aRevocationAtTheSourceEndsOpenReadsOfASnapshot() throws Exception {
+    put("ann", "/lent/deep/e", "lent\n");
+    client("ann").access().share("/lent", List.of("bob"), List.of());
+    client("bob").snapshots().take("/lent", "/borrowed");
+    ListedFile open = client("bob").snapshot("/borrowed/deep", true, _ -> true).getFirst();
+    assertThat(open.open()).hasContent("lent\n");
+
+    client("ann").access().revoke("/lent", List.of("bob"));
+    await(() -> isDenied(() -> open.open().read()));
+    assertThat(cluster.ok("snapshot", as("ann")).out()).contains("/borrowed");
+    cluster.ok("rm", "-r", "--purge", as("bob"), "/borrowed");
+  }
+
+  @Test
   void thePageShowsAVisitorOnlyWhatIsHers() throws Exception {
     assertThat(page("ann", "api/folder?path=/ann/private").body()).contains("/ann/private/a");
     assertThat(page("bob", "api/folder?path=/ann/private").statusCode()).isEqualTo(403);
@@ -295,6 +354,9 @@ class AccessTest {
     client("admin").access().withdraw("eve");
     put("ann", "/ann/lasting/f", "lasts\n");
     client("ann").access().share("/ann/lasting", List.of("bob"), List.of());
+    put("ann", "/ann/lasting/removed", "frozen\n");
+    client("bob").snapshots().take("/ann/lasting", "/bob/frozen");
+    client("ann").remove("/ann/lasting/removed", false);
     assertThat(client("bob").open("/ann/lasting/f")).hasContent("lasts\n");
     assertDenied(() -> client("bob").open("/ann/private/a"));
     await(
@@ -351,6 +413,7 @@ class AccessTest {
     assertThat(cluster.ok("audit", "--who=bob", "--path=/ann/lasting/f", "--json").out())
         .contains("\"action\":\"read\",\"path\":\"/ann/lasting/f\"");
     assertThat(trail("bob", "ann", "/ann/lasting")).isEmpty();
+    assertThat(client("bob").open("/bob/frozen/removed")).hasContent("frozen\n");
     assertThat(client("bob").open("/ann/lasting/f")).hasContent("lasts\n");
     assertDenied(() -> client("bob").open("/ann/private/a"));
     assertDenied(() -> client("eve").stat("/eve"));

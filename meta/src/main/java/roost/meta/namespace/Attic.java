@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
+import roost.meta.stored.FolderRecord;
 import roost.meta.stored.Link;
 import roost.meta.stored.Sift;
 import roost.meta.tables.Fifo;
@@ -81,6 +82,17 @@ public final class Attic {
             .setRemoval(removal)
             .setResume(ByteString.copyFromUtf8(Trash.name(removal)))
             .build());
+  }
+
+  /** Has the removal sifted that this folder lies in, if that is here. */
+  static void siftAround(Transaction store, long folder) {
+    FolderRecord record = FolderTotals.read(store, folder);
+    while (record.hasParent() && record.getParent() != FOLDER) {
+      record = FolderTotals.read(store, record.getParent());
+    }
+    if (record.hasParent()) {
+      siftOne(store, Trash.id(record.getNameBytes().toByteArray()));
+    }
   }
 
   /** It takes the place of any such pass that is under way. */

@@ -67,10 +67,28 @@ final class FrozenLinks {
   }
 
   static List<FrozenCopy> copies(View view, long identity) {
+    return recordOf(view, identity).getCopiesList();
+  }
+
+  private static FrozenCopies recordOf(View view, long identity) {
     return identity < 0
-        ? List.of()
-        : Values.orEmpty(view, Table.FROZEN_COPIES.key(identity), FrozenCopies.parser())
-            .getCopiesList();
+        ? FrozenCopies.getDefaultInstance()
+        : Values.orEmpty(view, Table.FROZEN_COPIES.key(identity), FrozenCopies.parser());
+  }
+
+  static void noteMove(Transaction store, LinkOrBuilder file, byte[] key) {
+    store.put(
+        Table.FROZEN_COPIES.key(identity(file)),
+        recordOf(store, identity(file)).toBuilder()
+            .setMovedTo(ByteString.copyFrom(key))
+            .build()
+            .toByteArray());
+  }
+
+  /** The key of the live link of a file that a snapshot shows under this key. */
+  static byte[] liveKey(View view, Link file, byte[] shownAt) {
+    ByteString moved = recordOf(view, identity(file)).getMovedTo();
+    return moved.isEmpty() ? shownAt : moved.toByteArray();
   }
 
   static void saveCopies(Transaction store, long identity, List<FrozenCopy> copies) {
@@ -79,7 +97,11 @@ final class FrozenLinks {
     } else {
       store.put(
           Table.FROZEN_COPIES.key(identity),
-          FrozenCopies.newBuilder().addAllCopies(copies).build().toByteArray());
+          recordOf(store, identity).toBuilder()
+              .clearCopies()
+              .addAllCopies(copies)
+              .build()
+              .toByteArray());
     }
   }
 

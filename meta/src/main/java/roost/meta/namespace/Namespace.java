@@ -156,6 +156,9 @@ public final class Namespace {
   /** As {@link #requireRemovable}, for a removal that can't be undone. */
   public void requirePurgeable(FilePath path, FilePath shown, boolean recursive)
       throws RoostException {
+    if (root == Tree.ROOT && frozen != null) {
+      Originals.requireOriginal(store, Rights.of(store, actor), path);
+    }
     requireRemovable(path, shown, recursive);
     Link link = find(path).link;
     if (!recursive && link.hasFolder() && frozen != null && frozen.showsContent(link.getFolder())) {
@@ -363,13 +366,16 @@ public final class Namespace {
   }
 
   void put(FilePath path, Link.Builder link) throws RoostException {
-    link(path, link, FolderKind.PLAIN);
+    byte[] key = link(path, link, FolderKind.PLAIN);
     if (link.hasFolder() && link.getRemoval().hasFolder()) {
       totals.noteRemoval(link.getFolder(), index);
     }
     totals.save();
     if (frozen != null && Trails.matter(store, link)) {
       markTrail(path);
+      if (link.hasFile()) {
+        FrozenLinks.noteMove(store, link, key);
+      }
     }
   }
 
@@ -539,7 +545,7 @@ public final class Namespace {
             .formatted(deed, reason, actor.owner()));
   }
 
-  private static byte[] key(long folder, String name) {
+  static byte[] key(long folder, String name) {
     return Table.LINKS.key(folder, name.getBytes(UTF_8));
   }
 

@@ -127,9 +127,7 @@ public record Snapshots(View view) {
 
   static RoostException readOnly(FilePath snapshot) {
     return new RoostException(
-        ErrorCode.DENIED,
-        snapshot
-            + " is a snapshot, which is read-only. Nothing was changed. To take a file out of it, purge that file at the snapshot's source");
+        ErrorCode.DENIED, snapshot + " is a snapshot, which is read-only. Nothing was changed");
   }
 
   /** Of the snapshot that a link is, or was found in. 0 for any other. */

@@ -40,13 +40,28 @@ final class Trails {
   }
 
   static void mark(Transaction store, long folder, String name) {
-    store.put(Table.TRAILS.key(folder, name.getBytes(UTF_8)), new byte[0]);
+    store.put(key(folder, name), new byte[0]);
+  }
+
+  /** Whether a folder matters for this mark alone. */
+  static boolean hangsOn(View view, long folder, String name) {
+    return isMarked(view, folder, name)
+        && FrozenLinks.copies(view, folder).isEmpty()
+        && first(view, folder, Children.after(name.getBytes(UTF_8))) == null
+        && name.equals(first(view, folder, Tree.FIRST_NAME));
+  }
+
+  private static boolean isMarked(View view, long folder, String name) {
+    return view.get(key(folder, name)) != null;
   }
 
   static void unmark(Transaction store, long folder, String name) {
-    byte[] key = Table.TRAILS.key(folder, name.getBytes(UTF_8));
-    if (store.get(key) != null) {
-      store.delete(key);
+    if (isMarked(store, folder, name)) {
+      store.delete(key(folder, name));
     }
+  }
+
+  private static byte[] key(long folder, String name) {
+    return Table.TRAILS.key(folder, name.getBytes(UTF_8));
   }
 }

@@ -174,12 +174,13 @@ public final class Trash {
 
   private void discharge(long id, FilePath place) throws RoostException {
     Namespace removed = holding(id);
-    FolderQuotas.charge(
-        store,
-        removed.get(place.prefix(1)).getRemoval(),
-        Attic.indexOf(id),
-        removed.get(place),
-        -1);
+    Removal removal = removed.get(place.prefix(1)).getRemoval();
+    if (place.names().size() == 1
+        && Trails.hangsOn(store, removal.getFolder(), Trails.ofRemoval(place.name()))) {
+      // The folder that it left may have stayed only for its sake.
+      Attic.siftAround(store, removal.getFolder());
+    }
+    FolderQuotas.charge(store, removal, Attic.indexOf(id), removed.get(place), -1);
   }
 
   private @Nullable FilePath find(RemovedPart part) throws RoostException {
