@@ -1,5 +1,6 @@
 package roost.scheduler.core;
 
+import roost.wire.Runs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -396,6 +397,7 @@ final class ShuffleTracker {
       announceSetup();
     }
     refill(List.copyOf(away.keySet()));
+context.note("Job %s pulls %d partitions again, for lack of room at their homes".formatted(Runs.name(record.getId()), away.size()));
   }
 
   private void evict(Worker worker) {

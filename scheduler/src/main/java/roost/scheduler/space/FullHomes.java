@@ -94,7 +94,10 @@ public final class FullHomes {
             >= (unanswered.isEmpty() ? LEAST_SURVEY_NANOS : Arbiter.MOMENT_NANOS);
   }
 
-  public boolean isEmpty() {
+  /** The homes that were full may have room now. */
+public void forgetMoves() { timesFull.clear(); }
+
+public boolean isEmpty() {
     return full.isEmpty();
   }
 
