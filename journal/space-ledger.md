@@ -31,6 +31,9 @@ So sources count bytes by partition, and are asked only when a home has stayed f
 In `JoiningWorkerTest`'s model, with a fifth of the partitions eight times as large and 93% of the disks needed, 30 of 30 jobs fit, where [18 did](bugs/shuffle-piled-on-late-worker.md), on other seeds. One case at 97.5% fits too.
 A home's runs mix its partitions, so those that stay still leave for a moment, and are pulled again.
 
+**Litter.** A job that waited two minutes for the trash still failed, with three times the room that it needed. I blamed the bound on moves, and a trace showed otherwise:
+homes pull while maps run, so each refused try had added its records to their runs, 480 MB for a shuffle of 160. Now they are emptied once after each gain of room or progress. A job that adopts kept output is left out, since it would pull all that again.
+
 **Jobs** rank by priority and age, and a later one gives way to a stuck earlier one.
 
 | To give way | Why not |

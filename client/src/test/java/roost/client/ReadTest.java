@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import roost.client.FakeWorker.Fault;
+import roost.client.read.UnreadableFrame;
 import roost.wire.Frames;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
@@ -168,6 +169,18 @@ class ReadTest extends ClusterTestBase {
     worker(5).cutOff = true;
     assertThat(read(cluster.client("w5"), "/f")).isEqualTo(CONTENT);
     assertThat(worker(5).fetches).isNotEmpty();
+  }
+
+  @Test
+  void aFrameIsUnreadableOnlyIfEveryHolderAnswersThatItIsBad() throws IOException {
+    write(client, "/f", bytes(1000));
+    for (FakeWorker holder : cluster.members(1)) {
+      holder.flipBit(BLOCK, 100);
+    }
+    assertThatThrownBy(() -> read(client, "/f")).hasRootCauseInstanceOf(UnreadableFrame.class);
+
+    cluster.members(1).getFirst().close();
+    assertThatThrownBy(() -> read(client, "/f")).hasNoCause();
   }
 
   @Test

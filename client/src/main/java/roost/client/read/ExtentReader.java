@@ -92,7 +92,8 @@ final class ExtentReader implements FileReader {
       throw new RoostException(
           ErrorCode.CORRUPT,
           "The frame at byte %d of block %s is not the one that the file names"
-              .formatted(frame, Frames.blockName(extent.getBlock())));
+              .formatted(frame, Frames.blockName(extent.getBlock())),
+          new UnreadableFrame());
     }
     return page.buffer.slice(
         at + Frames.HEADER_BYTES + skipped, (int) Math.min(length - skipped, end - position));

@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,6 +40,7 @@ final class HedgedRead {
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
   private static final int WAITS_FOR_THE_LIVING = 10;
+  private static final int COPIES = 3;
 
   /** A worker that fetches shows life even when it is cut off from every holder. */
   private static final int WAITS_FOR_A_FETCH = 5;
@@ -68,6 +71,9 @@ final class HedgedRead {
   private long next;
   private long waitingSince;
 
+  /** The holders that have the next frame, and find it bad. */
+  private final Set<String> spoiled = new HashSet<>();
+
   /** Whether each source that failed was reached, and had no good frame. */
   private boolean allLackIt = true;
 
@@ -96,7 +102,8 @@ final class HedgedRead {
               ErrorCode.UNAVAILABLE,
               "No live worker has a good copy of block %s at byte %d (%s). `roost fsck` says more."
                   .formatted(
-                      Frames.blockName(request.getBlock()), next, String.join("; ", reasons)));
+                      Frames.blockName(request.getBlock()), next, String.join("; ", reasons)),
+              spoiled.size() >= COPIES ? new UnreadableFrame() : null);
         }
         Event event = awaitEvent(running.get(running.size() - 1).source);
         if (event == null) {
@@ -171,6 +178,7 @@ final class HedgedRead {
     running.retainAll(List.of(winner));
     long offset = next;
     next += chunk.frames().remaining();
+    spoiled.clear();
     sink.accept(chunk.frames(), offset, chunk.cameFrom());
     waitingSince = System.nanoTime();
     winner.consumed.release();
@@ -181,6 +189,11 @@ final class HedgedRead {
     running.remove(failed.stream());
     if (failed.cause() instanceof RoostException e && e.code() == ErrorCode.DENIED) {
       denial = e;
+    }
+    if (failed.cause() instanceof RoostException e
+        && (e.code() == ErrorCode.CORRUPT || e.code() == ErrorCode.INVALID)
+        && !failed.stream().source.method().equals(StoreMethods.FETCH)) {
+      spoiled.add(worker);
     }
     reasons.add(worker + ": " + failed.cause().getMessage());
     // A worker that answers that it lacks one block still serves the others well.

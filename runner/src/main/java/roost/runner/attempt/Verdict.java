@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
+import roost.client.read.UnreadableFrame;
 import roost.folders.SpaceLedger;
 import roost.wire.RoostException;
 import roost.wire.proto.AttemptFailure;
@@ -56,7 +57,13 @@ final class Verdict {
             case INVALID -> Blame.TASK;
             default -> lacksSpace(clusterFault) ? Blame.SPACE : Blame.CLUSTER;
           };
-      return failure(blame, describe(clusterFault));
+      return failure(blame, describe(clusterFault)).toBuilder()
+          .setNoRoomForBlocks(
+              blame == Blame.SPACE
+                  && clusterFault instanceof RoostException e
+                  && e.code() == ErrorCode.UNAVAILABLE)
+          .setUnreadable(find(clusterFault, UnreadableFrame.class) != null)
+          .build();
     }
     BadInputException badInput = find(error, BadInputException.class);
     if (badInput != null) {

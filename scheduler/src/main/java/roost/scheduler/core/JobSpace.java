@@ -1,5 +1,6 @@
 package roost.scheduler.core;
 
+import roost.scheduler.space.Litter;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,7 @@ final class JobSpace implements Tenant {
   private final Roster roster;
   private final Job job;
   private final Refusals refusals;
+  private final Litter litter;
 
   /** What earlier stages' files still hold. */
   private final long temporaryBytes;
@@ -38,6 +40,7 @@ final class JobSpace implements Tenant {
     this.temporaryBytes = temporaryBytes;
     refusals = new Refusals(context.ledgers);
     fullHomes = new FullHomes(context.ledgers, refusals);
+    litter = new Litter(context.ledgers, job.id);
   }
 
   void refused(Attempt attempt, AttemptEnded ended) {
@@ -51,16 +54,44 @@ final class JobSpace implements Tenant {
             worker.slots(),
             task.lackedRoom || worker.disks == 1,
             ended.getFailure());
-    task.lackedRoom = true;
-    task.avoided.addAll(names(roster.live()));
-    refusals
-        .redirect(refusal, names(job.crew.inService()), context.now())
-        .forEach(task.avoided::remove);
+    if (ended.getFailure().getNoRoomForBlocks()) {
+      refusals.everywhere(refusal, context.now());
+    } else {
+      task.lackedRoom = true;
+      task.avoided.addAll(names(roster.live()));
+      refusals
+          .redirect(refusal, names(job.crew.inService()), context.now())
+          .forEach(task.avoided::remove);
+    }
+    clearLitterIfDue();
+  }
+
+  /** Not where homes have what earlier jobs kept, which would all be pulled again. */
+  private void clearLitterIfDue() {
+    if (litter.noteReach()) {
+      fullHomes.forgetMoves();
+    }
+    long wastedBytes =
+        job.tally.report().getUsage().getShuffleBytes() - job.shuffle.sources.logBytes();
+    if (refusals.isStuck()
+        && !job.adopts(job.tasks.maps)
+        && !job.shuffle.awaitedHomes().isEmpty()
+        && litter.takeTurnToClear(wastedBytes, expectedBytes())) {
+      job.shuffle.rehouse(fullHomes.emptyInPlace(job.shuffle.neededPartitions()));
+    }
+  }
+
+  private long expectedBytes() {
+    Stage maps = job.tasks.maps;
+    return job.shuffle.sources.logBytes() / Math.max(1, maps.done()) * maps.tasks.size();
   }
 
   /** Call it before the result is accepted. */
   void succeeded(Task task) {
-    tasksDone += task.wasDone ? 0 : 1;
+    if (!task.wasDone) {
+      tasksDone++;
+      litter.gotFurther();
+    }
     if (task.lackedRoom || refusals.isStuck()) {
       refusals.succeeded(task.toString(), !task.wasDone);
     }
@@ -77,15 +108,13 @@ final class JobSpace implements Tenant {
       involved.forEach(
           each -> context.send(each, SchedulerOrder.newBuilder().setSizePartitions(job.id)));
     }
+    clearLitterIfDue();
   }
 
   void tick() {
     if (fullHomes.tick(context.now())) {
-      Stage maps = job.tasks.maps;
-      long expectedBytes =
-          job.shuffle.sources.logBytes() / Math.max(1, maps.done()) * maps.tasks.size();
       fullHomes
-          .plan(job.shuffle.neededPartitions(), names(job.crew.inService()), expectedBytes)
+          .plan(job.shuffle.neededPartitions(), names(job.crew.inService()), expectedBytes())
           .ifPresent(job.shuffle::rehouse);
     }
   }

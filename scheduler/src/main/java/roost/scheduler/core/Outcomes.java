@@ -21,6 +21,9 @@ final class Outcomes {
   /** They take about a second, in which the workers say again what they have. */
   private static final int MOST_SEARCHES_FOR_AN_INVENTORY = 4;
 
+  /** They take most of a minute, in which repair may find a good copy. */
+  private static final int MOST_READS_OF_A_BAD_FRAME = 12;
+
   private Outcomes() {}
 
   static void ended(Job job, Worker worker, AttemptEnded ended, long now) {
@@ -90,6 +93,14 @@ final class Outcomes {
               ended.getFailure().getDenied() ? ErrorCode.DENIED : ErrorCode.INTERNAL,
               Reports.messageOf(ended));
       case CLUSTER -> {
+        task.unreadable = ended.getFailure().getUnreadable() ? task.unreadable + 1 : 0;
+        if (task.unreadable >= MOST_READS_OF_A_BAD_FRAME) {
+          job.fail(
+              ErrorCode.INTERNAL,
+              "Task %s can't read a stored file, though its holders answer. Save that file again. %s"
+                  .formatted(task, Reports.messageOf(ended)));
+          return;
+        }
         job.crew.noteHeldUp();
         if (task.readsShuffle()) {
           job.crew.reduceFailed(attempt.worker, task.clusterFailures);

@@ -1,6 +1,5 @@
 package roost.scheduler.core;
 
-import roost.wire.Runs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +19,7 @@ import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.scheduler.space.FullHomes;
 import roost.wire.Layout;
+import roost.wire.Runs;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.KeepOutputs;
 import roost.wire.proto.KeptAnswer;
@@ -397,7 +397,9 @@ final class ShuffleTracker {
       announceSetup();
     }
     refill(List.copyOf(away.keySet()));
-context.note("Job %s pulls %d partitions again, for lack of room at their homes".formatted(Runs.name(record.getId()), away.size()));
+    context.note(
+        "Job %s pulls %d partitions again, for lack of room at their homes"
+            .formatted(Runs.name(record.getId()), away.size()));
   }
 
   private void evict(Worker worker) {

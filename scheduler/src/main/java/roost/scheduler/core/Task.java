@@ -63,6 +63,9 @@ final class Task {
   /** How often it has spoken of a full disk that no ledger saw. */
   int unprovenRefusals;
 
+  /** How often in a row it has met a frame that no holder has right. */
+  int unreadable;
+
   Task(Phase phase, int index, long cost, @Nullable PlannedTask input, Crew crew) {
     this.crew = crew;
     this.phase = phase;

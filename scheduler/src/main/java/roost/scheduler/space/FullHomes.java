@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import roost.wire.proto.PartitionSizes;
 
 /**
@@ -95,9 +96,11 @@ public final class FullHomes {
   }
 
   /** The homes that were full may have room now. */
-public void forgetMoves() { timesFull.clear(); }
+  public void forgetMoves() {
+    timesFull.clear();
+  }
 
-public boolean isEmpty() {
+  public boolean isEmpty() {
     return full.isEmpty();
   }
 
@@ -128,8 +131,7 @@ public boolean isEmpty() {
             .or(() -> fit(unfinished, takers, Math.min(1, growth), false));
     if (move.isPresent()) {
       full.keySet().forEach(home -> timesFull.merge(home, 1, Integer::sum));
-      full.clear();
-      refusals.startAgain();
+      startAgain();
     }
     full.forEach(
         (home, spell) -> {
@@ -138,6 +140,21 @@ public boolean isEmpty() {
           }
         });
     return move;
+  }
+
+  /** Leaves the unfinished partitions where they are, and has them pulled again. */
+  public Move emptyInPlace(List<Partition> needed) {
+    startAgain();
+    return new Move(
+        needed.stream()
+            .filter(each -> !each.whole)
+            .collect(Collectors.toMap(Partition::number, Partition::home)),
+        true);
+  }
+
+  private void startAgain() {
+    full.clear();
+    refusals.startAgain();
   }
 
   private Optional<Move> fit(

@@ -66,14 +66,10 @@ public final class Refusals {
    * stuck, and gets the roomiest ones in turn.
    */
   public List<String> redirect(Refusal refusal, List<String> workers, long now) {
-    var largest = failures.computeIfAbsent(refusal.worker, _ -> new LinkedHashMap<>());
-    AttemptFailure failure = refusal.failure.toBuilder().clearMessage().build();
-    largest.merge(refusal.task, failure, BinaryOperator.maxBy(BY_BYTES));
-    if (largest.size() > refusal.slots) {
-      largest.values().remove(Collections.min(largest.values(), BY_BYTES));
-    }
+    remember(refusal);
     long had =
-        Math.max(failure.getLocalBytes(), refusal.onRoomiestDisk ? roomOn(refusal.worker) : 0);
+        Math.max(
+            refusal.failure.getLocalBytes(), refusal.onRoomiestDisk ? roomOn(refusal.worker) : 0);
     long outgrown = outgrownByTask.merge(refusal.task, had, Math::max);
     long most = workers.stream().mapToLong(this::roomOn).max().orElse(0);
     if (most > ROOMIER * outgrown) {
@@ -87,6 +83,23 @@ public final class Refusals {
         .skip((roomiest.indexOf(refusal.worker) + 1L) % Math.max(1, roomiest.size()))
         .limit(1)
         .toList();
+  }
+
+  /** Its blocks could have gone to any worker, so no other is worth a try. */
+  public void everywhere(Refusal refusal, long now) {
+    remember(refusal);
+    prolong(stuckTasks, refusal.task, now);
+  }
+
+  private void remember(Refusal refusal) {
+    var largest = failures.computeIfAbsent(refusal.worker, _ -> new LinkedHashMap<>());
+    largest.merge(
+        refusal.task,
+        refusal.failure.toBuilder().clearMessage().build(),
+        BinaryOperator.maxBy(BY_BYTES));
+    if (largest.size() > refusal.slots) {
+      largest.values().remove(Collections.min(largest.values(), BY_BYTES));
+    }
   }
 
   private long roomOn(String worker) {

@@ -8,12 +8,35 @@ import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import roost.scheduler.core.Script.Run;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.JobState;
 
 /** A map leaves its holders, which are a1, a2 and b1, if those that it may use can't run it. */
 class BrokenHoldersTest {
   private final Script script = new Script("a1", "a2", "b1", "c1");
+
+  @Test
+  void aFrameThatNoHolderHasRightFailsTheJobWithinAMinute() {
+    Script script = new Script("a1", "a2", "b1");
+    script.submit(spec().setMaps(1).setReduces(0));
+    var failure =
+        AttemptFailure.newBuilder()
+            .setBlame(AttemptFailure.Blame.CLUSTER)
+            .setUnreadable(true)
+            .setMessage("block 7");
+
+    for (int second = 0; second < 60; second++) {
+      script
+          .running(MAP)
+          .forEach(run -> script.end(run, AttemptEnded.newBuilder().setFailure(failure)));
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(script.proposed.remove().getEndJob().getReport().getError())
+        .contains("can't read a stored file", "block 7");
+  }
 
   @Test
   void theOnlyHolderThatIsNotDrainingStartsNoRunner() {

@@ -20,6 +20,8 @@ import roost.scheduler.core.Script.Run;
 import roost.scheduler.space.Outlook.Trash;
 import roost.wire.proto.JobState;
 import roost.wire.proto.PartitionSizes;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.Usage;
 
 /** What becomes of the partitions of a home that has no room. */
 class FullHomeTest extends SpaceScenario {
@@ -153,6 +155,28 @@ class FullHomeTest extends SpaceScenario {
     assertThat(script.proposed).isEmpty();
     script.finishAll(MAP);
     assertThat(script.running(REDUCE)).extracting(Run::worker).contains("a1", "a2", "b1", "b2");
+  }
+
+  @Test
+  void homesDropWhatRefusedMapsSentThemOnceRoomHasComeButNotForEver() {
+    script.submit(spec().setMaps(1).setReduces(3));
+    script.usage = Usage.newBuilder().setShuffleBytes(SMALL_BYTES).build();
+    measure(Trash.GIVING, SMALL_BYTES, SMALL_BYTES, SMALL_BYTES);
+    eachSecond(30, () -> failOnHolders(0, SMALL_BYTES));
+    long before = changesOfHomes();
+
+    HOLDERS.forEach(home -> holds(home, Script.JOB, DISK_BYTES / 2));
+    expect(Trash.NOTHING);
+    eachSecond(10, () -> failOnHolders(0, SMALL_BYTES));
+    assertThat(script.proposed).isEmpty();
+
+    eachSecond(30, () -> failOnHolders(0, SMALL_BYTES));
+    assertThat(changesOfHomes()).as("away and back").isEqualTo(before + 2);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  private long changesOfHomes() {
+    return script.ordersTo("a1").stream().filter(SchedulerOrder::hasHomesChanged).count();
   }
 
   private String home() {

@@ -24,13 +24,15 @@ final class Bookkeeper {
   private static final int PAUSE_PER_WALK = 200;
 
   private final SpaceLedger ledger;
-  private final Consumer<WorkerEvent> scheduler;
+  private final Collection<HostedJob> jobs;
+private final Consumer<WorkerEvent> scheduler;
   private volatile SpaceStatement stated;
   private volatile Map<Long, Long> workBytes = Map.of();
   private volatile long walkDue = System.nanoTime();
 
-  Bookkeeper(SpaceLedger ledger, Consumer<WorkerEvent> scheduler) {
-    this.ledger = ledger;
+  /** {@code jobs} is a live view. */
+Bookkeeper(SpaceLedger ledger, Collection<HostedJob> jobs, Consumer<WorkerEvent> scheduler) {
+    this.ledger = ledger; this.jobs = jobs;
     this.scheduler = scheduler;
     stated = ledger.statement();
   }
@@ -40,13 +42,17 @@ final class Bookkeeper {
     return stated;
   }
 
-  void book(Collection<HostedJob> jobs) {
+  /** Call it each second. */
+void tick() {
     long start = System.nanoTime();
     if (!jobs.isEmpty() && start - walkDue >= 0) {
       workBytes = walkWorkFolders();
       walkDue = start + PAUSE_PER_WALK * (System.nanoTime() - start);
     }
-    Map<Long, SpaceUse> uses = new HashMap<>();
+    state(); }
+
+private void book() {
+Map<Long, SpaceUse> uses = new HashMap<>();
     for (HostedJob job : jobs) {
       uses.put(
           job.id,
@@ -80,7 +86,8 @@ final class Bookkeeper {
 
   /** Measures the disks, and tells the scheduler. */
   void state() {
-    SpaceStatement statement = ledger.statement();
+    book();
+SpaceStatement statement = ledger.statement();
     stated = statement;
     scheduler.accept(WorkerEvent.newBuilder().setSpace(statement).build());
   }

@@ -76,7 +76,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     this.cache = cache;
     this.reader = reader;
     this.access = access;
-    bookkeeper = new Bookkeeper(ledger, reporter::send);
+    bookkeeper = new Bookkeeper(ledger, jobs.values(), reporter::send);
     supervisor =
         new Supervisor(identity.getSlots(), code -> runners.apply(this, code), this::onEnded);
   }
@@ -333,8 +333,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
 
   /** Call once a second. It asks the disks. */
   public void reportSpace() {
-    bookkeeper.book(jobs.values());
-    bookkeeper.state();
+    bookkeeper.tick();
   }
 
   /** This worker's own tasks need no metadata node, so they work on through a failover. */

@@ -18,7 +18,7 @@ class BookkeeperTest {
   private final List<WorkerEvent> sent = new ArrayList<>();
   private final SpaceLedger ledger =
       new SpaceLedger(List.of(Path.of("disk")), _ -> new SpaceLedger.Gauge(1000, free));
-  private final Bookkeeper bookkeeper = new Bookkeeper(ledger, sent::add);
+  private final Bookkeeper bookkeeper = new Bookkeeper(ledger, List.of(), sent::add);
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
