@@ -98,12 +98,13 @@ final class HedgedRead {
           if (denial != null) {
             throw new RoostException(denial.failure());
           }
-          throw new RoostException(
-              ErrorCode.UNAVAILABLE,
+          String message =
               "No live worker has a good copy of block %s at byte %d (%s). `roost fsck` says more."
                   .formatted(
-                      Frames.blockName(request.getBlock()), next, String.join("; ", reasons)),
-              spoiled.size() >= COPIES ? new UnreadableFrame() : null);
+                      Frames.blockName(request.getBlock()), next, String.join("; ", reasons));
+          throw spoiled.size() < COPIES
+              ? new RoostException(ErrorCode.UNAVAILABLE, message)
+              : new RoostException(ErrorCode.UNAVAILABLE, message, new UnreadableFrame());
         }
         Event event = awaitEvent(running.get(running.size() - 1).source);
         if (event == null) {

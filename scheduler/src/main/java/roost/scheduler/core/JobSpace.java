@@ -1,11 +1,11 @@
 package roost.scheduler.core;
 
-import roost.scheduler.space.Litter;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import roost.scheduler.space.FullHomes;
+import roost.scheduler.space.Litter;
 import roost.scheduler.space.Refusals;
 import roost.scheduler.space.Tenant;
 import roost.wire.Runs;

@@ -14,11 +14,11 @@ public final class Litter {
 
   private static final double GROWTH = 1.15;
 
-private final Ledgers ledgers;
+  private final Ledgers ledgers;
   private final long run;
   private long leastReach = Long.MAX_VALUE;
   private long grownReach;
-private long clearedBytes;
+  private long clearedBytes;
   private boolean hopeful;
 
   public Litter(Ledgers ledgers, long run) {
@@ -30,11 +30,13 @@ private long clearedBytes;
     hopeful = true;
   }
 
-  /** Call it at each refusal. Returns whether others have left the job more room than it has had. */
+  /**
+   * Call it at each refusal. Returns whether others have left the job more room than it has had.
+   */
   public boolean noteReach() {
     long reach = reach();
     boolean grew = reach > GROWTH * Math.max(leastReach, grownReach);
-grownReach = grew ? reach : grownReach;
+    grownReach = grew ? reach : grownReach;
     leastReach = Math.min(leastReach, reach);
     hopeful |= grew;
     return grew;

@@ -25,14 +25,15 @@ final class Bookkeeper {
 
   private final SpaceLedger ledger;
   private final Collection<HostedJob> jobs;
-private final Consumer<WorkerEvent> scheduler;
+  private final Consumer<WorkerEvent> scheduler;
   private volatile SpaceStatement stated;
   private volatile Map<Long, Long> workBytes = Map.of();
   private volatile long walkDue = System.nanoTime();
 
   /** {@code jobs} is a live view. */
-Bookkeeper(SpaceLedger ledger, Collection<HostedJob> jobs, Consumer<WorkerEvent> scheduler) {
-    this.ledger = ledger; this.jobs = jobs;
+  Bookkeeper(SpaceLedger ledger, Collection<HostedJob> jobs, Consumer<WorkerEvent> scheduler) {
+    this.ledger = ledger;
+    this.jobs = jobs;
     this.scheduler = scheduler;
     stated = ledger.statement();
   }
@@ -43,16 +44,17 @@ Bookkeeper(SpaceLedger ledger, Collection<HostedJob> jobs, Consumer<WorkerEvent>
   }
 
   /** Call it each second. */
-void tick() {
+  void tick() {
     long start = System.nanoTime();
     if (!jobs.isEmpty() && start - walkDue >= 0) {
       workBytes = walkWorkFolders();
       walkDue = start + PAUSE_PER_WALK * (System.nanoTime() - start);
     }
-    state(); }
+    state();
+  }
 
-private void book() {
-Map<Long, SpaceUse> uses = new HashMap<>();
+  private void book() {
+    Map<Long, SpaceUse> uses = new HashMap<>();
     for (HostedJob job : jobs) {
       uses.put(
           job.id,
@@ -87,7 +89,7 @@ Map<Long, SpaceUse> uses = new HashMap<>();
   /** Measures the disks, and tells the scheduler. */
   void state() {
     book();
-SpaceStatement statement = ledger.statement();
+    SpaceStatement statement = ledger.statement();
     stated = statement;
     scheduler.accept(WorkerEvent.newBuilder().setSpace(statement).build());
   }
