@@ -44,11 +44,12 @@ homes pull while maps run, so each refused try had added its records to their ru
 | **End the run, and begin another with a new id** | Chosen. The count of rewinds is a byte of the id, so what fences stages fences this too. It is one field of the failure's entry, which format 4 drops: the job then fails as before |
 
 I meant to delete the timers too, and failed. A ledger tells what a job holds, but not what it will need, nor whether a foreign file will go. So a job still fails by its share of the disks and by how long it was stuck.
-At first its time began again whenever the trash had given. `job-too-big` then took 48 of its 60 s at a load of 170, so now one fresh refusal is enough, as before.
+At first its time began again whenever the trash had given. `job-too-big` then took 48 of its 60 s at a load of 170, so now one fresh refusal is enough, as before, and a refusal of blocks sends no task to a roomier worker. Its two jobs then failed after 35 and 21 s, at a load of about 130.
 
 ## Left
 
 - A job that gives way starts from its first stage, and a scan then plans its whole input. With several waiting, all begin together and may give way again.
 - An older job that can't fit even alone first makes the others give way, and then fails. If they had written much output, it keeps the disks full for the 15 minutes that this may take to go.
+- Jobs that crowd each other move their partitions several times before one is stuck for long enough. In `jobs-take-turns`, 45 s passed before the first gave way.
 - A kept shuffle is evicted whole from a worker, however little is wanted.
 - A worker doesn't know whose its open blocks are, so the scheduler counts a job's output from its results and failures.

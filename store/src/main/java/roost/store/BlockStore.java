@@ -213,7 +213,7 @@ public final class BlockStore implements AutoCloseable {
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, this::measureFreeSpace);
     repeat(Duration.ZERO, CHORE_INTERVAL, ids::refresh);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, () -> writes.endSessionsOfLostMembers(CHORE_INTERVAL));
-    repeat(CHORE_INTERVAL, CHORE_INTERVAL, () -> fetches.trimCache(lastReply.getRoomWanted()));
+    repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::trimCache);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::sweepCache);
     repeat(FIRST_SCRUB, BETWEEN_SCRUBS, this::scrub);
   }

@@ -63,6 +63,7 @@ public final class Nemesis {
               entry("full-uplinks", LoadFaults::fullUplinks),
               entry("long-queues", LoadFaults::longQueues),
               entry("job-too-big", LoadFaults::jobTooBig),
+              entry("jobs-take-turns", LoadFaults::jobsTakeTurns),
               entry("map-without-holders", LoadFaults::mapWithoutHolders),
               entry("lossy", NetworkFaults::lossy),
               entry("storm", NetworkFaults::storm),

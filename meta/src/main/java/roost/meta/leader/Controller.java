@@ -112,9 +112,7 @@ public final class Controller {
     List<GroupRecord> groups = topology.groupsOf(beat.getWorker());
     roster.hear(beat, groups);
     HeartbeatReply.Builder reply =
-        HeartbeatReply.newBuilder()
-            .setRepairReserveBytes(roster.repairReserveBytes())
-            .setRoomWanted(moves.wantsRoom());
+        HeartbeatReply.newBuilder().setRepairReserveBytes(roster.repairReserveBytes());
     for (GroupRecord group : groups) {
       reply.addAssignments(
           Assignment.newBuilder()

@@ -118,10 +118,6 @@ public final class Moves {
     return last.stuck.describe();
   }
 
-  public boolean wantsRoom() {
-    return last.stuck.anyLacksRoom();
-  }
-
   /** See {@link RoomNeeds#of}. */
   public Optional<RoomNeeds> roomNeeds() {
     return RoomNeeds.of(last, blockSize);

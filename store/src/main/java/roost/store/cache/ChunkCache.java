@@ -104,7 +104,6 @@ final class ChunkCache {
   private final AtomicLong piecesReceived = new AtomicLong();
   private final DiskWork diskWork = new DiskWork();
   private long filesNamed;
-  private volatile boolean usesDisk = true;
 
   ChunkCache(LocalWorker localWorker, long memoryBytes, long diskBytes) {
     this.localWorker = localWorker;
@@ -194,17 +193,10 @@ final class ChunkCache {
     }
   }
 
-  void setUsesDisk(boolean uses) {
-    usesDisk = uses;
-    if (!uses) {
-      onDisk().forEach(this::discard);
-    }
-  }
-
   /** Moves or drops the chunks that are idle or no longer fit. */
   void trim(long now) {
     for (CachedChunk entry = surplus(memory, now); entry != null; entry = surplus(memory, now)) {
-      if (entry.isSpent() || !usesDisk || diskWork.isStalled() || !spill(entry)) {
+      if (entry.isSpent() || diskWork.isStalled() || !spill(entry)) {
         discard(entry);
       }
     }

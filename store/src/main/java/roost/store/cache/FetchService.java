@@ -76,9 +76,7 @@ public final class FetchService {
         });
   }
 
-  /** While a repair wants room, the cache keeps nothing on disk. */
-  public void trimCache(boolean roomWanted) {
-    cache.setUsesDisk(!roomWanted);
+  public void trimCache() {
     cache.trim(System.nanoTime());
   }
 

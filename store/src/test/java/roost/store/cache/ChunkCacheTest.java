@@ -184,16 +184,19 @@ class ChunkCacheTest {
   }
 
   @Test
-  void theDiskIsGivenBackWhenARepairWantsItsRoom() {
+  void theDiskIsGivenBackWhenItsRoomIsWanted() {
     get(0);
     trimAfter(Duration.ofMinutes(1));
     assertThat(cache.onDisk()).hasSize(1);
 
-    cache.setUsesDisk(false);
-    get(1);
-    trimAfter(Duration.ofMinutes(1));
+    assertThat(cache.bytesOn(root)).isEqualTo(SIZE);
+    Path file = cache.onDisk().getFirst().file();
 
-    assertThat(cache.onDisk()).isEmpty();
+    assertThat(cache.giveWay(root)).isTrue();
+
+    assertThat(file).doesNotExist();
+    assertThat(cache.bytesOn(root)).isZero();
+    assertThat(cache.giveWay(root)).isFalse();
   }
 
   private void trimAfter(Duration idle) {

@@ -50,10 +50,12 @@ final class Bookkeeper {
       workBytes = walkWorkFolders();
       walkDue = start + PAUSE_PER_WALK * (System.nanoTime() - start);
     }
-    state();
+    if (!stated.equals(measure())) {
+      send();
+    }
   }
 
-  private void book() {
+  private SpaceStatement measure() {
     Map<Long, SpaceUse> uses = new HashMap<>();
     for (HostedJob job : jobs) {
       uses.put(
@@ -66,6 +68,8 @@ final class Bookkeeper {
     }
     uses.values().removeIf(use -> SpaceUses.total(use) == 0);
     ledger.book(uses);
+    stated = ledger.statement();
+    return stated;
   }
 
   private Map<Long, Long> walkWorkFolders() {
@@ -88,10 +92,12 @@ final class Bookkeeper {
 
   /** Measures the disks, and tells the scheduler. */
   void state() {
-    book();
-    SpaceStatement statement = ledger.statement();
-    stated = statement;
-    scheduler.accept(WorkerEvent.newBuilder().setSpace(statement).build());
+    measure();
+    send();
+  }
+
+  private void send() {
+    scheduler.accept(WorkerEvent.newBuilder().setSpace(stated).build());
   }
 
   /**
