@@ -48,6 +48,8 @@ final class TestGroup implements AutoCloseable {
   private final Set<String> isolated = ConcurrentHashMap.newKeySet();
   private final Rpc rpc = new Rpc(TestNode.SECURITY);
 
+  private volatile List<String> island = List.of();
+
   TestGroup(Path root, int size, Limits limits) {
     this.root = root;
     this.limits = limits;
@@ -104,6 +106,7 @@ final class TestGroup implements AutoCloseable {
                       .filter(
                           _ ->
                               from.equals(to)
+                                  || island.containsAll(List.of(from, to))
                                   || (!isolated.contains(from) && !isolated.contains(to)))
                       .map(node -> node.server.address())));
     }
@@ -114,7 +117,14 @@ final class TestGroup implements AutoCloseable {
     isolated.add(end);
   }
 
+  /** These still reach each other. */
+  void isolateTogether(List<String> members) {
+    island = members;
+    isolated.addAll(members);
+  }
+
   void heal() {
+    island = List.of();
     isolated.clear();
   }
 

@@ -115,6 +115,10 @@ final class Engine implements AutoCloseable {
     return ratis == null ? Role.STOPPED : ratis.role();
   }
 
+  boolean isVoter() {
+    return standing.voter();
+  }
+
   /** Takes no lock either. */
   History history() {
     Ratis ratis = running;

@@ -29,6 +29,7 @@ import roost.wire.proto.MovedMembers;
 import roost.wire.proto.NotaryCall;
 import roost.wire.proto.NotaryInfo;
 import roost.wire.proto.RecoverReply;
+import roost.wire.proto.Roll;
 import roost.wire.proto.Roster;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.Method;
@@ -178,6 +179,11 @@ final class Peers {
 
   RecoverReply recoverAt(String name) throws RoostException {
     return rpc.callWhileAlive(address(name), MemberMethods.RECOVER, Empty.getDefaultInstance());
+  }
+
+  Exchange openRoll(String name, Roll roll) throws RoostException {
+    MemberRoute route = routeTo(name).toBuilder().setRoll(roll).build();
+    return rpc.open(address(name), MemberMethods.READ_INDEX, route, Rpc.SILENCE);
   }
 
   Exchange openSnapshot(MemberRoute route, Duration timeout) throws RoostException {

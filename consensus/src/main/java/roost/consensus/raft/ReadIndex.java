@@ -2,40 +2,52 @@ package roost.consensus.raft;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.IOUtils;
-import org.jspecify.annotations.Nullable;
+import roost.wire.Flights;
 import roost.wire.RoostException;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.MemberRoute;
 
-/** Finds how far a member must have applied before it may answer a read. */
+/**
+ * Finds how far a member must have applied before it may answer a read. If a {@link RollCall}
+ * fails, the leader asks all its followers, and any quorum of them will do.
+ */
 final class ReadIndex {
   /** Short enough for a client to hear a refusal before it gives up on this member. */
   static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final Peers peers;
   private final Engine engine;
-  private boolean asking;
+  private final RollCall rollCall;
 
-  /** Shared by the reads that arrive until it is sent. One already sent is too old for them. */
-  private @Nullable CompletableFuture<TermIndex> unsent;
+  /** A question that has been sent is too old for a read that arrives later. */
+  private final Flights<CompletableFuture<TermIndex>> questions =
+      new Flights<>(1, Integer.MAX_VALUE, (reads, _) -> askFor(reads));
 
   ReadIndex(Peers peers, Engine engine) {
     this.peers = peers;
     this.engine = engine;
+    rollCall = new RollCall(peers, engine);
   }
 
   TermIndex find() throws IOException, InterruptedException {
+    Optional<TermIndex> agreed = rollCall.readIndex();
+    if (agreed.isPresent()) {
+      return agreed.orElseThrow();
+    }
     Role role = engine.role();
     return role.proof() == null ? askInBatch() : confirm(role);
   }
 
   LogPosition serve(MemberRoute route) throws RoostException, InterruptedException {
     peers.check(route);
-    return Positions.toWire(confirm(engine.role()));
+    return Positions.toWire(
+        route.hasRoll() ? rollCall.answer(route.getRoll()) : confirm(engine.role()));
   }
 
   private TermIndex confirm(Role role) throws RoostException, InterruptedException {
@@ -47,35 +59,18 @@ final class ReadIndex {
   }
 
   private TermIndex askInBatch() throws IOException {
-    CompletableFuture<TermIndex> batch;
-    synchronized (this) {
-      if (unsent == null) {
-        unsent = new CompletableFuture<>();
-      }
-      batch = unsent;
-      if (!asking) {
-        asking = true;
-        Thread.startVirtualThread(this::askWhileNeeded);
-      }
-    }
-    return IOUtils.getFromFuture(batch, () -> "the read index");
+    CompletableFuture<TermIndex> read = new CompletableFuture<>();
+    questions.add(read);
+    return IOUtils.getFromFuture(read, () -> "the read index");
   }
 
-  private void askWhileNeeded() {
-    for (CompletableFuture<TermIndex> batch = takeBatch(); batch != null; batch = takeBatch()) {
-      try {
-        batch.complete(askLeader());
-      } catch (RoostException | RuntimeException e) {
-        batch.completeExceptionally(e);
-      }
+  private void askFor(List<CompletableFuture<TermIndex>> reads) {
+    try {
+      TermIndex index = askLeader();
+      reads.forEach(read -> read.complete(index));
+    } catch (RoostException | RuntimeException e) {
+      reads.forEach(read -> read.completeExceptionally(e));
     }
-  }
-
-  private synchronized @Nullable CompletableFuture<TermIndex> takeBatch() {
-    CompletableFuture<TermIndex> batch = unsent;
-    unsent = null;
-    asking = batch != null;
-    return batch;
   }
 
   private TermIndex askLeader() throws RoostException {
