@@ -51,9 +51,6 @@ import roost.wire.rpc.Rpc;
 final class Term implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Term.class);
 
-  /** Small enough that a client's command waits only milliseconds behind one entry. */
-  private static final int REAPED_PER_ENTRY = 2000;
-
   private static final int COUNTED_PER_ENTRY = 5000;
 
   /** How often a request that waits for heartbeats looks again. Each look costs O(workers). */
@@ -76,6 +73,7 @@ final class Term implements AutoCloseable {
   private final IdGuard ids;
   private final Runnable onTick;
   private final Proposer proposer;
+  private final ReapBudget reapBudget = new ReapBudget();
   private final Rpc rpc;
   private final Witnesses witnesses;
   private final Saves saves;
@@ -339,13 +337,15 @@ final class Term implements AutoCloseable {
         return false;
       }
     }
+    long start = System.nanoTime();
     proposer.await(
         Command.newBuilder()
             .setUpkeep(
                 Upkeep.newBuilder()
-                    .setReap(REAPED_PER_ENTRY)
+                    .setReap(reapBudget.next())
                     .setRecordFreed(true)
                     .setCount(COUNTED_PER_ENTRY)));
+    reapBudget.took(Duration.ofNanos(System.nanoTime() - start));
     return true;
   }
 
