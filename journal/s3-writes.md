@@ -13,6 +13,11 @@
 
 A write must sign all its `x-amz-` headers. Otherwise a URL for one PUT could be made a copy of any file.
 
+## Conditions
+
+The endpoint looks the file up and tests the `If-` headers, since only it knows ETags. The commit then names that file's first extent, and is refused if the path has another file by then.
+Six clients that each add one to a counter with `If-Match` lose no update.
+
 ## Real clients
 
 The AWS CLI 2.34, boto3 1.43, rclone 1.60 and pyarrow 24 ran at once, with and without TLS, while a worker and the leader were killed. They wrote, copied, moved, read back and deleted,
@@ -21,17 +26,16 @@ and every byte was compared. The AWS SDK for Java 2.59 wrote with signed chunks 
 ## ceph's s3-tests
 
 `test_s3.py` of `5b39871`, against an endpoint with `--overwrite`. A shim maps each bucket to a folder, and skips a test at the first operation or header that Roost doesn't offer.
-Of 838 tests, 90 on forms, CORS, making buckets and cloud tiers were left out, and 551 were skipped. **172 of the other 197 pass.**
-Four of those failed in the last full run, and passed when repeated: two timed out on the loaded machine, and two needed their bucket below the top, since a top folder stays.
+The first count was 172 of 197. Conditions on writes and deletes came next, and a few statuses. The shim was written anew, so the totals differ.
+Of 838 tests, 132 on forms, CORS, making buckets, lifecycles and cloud tiers were left out, and 499 were skipped. **193 of the other 207 pass.**
 
 | Failures | |
 |---|---|
-| 10 | Need what isn't offered, but got past the shim: conditional deletes, ACLs, policies, KMS, delete markers, Ceph's usage headers, a second owner of buckets |
-| 6 | A name that is both a file and a folder, or a key with bytes that ends in a slash |
-| 3 | A part past the last gives 416 `InvalidPartNumber`, and they want 400 |
-| 2 | `If-Modified-Since` and `If-Unmodified-Since` take any other time for a change |
+| 5 | A name that is both a file and a folder, or a key with bytes that ends in a slash |
+| 3 | Need ACLs or tenants, but got past the shim |
 | 3 | 404 for 400 on an unreadable key; a newline prefix is echoed encoded; a header's bytes above 127 come back as they were sent |
-| 1 | Fails in the client, which won't sign a negative lifetime |
+| 2 | Fail in the client, which won't sign a negative lifetime, and raises its own error from inside a body's callback |
+| 1 | `If-Modified-Since` takes any other time for a change |
 
 ## Beside SeaweedFS
 
@@ -48,5 +52,16 @@ The load was 160 to 210 on 32 cores, so trust only the ratios, and those roughly
 | GET of those | 199, 194, 207 | 175, 289, 381 |
 
 In one earlier run with a single thread, Roost made 35 small PUTs a second against 75, and 183 GETs against 389.
-**Concurrent writes meet the target, and reads and a lone small write miss it.** Half of a small GET's CPU is the linearizable look-up, which asks a quorum and is audited.
-The endpoint's own profile is flat. Next: let the look-ups that wait together share one call, as saves do, and send large reads from the client's pages without the copy through the heap.
+
+After [the changes to small reads](small-reads.md), at a load of 85, in short runs:
+
+| | Roost | SeaweedFS |
+|---|---|---|
+| PUT of 4 KiB, 64 threads, a second | 1,529, 1,321, 1,732 | 998, 860, 1,360 |
+| GET of those | 3,389, 2,797, 6,189 | 6,404, 7,612, 8,428 |
+| PUT of 4 KiB, one thread | 56, 48, 36 | 87, 53, 54 |
+| GET of those | 195, 161, 137 | 337, 209, 325 |
+| PUT of 32 MiB, 4 threads, MB/s | 283, 324, 358 | 133, 118, 187 |
+| GET of those | 747, 1,101, 1,133 | 1,215, 1,072, 1,132 |
+
+**Concurrent writes meet the target. Reads and a lone small write miss it,** though large reads were level in two runs of three. SeaweedFS keeps its names in one process, and asks no quorum.
