@@ -17,17 +17,19 @@ import roost.runner.attempt.ClusterFaults;
 import roost.runner.input.Poster;
 import roost.shuffle.records.KeyGroups;
 import roost.shuffle.records.SectionReader;
-import roost.shuffle.task.SectionInput;
 import roost.wire.Layout;
-import roost.wire.methods.RunnerMethods;
 import roost.wire.proto.ReadPartition;
-import roost.wire.rpc.Exchange;
 
 /** Runs the reducer or the gatherer over what the partitions' homes have merged for it. */
 final class ReduceTask {
   private interface KeyConsumer<V> {
     void accept(KeyGroups<V> key) throws IOException;
   }
+
+  /**
+   * A job of a few keys may fetch them from another rack, so it starts before its reducer is made.
+   */
+  private static final int BYTES_AHEAD_OF_RANGES = 8 << 20;
 
   private ReduceTask() {}
 
@@ -36,31 +38,50 @@ final class ReduceTask {
     if (!layout.isCut()) {
       throw new IllegalStateException("A reduce was launched before its part was known");
     }
-    Reducer<K, V> reducer =
-        attempt.create(Objects.requireNonNull(pipeline.reducer(), "The job has no reducer"));
-    List<Layout.Read> reads =
-        reducer.needsInput() ? layout.readsOf(attempt.id().getTask()) : List.of();
-    Function<Bytes, V> decode =
+    List<Layout.Read> reads = layout.readsOf(attempt.id().getTask());
+    boolean early =
+        attempt.job().setup().getJob().getSpec().getKeyRangesCount() > 0 && !reads.isEmpty();
+    try (Section first = early ? open(attempt, reads, 0, BYTES_AHEAD_OF_RANGES) : null) {
+      Reducer<K, V> reducer =
+          attempt.create(Objects.requireNonNull(pipeline.reducer(), "The job has no reducer"));
+      int sections = reducer.needsInput() ? reads.size() : 0;
+      for (int i = 0; i < sections; i++) {
+        feed(
+            attempt,
+            pipeline,
+            reducer,
+            i == 0 && first != null ? first : open(attempt, reads, i, 0));
+      }
+      reducer.finish();
+    }
+    attempt.result().setDigest(attempt.launch().getDigest());
+  }
+
+  private static Section open(Attempt attempt, List<Layout.Read> reads, int index, int bytesAhead)
+      throws IOException {
+    return new Section(
+        attempt,
+        request(attempt, reads.get(index)),
+        bytesAhead,
+        fraction -> attempt.progress().reached((index + fraction) / reads.size()));
+  }
+
+  private static <K, V> void feed(
+      Attempt attempt, Pipeline<?, K, V> pipeline, Reducer<K, V> reducer, Section section)
+      throws IOException {
+    read(
+        attempt,
+        section,
         value -> {
           attempt.progress().advance();
           return pipeline.values().decode(value);
-        };
-    for (int i = 0; i < reads.size(); i++) {
-      int done = i;
-      read(
-          attempt,
-          request(attempt, reads.get(i)),
-          fraction -> attempt.progress().reached((done + fraction) / reads.size()),
-          decode,
-          key -> {
-            if (pipeline.keptVersion() != null) {
-              attempt.valuesComeFrom(key);
-            }
-            reducer.reduce(pipeline.keys().decode(key.key()), key);
-          });
-    }
-    reducer.finish();
-    attempt.result().setDigest(attempt.launch().getDigest());
+        },
+        key -> {
+          if (pipeline.keptVersion() != null) {
+            attempt.valuesComeFrom(key);
+          }
+          reducer.reduce(pipeline.keys().decode(key.key()), key);
+        });
   }
 
   static void gather(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException {
@@ -72,8 +93,7 @@ final class ReduceTask {
     ReadPartition request = request(attempt).setPartition(attempt.job().layout().notices()).build();
     read(
         attempt,
-        request,
-        attempt.progress()::reached,
+        new Section(attempt, request, 0, attempt.progress()::reached),
         Poster::decode,
         notice -> {
           Poster least =
@@ -104,29 +124,20 @@ final class ReduceTask {
   }
 
   private static <V> void read(
-      Attempt attempt,
-      ReadPartition request,
-      SectionInput.Listener progress,
-      Function<Bytes, V> decode,
-      KeyConsumer<V> keys)
+      Attempt attempt, Section section, Function<Bytes, V> decode, KeyConsumer<V> keys)
       throws IOException {
     ClusterFaults faults = attempt.faults();
-    try (Exchange worker =
-        faults.call(() -> attempt.machine().openShuffle(RunnerMethods.READ_PARTITION, request))) {
-      InputStream section =
-          faults.watch(new SectionInput(worker, progress), _ -> attempt.progress().step());
+    try (section) {
+      InputStream bytes = section.bytes();
       KeyGroups<V> groups =
           new KeyGroups<>(
-              faults.call(
-                  () ->
-                      new SectionReader(
-                          section, SectionInput.identityOf(request), 0, faults::record)),
+              faults.call(() -> new SectionReader(bytes, section.identity, 0, faults::record)),
               decode);
       while (groups.nextKey()) {
         attempt.progress().step();
         keys.accept(groups);
       }
-      section.transferTo(OutputStream.nullOutputStream());
+      bytes.transferTo(OutputStream.nullOutputStream());
     }
   }
 }
