@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import roost.scheduler.plan.Plan;
 import roost.wire.Layout;
 import roost.wire.proto.GenerationSummary;
@@ -16,13 +18,15 @@ import roost.wire.proto.JobRecord;
  * journal/follow-ups.md.
  */
 final class FollowUp {
-  private static final int NONE = -1;
 
   private final Roster roster;
   private final TaskTable tasks;
   private final Crew crew;
   private final KeptSurvey kept;
-  private final int firstPartition;
+
+  /** Empty for any other job. */
+  private final SortedSet<Integer> partitions = new TreeSet<>();
+
   private final boolean keysTravel;
 
   FollowUp(JobRecord job, Plan plan, Roster roster, Crew crew, TaskTable tasks, KeptSurvey kept) {
@@ -32,21 +36,27 @@ final class FollowUp {
     this.kept = kept;
     GenerationSummary summary = plan.start().map(Plan.Start::summary).orElse(null);
     if (summary == null || job.getSpec().getKeyRangesCount() == 0) {
-      firstPartition = NONE;
       keysTravel = false;
       return;
     }
     JobRecord.Builder laidOut = JobRecord.newBuilder().setSpec(job.getSpec());
     laidOut.getBoundariesBuilder().setKept(plan.start().orElseThrow().layout());
-    firstPartition = new Layout(laidOut.build(), 1).partitionsOf(0).stream().findFirst().orElse(0);
+    partitions.addAll(new Layout(laidOut.build(), 1).partitionsOf(0));
     keysTravel =
         summary.getKeyWeightsList().stream().mapToLong(Long::longValue).sum()
             < job.getStagedList().stream().mapToLong(file -> file.getData().getSize()).sum();
   }
 
+  /** Among hundreds of busy workers, one is always slow to say what it has kept. */
+  void tick() {
+    if (!partitions.isEmpty() && !kept.settled()) {
+      kept.settleIfFound(partitions);
+    }
+  }
+
   /** Whether the job's check must wait to hear where the keys are. */
   boolean sitsAtHome() {
-    return firstPartition != NONE && !keysTravel;
+    return !partitions.isEmpty() && !keysTravel;
   }
 
   /**
@@ -55,7 +65,7 @@ final class FollowUp {
    * @param holders the workers that have what the task reads
    */
   Optional<Worker> seatOf(Task task, List<String> holders) {
-    if (firstPartition == NONE) {
+    if (partitions.isEmpty()) {
       return Optional.empty();
     }
     Optional<Worker> seat =
@@ -63,7 +73,7 @@ final class FollowUp {
           case SAMPLE ->
               keysTravel
                   ? leastBusyBeside(roster.findAll(holders), task)
-                  : Optional.ofNullable(kept.bestHomes().get(firstPartition));
+                  : Optional.ofNullable(kept.bestHomes().get(partitions.first()));
           case REDUCE -> tasks.samples.warmth.first().filter(_ -> keysTravel);
           case JOIN, FINISH -> tasks.reduces.warmth.first();
           default -> Optional.empty();

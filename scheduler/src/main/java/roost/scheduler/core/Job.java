@@ -350,6 +350,9 @@ final class Job {
     }
     tasks.stages.forEach(Stage::endBackOffs);
     shuffle.kept.askAgainIfOutdated();
+    if (started) {
+      followUp.tick();
+    }
     shuffle.houseHomeless();
     advance();
     shuffle.announceSetup();

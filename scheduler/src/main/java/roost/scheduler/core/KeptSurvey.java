@@ -113,6 +113,21 @@ final class KeptSurvey {
     return settled;
   }
 
+  /** Stops waiting if these partitions have homes with as many outputs as any has. */
+  void settleIfFound(Set<Integer> partitions) {
+    Map<Integer, Integer> outputs = new HashMap<>();
+    for (KeptHolding holding : holdingsOf(chosen).values()) {
+      holding
+          .getOutputsByPartitionMap()
+          .forEach((partition, count) -> outputs.merge(partition, count, Math::max));
+    }
+    int most = outputs.values().stream().reduce(1, Math::max);
+    settled |=
+        answers.size() > awaited.size()
+            && partitions.stream()
+                .allMatch(partition -> outputs.getOrDefault(partition, 0) == most);
+  }
+
   KeptChoice choice(Plan plan) {
     if (!wanted()) {
       return new KeptChoice(List.of(), 0, crew.inService().size(), 0);

@@ -55,6 +55,7 @@ class SuccessionTest {
   private final Script script = new Script(WORKERS.toArray(String[]::new));
   private final List<Base.Gone> gone = new ArrayList<>();
   private final List<NamedFile> staged = new ArrayList<>();
+  private List<String> answering = WORKERS;
   private String checker = "";
   private JobRecord job = JobRecord.getDefaultInstance();
 
@@ -80,6 +81,17 @@ class SuccessionTest {
     assertThat(requireNonNull(script.core.report(Script.JOB)).getCountersList())
         .contains(counter());
     assertThat(requireNonNull(script.core.report(Script.JOB)).getWaitingList()).isEmpty();
+  }
+
+  @Test
+  void aFollowUpWaitsOnlyForTheAnswersOfItsHomes() throws IOException {
+    answering = List.of("a1", "a2", "b1");
+    staged.add(Inputs.file("table", Inputs.extent(1, 1, 0, 1 << 20)));
+    begin(spec().setReduces(1).addReferences("table").addAllKeyRanges(keys("c", "d")), true);
+    log();
+    script.collect();
+
+    assertThat(script.running(Phase.REDUCE)).hasSize(1);
   }
 
   @Test
@@ -262,7 +274,7 @@ class SuccessionTest {
             Script.JOB,
             plan(unchanged ? summary.build() : null),
             unchanged ? List.of(gathered.build()) : List.of()));
-    for (String worker : WORKERS) {
+    for (String worker : answering) {
       KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(Script.JOB);
       answer
           .addShufflesBuilder()
@@ -273,6 +285,7 @@ class SuccessionTest {
     }
     checker = script.only(Phase.SAMPLE).worker();
     script.finish(script.only(Phase.SAMPLE));
+    script.pass(Event.Tick.INTERVAL);
     log();
   }
 
