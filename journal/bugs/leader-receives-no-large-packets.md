@@ -16,5 +16,5 @@ One answer clears it, so no sick follower deposes it, and clients have no say. A
 **Cost.** One more method between metadata nodes; a node that lacks it refuses, which counts as an answer. The leader keeps four more connections and receives 7 KB/s.
 A request that is already stalled waits out its 30 s. A fault that spares the links between the metadata nodes goes unnoticed.
 
-**Still open.** Another tester (`core16`) put the leader and one follower behind the same bad uplink. That follower's answer clears the leader, which was still in office after 93 s.
-Stepping down when three of four stall would mend it, but three sick followers would then depose a sound leader. That was not tried, and there is no test: `HearingTest.oneAnswerClearsIt` demands today's rule.
+**Later.** Another tester (`core16`) put the leader and one follower behind the same bad uplink. That follower's answer clears the leader, which was still in office after 93 s.
+Stepping down when three of four stall would mend it, but three sick followers would then depose a sound leader. The nodes now compare what they hear: see [one view of health](../one-view-of-health.md), and the fault `uplink-mtu`.

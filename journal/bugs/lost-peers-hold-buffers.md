@@ -15,5 +15,4 @@ Shorter time-outs were rejected, since full links look the same for seconds, and
 **Over 544 lost sessions** still held a pool for five minutes. That time-out is a later member's, whose sender is a worker and so can be pinged. While the pool is stuck, a session in mid-payload now ends once its sender has
 shown no life for 15 s, whether it has a buffer or waits for one. Test: `LostPeersTest.theSessionsOfALostMemberHoldUpNoOtherWriteForLong`.
 
-**Left.** A head and a read can't ping their callers, so each 544 lost ones hold a pool for their time-out of 30 s: see `BufferPoolTest`. Each needs room for the frame that it is in, so spares without a limit could use up the heap.
-Taking buffers from the slowest would break live streams on a full link.
+**Lost clients** can't be pinged, so each 544 of them held a pool for 30 s. Spares have since left the heap and lost their limit: see [one view of health](../one-view-of-health.md), `BufferPoolTest` and the fault `clients-vanish`.

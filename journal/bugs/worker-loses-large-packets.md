@@ -14,4 +14,4 @@
 **Tests.** `PipelineTest.aMemberThatGetsNoBytesIsNamedButNotOneThatGetsFewOrIsSentNone` and `DeliveryTest`. `full-uplinks` and `long-queues` passed, and no link was blamed in them.
 
 **Cost.** `WriteAck` has two more fields. A member of an earlier version leaves them out, and is waited for as before.
-The leader still doesn't mark such a worker, so each writer finds it out for itself, and again after 15 s.
+Since [one view of health](../one-view-of-health.md), the leader marks such a worker within seconds. The fault `worker-mtu` shows it.
