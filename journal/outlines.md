@@ -47,6 +47,10 @@ And the cut into parts is sent as a change, where the whole setup was sent again
 | Before | 6,218 | 14.4 | 182 |
 | Fewer maps | 298 | 2.4 | 41 |
 
+`bench/run withdrawal`, with 20,000 files on four workers, one run: purging 1% rewrote 42 of 72 MB, and at most 0.99 of one worker's kept bytes. The aim was one pass.
+
+`bench/run late-homes` on twelve workers, one run: the busiest disk made 189 seeks on a clean night, 313 when three homes in four paused, and 238 with a death and its refill.
+
 ## What failed
 
 - The change for the cut left out the new number of reduces. A follow-up's finisher then waited for ever for a second part's note. No unit test had a job whose parts shrink; `bench/run changes` found it.

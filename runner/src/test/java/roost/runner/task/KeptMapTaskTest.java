@@ -191,6 +191,22 @@ class KeptMapTaskTest {
   }
 
   @Test
+  void soDoesOneThatAlsoReadsNewFiles() throws IOException {
+    joinASeries();
+    AttemptEnded fresh = map(1, FILES);
+    AttemptEnded first = map(0, 4);
+    accept(first);
+
+    Launch.Builder launch = withFiles(4, FILES);
+    launch.getCarryBuilder().addOutputs(first.getResult().getOutput()).addGone("/in/0");
+    AttemptEnded both = run(launch);
+
+    assertThat(outcome(both)).isEqualTo(outcome(fresh));
+    assertThat(both.getUsage().getReusedInput()).isEqualTo(300);
+    assertThat(both.getResult().getInput().getOutputs()).isEqualTo(2);
+  }
+
+  @Test
   void aPurgedFilesNameAndNoticeLeaveItsInventory() throws Exception {
     joinASeries();
     notices = file -> "<header " + file + ">";
@@ -231,6 +247,7 @@ class KeptMapTaskTest {
 
   private static TaskResult outcome(AttemptEnded map) {
     TaskResult.Builder result = map.getResult().toBuilder().clearOutput().clearCounters();
+    result.getInputBuilder().clearOutputs();
     map.getResult().getCountersList().stream()
         .sorted(Comparator.comparing(Counter::getName))
         .forEach(result::addCounters);
@@ -260,6 +277,10 @@ class KeptMapTaskTest {
   }
 
   private AttemptEnded map(int fromFile, int toFile) {
+    return run(withFiles(fromFile, toFile));
+  }
+
+  private static Launch.Builder withFiles(int fromFile, int toFile) {
     Launch.Builder launch = Launch.newBuilder();
     for (int file = fromFile; file < toFile; file++) {
       launch
@@ -275,7 +296,7 @@ class KeptMapTaskTest {
           .setOffset(200L * file)
           .setLength(100);
     }
-    return run(launch);
+    return launch;
   }
 
   private AttemptEnded run(Launch.Builder launch) {
