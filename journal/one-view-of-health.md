@@ -46,9 +46,9 @@ The earlier figures are testers' reports or arithmetic, and not runs of these fa
 
 | Fault | Earlier | Now |
 |---|---|---|
-| `worker-mtu` | 30 for each write | 5.3, once. The leader named the worker after 3.6 s |
-| `uplink-mtu` | The leader stayed | 9.2. It stepped down after 4.5 s |
-| `replies-lost` | Failure after 90 | 7.9 |
+| `worker-mtu` | 30 for each write | 5.3, 2.8. In the first, the leader cut the worker off after 3.6 s |
+| `uplink-mtu` | The leader stayed | 9.2, 6.5. In the first, it stepped down after 4.5 s |
+| `replies-lost` | Failure after 90 | 7.9, 6.6 |
 | `clients-vanish`, 1,200 writes | 60 | 3.1 |
 
 The trial gives the first three, with `Hearing` for the second, and the spares give the last. The shared view by itself was not meant to gain time, and was not timed.
