@@ -46,6 +46,7 @@ And the cut into parts is sent as a change, where the whole setup was sent again
 |---|---|---|---|
 | Before | 6,218 | 14.4 | 182 |
 | Fewer maps | 298 | 2.4 | 41 |
+| And all the rest, which twelve workers are too few to show | 301 | 2.8 | 44 |
 
 `bench/run withdrawal`, with 20,000 files on four workers, one run: purging 1% rewrote 42 of 72 MB, and at most 0.99 of one worker's kept bytes. The aim was one pass.
 
@@ -54,6 +55,7 @@ And the cut into parts is sent as a change, where the whole setup was sent again
 ## What failed
 
 - The change for the cut left out the new number of reduces. A follow-up's finisher then waited for ever for a second part's note. No unit test had a job whose parts shrink; `bench/run changes` found it.
+- A home that went by the list, and then got a new leader's outline, neither followed the logs nor asked for the list, so its job hung. The simulation found it, and `PullPlanTest` now shows it.
 - Merging a group's maps without a limit gave maps that adopted from 60 outputs, and so decoded a sixteenth of their input again. A map now reports how many outputs it uses.
 
 ## What is left
@@ -61,6 +63,7 @@ And the cut into parts is sent as a change, where the whole setup was sent again
 - **A home still gets each map's end, and holds a receipt for each output** of up to 40 nights: by arithmetic 30 MB on 600 workers and 100 MB on 2,000. To end that, make an output's id a log's id and a number,
   and keep receipts, claims and selections as a set of numbers for each log. Slices stay one for each batch and home unless sources merge them.
 - **Nothing new still waits for the job's check,** since the pieces are cut by the cost that it gives. Homes now fetch and read the table meanwhile.
+- The workers' disks read 1.4 to 2.3 GB in the first night of the three later runs above, and nothing in the first. Other changes came in between, and the cause is not known.
 - A death in such a scan still runs a map for each group. The new homes could take the selection from a neighbour, if a selection listed the outputs that have no records there.
 - A rack's outage still costs a whole plan. Its files must be decoded again in any case, which that plan spreads over three times as many maps.
 - Splitting a crowded partition, keys in boundaries and the table of origins are as [catalogue.md](catalogue.md#what-is-left) has them.

@@ -153,6 +153,8 @@ public final class PullPlan {
     } else {
       forgetNeeds();
     }
+    // A lot that goes by the list stops following the logs, so a new scheduler's outline won't do.
+    wantsList |= !outputs.hasOutline();
   }
 
   /** Looks at every map again, since the lot may have lost an output. */

@@ -244,6 +244,21 @@ class PullPlanTest {
     assertThat(plan.wantsList()).isTrue();
   }
 
+  @Test
+  void aHomeThatWentByTheListAsksANewSchedulerForItAgain() {
+    plan.mappers(Set.of("a", "b"), 0);
+    name();
+    PullPlan.Order order = plan.next(0);
+    assertThat(plan.next(0)).isNull();
+
+    MapOutputs.Builder outline = MapOutputs.newBuilder().setDigest(DIGEST);
+    outline.getOutlineBuilder().setMaps(1);
+    plan.name(outline.build(), 0);
+    plan.ended(order, true, 0, 0);
+
+    assertThat(plan.wantsList()).isTrue();
+  }
+
   private static OutputEnd.Builder claiming() {
     return OutputEnd.newBuilder()
         .setDigest(5)
