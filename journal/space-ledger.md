@@ -45,6 +45,7 @@ homes pull while maps run, so each refused try had added its records to their ru
 
 I meant to delete the timers too, and failed. A ledger tells what a job holds, but not what it will need, nor whether a foreign file will go. So a job still fails by its share of the disks and by how long it was stuck.
 At first its time began again whenever the trash had given. `job-too-big` then took 48 of its 60 s at a load of 170, so now one fresh refusal is enough, as before, and a refusal of blocks sends no task to a roomier worker. Its two jobs then failed after 35 and 21 s, at a load of about 130.
+One later run missed the limit: the job took 38 s to fill the disks at all, and no task had been refused twice by the end. So refusals of blocks now count together, whichever tasks meet them.
 
 ## Left
 

@@ -20,6 +20,8 @@ public final class Refusals {
   private static final Comparator<AttemptFailure> BY_BYTES =
       Comparator.comparingLong(AttemptFailure::getWrittenBytes);
 
+  private static final String EVERY_TASK = "every task";
+
   /** Two refusals this far apart may be chance, once. After that the task is just slow. */
   private static final long UNRELATED_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -85,10 +87,10 @@ public final class Refusals {
         .toList();
   }
 
-  /** Its blocks could have gone to any worker, so no other is worth a try. */
+  /** Its blocks could have gone to any worker, so this speaks for all workers and all tasks. */
   public void everywhere(Refusal refusal, long now) {
     remember(refusal);
-    prolong(stuckTasks, refusal.task, now);
+    prolong(stuckTasks, EVERY_TASK, now);
   }
 
   private void remember(Refusal refusal) {
@@ -122,7 +124,7 @@ public final class Refusals {
   /** With a task that had never been done, the job has got further, and no task is stuck. */
   public void succeeded(String task, boolean firstTime) {
     outgrownByTask.remove(task);
-    stuckTasks.keySet().removeIf(each -> firstTime || each.equals(task));
+    stuckTasks.keySet().removeIf(each -> firstTime || each.equals(task) || each.equals(EVERY_TASK));
   }
 
   public boolean isStuck() {

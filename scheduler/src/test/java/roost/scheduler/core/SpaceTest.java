@@ -107,6 +107,23 @@ class SpaceTest extends SpaceScenario {
   }
 
   @Test
+  void refusalsOfBlocksCountTogetherWhicheverTasksMeetThem() {
+    script.submit(spec().setMaps(3).setReduces(0));
+    var failure =
+        AttemptFailure.newBuilder()
+            .setBlame(Blame.SPACE)
+            .setNoRoomForBlocks(true)
+            .setWrittenBytes(DISK_BYTES / 4);
+
+    for (Run run : script.running(MAP).subList(0, 2)) {
+      script.end(run, AttemptEnded.newBuilder().setFailure(failure));
+      script.pass(Duration.ofSeconds(6));
+    }
+
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
   void twoRefusalsFarApartAreNoLongWait() {
     script.submit(spec().setMaps(1).setReduces(0));
 
