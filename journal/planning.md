@@ -76,7 +76,7 @@ On 600 workers the first plan took 20 s, with every disk idle. The walk was four
 | **Each commit appends a row to its folder, with its files as runs** | Chosen. The planner merges a folder's rows by name |
 
 One rule keeps it right. The folder's record counts the packed files, and all rows go as soon as that is not the number of its entries, or any entry leaves. A job uses them only if the folder has not changed since its pin.
-So these are still walked: a folder with subfolders, with over 16,384 files, filled by over 256 commits, or from which a file was removed.
+So these are still walked: a snapshot, and a folder with subfolders, with over 16,384 files, filled by over 256 commits, or from which a file was removed.
 
 `bench/scenarios/PlanBench.java` applies 200 loaders' commits to a real state machine and database, and plans in a new JVM with a metadata node's options and 8 cores. Folders have 1,000 files, in runs of 100.
 The plans' digests are the same. The machine was shared, at a load of 12 before and 40 after, so trust the CPU.
@@ -88,6 +88,9 @@ The plans' digests are the same. The machine was shared, at a load of 12 before 
 | Second plan, CPU seconds | 10.3, 11.7 | 3.8, 4.4 |
 | Its wall time | 2.3, 2.6 | 1.0, 1.2 |
 | The database, MiB | 477 | 533 |
+
+100 million files took 46 CPU seconds in a first plan, twice, with 2.0 GB of memory. At a load of 120 that was 29 and 26 s. By arithmetic, 300 million take 140 CPU seconds.
+On a real local cluster at a load of 150, a leader's first plan of 11.9 million one-byte files took 2.7 s, for a job without a sample.
 
 What is left is a quarter seeks, a quarter unpacking and packing names, and a tenth on the one thread that deals runs to buckets.
 

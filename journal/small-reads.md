@@ -46,4 +46,5 @@ A read waits until its member has applied all that is committed.
 - A purge reaps one entry after another, and a read waits for the one under way. I purged 1.2 million interleaved extents in 180 blocks through the real state machine. An entry took 5 ms at first and 15 ms later, mostly in seeks among tombstones, and a manifest 2 ms.
   So I did not reproduce the 315 ms. The leader now shrinks the entries, to a tenth at most, while they take over 50 ms, which helps whatever makes them slow.
 
-Neither has been measured on many machines. If they are not enough, the next step is a read index of what the leader has applied. It must then tell followers of no later commit, or one of them could show more than the leader does.
+On a local cluster loaded at 50,000 files a second, `ls` then had a median of 12 ms and a p99 of 111 beside one loader, and 33 and 248 beside four. That misses the target of 100.
+Neither change has been measured on many machines. If they are not enough, the next step is a read index of what the leader has applied. It must then tell followers of no later commit, or one of them could show more than the leader does.

@@ -185,8 +185,11 @@ public final class Tree {
     }
   }
 
+  /** A snapshot is always walked, since only its links say what a purge has hidden. */
   Packing visitPacked(Span folder, PackedNames.Visitor visitor) throws IOException {
-    return PackedNames.visit(view, moment.index(), folder, visitor);
+    return moment.isFrozen()
+        ? Packing.getDefaultInstance()
+        : PackedNames.visit(view, moment.index(), folder, visitor);
   }
 
   Children children(long folder, byte[] from) {
