@@ -5,26 +5,19 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import roost.meta.blocks.Eras;
 import roost.meta.blocks.Groups;
-import roost.meta.stored.ClusterRecord;
-import roost.meta.stored.WorkerRecord;
 import roost.wire.Horizons;
-import roost.wire.proto.AppliedIndex;
-import roost.wire.proto.Command;
-import roost.wire.proto.EndJob;
 import roost.wire.proto.Era;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.Horizon;
 import roost.wire.proto.IdFloor;
-import roost.wire.proto.JobState;
-import roost.wire.proto.RedoOpenWork;
 
 /**
  * Keeps one leader from giving out an id that a lost history has used. Leaders tell workers how far
- * ids have got, and workers, which outlive a loss of metadata, tell the next leader. That is also
- * how a loss is noticed. Does no I/O. Thread-safe. See journal/ids.md.
+ * ids have got, and workers, which outlive a loss of metadata, tell the next leader. Not
+ * thread-safe. See journal/ids.md.
  */
-public final class IdGuard {
+final class IdGuard {
   /** Workers are told of indexes at least this far ahead, which is many seconds of the log. */
   private static final long INDEX_STEP = 100_000;
 
@@ -41,40 +34,26 @@ public final class IdGuard {
   private final long indexGap;
   private final Set<String> heard = new HashSet<>();
   private final Set<String> unheard = new HashSet<>();
-  private final Set<String> examined = new HashSet<>();
-  private final long inheritedIndex;
   private final long unwitnessedJob;
   private Horizon spent;
-  private boolean lossToLog;
-  private boolean sawLaterIndex;
-  private boolean redone;
 
-  public IdGuard(MetaState state, long term, RandomGenerator random) {
+  IdGuard(MetaState state, long term, RandomGenerator random) {
     this.state = state;
     this.term = term;
     leader = random.nextLong();
     blockGap = random.nextInt(WIDEST_GAP);
     indexGap = random.nextLong(INDEX_STEP);
-    inheritedIndex = state.lastIndex();
-    unwitnessedJob = inheritedIndex + random.nextLong(WIDEST_JOB_GAP);
+    unwitnessedJob = state.lastIndex() + random.nextLong(WIDEST_JOB_GAP);
     spent = Horizon.newBuilder().setBlock(state.topology().eras().end()).build();
     state.topology().workers().forEach(worker -> unheard.add(worker.getName()));
   }
 
   /** Returns the part of the reply that the worker must remember. */
-  public synchronized HeartbeatReply hear(Heartbeat beat) {
+  HeartbeatReply.Builder hear(Heartbeat beat) {
     // Later reports only echo this leader.
     if (heard.add(beat.getWorker())) {
       unheard.remove(beat.getWorker());
       spent = Horizons.furthest(spent, beat.getHorizon());
-    }
-    // An unknown worker may be another cluster's. A fenced one hears no echo.
-    boolean isCurrent = state.topology().isCurrent(beat.getWorker(), beat.getIncarnation());
-    if ((isCurrent ? examined.add(beat.getWorker()) : startedInLostChanges(beat))
-        && showsLoss(beat)) {
-      lossToLog = true;
-      // A lost era shows to every leader until the resume, a later index only to the first.
-      sawLaterIndex |= beat.getAppliedIndex() > inheritedIndex;
     }
     Eras eras = state.topology().eras();
     // Beyond the skip that is due, since a job may get its id there before the next report.
@@ -86,51 +65,20 @@ public final class IdGuard {
             .setEpoch(state.epoch(term) + 1)
             .build();
     HeartbeatReply.Builder told =
-        HeartbeatReply.newBuilder()
-            .setActiveFormat(state.activeFormat())
-            .setHorizon(Horizons.furthest(own, spent))
-            .setAppliedIndex(ownIndex());
+        HeartbeatReply.newBuilder().setHorizon(Horizons.furthest(own, spent));
     if (!beat.getLastEra().equals(eras.current())) {
       told.addAllEras(eras.all());
     }
-    return told.build();
-  }
-
-  /** Only for workers that have reported to this leader: in a first report it shows a loss. */
-  public AppliedIndex applied() {
-    return AppliedIndex.newBuilder()
-        .setClusterId(state.cluster().getId())
-        .setIndex(ownIndex())
-        .build();
-  }
-
-  /**
-   * A deposed leader's state moves on, perhaps before this guard is made, and such an index would
-   * look like a loss to the next.
-   */
-  private long ownIndex() {
-    long index = state.lastIndex();
-    if (state.endsIn(term)) {
-      return index;
-    }
-    return state.endsAfter(term) ? 0 : inheritedIndex;
+    return told;
   }
 
   /** For this leader's commands. It is only as good as the reports that have come so far. */
-  public synchronized IdFloor floor() {
+  IdFloor.Builder floor() {
     Horizon.Builder least = spent.toBuilder().setIndex(leastIndex());
     if (unheard.size() >= Groups.COPIES) {
       least.setBlock(spent.getBlock() + blockGap);
     }
-    return IdFloor.newBuilder()
-        .setLeader(leader)
-        .setLeast(least)
-        .setLastJobBeforeLoss(lastJobBeforeLoss())
-        .build();
-  }
-
-  private long lastJobBeforeLoss() {
-    return sawLaterIndex ? inheritedIndex : 0;
+    return IdFloor.newBuilder().setLeader(leader).setLeast(least);
   }
 
   /** The last leader may have skipped to this very index, and been lost before it told anyone. */
@@ -139,90 +87,20 @@ public final class IdGuard {
   }
 
   /** For a job's submission. If most workers have not reported, they may know of later jobs. */
-  public synchronized IdFloor floorOfJob() {
-    IdFloor.Builder floor = floor().toBuilder();
+  IdFloor.Builder floorOfJob() {
+    IdFloor.Builder floor = floor();
     if (unheard.size() > heard.size()) {
       floor.getLeastBuilder().setIndex(Math.max(floor.getLeast().getIndex(), unwitnessedJob));
     }
-    return floor.build();
-  }
-
-  /** Whether a worker has shown that changes were lost, and the log doesn't say so yet. */
-  public synchronized boolean hasLossToLog() {
-    lossToLog &= !state.cluster().getChangesLost();
-    return lossToLog;
-  }
-
-  /**
-   * Whether open writes and running jobs may rest on bytes that lost changes have freed.
-   *
-   * @param recovery the mark of the log's last one, or 0
-   */
-  public synchronized boolean isRedoDue(long recovery) {
-    ClusterRecord cluster = state.cluster();
-    boolean recovered =
-        recovery != 0
-            && recovery != cluster.getResumedRecovery()
-            && recovery != cluster.getRedoneRecovery();
-    return !cluster.getFrozen() && (recovered || hasLossToLog() || (sawLaterIndex && !redone));
-  }
-
-  /** The command for that. Its floor starts a new scheduler, which knows of no result. */
-  public synchronized Command.Builder redo() {
-    IdFloor.Builder floor = floor().toBuilder();
-    floor.getLeastBuilder().setEpoch(Math.max(spent.getEpoch(), state.epoch(term) + 1));
-    return Command.newBuilder().setFloor(floor).setRedoOpenWork(RedoOpenWork.getDefaultInstance());
-  }
-
-  /** It has been applied. Whatever shows later in this term is of the same loss. */
-  public synchronized void noteRedone() {
-    redone = true;
-  }
-
-  /** Whether the job is older than this leader. A loss of its results may have yet to show. */
-  public boolean isInherited(long job) {
-    return job <= inheritedIndex;
-  }
-
-  /** Whether changes were certainly lost after the job began. Any leader may have logged that. */
-  public boolean ranThroughLoss(long job) {
-    return job <= state.cluster().getLastJobBeforeLoss();
-  }
-
-  /** The end of a job that ran through it. */
-  public EndJob failureOf(long job) {
-    EndJob.Builder end = EndJob.newBuilder().setJob(job).setState(JobState.FAILED);
-    end.getReportBuilder().setError("The metadata lost changes while this job ran. Run it again");
-    return end.setEpoch(state.epoch(term)).build();
-  }
-
-  /** Whether some worker has said how far it knows the log to have got, or there is none. */
-  public synchronized boolean hasWitness() {
-    return !examined.isEmpty() || state.topology().workers().isEmpty();
+    return floor;
   }
 
   /** Whether the state lies below the {@link #floor}, until a command carries it. */
-  public synchronized boolean isSkipDue() {
-    return state.lastIndex() < spent.getIndex()
-        || state.epoch(term) < spent.getEpoch()
-        || state.cluster().getLastJobBeforeLoss() < lastJobBeforeLoss();
+  boolean isSkipDue() {
+    return state.lastIndex() < spent.getIndex() || state.epoch(term) < spent.getEpoch();
   }
 
-  private boolean startedInLostChanges(Heartbeat beat) {
-    WorkerRecord known = state.topology().findWorker(beat.getWorker());
-    return known != null
-        && beat.getIncarnation() > Math.max(known.getIncarnation(), inheritedIndex);
-  }
-
-  private boolean showsLoss(Heartbeat beat) {
-    ClusterRecord cluster = state.cluster();
-    Era era = beat.getHighestEra();
-    boolean lostEra =
-        era.getLeader() != leader
-            && era.getEnd() > cluster.getResumedBlock()
-            && !state.topology().eras().include(era);
-    return !cluster.getFrozen()
-        && (lostEra
-            || beat.getAppliedIndex() > Math.max(inheritedIndex, cluster.getResumedIndex()));
+  boolean began(Era era) {
+    return era.getLeader() == leader;
   }
 }

@@ -151,9 +151,9 @@ public final class MetaState implements StateMachine {
     cluster = advance(cluster(store), command, term, index);
     Reply outcome;
     try {
-      Restoration.admit(command, cluster);
+      Trust.of(cluster, command.getRecovery()).admit(command);
       outcome = execute(command, epoch(term), lastIndex(), store);
-      cluster = Restoration.after(command, cluster);
+      cluster = Trust.after(command, cluster);
     } catch (RoostException refusal) {
       store.rollBack();
       outcome = Reply.newBuilder().setFailure(refusal.failure()).build();

@@ -107,11 +107,11 @@ class IdsTest {
 
     Leader next = new Leader(TestLog.withBlock());
     next.hear("a", witnessed);
-    assertThat(next.ids.isSkipDue()).isTrue();
+    assertThat(next.watch.isSkipDue()).isTrue();
     long job = next.submit();
     next.hear("a", next.told());
 
-    assertThat(next.ids.isSkipDue()).isFalse();
+    assertThat(next.watch.isSkipDue()).isFalse();
     assertThat(job).isGreaterThan(lostJob);
     assertThat(next.log.state.epoch(next.log.term)).isEqualTo(8);
     assertRefused(ErrorCode.FENCED, "epoch 1", () -> next.fail(job, 1));
@@ -146,11 +146,11 @@ class IdsTest {
     Leader next = new Leader(TestLog.withBlock());
     next.hear("a", lost.told());
     next.submit();
-    assertThat(next.ids.hasLossToLog()).isFalse();
+    assertThat(next.watch.hasLossToLog()).isFalse();
 
     next.hear("b", Heartbeat.newBuilder().setAppliedIndex(lost.log.state.lastIndex()));
 
-    assertThat(next.ids.hasLossToLog()).isTrue();
+    assertThat(next.watch.hasLossToLog()).isTrue();
   }
 
   @Test
@@ -159,7 +159,7 @@ class IdsTest {
     Heartbeat.Builder first = Heartbeat.newBuilder().setWorker("a");
     first.getHorizonBuilder().setIndex(5_000_000);
 
-    Horizon told = lost.ids.hear(first.build()).getHorizon();
+    Horizon told = lost.watch.hear(first.build()).getHorizon();
 
     assertThat(lost.submit()).isGreaterThanOrEqualTo(5_000_000).isLessThan(told.getIndex());
   }
@@ -167,39 +167,39 @@ class IdsTest {
   @Test
   void everyRecoveryHoldsDeletionUntilItsOwnResume() throws RoostException {
     TestLog log = TestLog.withBlock();
-    assertThat(Restoration.mayHaveLostChanges(log.store, 0)).isFalse();
-    assertThat(Restoration.mayHaveLostChanges(log.store, 7)).isTrue();
+    assertThat(Trust.of(log.store, 0)).isEqualTo(Trust.NORMAL);
+    assertThat(Trust.of(log.store, 7)).isEqualTo(Trust.SUSPECT);
 
     log.run(Command.newBuilder().setRecovery(7).setRelocate(Relocate.newBuilder().setResume(true)));
 
-    assertThat(Restoration.mayHaveLostChanges(log.store, 7)).isFalse();
-    assertThat(Restoration.mayHaveLostChanges(log.store, 9)).isTrue();
+    assertThat(Trust.of(log.store, 7)).isEqualTo(Trust.NORMAL);
+    assertThat(Trust.of(log.store, 9)).isEqualTo(Trust.SUSPECT);
   }
 
   @Test
   void theEndOfAHoldForStraysReachesTheWorkers() throws RoostException {
     TestLog log = TestLog.withBlock();
     log.upkeep(Upkeep.newBuilder().setHeldForStrays(true));
-    assertThat(Restoration.awaitsResume(log.store, 0)).isTrue();
+    assertThat(Trust.of(log.store, 0)).isEqualTo(Trust.STRAYS);
     long revision = log.state.topology().groupsOf("a").getFirst().getRevision();
 
     log.upkeep(Upkeep.newBuilder().setHeldForStrays(false));
 
-    assertThat(Restoration.awaitsResume(log.store, 0)).isFalse();
+    assertThat(Trust.of(log.store, 0)).isEqualTo(Trust.NORMAL);
     assertThat(log.state.topology().groupsOf("a").getFirst().getRevision()).isGreaterThan(revision);
   }
 
   @Test
   void aLossOrAResumeThatHasBegunOutlastsAHoldForStrays() throws RoostException {
     Command.Builder check = Command.newBuilder().setRelocate(Relocate.getDefaultInstance());
-    for (Command.Builder command : List.of(new Leader(TestLog.withBlock()).ids.redo(), check)) {
+    for (Command.Builder command : List.of(new Leader(TestLog.withBlock()).watch.redo(), check)) {
       TestLog log = TestLog.withBlock();
       log.upkeep(Upkeep.newBuilder().setHeldForStrays(true));
       log.run(command);
 
       log.upkeep(Upkeep.newBuilder().setHeldForStrays(false));
 
-      assertThat(Restoration.awaitsResume(log.store, 0)).isTrue();
+      assertThat(Trust.of(log.store, 0)).isEqualTo(Trust.SUSPECT);
     }
   }
 
@@ -207,16 +207,16 @@ class IdsTest {
   void eachRecoveryHasOpenWorkRedoneOnceAndByANewScheduler() throws RoostException {
     Leader leader = new Leader(TestLog.withBlock());
     long epoch = leader.log.state.epoch(leader.log.term);
-    assertThat(leader.ids.isRedoDue(0)).isFalse();
-    assertThat(leader.ids.isRedoDue(7)).isTrue();
+    assertThat(leader.isRedoDueAfter(0)).isFalse();
+    assertThat(leader.isRedoDueAfter(7)).isTrue();
 
-    leader.log.run(leader.ids.redo().setRecovery(7));
+    leader.log.run(leader.watch.redo().setRecovery(7));
 
     assertThat(leader.log.state.epoch(leader.log.term)).isGreaterThan(epoch);
     assertRefused(ErrorCode.BLOCK_SEALED, "sealed", () -> leader.log.put("/open"));
     leader.log.failOver();
-    assertThat(new Leader(leader.log).ids.isRedoDue(7)).isFalse();
-    assertThat(new Leader(leader.log).ids.isRedoDue(9)).isTrue();
+    assertThat(new Leader(leader.log).isRedoDueAfter(7)).isFalse();
+    assertThat(new Leader(leader.log).isRedoDueAfter(9)).isTrue();
   }
 
   @Test
@@ -227,9 +227,9 @@ class IdsTest {
 
     leader.hear("a", Heartbeat.newBuilder().setAppliedIndex(log.state.lastIndex() + 1));
 
-    assertThat(leader.ids.isRedoDue(0)).isTrue();
-    leader.ids.noteRedone();
-    assertThat(leader.ids.isRedoDue(0)).isFalse();
+    assertThat(leader.isRedoDueAfter(0)).isTrue();
+    leader.watch.logged(leader.watch.redo());
+    assertThat(leader.isRedoDueAfter(0)).isFalse();
   }
 
   @Test
@@ -238,10 +238,10 @@ class IdsTest {
     long later = next.log.state.lastIndex() + 1;
     Heartbeat.Builder beat = Heartbeat.newBuilder().setIncarnation(later).setAppliedIndex(later);
 
-    next.ids.hear(beat.setWorker("stranger").build());
-    assertThat(next.ids.hasLossToLog()).isFalse();
-    next.ids.hear(beat.setWorker("a").build());
-    assertThat(next.ids.hasLossToLog()).isTrue();
+    next.watch.hear(beat.setWorker("stranger").build());
+    assertThat(next.watch.hasLossToLog()).isFalse();
+    next.watch.hear(beat.setWorker("a").build());
+    assertThat(next.watch.hasLossToLog()).isTrue();
   }
 
   @Test
@@ -250,20 +250,20 @@ class IdsTest {
     long old = new Leader(log).submit();
     log.failOver();
     Leader witness = new Leader(log);
-    log.run(witness.ids.redo());
-    witness.ids.noteRedone();
-    assertThat(witness.ids.ranThroughLoss(old)).isFalse();
+    log.run(witness.watch.redo());
+    witness.watch.logged(witness.watch.redo());
+    assertThat(witness.watch.failureOf(old)).isEmpty();
 
     witness.hear("a", Heartbeat.newBuilder().setAppliedIndex(log.state.lastIndex() + 1));
-    assertThat(witness.ids.isSkipDue()).isTrue();
+    assertThat(witness.watch.isSkipDue()).isTrue();
     long fresh = witness.submit();
     log.failOver();
     Leader next = new Leader(log);
     next.submit();
 
-    assertThat(next.ids.ranThroughLoss(old)).isTrue();
-    assertThat(next.ids.ranThroughLoss(fresh)).isFalse();
-    assertThat(next.ids.isSkipDue()).isFalse();
+    assertThat(next.watch.failureOf(old)).isPresent();
+    assertThat(next.watch.failureOf(fresh)).isEmpty();
+    assertThat(next.watch.isSkipDue()).isFalse();
   }
 
   @Test
@@ -279,7 +279,7 @@ class IdsTest {
     next.hear("a", next.knowledge());
     next.hear("b", known);
 
-    assertThat(next.ids.hasLossToLog()).isFalse();
+    assertThat(next.watch.hasLossToLog()).isFalse();
   }
 
   @Test
@@ -294,8 +294,8 @@ class IdsTest {
 
     next.hear("a", deposed.knowledge());
 
-    assertThat(next.ids.hasLossToLog()).isFalse();
-    assertThat(deposed.ids.applied().getIndex()).isLessThanOrEqualTo(handedOver);
+    assertThat(next.watch.hasLossToLog()).isFalse();
+    assertThat(deposed.watch.applied().getIndex()).isLessThanOrEqualTo(handedOver);
   }
 
   @Test
@@ -305,12 +305,12 @@ class IdsTest {
     log.term++;
     Leader next = new Leader(log);
     log.put("/later");
-    IdGuard late = new IdGuard(log.state, elected, random);
+    LossWatch late = new LossWatch(log.state, elected, () -> 0, random);
 
     long told = late.hear(Heartbeat.newBuilder().setWorker("a").build()).getAppliedIndex();
     next.hear("a", Heartbeat.newBuilder().setAppliedIndex(told));
 
-    assertThat(next.ids.hasLossToLog()).isFalse();
+    assertThat(next.watch.hasLossToLog()).isFalse();
   }
 
   @Test
@@ -322,22 +322,19 @@ class IdsTest {
     log.put("/2");
     Leader next = new Leader(log);
     next.hear("a", lost.knowledge());
-    assertThat(next.ids.hasLossToLog()).isTrue();
+    assertThat(next.watch.hasLossToLog()).isTrue();
 
     log.upkeep(Upkeep.newBuilder().setChangesLost(true));
-    assertThat(next.ids.hasLossToLog()).isFalse();
+    assertThat(next.watch.hasLossToLog()).isFalse();
     log.put("/writes-go-on");
-    assertThat(Restoration.mayHaveLostChanges(log.store, 0)).isTrue();
+    assertThat(Trust.of(log.store, 0)).isEqualTo(Trust.SUSPECT);
 
-    Relocate.Builder resume =
-        Relocate.newBuilder()
-            .setResume(true)
-            .setBlockHorizon(next.ids.floor().getLeast().getBlock());
+    Relocate.Builder resume = Relocate.newBuilder().setResume(true);
     next.run(Command.newBuilder().setRelocate(resume));
     next.hear("b", lost.knowledge());
 
-    assertThat(Restoration.mayHaveLostChanges(log.store, 0)).isFalse();
-    assertThat(next.ids.hasLossToLog()).isFalse();
+    assertThat(Trust.of(log.store, 0)).isEqualTo(Trust.NORMAL);
+    assertThat(next.watch.hasLossToLog()).isFalse();
   }
 
   @Test
@@ -345,8 +342,7 @@ class IdsTest {
     List<Long> jobs = new ArrayList<>();
     for (int history = 0; history < 5; history++) {
       Leader leader = new Leader(TestLog.withBlock());
-      Command.Builder submit = Command.newBuilder().setSubmitJob(SubmitJob.newBuilder());
-      jobs.add(leader.log.run(submit.setFloor(leader.ids.floorOfJob())).getJob().getId());
+      jobs.add(leader.submit());
     }
 
     assertThat(jobs).doesNotHaveDuplicates();
@@ -354,24 +350,30 @@ class IdsTest {
 
   private final class Leader {
     final TestLog log;
-    final IdGuard ids;
+    final LossWatch watch;
+    private long recovery;
 
     Leader(TestLog log) {
       this.log = log;
-      ids = new IdGuard(log.state, log.term, random);
+      watch = new LossWatch(log.state, log.term, () -> recovery, random);
+    }
+
+    boolean isRedoDueAfter(long mark) {
+      recovery = mark;
+      return watch.isRedoDue();
     }
 
     void hear(String worker, Horizon known) {
-      ids.hear(Heartbeat.newBuilder().setWorker(worker).setHorizon(known).build());
+      watch.hear(Heartbeat.newBuilder().setWorker(worker).setHorizon(known).build());
     }
 
     void hear(String worker, Heartbeat.Builder known) {
-      ids.hear(known.setWorker(worker).setIncarnation(log.incarnation(worker)).build());
+      watch.hear(known.setWorker(worker).setIncarnation(log.incarnation(worker)).build());
     }
 
     /** What a worker reports once this leader has answered it. */
     Heartbeat.Builder knowledge() {
-      HeartbeatReply reply = ids.hear(Heartbeat.newBuilder().setWorker("c").build());
+      HeartbeatReply reply = watch.hear(Heartbeat.newBuilder().setWorker("c").build());
       return Heartbeat.newBuilder()
           .setHorizon(reply.getHorizon())
           .setAppliedIndex(reply.getAppliedIndex())
@@ -379,7 +381,7 @@ class IdsTest {
     }
 
     Horizon told() {
-      return ids.hear(Heartbeat.newBuilder().setWorker("a").build()).getHorizon();
+      return watch.hear(Heartbeat.newBuilder().setWorker("a").build()).getHorizon();
     }
 
     long open(String head) throws RoostException {
@@ -400,7 +402,8 @@ class IdsTest {
     }
 
     private Reply run(Command.Builder command) throws RoostException {
-      return log.run(command.setFloor(ids.floor()));
+      assertThat(watch.setFloor(command)).isTrue();
+      return log.run(command);
     }
   }
 }

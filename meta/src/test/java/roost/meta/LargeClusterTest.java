@@ -131,7 +131,7 @@ class LargeClusterTest {
 
   private Upkeep tick() {
     return leader
-        .upkeep(new LogFacts(false, 0, Long.MAX_VALUE))
+        .upkeep(new LogFacts(Trust.NORMAL, 0, Long.MAX_VALUE))
         .orElse(Upkeep.getDefaultInstance());
   }
 

@@ -307,7 +307,7 @@ class RelocationTest {
   }
 
   private static boolean isScarce(TestCluster cluster, long block) {
-    long resumedIndex = Restoration.resumedIndex(cluster.log.store);
+    long resumedIndex = Trust.resumedIndex(cluster.log.store);
     return cluster.leader.copiesOf(Frames.group(block)).isScarce(block, resumedIndex);
   }
 

@@ -263,7 +263,7 @@ final class TestCluster {
   }
 
   LogFacts logFacts() {
-    return LogFacts.of(log.store, 0, false);
+    return LogFacts.of(log.store, Trust.of(log.store, 0));
   }
 
   WorkerList status() {

@@ -277,7 +277,11 @@ class TrashKeeperTest {
   private List<String> forSpace(long lacking, boolean writing, long millis) throws RoostException {
     return run(
         keeper.forSpace(
-            log.store, new Shortage(lacking, false, TIME_TO_FREE), writing, recovery, millis));
+            log.store,
+            new Shortage(lacking, false, TIME_TO_FREE),
+            writing,
+            Trust.of(log.store, recovery),
+            millis));
   }
 
   private List<String> run(Purge purge) throws RoostException {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import roost.simulation.admission.AdmissionRun;
 import roost.simulation.cluster.ClusterRun;
+import roost.simulation.loss.LossRun;
 import roost.simulation.world.RarePath;
 import roost.simulation.world.Totals;
 import roost.simulation.world.World;
@@ -18,13 +19,18 @@ import roost.simulation.world.World;
 /** What can be run from a seed. */
 enum Scenario {
   CLUSTER,
-  ADMISSION;
+  ADMISSION,
+  LOSS;
 
   /** The totals of the seeds that passed, and what went wrong in the others. */
   record Outcome(Totals totals, List<AssertionError> failures) {}
 
   Set<RarePath> rarePaths() {
-    return this == CLUSTER ? RarePath.ofCluster() : RarePath.ofAdmission();
+    return switch (this) {
+      case CLUSTER -> RarePath.ofCluster();
+      case ADMISSION -> RarePath.ofAdmission();
+      case LOSS -> RarePath.ofLoss();
+    };
   }
 
   Totals run(long seed, boolean traced) {
@@ -33,6 +39,7 @@ enum Scenario {
       switch (this) {
         case CLUSTER -> ClusterRun.run(world);
         case ADMISSION -> AdmissionRun.run(world);
+        case LOSS -> LossRun.run(world);
       }
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(

@@ -24,6 +24,11 @@ class SimulationTest {
   }
 
   @Test
+  void lostMetadataCostsNoBytesUntilAnAdminResumes() {
+    assertClean(Scenario.LOSS, 60);
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     for (Scenario scenario : Scenario.values()) {
       Totals first = scenario.run(0, 8).totals();

@@ -261,7 +261,7 @@ public final class BlockStore implements AutoCloseable {
             .addAllOpenBlocks(writes.openBlocks());
     garbageBytes.ifPresent(heartbeat::setGarbageBytes);
     reconciler.report(heartbeat);
-    ids.report(heartbeat);
+    ids.known().report(heartbeat);
     return heartbeat.build();
   }
 
@@ -272,8 +272,8 @@ public final class BlockStore implements AutoCloseable {
 
   private void obey(HeartbeatReply reply) {
     try {
-      ids.learn(reply.getHorizon(), reply.getErasList());
-      ids.learnApplied(reply.getAppliedIndex());
+      ids.known().learn(reply.getHorizon(), reply.getErasList());
+      ids.known().learnApplied(reply.getAppliedIndex());
     } catch (RoostException clash) {
       LOG.error("{}", clash.getMessage());
       fenced().complete(clash);

@@ -8,27 +8,21 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.commons.io.function.IOPredicate;
-import org.jspecify.annotations.Nullable;
 import roost.store.disk.Disk;
 import roost.store.write.EraWitness;
-import roost.wire.Horizons;
 import roost.wire.RoostException;
 import roost.wire.proto.Era;
 import roost.wire.proto.ErrorCode;
-import roost.wire.proto.Heartbeat;
 import roost.wire.proto.Horizon;
 import roost.wire.proto.SpentIds;
 
 /**
- * The ids that this worker has seen given out, in any history of the metadata. It is kept on each
- * disk. It tells a leader which ids to skip, and it binds all that the worker stores, caches and
+ * Keeps a worker's {@link KnownIds} on each disk. That binds all that the worker stores, caches and
  * keeps to the eras in which it came. Thread-safe. See journal/ids.md.
  */
 final class IdMemory implements EraWitness {
@@ -46,19 +40,14 @@ final class IdMemory implements EraWitness {
   /** Callers queue here, and not on the disk's threads. It guards {@link #witnessedIndex}. */
   private final ReentrantLock witnessing = new ReentrantLock();
 
-  /** By their first ids. They never overlap. */
-  private final NavigableMap<Integer, Era> eras = new TreeMap<>();
+  private final KnownIds known;
 
-  /** How many of the {@link #changes} each folder has. */
+  /** How many of the {@link KnownIds#changes} each folder has. */
   private final Map<Path, Long> savedChanges = new ConcurrentHashMap<>();
 
   /** Guarded by {@link #saving}. */
   private final Map<Path, TwinPages> indexFiles = new HashMap<>();
 
-  private Horizon horizon = Horizon.getDefaultInstance();
-  private Era lastListed = Era.getDefaultInstance();
-  private long appliedIndex;
-  private long changes = 1;
   private long savedIndex;
   private long witnessedIndex;
   private long indexSavedNanos = System.nanoTime() - INDEX_SAVE_NANOS;
@@ -77,19 +66,20 @@ final class IdMemory implements EraWitness {
     this.isFull = isFull;
     this.folders = folders;
     this.disk = disk;
+    known = new KnownIds(folders.toString());
     Set<Era> lost = new LinkedHashSet<>();
     Map<Path, List<Era>> listedOn = new HashMap<>();
-    learn(Horizon.getDefaultInstance(), listed);
+    known.learn(Horizon.getDefaultInstance(), listed);
     for (Path folder : folders) {
       SpentIds stored = SpentIdsFile.read(folder);
-      reach(stored.getHorizon());
-      learnApplied(Math.max(stored.getAppliedIndex(), indexFile(folder).read(1)[0]));
+      known.reach(stored.getHorizon());
+      known.learnApplied(Math.max(stored.getAppliedIndex(), indexFile(folder).read(1)[0]));
       for (Era era : stored.getErasList()) {
-        if (clashOf(era) == null) {
+        if (known.clashOf(era) == null) {
           note(era);
           listedOn.computeIfAbsent(folder, _ -> new ArrayList<>()).add(era);
         } else {
-          lost.add(unlistedPart(era));
+          lost.add(known.unlistedPart(era));
         }
       }
     }
@@ -107,41 +97,23 @@ final class IdMemory implements EraWitness {
     }
   }
 
-  /**
-   * Takes a leader's word.
-   *
-   * @param listed all of its eras, or none
-   * @throws RoostException with FENCED if it has used ids again, so that this worker must not serve
-   */
-  synchronized void learn(Horizon told, List<Era> listed) throws RoostException {
-    for (Era era : listed) {
-      note(era);
-    }
-    reach(told);
-    lastListed = listed.isEmpty() ? lastListed : listed.getLast();
-  }
-
-  synchronized void learnApplied(long index) {
-    appliedIndex = Math.max(appliedIndex, index);
+  KnownIds known() {
+    return known;
   }
 
   /** Returns once a disk has this index or a later one. Callers that wait share the next write. */
   void witness(long index) throws IOException {
-    learnApplied(index);
+    known.learnApplied(index);
     witnessing.lock();
     try {
       if (index > witnessedIndex) {
-        long latest = appliedIndex();
+        long latest = known.appliedIndex();
         disk.run(this::saveOnOneDisk);
         witnessedIndex = latest;
       }
     } finally {
       witnessing.unlock();
     }
-  }
-
-  private synchronized long appliedIndex() {
-    return appliedIndex;
   }
 
   private void saveOnOneDisk() throws IOException {
@@ -171,7 +143,7 @@ final class IdMemory implements EraWitness {
 
   private boolean trySaveIndex(Path folder, List<IOException> failures) {
     try {
-      indexFile(folder).write(appliedIndex());
+      indexFile(folder).write(known.appliedIndex());
       return true;
     } catch (IOException e) {
       failures.add(e);
@@ -188,29 +160,13 @@ final class IdMemory implements EraWitness {
   }
 
   @Override
-  public synchronized void note(Era era) throws RoostException {
-    Era other = clashOf(era);
-    if (other != null) {
-      throw clash(other, era);
-    }
-    if (era.getEnd() > unlistedPart(era).getFirst()) {
-      eras.put(era.getFirst(), era);
-      reach(Horizon.newBuilder().setBlock(era.getEnd()).build());
-      changes++;
-    }
+  public void note(Era era) throws RoostException {
+    known.note(era);
   }
 
   @Override
-  public synchronized Era eraOf(int blockNumber) {
-    Map.Entry<Integer, Era> era = eras.floorEntry(blockNumber);
-    return era == null ? Era.getDefaultInstance() : era.getValue();
-  }
-
-  synchronized void report(Heartbeat.Builder heartbeat) {
-    heartbeat.setHorizon(horizon).setLastEra(lastListed).setAppliedIndex(appliedIndex);
-    if (!eras.isEmpty()) {
-      heartbeat.setHighestEra(eras.lastEntry().getValue());
-    }
+  public Era eraOf(int blockNumber) {
+    return known.eraOf(blockNumber);
   }
 
   /** Fails if no disk takes what has changed. */
@@ -243,6 +199,7 @@ final class IdMemory implements EraWitness {
   }
 
   private synchronized boolean takeIndexIfDue() {
+    long appliedIndex = known.appliedIndex();
     if (appliedIndex == savedIndex || System.nanoTime() - indexSavedNanos < INDEX_SAVE_NANOS) {
       return false;
     }
@@ -251,43 +208,14 @@ final class IdMemory implements EraWitness {
     return true;
   }
 
-  private synchronized List<Path> behind() {
-    return folders.stream().filter(each -> savedChanges.getOrDefault(each, 0L) < changes).toList();
-  }
-
-  /** A known era of another leader that has some of the same ids. */
-  private @Nullable Era clashOf(Era era) {
-    for (Era known : eras.headMap(era.getEnd(), false).descendingMap().values()) {
-      if (known.getEnd() <= era.getFirst()) {
-        break;
-      }
-      if (!isSame(known, era)) {
-        return known;
-      }
-    }
-    return null;
-  }
-
-  /** What the era has beyond the part of it that is known. */
-  private Era unlistedPart(Era era) {
-    Era known = eras.get(era.getFirst());
-    return known != null && isSame(known, era)
-        ? era.toBuilder().setFirst(known.getEnd()).build()
-        : era;
+  private List<Path> behind() {
+    return folders.stream()
+        .filter(each -> savedChanges.getOrDefault(each, 0L) < known.changes())
+        .toList();
   }
 
   private static boolean overlap(Era one, Era other) {
     return one.getFirst() < other.getEnd() && other.getFirst() < one.getEnd();
-  }
-
-  private static boolean isSame(Era one, Era other) {
-    return one.getLeader() == other.getLeader() && one.getFirst() == other.getFirst();
-  }
-
-  private void reach(Horizon other) {
-    Horizon furthest = Horizons.furthest(horizon, other);
-    changes += furthest.equals(horizon) ? 0 : 1;
-    horizon = furthest;
   }
 
   /** Returns whether some disk has all that was noted before the call. */
@@ -319,29 +247,12 @@ final class IdMemory implements EraWitness {
   }
 
   private void save(List<Path> targets) throws IOException {
-    long version;
-    SpentIds.Builder ids = SpentIds.newBuilder();
-    synchronized (this) {
-      version = changes;
-      ids.setHorizon(horizon).addAllEras(eras.values()).setAppliedIndex(appliedIndex);
-    }
+    // In this order, so that no folder passes for newer than it is.
+    long version = known.changes();
+    SpentIds ids = known.toStored();
     for (Path folder : targets) {
-      SpentIdsFile.write(folder, ids.build());
+      SpentIdsFile.write(folder, ids);
       savedChanges.put(folder, version);
     }
-  }
-
-  private RoostException clash(Era known, Era other) {
-    return new RoostException(
-        ErrorCode.FENCED,
-        """
-        The metadata lost changes while this worker was away, and has given out the block numbers \
-        %d to %d again. The bytes in %s could pass for those of newer files. Nothing was changed. \
-        Start the worker again, and it will set those blocks aside\
-        """
-            .formatted(
-                Math.max(known.getFirst(), other.getFirst()),
-                Math.min(known.getEnd(), other.getEnd()) - 1,
-                folders));
   }
 }

@@ -142,7 +142,7 @@ class IdMemoryTest {
   @Test
   void theAppliedIndexOutlastsARestart() throws IOException {
     IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of());
-    ids.learnApplied(77);
+    ids.known().learnApplied(77);
     ids.refresh();
 
     assertThat(reportOf(root).getAppliedIndex()).isEqualTo(77);
@@ -227,13 +227,13 @@ class IdMemoryTest {
 
   private static Heartbeat reportOf(Path disk) throws IOException {
     Heartbeat.Builder beat = Heartbeat.newBuilder();
-    new IdMemory(List.of(disk), new Disk(), List.of()).report(beat);
+    new IdMemory(List.of(disk), new Disk(), List.of()).known().report(beat);
     return beat.build();
   }
 
   private int storedHorizon(String worker) throws IOException {
     Heartbeat.Builder beat = Heartbeat.newBuilder();
-    new IdMemory(cluster.folder(worker).disks(), new Disk(), List.of()).report(beat);
+    new IdMemory(cluster.folder(worker).disks(), new Disk(), List.of()).known().report(beat);
     return beat.getHorizon().getBlock();
   }
 

@@ -28,7 +28,7 @@ final class FourthCopy {
   private static final Logger LOG = LoggerFactory.getLogger(FourthCopy.class);
 
   /** How long a fourth member that has kept up so far is waited for. */
-  private static final Duration HEAD_START = Duration.ofMillis(10);
+  private static final Duration HEAD_START = Duration.ofMillis(25);
 
   /** Notaries hear this often anyway, which mends one that has lost its folder. */
   private static final Duration REFRESH = Duration.ofSeconds(1);

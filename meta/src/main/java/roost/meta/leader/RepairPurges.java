@@ -33,13 +33,14 @@ public final class RepairPurges {
 
   /** Call it at each tick. */
   public boolean isLookDue(LogFacts log, long nowMillis) {
-    if (log.awaitsResume() || nowMillis - waitingSinceMillis > WAITS_REMEMBERED * waitMillis) {
+    if (!log.trust().mayDelete()
+        || nowMillis - waitingSinceMillis > WAITS_REMEMBERED * waitMillis) {
       stuckAtLastLook = Set.of();
     }
     if (!stuckAtLastLook.isEmpty() && log.oldestJob() <= newestJobAtLastLook) {
       waitingSinceMillis = nowMillis;
     }
-    return !log.awaitsResume() && nowMillis - waitingSinceMillis >= waitMillis;
+    return log.trust().mayDelete() && nowMillis - waitingSinceMillis >= waitMillis;
   }
 
   /** The removals to purge now. It reads the whole trash. */

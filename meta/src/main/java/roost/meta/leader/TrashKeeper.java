@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import roost.consensus.View;
-import roost.meta.Restoration;
+import roost.meta.Trust;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.TrashGiving;
@@ -76,12 +76,11 @@ public final class TrashKeeper {
    * The next to purge for space. Call it again while {@link #isTaking}.
    *
    * @param writing whether a write has asked for space since the last call
-   * @param recovery the mark of the log's last one, or 0
    */
   public Purge forSpace(
-      View view, Shortage shortage, boolean writing, long recovery, long monotonicMillis)
+      View view, Shortage shortage, boolean writing, Trust trust, long monotonicMillis)
       throws RoostException {
-    if (Restoration.mayHaveLostChanges(view, recovery)) {
+    if (!trust.mayDelete()) {
       // The workers delete nothing, so no purge returns space, and none is worth waiting for.
       bytesToTake = 0;
       freedByMillis = monotonicMillis;

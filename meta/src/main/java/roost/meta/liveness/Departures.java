@@ -41,7 +41,7 @@ public final class Departures {
   }
 
   Optional<String> whyNeeded(String worker) {
-    if (log.awaitsResume()) {
+    if (!log.trust().mayDelete()) {
       return Optional.of("it may have the only copies of moved data. Run `roost meta resume`");
     }
     boolean silent = roster.status(worker) == Status.SILENT;

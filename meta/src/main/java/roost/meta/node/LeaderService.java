@@ -7,23 +7,17 @@ import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.JobCodes;
 import roost.meta.MetaState;
-import roost.meta.Restoration;
-import roost.meta.blocks.Catalog;
 import roost.meta.leader.Controller;
-import roost.meta.liveness.CopyCounts;
-import roost.meta.liveness.LogFacts;
-import roost.meta.repair.Deal;
+import roost.meta.leader.Manifests;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
 import roost.wire.access.Credential;
 import roost.wire.access.Role;
 import roost.wire.methods.MetaMethods;
-import roost.wire.proto.BlockState;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
-import roost.wire.proto.IdFloor;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.KeepBlocks;
 import roost.wire.proto.KeptBlocks;
@@ -107,7 +101,7 @@ final class LeaderService {
         }
         // A leader that is cut off hears no workers, and must not speak for the cluster.
         leadership.confirm();
-        return refusal(withHold(e));
+        return refusal(withHold(e, current));
       }
     }
     if (command.hasSubmitJob()) {
@@ -121,18 +115,13 @@ final class LeaderService {
         spec.getStagesBuilderList().forEach(JobSpec.Builder::clearKeptSelection);
       }
     }
-    IdFloor floor = command.hasSubmitJob() ? current.ids().floorOfJob() : current.ids().floor();
-    if (current.ids().hasLossToLog()) {
-      // The floor would hide the loss from the next leader.
+    if (!current.losses().setFloor(complete)) {
       throw Term.stillListening();
     }
-    if (command.hasRelocate()) {
-      complete.getRelocateBuilder().setBlockHorizon(floor.getLeast().getBlock());
-    }
     if (bulkOf(command) == 0 && Saves.mayJoin(command)) {
-      return current.saves().save(complete.setFloor(floor));
+      return current.saves().save(complete);
     }
-    Reply reply = inTurn(current, complete.setFloor(floor), bulkOf(command));
+    Reply reply = inTurn(current, complete, bulkOf(command));
     boolean saves =
         command.hasCreateFiles()
             || command.hasSubmitJob()
@@ -144,12 +133,11 @@ final class LeaderService {
   }
 
   /** Tells a writer that lacks space why none returns. */
-  private RoostException withHold(RoostException refused) throws RoostException {
+  private RoostException withHold(RoostException refused, Term current) throws RoostException {
     try (View.Snapshot snapshot = log.readLocal()) {
-      return refused.code() == ErrorCode.NO_SPACE
-              && Restoration.mayHaveLostChanges(snapshot, log.lastRecovery())
-          ? new RoostException(
-              refused.code(), refused.getMessage() + ". " + Restoration.WHY_NOTHING_IS_DELETED)
+      String hold = current.losses().trustIn(snapshot).deletionObstacle();
+      return refused.code() == ErrorCode.NO_SPACE && !hold.isEmpty()
+          ? new RoostException(refused.code(), refused.getMessage() + ". " + hold)
           : refused;
     }
   }
@@ -201,7 +189,7 @@ final class LeaderService {
     Term current = leadership.term();
     confirmIfUnknown(beat.getWorker(), beat.getIncarnation());
     // First, so that no worker counts as having reported before its ids are known.
-    HeartbeatReply ids = current.ids().hear(beat);
+    HeartbeatReply ids = current.losses().hear(beat);
     HeartbeatReply.Builder reply =
         current.call(leader -> leader.heartbeat(beat)).toBuilder().mergeFrom(ids);
     Revocations revocations = state.revocations();
@@ -213,27 +201,18 @@ final class LeaderService {
 
   private Manifest manifest(ManifestRequest request) throws RoostException {
     Term current = leadership.term();
-    boolean unlogged = current.ids().hasLossToLog();
+    int group = request.getGroup();
     try (View.Snapshot snapshot = log.readLatest()) {
-      Manifest.Builder manifest = new Catalog(snapshot).manifest(request.getGroup());
-      LogFacts facts = LogFacts.of(snapshot, log.lastRecovery(), unlogged);
-      if (facts.awaitsResume() && manifest.getLocation().getHoldersCount() == 0) {
-        // No heartbeat will tell of a resume in this group, so its worker must keep asking.
-        throw new RoostException(
-            ErrorCode.NOT_FOUND, "There is no placement group " + request.getGroup());
-      }
-      CopyCounts copies = current.call(leader -> leader.copiesOf(request.getGroup()));
-      Deal deal = current.call(leader -> leader.dealOf(request.getGroup()));
-      for (BlockState.Builder state : manifest.getBlocksBuilderList()) {
-        long block = state.getBlock();
-        state.setCopies(copies.of(block)).setScarce(copies.isScarce(block, facts.resumedIndex()));
-        state.addAllTakers(deal.takersOf(block));
-      }
+      Manifest.Builder manifest =
+          Manifests.of(
+              group,
+              snapshot,
+              current.call(leader -> leader.copiesOf(group)),
+              current.call(leader -> leader.dealOf(group)),
+              current.losses().trustIn(snapshot));
       return manifest
-          .setClusterId(MetaState.clusterId(snapshot))
           .setLocation(leadership.withHints(manifest.getLocation()))
           .setDeleteDelayMillis(deleteDelay.toMillis())
-          .setDeletionHeld(facts.awaitsResume())
           .build();
     }
   }

@@ -3,7 +3,7 @@ package roost.meta.node;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
-import roost.meta.IdGuard;
+import roost.meta.LossWatch;
 import roost.meta.MetaState;
 import roost.meta.leader.Controller;
 import roost.scheduler.space.Outlook;
@@ -36,9 +36,9 @@ final class Leadership {
             settings,
             () -> System.nanoTime() / 1_000_000,
             new SplittableRandom());
-    Term next =
-        new Term(
-            controller, new IdGuard(state, raftTerm, new SecureRandom()), proposer, rpc, onTick);
+    LossWatch losses =
+        new LossWatch(state, raftTerm, proposer.log()::lastRecovery, new SecureRandom());
+    Term next = new Term(controller, losses, proposer, rpc, onTick);
     next.start();
     term = next;
   }

@@ -4,7 +4,7 @@ import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.JobCodes;
 import roost.meta.MetaState;
-import roost.meta.Restoration;
+import roost.meta.Trust;
 import roost.meta.blocks.Catalog;
 import roost.meta.jobs.Accounts;
 import roost.meta.jobs.JobRecords;
@@ -42,11 +42,10 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
         workers.setFrozen(FolderTotals.read(snapshot, Attic.FOLDER).getTotals());
       }
       workers.addAllOwners(new Accounts(snapshot).owners());
-      if (Restoration.mayHaveLostChanges(snapshot, log.lastRecovery())) {
-        workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);
-      }
-      if (Restoration.isFrozen(snapshot)) {
-        workers.setWriteObstacle(Restoration.WHY_FROZEN);
+      Trust trust = current.losses().trustIn(snapshot);
+      workers.setDeletionObstacle(trust.deletionObstacle());
+      if (trust == Trust.FROZEN) {
+        workers.setWriteObstacle(Trust.WHY_FROZEN);
       }
       return workers.build();
     }

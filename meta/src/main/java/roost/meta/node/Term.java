@@ -16,12 +16,10 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.View;
-import roost.meta.IdGuard;
+import roost.meta.LossWatch;
 import roost.meta.MetaState;
-import roost.meta.Restoration;
+import roost.meta.Trust;
 import roost.meta.blocks.Blocks;
-import roost.meta.blocks.Catalog;
-import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
 import roost.meta.leader.RepairPurges;
 import roost.meta.leader.Shortage;
@@ -30,17 +28,12 @@ import roost.meta.namespace.FolderTotals;
 import roost.meta.repair.RoomNeeds;
 import roost.scheduler.space.Outlook;
 import roost.wire.RoostException;
-import roost.wire.Runs;
 import roost.wire.health.HealthView;
 import roost.wire.health.Vitals;
 import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Command;
-import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupStep;
-import roost.wire.proto.Health;
-import roost.wire.proto.IdFloor;
-import roost.wire.proto.JobState;
 import roost.wire.proto.RemovedPart;
 import roost.wire.proto.RoomReply;
 import roost.wire.proto.RoomRequest;
@@ -51,6 +44,7 @@ import roost.wire.rpc.Rpc;
 final class Term implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Term.class);
 
+  private static final int LOSS_ENTRIES_PER_TICK = 4;
   private static final int COUNTED_PER_ENTRY = 5000;
 
   /** How often a request that waits for heartbeats looks again. Each look costs O(workers). */
@@ -70,7 +64,7 @@ final class Term implements AutoCloseable {
   }
 
   private final Controller controller;
-  private final IdGuard ids;
+  private final LossWatch losses;
   private final Runnable onTick;
   private final Proposer proposer;
   private final ReapBudget reapBudget = new ReapBudget();
@@ -89,15 +83,17 @@ final class Term implements AutoCloseable {
 
   private volatile Outlook room = Outlook.unknown(Outlook.Trash.MAY_GIVE);
 
-  Term(Controller controller, IdGuard ids, Proposer proposer, Rpc rpc, Runnable onTick) {
+  private Trust announcedTrust = Trust.NORMAL;
+
+  Term(Controller controller, LossWatch losses, Proposer proposer, Rpc rpc, Runnable onTick) {
     this.rpc = rpc;
     this.witnesses = new Witnesses(rpc);
-    this.ids = ids;
+    this.losses = losses;
     this.onTick = onTick;
     this.controller = controller;
     this.proposer = proposer;
     this.saves = new Saves(this, proposer);
-    this.trash = new TrashCollector(proposer);
+    this.trash = new TrashCollector(proposer, losses);
     repairPurges = new RepairPurges(controller.timeToSettle());
   }
 
@@ -125,8 +121,8 @@ final class Term implements AutoCloseable {
     return saves;
   }
 
-  IdGuard ids() {
-    return ids;
+  LossWatch losses() {
+    return losses;
   }
 
   <R, E extends Exception> R call(Call<R, E> call) throws E {
@@ -178,26 +174,15 @@ final class Term implements AutoCloseable {
       command.addAllUnsafeBlocks(
           call(leader -> leader.unsafeAmong(blocks)).orElseThrow(Term::stillListening));
     }
-    // In this order, since the reports that let it pass may have shown a loss.
-    if (succeedsUnwitnessed(command.getEndJob()) || isRedoDue()) {
+    if (losses.holdsBack(command, () -> call(Controller::isReadyToPlace))) {
       throw stillListening();
     }
     return command;
   }
 
-  private boolean succeedsUnwitnessed(EndJob end) {
-    return end.getState() == JobState.SUCCEEDED
-        && ids.isInherited(Runs.jobOf(end.getJob()))
-        && !(ids.hasWitness() && call(Controller::isReadyToPlace));
-  }
-
-  private boolean isRedoDue() {
-    return ids.isRedoDue(proposer.log().lastRecovery());
-  }
-
   /** See {@link Witnesses}. */
   void awaitWitness() throws InterruptedException {
-    AppliedIndex applied = ids.applied();
+    AppliedIndex applied = losses.applied();
     // An index from a later term would look like a loss to that term's leader.
     if (over.getCount() > 0) {
       Set<String> slow = witnesses.slow();
@@ -244,19 +229,7 @@ final class Term implements AutoCloseable {
   }
 
   private boolean upkeep() throws RoostException, InterruptedException {
-    // Read first: a skip would hide from the next leader what a worker has just shown.
-    IdFloor floor = ids.floor();
-    boolean skipDue = ids.isSkipDue();
-    if (isRedoDue()) {
-      if (!proposer.await(ids.redo()).hasFailure()) {
-        ids.noteRedone();
-        LOG.error(Restoration.WHY_NOTHING_IS_DELETED);
-      }
-    } else if (skipDue) {
-      proposer.await(Command.newBuilder().setFloor(floor).setUpkeep(Upkeep.getDefaultInstance()));
-    }
-    failJobsIfChangesWereLost();
-    askForResumeIfOneWasMissed();
+    logLosses();
     onTick.run();
     Set<String> before = cutOff();
     Optional<Upkeep> work = callWithLog(Controller::upkeep);
@@ -271,51 +244,32 @@ final class Term implements AutoCloseable {
     return false;
   }
 
-  /** Such a job may have ended since, and would wait for ever for files that were then freed. */
-  private void failJobsIfChangesWereLost() throws RoostException, InterruptedException {
-    long oldest = oldestJob();
-    if (ids.ranThroughLoss(oldest)) {
-      proposer.await(Command.newBuilder().setEndJob(ids.failureOf(oldest)));
+  private void logLosses() throws RoostException, InterruptedException {
+    for (int logged = 0; logged < LOSS_ENTRIES_PER_TICK; logged++) {
+      Optional<Command.Builder> due = dueForLosses();
+      if (due.isEmpty() || proposer.await(due.get()).hasFailure()) {
+        break;
+      }
+      losses.logged(due.get());
     }
+    Trust trust = logFacts().trust();
+    if (trust != announcedTrust && !trust.deletionObstacle().isEmpty()) {
+      LOG.error("Trust in the metadata is now {}. {}", trust, trust.deletionObstacle());
+    } else if (trust != announcedTrust) {
+      LOG.info("Trust in the metadata is now {}", trust);
+    }
+    announcedTrust = trust;
   }
 
-  private long oldestJob() throws RoostException {
+  private Optional<Command.Builder> dueForLosses() throws RoostException {
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      return new JobRecords(snapshot).oldestRunning();
+      return call(leader -> losses.due(snapshot, leader));
     }
   }
 
   private LogFacts logFacts() throws RoostException {
-    boolean unlogged = ids.hasLossToLog();
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      return LogFacts.of(snapshot, proposer.log().lastRecovery(), unlogged);
-    }
-  }
-
-  /**
-   * Only a resume brings a worker into a group that it got in the changes that were lost. A former
-   * holder looks the same while the present ones are away, so their return ends the hold.
-   */
-  private void askForResumeIfOneWasMissed() throws RoostException, InterruptedException {
-    boolean held;
-    Optional<Health> health;
-    try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      held = Restoration.isHeldForStrays(snapshot);
-      boolean resumed = Restoration.hasResumed(snapshot, proposer.log().lastRecovery());
-      if (!held && !(resumed && call(Controller::hasStrayOfMissingBlock))) {
-        return;
-      }
-      health = call(leader -> leader.health(new Catalog(snapshot)::hasLiveBytes));
-    }
-    boolean missing = health.map(known -> known.getMissing() > 0).orElse(held);
-    if (missing == held) {
-      return;
-    }
-    proposer.await(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setHeldForStrays(missing)));
-    if (missing) {
-      LOG.error("A worker has blocks that are missing. {}", Restoration.WHY_NOTHING_IS_DELETED);
-    } else {
-      LOG.info("No block is missing any more. The hold on deletion for that has ended");
+      return LogFacts.of(snapshot, losses.trustIn(snapshot));
     }
   }
 

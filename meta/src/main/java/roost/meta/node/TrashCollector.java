@@ -7,7 +7,8 @@ import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.View;
-import roost.meta.Restoration;
+import roost.meta.LossWatch;
+import roost.meta.Trust;
 import roost.meta.leader.RepairPurges;
 import roost.meta.leader.Shortage;
 import roost.meta.leader.TrashKeeper;
@@ -23,10 +24,12 @@ final class TrashCollector {
   private static final Logger LOG = LoggerFactory.getLogger(TrashCollector.class);
 
   private final Proposer proposer;
+  private final LossWatch losses;
   private final TrashKeeper keeper = new TrashKeeper();
   private final AtomicBoolean writing = new AtomicBoolean();
 
-  TrashCollector(Proposer proposer) {
+  TrashCollector(Proposer proposer, LossWatch losses) {
+    this.losses = losses;
     this.proposer = proposer;
   }
 
@@ -41,17 +44,13 @@ final class TrashCollector {
     Purge forSpace;
     Optional<Upkeep> handover;
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      if (Restoration.isFrozen(snapshot)) {
+      Trust trust = losses.trustIn(snapshot);
+      if (trust == Trust.FROZEN) {
         return false;
       }
       expired = keeper.expired(snapshot);
       forSpace =
-          keeper.forSpace(
-              snapshot,
-              shortage,
-              writing.getAndSet(false),
-              proposer.log().lastRecovery(),
-              monotonicMillis);
+          keeper.forSpace(snapshot, shortage, writing.getAndSet(false), trust, monotonicMillis);
       handover = keeper.handover(snapshot, monotonicMillis);
     }
     if (handover.isPresent()) {

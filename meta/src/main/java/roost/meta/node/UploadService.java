@@ -3,7 +3,7 @@ package roost.meta.node;
 import java.util.List;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
-import roost.meta.Restoration;
+import roost.meta.Trust;
 import roost.meta.objects.OpenUploads;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
@@ -37,7 +37,7 @@ record UploadService(ReplicatedLog log) {
     List<ChangeObject> aborts;
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
       aborts =
-          Restoration.isFrozen(snapshot)
+          Trust.of(snapshot, proposer.log().lastRecovery()) == Trust.FROZEN
               ? List.of()
               : OpenUploads.abandoned(snapshot, proposer.clock().millis());
     }

@@ -2,20 +2,23 @@ package roost.simulation.meta;
 
 import static roost.simulation.world.World.MILLI;
 
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import roost.meta.LossWatch;
 import roost.meta.MetaState;
+import roost.meta.Trust;
 import roost.meta.blocks.Blocks;
 import roost.meta.blocks.Catalog;
 import roost.meta.leader.Controller;
+import roost.meta.leader.Manifests;
 import roost.meta.liveness.LogFacts;
 import roost.meta.namespace.FolderTotals;
 import roost.simulation.world.Node;
 import roost.wire.RoostException;
-import roost.wire.Versions;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
 import roost.wire.proto.GroupLocation;
@@ -36,9 +39,10 @@ public final class Leader {
   final MetaService service;
   final Node node;
   final Replica replica;
-  final long term;
-  final SchedulerShell scheduler;
+  private final long term;
+  SchedulerShell scheduler;
   private final Controller controller;
+  private final LossWatch losses;
   private final Meter meter;
   private boolean over;
   private long clockJumpMillis;
@@ -55,9 +59,26 @@ public final class Leader {
             service.parts.settings(),
             () -> nanoTime() / MILLI,
             node.world.random.split());
+    losses =
+        new LossWatch(
+            replica.state(), term, service::recovery, new SplittableRandom(node.world.now()));
     scheduler = new SchedulerShell(this, controller.healthView());
-    repeat(() -> meter.time(Meter.Work.CONTROLLER, () -> controller.upkeep(logFacts())));
-    repeat(this::reaping);
+    repeat(() -> meter.time(Meter.Work.CONTROLLER, this::upkeep));
+    repeat(() -> reaping().map(Command.newBuilder()::setUpkeep));
+  }
+
+  long epoch() {
+    return replica.state().epoch(term);
+  }
+
+  private Optional<Command.Builder> upkeep() {
+    if (scheduler.epoch != epoch()) {
+      scheduler.end();
+      scheduler = new SchedulerShell(this, controller.healthView());
+    }
+    return losses
+        .due(replica.view(), controller)
+        .or(() -> controller.upkeep(logFacts()).map(Command.newBuilder()::setUpkeep));
   }
 
   long nanoTime() {
@@ -81,28 +102,41 @@ public final class Leader {
 
   void end() {
     over = true;
-    scheduler.dropSessions();
+    scheduler.end();
   }
 
   void propose(Command.Builder command, Consumer<Reply> done) {
     Optional<List<Long>> unsafe = controller.unsafeAmong(Blocks.namedBy(command));
-    if (unsafe.isEmpty()) {
+    if (unsafe.isEmpty() || losses.holdsBack(command, controller::isReadyToPlace)) {
       after(0, () -> done.accept(MetaService.unknownOutcome()));
       return;
     }
-    command.addAllUnsafeBlocks(unsafe.get()).setFormat(Versions.format());
+    log(command.addAllUnsafeBlocks(unsafe.get()), done);
+  }
+
+  private void log(Command.Builder command, Consumer<Reply> done) {
     service.propose(this, command, reply -> after(0, () -> done.accept(reply)));
   }
 
-  private void repeat(Supplier<Optional<Upkeep>> chore) {
+  private void repeat(Supplier<Optional<Command.Builder>> chore) {
     after(
         Controller.TICK.toNanos(),
         () ->
             chore
                 .get()
                 .ifPresentOrElse(
-                    work -> propose(Command.newBuilder().setUpkeep(work), _ -> repeat(chore)),
-                    () -> repeat(chore)));
+                    work -> proposeOwn(work, () -> repeat(chore)), () -> repeat(chore)));
+  }
+
+  private void proposeOwn(Command.Builder work, Runnable then) {
+    log(
+        work,
+        reply -> {
+          if (!reply.hasFailure()) {
+            losses.logged(work);
+          }
+          then.run();
+        });
   }
 
   /** Small budgets stop the reaper in the middle of its work. */
@@ -123,19 +157,30 @@ public final class Leader {
   }
 
   void mutate(Command command, Consumer<Reply> done) {
+    Command.Builder complete = command.toBuilder();
+    if (!losses.setFloor(complete)) {
+      done.accept(null);
+      return;
+    }
     if (!command.hasOpenBlock()) {
-      propose(command.toBuilder(), done);
+      propose(complete, command.hasCreateFiles() ? reply -> witness(reply, done) : done);
       return;
     }
     try {
       meter
           .time(Meter.Work.CONTROLLER, () -> place(command.getOpenBlock()))
           .ifPresentOrElse(
-              placed -> propose(command.toBuilder().setOpenBlock(placed), done),
-              () -> done.accept(null));
+              placed -> propose(complete.setOpenBlock(placed), done), () -> done.accept(null));
     } catch (RoostException refusal) {
       done.accept(isConfirmed() ? Reply.newBuilder().setFailure(refusal.failure()).build() : null);
     }
+  }
+
+  private void witness(Reply save, Consumer<Reply> done) {
+    if (!save.hasFailure()) {
+      service.tellWitnesses(() -> controller.witnesses(Set.of()), losses.applied().getIndex());
+    }
+    done.accept(save);
   }
 
   public Optional<OpenBlock> place(OpenBlock request) throws RoostException {
@@ -144,8 +189,10 @@ public final class Leader {
 
   /** Empty if the worker is fenced. */
   public void heartbeat(Heartbeat beat, Consumer<Optional<HeartbeatReply>> done) {
+    HeartbeatReply.Builder reply = losses.hear(beat).toBuilder();
     try {
-      done.accept(Optional.of(meter.time(Meter.Work.CONTROLLER, () -> controller.heartbeat(beat))));
+      HeartbeatReply orders = meter.time(Meter.Work.CONTROLLER, () -> controller.heartbeat(beat));
+      done.accept(Optional.of(reply.mergeFrom(orders).build()));
     } catch (RoostException fenced) {
       done.accept(isConfirmed() ? Optional.empty() : null);
     }
@@ -164,14 +211,17 @@ public final class Leader {
     try {
       done.accept(
           isConfirmed()
-              ? new Catalog(service.view())
-                  .manifest(group)
-                  .setClusterId(MetaState.clusterId(service.view()))
+              ? Manifests.of(
+                      group,
+                      service.view(),
+                      controller.copiesOf(group),
+                      controller.dealOf(group),
+                      losses.trustIn(service.view()))
                   .setDeleteDelayMillis(service.parts.settings().deleteDelay().toMillis())
                   .build()
               : null);
-    } catch (RoostException e) {
-      throw new UncheckedIOException(e);
+    } catch (RoostException unknownGroup) {
+      done.accept(null);
     }
   }
 
@@ -184,7 +234,11 @@ public final class Leader {
   }
 
   private LogFacts logFacts() {
-    return LogFacts.of(replica.view(), 0, false);
+    return LogFacts.of(replica.view(), trust());
+  }
+
+  public Trust trust() {
+    return losses.trustIn(replica.view());
   }
 
   /** Says, once every worker has reported or is silent, whether this one may stop. */

@@ -12,6 +12,8 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import roost.consensus.View;
 import roost.meta.blocks.Topology;
 import roost.meta.leader.Controller;
@@ -42,6 +44,13 @@ public final class MetaService {
     CUT_OFF_FROM_FOLLOWERS
   }
 
+  /** How the end of the log comes to be lost. */
+  public enum Loss {
+    OLD_FOLDERS,
+    RECOVERY,
+    RESTORE
+  }
+
   /** Hears of each entry as it commits. */
   public interface Witness {
     void committed(Command command, Reply reply);
@@ -51,6 +60,7 @@ public final class MetaService {
   public record Parts(
       Controller.Settings settings, Planner planner, Executor readers, Meter meter) {}
 
+  /** Without a command, it is a restore. */
   private record LogEntry(long term, Command command, Reply reply) {}
 
   private record Proposal(Command command, Consumer<Reply> done) {}
@@ -59,7 +69,7 @@ public final class MetaService {
   public final Network network;
   final Parts parts;
   final List<Member> members = new ArrayList<>();
-  private final Replica committed;
+  private Replica committed;
   private final List<LogEntry> log = new ArrayList<>();
   private final Queue<Proposal> inFlight = new ArrayDeque<>();
   private final List<Witness> witnesses = new ArrayList<>();
@@ -67,6 +77,8 @@ public final class MetaService {
   private long term;
   private long clockErrorMillis;
   private long lastIndex;
+  private long recovery;
+  private ObjLongConsumer<String> witnessing;
   private double slowCommits;
 
   /** Five members, each of which must come to the same replies from the same log. */
@@ -118,6 +130,53 @@ public final class MetaService {
     witnesses.add(witness);
   }
 
+  /** From now on, workers at once learn the index of each save that they witness. */
+  public void witnessBy(ObjLongConsumer<String> workerAndIndex) {
+    witnessing = workerAndIndex;
+  }
+
+  void tellWitnesses(Supplier<List<String>> workers, long index) {
+    if (witnessing != null) {
+      workers.get().forEach(worker -> witnessing.accept(worker, index));
+    }
+  }
+
+  long recovery() {
+    return recovery;
+  }
+
+  public int logLength() {
+    return log.size();
+  }
+
+  /** All members stop, and start again with only the first entries. There must be a leader. */
+  public void loseAllBut(int entries, Loss loss) {
+    leading = null;
+    inFlight.clear();
+    log.subList(entries, log.size()).clear();
+    Command last = log.getLast().command;
+    term = log.getLast().term;
+    recovery = last == null ? 0 : last.getRecovery();
+    if (loss == Loss.RECOVERY) {
+      recovery = world.random.nextLong() | 1;
+      term += 1_000_000;
+    } else if (loss == Loss.RESTORE) {
+      recovery = 0;
+      term = 1;
+      log.add(new LogEntry(term, null, null));
+    }
+    lastIndex = log.size();
+    for (Member member : members) {
+      member.node.kill();
+      member.follow();
+    }
+    members.replaceAll(old -> new Member(new Node(world, old.node.name), Replica::inMemory));
+    Member replayed = new Member(new Node(world, "log"), Replica::inMemory);
+    catchUp(replayed, log.size());
+    committed = replayed.replica;
+    world.after(world.between(100 * MILLI, 6 * SECOND), this::elect);
+  }
+
   public void setSlowCommits(double chance) {
     slowCommits = chance;
   }
@@ -136,7 +195,7 @@ public final class MetaService {
       return;
     }
     command.setTimeMillis(START_MILLIS + world.now() / MILLI + clockErrorMillis);
-    command.setFormat(Versions.format());
+    command.setFormat(Versions.format()).setRecovery(recovery);
     inFlight.add(new Proposal(command.build(), done));
     long proposedIn = term;
     world.after(
@@ -178,6 +237,10 @@ public final class MetaService {
   private void catchUp(Member member, int upTo) {
     while (member.applied < upTo) {
       LogEntry entry = log.get(member.applied++);
+      if (entry.command == null) {
+        ((Replica.InMemory) member.replica).freeze(member.applied);
+        continue;
+      }
       byte[] reply = member.replica.apply(entry.term, member.applied, entry.command.toByteArray());
       require(
           Arrays.equals(reply, entry.reply.toByteArray()), "Members apply alike", member.applied);

@@ -1,9 +1,12 @@
 package roost.simulation.meta;
 
+import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import roost.consensus.MemoryStore;
 import roost.consensus.View;
 import roost.meta.MetaState;
+import roost.meta.Restoration;
+import roost.wire.RoostException;
 import roost.wire.proto.JobRecord;
 
 /** The production state machine over a store. */
@@ -24,6 +27,16 @@ public interface Replica {
     @Override
     public byte[] apply(long term, long index, byte[] command) {
       return view.apply(state, term, index, command);
+    }
+
+    void freeze(long index) {
+      try {
+        Restoration.freeze(index, view);
+      } catch (RoostException e) {
+        throw new UncheckedIOException(e);
+      }
+      view.commit();
+      state.reload(view);
     }
   }
 }

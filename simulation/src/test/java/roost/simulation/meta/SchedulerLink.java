@@ -72,7 +72,7 @@ public final class SchedulerLink {
     List<Leader> leaders =
         service.members.stream()
             .map(member -> member.leader)
-            .filter(leader -> leader != null && leader.term >= epoch)
+            .filter(leader -> leader != null && leader.scheduler.epoch >= epoch)
             .toList();
     if (!leaders.isEmpty()) {
       Session next = new Session(node.world.pick(leaders));

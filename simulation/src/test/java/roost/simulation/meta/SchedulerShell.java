@@ -34,6 +34,7 @@ import roost.wire.proto.SchedulerOrder;
 final class SchedulerShell {
   private static final long SIGN_OF_LIFE_INTERVAL = 250 * MILLI;
 
+  final long epoch;
   private final Leader leader;
   private final World world;
   private final MetaService.Parts parts;
@@ -43,13 +44,15 @@ final class SchedulerShell {
   private final Map<Long, SchedulerLink.Session> sessions = new TreeMap<>();
   private Set<String> draining = Set.of();
   private long lastSession;
+  private boolean over;
 
   SchedulerShell(Leader leader, HealthView health) {
     this.leader = leader;
     this.health = health;
+    epoch = leader.epoch();
     world = leader.node.world;
     parts = leader.service.parts;
-    core = new SchedulerCore(leader.term, 1, leader.nanoTime(), leader::locate, health);
+    core = new SchedulerCore(epoch, 1, leader.nanoTime(), leader::locate, health);
     try {
       records().runs().forEach(job -> post(new Event.JobChanged(job)));
     } catch (IOException e) {
@@ -64,7 +67,7 @@ final class SchedulerShell {
   }
 
   void post(Event event) {
-    leader.after(0, () -> handle(event));
+    after(0, () -> handle(event));
   }
 
   long open(SchedulerLink.Session session, Attach attach) {
@@ -82,20 +85,31 @@ final class SchedulerShell {
     }
   }
 
-  void dropSessions() {
+  private void after(long nanos, Runnable step) {
+    leader.after(
+        nanos,
+        () -> {
+          if (!over) {
+            step.run();
+          }
+        });
+  }
+
+  void end() {
+    over = true;
     List.copyOf(sessions.keySet()).forEach(this::close);
   }
 
   private void tick() {
     post(new Event.CutOff(health.unfitForJobs()));
     post(new Event.Tick());
-    leader.after(Event.Tick.INTERVAL.toNanos(), this::tick);
+    after(Event.Tick.INTERVAL.toNanos(), this::tick);
   }
 
   private void showLife() {
     SchedulerOrder signOfLife = inEpoch().build();
     sessions.values().forEach(session -> session.order(() -> signOfLife));
-    leader.after(SIGN_OF_LIFE_INTERVAL, this::showLife);
+    after(SIGN_OF_LIFE_INTERVAL, this::showLife);
   }
 
   private void handle(Event event) {
@@ -119,7 +133,7 @@ final class SchedulerShell {
               () -> parts.meter().time(Meter.Work.BUILDING_LAUNCHES, () -> launch(start)));
       case Action.Drop drop -> close(drop.session());
       case Action.PlanJob(JobRecord job) ->
-          leader.after(world.between(MILLI, 2 * SECOND), () -> plan(job));
+          after(world.between(MILLI, 2 * SECOND), () -> plan(job));
       case Action.Release release -> release(release);
       case Action.Chronicled _, Action.WantRoom _ -> {}
       case Action.Note(String text) -> world.note(() -> text);
@@ -185,6 +199,6 @@ final class SchedulerShell {
   }
 
   private SchedulerOrder.Builder inEpoch() {
-    return SchedulerOrder.newBuilder().setEpoch(leader.term);
+    return SchedulerOrder.newBuilder().setEpoch(epoch);
   }
 }

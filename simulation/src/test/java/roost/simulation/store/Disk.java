@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import roost.simulation.world.RarePath;
 import roost.simulation.world.World;
+import roost.store.KnownIds;
 import roost.store.reconcile.GroupPlanner.Copy;
 import roost.store.reconcile.Range;
 import roost.wire.Frames;
@@ -27,6 +28,7 @@ public final class Disk {
   public static final class Image {
     private final NavigableMap<Place, Slot> slots = new TreeMap<>();
     private final NavigableMap<Long, Copy> files = new TreeMap<>();
+    private final KnownIds ids = new KnownIds("a simulated disk");
   }
 
   private final World world;
@@ -39,6 +41,11 @@ public final class Disk {
     this.world = world;
     this.worker = worker;
     this.watcher = watcher;
+  }
+
+  /** A copy of a disk has forgotten them. */
+  public KnownIds ids() {
+    return now.ids;
   }
 
   public boolean isFull() {

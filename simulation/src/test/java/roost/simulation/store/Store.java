@@ -3,6 +3,7 @@ package roost.simulation.store;
 import static roost.simulation.world.World.MILLI;
 import static roost.simulation.world.World.SECOND;
 
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import roost.simulation.world.Node;
 import roost.simulation.world.RarePath;
 import roost.store.reconcile.Range;
 import roost.wire.Frames;
+import roost.wire.RoostException;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.Command;
 import roost.wire.proto.Heartbeat;
@@ -101,6 +103,7 @@ final class Store {
             .addAllOutOfReach(outOfReach)
             .addAllOpenBlocks(pipelines.openBlocks());
     keepers.values().forEach(keeper -> keeper.state.report(report));
+    disk.ids().report(report);
     report.getListingBuilder().addAllGroups(keepers.keySet());
     meta.<Optional<HeartbeatReply>>call(
         (leader, reply) -> leader.heartbeat(report.build(), reply), this::answered);
@@ -124,6 +127,12 @@ final class Store {
   }
 
   private void assign(HeartbeatReply reply) {
+    try {
+      disk.ids().learn(reply.getHorizon(), reply.getErasList());
+    } catch (RoostException idsCameAgain) {
+      throw new UncheckedIOException(idsCameAgain);
+    }
+    disk.ids().learnApplied(reply.getAppliedIndex());
     Map<Integer, Assignment> byGroup = new HashMap<>();
     for (Assignment assignment : reply.getAssignmentsList()) {
       byGroup.put(assignment.getGroup(), assignment);

@@ -68,10 +68,20 @@ public enum RarePath {
   ACKNOWLEDGEMENT_IGNORED,
   COMMITTED_ENTRY_FORGOTTEN,
   COMMITTED_ENTRY_ON_ONE_MEMBER,
-  ENTRIES_OVERWRITTEN;
+  ENTRIES_OVERWRITTEN,
+
+  SAVED_FILE_LOST,
+  LOSS_SHOWN_BY_A_WORKER,
+  SECOND_LOSS_BEFORE_THE_RESUME,
+  CLUSTER_FROZEN,
+  MOVED_GROUP_FOUND;
 
   public static Set<RarePath> ofCluster() {
-    return EnumSet.complementOf(EnumSet.copyOf(ofAdmission()));
+    return EnumSet.complementOf(EnumSet.range(ORDINARY_ELECTION, MOVED_GROUP_FOUND));
+  }
+
+  public static Set<RarePath> ofLoss() {
+    return EnumSet.range(SAVED_FILE_LOST, MOVED_GROUP_FOUND);
   }
 
   public static Set<RarePath> ofAdmission() {

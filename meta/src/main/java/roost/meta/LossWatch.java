@@ -1,0 +1,241 @@
+package roost.meta;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import roost.consensus.View;
+import roost.meta.blocks.Catalog;
+import roost.meta.jobs.JobRecords;
+import roost.meta.leader.Controller;
+import roost.meta.stored.ClusterRecord;
+import roost.meta.stored.WorkerRecord;
+import roost.wire.Runs;
+import roost.wire.proto.AppliedIndex;
+import roost.wire.proto.Command;
+import roost.wire.proto.CommandOrBuilder;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.Era;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.HeartbeatReply;
+import roost.wire.proto.IdFloor;
+import roost.wire.proto.JobState;
+import roost.wire.proto.RedoOpenWork;
+import roost.wire.proto.Upkeep;
+
+/**
+ * All that one leader decides about metadata that may have lost changes: what the workers' reports
+ * show, which {@link Trust} that leaves, what must be logged, and which commands must wait for
+ * that. Does no I/O: the caller logs what is {@link #due}. Thread-safe. See
+ * journal/lost-metadata.md.
+ */
+public final class LossWatch {
+  private final MetaState state;
+  private final long term;
+  private final LongSupplier recovery;
+  private final IdGuard ids;
+  private final long inheritedIndex;
+
+  /** Later reports only echo this leader. */
+  private final Set<String> examined = new HashSet<>();
+
+  private boolean lossToLog;
+  private boolean sawLaterIndex;
+
+  /** Whatever shows later in this term is of the same loss. */
+  private boolean redone;
+
+  /**
+   * Begins a term of Raft's.
+   *
+   * @param recovery gives the mark of the log's last one, or 0
+   */
+  public LossWatch(MetaState state, long term, LongSupplier recovery, RandomGenerator random) {
+    this.state = state;
+    this.term = term;
+    this.recovery = recovery;
+    inheritedIndex = state.lastIndex();
+    ids = new IdGuard(state, term, random);
+  }
+
+  /** Comes before anything else counts the report. Returns what the worker must remember. */
+  public synchronized HeartbeatReply hear(Heartbeat beat) {
+    // An unknown worker may be another cluster's. A fenced one hears no echo.
+    boolean isCurrent = state.topology().isCurrent(beat.getWorker(), beat.getIncarnation());
+    if ((isCurrent ? examined.add(beat.getWorker()) : startedInLostChanges(beat))
+        && showsLoss(beat)) {
+      lossToLog = true;
+      // A lost era shows to every leader until the resume, a later index only to the first.
+      sawLaterIndex |= beat.getAppliedIndex() > inheritedIndex;
+    }
+    return ids.hear(beat).setActiveFormat(state.activeFormat()).setAppliedIndex(ownIndex()).build();
+  }
+
+  private boolean startedInLostChanges(Heartbeat beat) {
+    WorkerRecord known = state.topology().findWorker(beat.getWorker());
+    return known != null
+        && beat.getIncarnation() > Math.max(known.getIncarnation(), inheritedIndex);
+  }
+
+  private boolean showsLoss(Heartbeat beat) {
+    ClusterRecord cluster = state.cluster();
+    Era era = beat.getHighestEra();
+    boolean lostEra =
+        !ids.began(era)
+            && era.getEnd() > cluster.getResumedBlock()
+            && !state.topology().eras().include(era);
+    return !cluster.getFrozen()
+        && (lostEra
+            || beat.getAppliedIndex() > Math.max(inheritedIndex, cluster.getResumedIndex()));
+  }
+
+  /** Only for workers that have reported to this leader: in a first report it shows a loss. */
+  public AppliedIndex applied() {
+    return AppliedIndex.newBuilder()
+        .setClusterId(state.cluster().getId())
+        .setIndex(ownIndex())
+        .build();
+  }
+
+  /**
+   * A deposed leader's state moves on, perhaps before this watch is made, and such an index would
+   * look like a loss to the next.
+   */
+  private long ownIndex() {
+    long index = state.lastIndex();
+    if (state.endsIn(term)) {
+      return index;
+    }
+    return state.endsAfter(term) ? 0 : inheritedIndex;
+  }
+
+  /** That of a snapshot, less what has shown since, logged or not. */
+  public Trust trustIn(View snapshot) {
+    long mark = recovery.getAsLong();
+    Trust shown = hasLossToLog() ? Trust.SUSPECT : Trust.NORMAL;
+    return Collections.max(
+        List.of(shown, Trust.of(state.cluster(), mark), Trust.of(snapshot, mark)));
+  }
+
+  /** Gives a client's command the least ids that it may use. Returns false if it must wait. */
+  public synchronized boolean setFloor(Command.Builder command) {
+    command.setFloor(noted(command.hasSubmitJob() ? ids.floorOfJob() : ids.floor()));
+    if (command.hasRelocate()) {
+      command.getRelocateBuilder().setBlockHorizon(command.getFloor().getLeast().getBlock());
+    }
+    // The floor would hide the loss from the next leader.
+    return !hasLossToLog();
+  }
+
+  /**
+   * Whether a command must wait, as it may rest on bytes that lost changes have freed. Comes just
+   * before it is logged.
+   *
+   * @param haveReported whether the workers have had the time to report to this leader
+   */
+  public boolean holdsBack(CommandOrBuilder command, BooleanSupplier haveReported) {
+    EndJob end = command.getEndJob();
+    boolean inheritedSuccess =
+        end.getState() == JobState.SUCCEEDED && Runs.jobOf(end.getJob()) <= inheritedIndex;
+    // In this order, since the reports that let it pass may have shown a loss.
+    return (inheritedSuccess && !(hasWitness() && haveReported.getAsBoolean())) || isRedoDue();
+  }
+
+  private synchronized boolean hasWitness() {
+    return !examined.isEmpty() || state.topology().workers().isEmpty();
+  }
+
+  /** The next command to log, of which {@link #logged} must hear before this is asked again. */
+  public Optional<Command.Builder> due(View snapshot, Controller leader) {
+    long oldestJob = new JobRecords(snapshot).oldestRunning();
+    return redoOrSkip().or(() -> failureOf(oldestJob)).or(() -> holdForStrays(snapshot, leader));
+  }
+
+  /** A command that was due has been applied. */
+  public synchronized void logged(CommandOrBuilder command) {
+    redone |= command.hasRedoOpenWork();
+  }
+
+  /** A skip alone would hide from the next leader what a worker has just shown. */
+  private synchronized Optional<Command.Builder> redoOrSkip() {
+    if (isRedoDue()) {
+      return Optional.of(redo());
+    }
+    return isSkipDue()
+        ? Optional.of(
+            Command.newBuilder()
+                .setFloor(noted(ids.floor()))
+                .setUpkeep(Upkeep.getDefaultInstance()))
+        : Optional.empty();
+  }
+
+  /** Whether a worker has shown that changes were lost, and the log doesn't say so yet. */
+  synchronized boolean hasLossToLog() {
+    lossToLog &= !state.cluster().getChangesLost();
+    return lossToLog;
+  }
+
+  /** Whether open writes and running jobs may rest on bytes that lost changes have freed. */
+  synchronized boolean isRedoDue() {
+    ClusterRecord cluster = state.cluster();
+    long mark = recovery.getAsLong();
+    boolean recovered = Trust.isUnresumed(mark, cluster) && mark != cluster.getRedoneRecovery();
+    return !cluster.getFrozen() && (recovered || hasLossToLog() || (sawLaterIndex && !redone));
+  }
+
+  /** The command for that. Its floor starts a new scheduler, which knows of no result. */
+  synchronized Command.Builder redo() {
+    IdFloor.Builder floor = noted(ids.floor());
+    floor.getLeastBuilder().setEpoch(Math.max(floor.getLeast().getEpoch(), state.epoch(term) + 1));
+    return Command.newBuilder().setFloor(floor).setRedoOpenWork(RedoOpenWork.getDefaultInstance());
+  }
+
+  /** Whether the state lies below the floor, until a command carries that. */
+  synchronized boolean isSkipDue() {
+    return ids.isSkipDue() || state.cluster().getLastJobBeforeLoss() < lastJobBeforeLoss();
+  }
+
+  private IdFloor.Builder noted(IdFloor.Builder floor) {
+    return floor.setLastJobBeforeLoss(lastJobBeforeLoss());
+  }
+
+  private long lastJobBeforeLoss() {
+    return sawLaterIndex ? inheritedIndex : 0;
+  }
+
+  /**
+   * The end of a job after whose start changes were certainly lost. It may have ended in those, and
+   * would wait for ever for files that were then freed.
+   */
+  Optional<Command.Builder> failureOf(long job) {
+    if (job > state.cluster().getLastJobBeforeLoss()) {
+      return Optional.empty();
+    }
+    EndJob.Builder end = EndJob.newBuilder().setJob(job).setState(JobState.FAILED);
+    end.getReportBuilder().setError("The metadata lost changes while this job ran. Run it again");
+    return Optional.of(Command.newBuilder().setEndJob(end.setEpoch(state.epoch(term))));
+  }
+
+  /**
+   * Only a resume brings a worker into a group that it got in the changes that were lost. A former
+   * holder looks the same while the present ones are away, so their return ends the hold.
+   */
+  private Optional<Command.Builder> holdForStrays(View snapshot, Controller leader) {
+    boolean held = MetaState.cluster(snapshot).getHeldForStrays();
+    boolean resumed = Trust.resumedIndex(snapshot) > 0 && trustIn(snapshot) == Trust.NORMAL;
+    if (!held && !(resumed && leader.hasStrayOfMissingBlock())) {
+      return Optional.empty();
+    }
+    return leader
+        .health(new Catalog(snapshot)::hasLiveBytes)
+        .map(health -> health.getMissing() > 0)
+        .filter(missing -> missing != held)
+        .map(
+            missing ->
+                Command.newBuilder().setUpkeep(Upkeep.newBuilder().setHeldForStrays(missing)));
+  }
+}
