@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.logging.LogManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,8 +73,8 @@ public final class RaftMember implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<byte[]> propose(byte[] command) {
-    return member.propose(command);
+  public CompletableFuture<byte[]> propose(byte[] command, LongConsumer onMajority) {
+    return member.propose(command, onMajority);
   }
 
   @Override

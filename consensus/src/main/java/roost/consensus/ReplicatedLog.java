@@ -2,6 +2,7 @@ package roost.consensus;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import roost.wire.RoostException;
 import roost.wire.proto.WorkerState;
 
@@ -13,7 +14,17 @@ public interface ReplicatedLog {
    * by one thread apply in that order, if they apply. A command over 32 MiB is INVALID. The call
    * waits while too many are in flight, so the state machine must not make it.
    */
-  CompletableFuture<byte[]> propose(byte[] command);
+  default CompletableFuture<byte[]> propose(byte[] command) {
+    return propose(command, _ -> {});
+  }
+
+  /**
+   * The same, with early news.
+   *
+   * @param onMajority may be told the entry's index once a majority has synced it. No election then
+   *     drops it, unless two of those lose it. It must not block
+   */
+  CompletableFuture<byte[]> propose(byte[] command, LongConsumer onMajority);
 
   /**
    * A snapshot with every command that was committed before this call, on any member.

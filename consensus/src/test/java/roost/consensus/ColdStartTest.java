@@ -1,5 +1,6 @@
 package roost.consensus;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -128,9 +129,14 @@ class ColdStartTest {
     group.stop(lagging);
     leader = List.of(group.leader().name);
     notaries.down.addAll(List.of("w1", "w2", "w3"));
-    CompletableFuture<byte[]> proposal = group.leader().propose("held back");
+    CompletableFuture<Long> onMajority = new CompletableFuture<>();
+    long before = group.leader().status().getLastEntry().getIndex();
+    CompletableFuture<byte[]> proposal =
+        group.leader().member.propose("held back".getBytes(UTF_8), onMajority::complete);
     group.acknowledged.add("held back");
     awaitAdvice(leader.getFirst(), "the workers w1, w2, w3");
+    assertThat(onMajority).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(before + 1);
+    assertThat(group.node(leader.getFirst()).propose("refused")).isCompletedExceptionally();
     return proposal;
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import roost.consensus.View;
@@ -34,6 +35,9 @@ import roost.wire.proto.Upkeep;
  * journal/lost-metadata.md.
  */
 public final class LossWatch {
+  /** Before it, a repeated command left the last index as it was. */
+  static final int FORECAST_SINCE_FORMAT = 5;
+
   private final MetaState state;
   private final long term;
   private final LongSupplier recovery;
@@ -99,6 +103,18 @@ public final class LossWatch {
         .setClusterId(state.cluster().getId())
         .setIndex(ownIndex())
         .build();
+  }
+
+  /**
+   * The least that {@link #applied} will be after a command that is logged from now on, by its
+   * index in Raft's log.
+   */
+  public LongFunction<AppliedIndex> forecast() {
+    AppliedIndex now = applied();
+    long offset = state.cluster().getIndexOffset();
+    return state.activeFormat() < FORECAST_SINCE_FORMAT
+        ? _ -> now
+        : index -> now.toBuilder().setIndex(index + offset).build();
   }
 
   /**

@@ -141,11 +141,9 @@ public final class MetaState implements StateMachine {
     Command command = Formats.read(index, bytes);
     boolean repeatable = !command.getId().isEmpty();
     byte[] reply = repeatable ? Replies.find(store, command.getId()) : null;
-    if (reply != null) {
-      return reply;
-    }
-    if (Replies.isOutdated(command, cluster(store).getLogMillis())) {
-      return Reply.newBuilder().setOutdated(true).build().toByteArray();
+    if (reply != null || Replies.isOutdated(command, cluster(store).getLogMillis())) {
+      passOver(command, term, index, store);
+      return reply != null ? reply : Reply.newBuilder().setOutdated(true).build().toByteArray();
     }
     lastTerm = term;
     cluster = advance(cluster(store), command, term, index);
@@ -167,6 +165,16 @@ public final class MetaState implements StateMachine {
       Replies.remember(store, command.getId(), reply, cluster.getLogMillis());
     }
     return reply;
+  }
+
+  /** Its index may have gone to the witnesses already: see {@link LossWatch#forecast}. */
+  private void passOver(Command command, long term, long index, Transaction store) {
+    if (command.getFormat() >= LossWatch.FORECAST_SINCE_FORMAT) {
+      ClusterRecord before = cluster(store);
+      lastTerm = term;
+      cluster = before.toBuilder().setLastIndex(index + before.getIndexOffset()).build();
+      store.put(Table.CLUSTER.key(), cluster.toByteArray());
+    }
   }
 
   @Override

@@ -283,6 +283,24 @@ class IdsTest {
   }
 
   @Test
+  void anIndexThatWasToldEarlyShowsNoLossThoughItsCommandWasARepeat() throws RoostException {
+    Leader first = new Leader(TestLog.withBlock());
+    first.hear("a", Horizon.newBuilder().setIndex(5_000_000).build());
+    first.submit();
+    Command twice = first.log.stamp(TestLog.remove("/nothing", false));
+    first.log.apply(twice);
+    long told = first.watch.forecast().apply(first.log.index + 1).getIndex();
+    first.log.apply(twice);
+    first.log.failOver();
+    Leader next = new Leader(first.log);
+
+    next.hear("a", Heartbeat.newBuilder().setAppliedIndex(told));
+    assertThat(next.watch.hasLossToLog()).isFalse();
+    next.hear("b", Heartbeat.newBuilder().setAppliedIndex(told + 1));
+    assertThat(next.watch.hasLossToLog()).isTrue();
+  }
+
+  @Test
   void aDeposedLeaderTellsNoIndexOfTheNextTerm() throws RoostException {
     Leader deposed = new Leader(TestLog.withBlock());
     deposed.open("a");
@@ -342,7 +360,8 @@ class IdsTest {
     List<Long> jobs = new ArrayList<>();
     for (int history = 0; history < 5; history++) {
       Leader leader = new Leader(TestLog.withBlock());
-      jobs.add(leader.submit());
+      jobs.add(
+          leader.run(Command.newBuilder().setSubmitJob(SubmitJob.newBuilder())).getJob().getId());
     }
 
     assertThat(jobs).doesNotHaveDuplicates();
@@ -392,8 +411,11 @@ class IdsTest {
       return run(Command.newBuilder().setOpenBlock(request)).getOpenedBlock().getBlock();
     }
 
+    /** With the floor of other commands, which makes no allowance for unheard workers' jobs. */
     long submit() throws RoostException {
-      return run(Command.newBuilder().setSubmitJob(SubmitJob.newBuilder())).getJob().getId();
+      Command.Builder command = Command.newBuilder();
+      assertThat(watch.setFloor(command)).isTrue();
+      return log.run(command.setSubmitJob(SubmitJob.newBuilder())).getJob().getId();
     }
 
     JobRecord fail(long job, long epoch) throws RoostException {

@@ -67,7 +67,7 @@ final class TestLog {
   long term = 1;
   long timeMillis = 1_800_000_000_000L;
   long block;
-  private long index;
+  long index;
   private long ids;
   private long offset;
 

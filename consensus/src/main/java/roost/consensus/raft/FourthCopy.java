@@ -5,8 +5,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.slf4j.Logger;
@@ -44,6 +47,7 @@ final class FourthCopy {
   private final Release release;
   private final Map<String, Runnable> followers = new ConcurrentHashMap<>();
   private final Map<NotaryInfo, Line> lines = new HashMap<>();
+  private final NavigableMap<Long, LongConsumer> listeners = new TreeMap<>();
   private Panel sitting = Panel.getDefaultInstance();
   private volatile long limit;
   private boolean over;
@@ -74,6 +78,19 @@ final class FourthCopy {
 
   void held(String follower, Release.Holding holding) {
     change(() -> release.held(follower, holding));
+    takeReached().forEach((index, listener) -> listener.accept(index));
+  }
+
+  synchronized void tellOnMajority(long index, LongConsumer listener) {
+    listeners.put(index, listener);
+  }
+
+  private synchronized Map<Long, LongConsumer> takeReached() {
+    Map<Long, LongConsumer> reached =
+        listeners.headMap(Math.min(release.onMajority(), log.getFlushIndex()), true);
+    Map<Long, LongConsumer> taken = Map.copyOf(reached);
+    reached.clear();
+    return taken;
   }
 
   /** From now on the first panel attests. Those of the others are only kept up to date. */
@@ -122,6 +139,7 @@ final class FourthCopy {
   synchronized void end() {
     over = true;
     lines.clear();
+    listeners.clear();
     notifyAll();
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.MemberConfig;
@@ -208,7 +209,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<byte[]> propose(byte[] command) {
+  public CompletableFuture<byte[]> propose(byte[] command, LongConsumer onMajority) {
     if (command.length > RatisSettings.MAX_COMMAND_BYTES) {
       return CompletableFuture.failedFuture(
           new RoostException(
@@ -216,8 +217,8 @@ public final class Member implements ReplicatedLog, AutoCloseable {
               "A metadata change of %d bytes is over the limit of %d. Nothing was changed. Split it up."
                   .formatted(command.length, RatisSettings.MAX_COMMAND_BYTES)));
     }
-    return standing.voter()
-        ? proposer.propose(Replica.entry(command))
+    return standing.voter() && panel.obstacle().isEmpty()
+        ? proposer.propose(Replica.entry(command), onMajority)
         : CompletableFuture.failedFuture(notLeader());
   }
 

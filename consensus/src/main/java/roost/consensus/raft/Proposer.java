@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.IOUtils;
@@ -38,7 +39,8 @@ final class Proposer {
 
   private volatile boolean stopped;
 
-  private record Proposal(ByteString entry, CompletableFuture<byte[]> result) {
+  private record Proposal(
+      ByteString entry, LongConsumer onMajority, CompletableFuture<byte[]> result) {
     int cost() {
       return Math.max(LEAST_COST, entry.size());
     }
@@ -49,9 +51,13 @@ final class Proposer {
     this.engine = engine;
   }
 
-  /** Completes on a thread of its own, so that no caller's work holds up the log. */
   CompletableFuture<byte[]> propose(ByteString entry) {
-    Proposal proposal = new Proposal(entry, new CompletableFuture<>());
+    return propose(entry, _ -> {});
+  }
+
+  /** Completes on a thread of its own, so that no caller's work holds up the log. */
+  CompletableFuture<byte[]> propose(ByteString entry, LongConsumer onMajority) {
+    Proposal proposal = new Proposal(entry, onMajority, new CompletableFuture<>());
     try {
       if (!room.tryAcquire(proposal.cost(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
         return notLogged(peers.self() + " has too many changes in flight");
@@ -94,9 +100,7 @@ final class Proposer {
       if (proof == null) {
         fail(proposal, peers.notLeader(role));
       } else {
-        var _ =
-            submit(proposal.entry())
-                .whenComplete((reply, failure) -> finish(proposal, reply, failure));
+        var _ = submit(proposal).whenComplete((reply, failure) -> finish(proposal, reply, failure));
       }
     }
     if (proof != null) {
@@ -104,9 +108,9 @@ final class Proposer {
     }
   }
 
-  private CompletableFuture<RaftClientReply> submit(ByteString entry) {
+  private CompletableFuture<RaftClientReply> submit(Proposal proposal) {
     try {
-      return engine.with(ratis -> ratis.submit(entry));
+      return engine.with(ratis -> ratis.submit(proposal.entry(), proposal.onMajority()));
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -317,6 +318,19 @@ final class Ratis implements AutoCloseable {
   TermIndex lastEntry() {
     TermIndex last = log().getLastEntryTermIndex();
     return last == null ? trimmer.floor() : last;
+  }
+
+  /** One thread at a time submits, and Ratis logs its own entries only as a term begins. */
+  CompletableFuture<RaftClientReply> submit(ByteString entry, LongConsumer onMajority)
+      throws IOException {
+    TermIndex before = lastEntry();
+    CompletableFuture<RaftClientReply> reply = submit(entry);
+    FourthCopy copy = transport.fourthCopy(before.getTerm());
+    long index = before.getIndex() + 1;
+    if (copy != null && lastEntry().equals(TermIndex.valueOf(before.getTerm(), index))) {
+      copy.tellOnMajority(index, onMajority);
+    }
+    return reply;
   }
 
   /** The entry is in the leader's log, in order, by the time this returns. */

@@ -3,6 +3,7 @@ package roost.meta.node;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongConsumer;
 import roost.consensus.ReplicatedLog;
 import roost.meta.EntryLimits;
 import roost.meta.FormatGate;
@@ -23,7 +24,7 @@ record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaS
     } catch (RoostException refusal) {
       return refused(refusal);
     }
-    return logAdmitted(command);
+    return logAdmitted(command, _ -> {});
   }
 
   /** Checks a command, and takes its receipts out. */
@@ -32,7 +33,7 @@ record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaS
     ReceiptCheck.redeem(command, receipts);
   }
 
-  CompletableFuture<Reply> logAdmitted(Command.Builder command) {
+  CompletableFuture<Reply> logAdmitted(Command.Builder command, LongConsumer onMajority) {
     byte[] entry;
     try {
       command.setRecovery(log.lastRecovery()).setTimeMillis(clock.millis());
@@ -40,7 +41,7 @@ record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaS
     } catch (RoostException refusal) {
       return refused(refusal);
     }
-    return log.propose(entry)
+    return log.propose(entry, onMajority)
         .thenApply(reply -> dated(Values.parse(Reply.parser(), reply).toBuilder()));
   }
 

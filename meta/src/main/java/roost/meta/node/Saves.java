@@ -81,7 +81,8 @@ final class Saves {
 
   private Reply logAndWitness(Command.Builder entry, Runnable whenApplied)
       throws RoostException, InterruptedException {
-    Reply reply = Proposer.await(proposer.logAdmitted(term.checkHolders(entry)));
+    Reply reply =
+        Proposer.await(proposer.logAdmitted(term.checkHolders(entry), term.earlyWitnesses()));
     whenApplied.run();
     if (!reply.hasFailure()) {
       term.awaitWitness();

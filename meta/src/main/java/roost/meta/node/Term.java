@@ -12,6 +12,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -188,6 +190,14 @@ final class Term implements AutoCloseable {
       Set<String> slow = witnesses.slow();
       witnesses.tell(call(leader -> leader.witnesses(slow)), applied);
     }
+  }
+
+  /** Given a save's place in Raft's log, calls the witnesses while its fourth copy is awaited. */
+  LongConsumer earlyWitnesses() {
+    Set<String> slow = witnesses.slow();
+    List<String> panel = call(leader -> leader.witnesses(slow));
+    LongFunction<AppliedIndex> forecast = losses.forecast();
+    return index -> witnesses.foretell(panel, forecast.apply(index));
   }
 
   long unwitnessedSaves() {

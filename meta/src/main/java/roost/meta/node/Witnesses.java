@@ -103,6 +103,18 @@ final class Witnesses {
     }
   }
 
+  /** Starts the calls that a later {@link #tell} would make. */
+  void foretell(List<String> addresses, AppliedIndex coming) {
+    lock.lock();
+    try {
+      if (coming.getIndex() > watermark) {
+        addresses.forEach(address -> ask(address, coming));
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
   private boolean awaitSync(List<String> addresses, AppliedIndex applied)
       throws InterruptedException {
     long index = applied.getIndex();
