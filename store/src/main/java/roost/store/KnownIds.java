@@ -81,6 +81,7 @@ public final class KnownIds {
     }
   }
 
+  /** The era that was noted for a block's number. */
   public synchronized Era eraOf(int blockNumber) {
     Map.Entry<Integer, Era> era = eras.floorEntry(blockNumber);
     return era == null ? Era.getDefaultInstance() : era.getValue();

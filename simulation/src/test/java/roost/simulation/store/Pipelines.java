@@ -2,6 +2,7 @@ package roost.simulation.store;
 
 import static roost.simulation.world.World.SECOND;
 
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,9 @@ import java.util.function.Consumer;
 import roost.simulation.world.RarePath;
 import roost.store.write.OpenBlocks;
 import roost.wire.Frames;
+import roost.wire.RoostException;
 import roost.wire.proto.Command;
+import roost.wire.proto.Era;
 import roost.wire.proto.Extent;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.WorkerInfo;
@@ -59,6 +62,7 @@ final class Pipelines {
         Command.newBuilder().setOpenBlock(open),
         reply -> {
           if (reply.hasOpenedBlock()) {
+            note(reply.getOpenedBlock().getEra());
             fill(openBlocks.add(reply.getOpenedBlock(), request, now()), frames, done);
           } else {
             store.node.world.reach(RarePath.WRITE_REFUSED);
@@ -124,13 +128,25 @@ final class Pipelines {
       sync.accept(NO_ONE);
       return;
     }
+    Era era = store.disk.ids().eraOf(Frames.number(block));
     Store next = store.machines.get(rest.getFirst().getName()).store();
     store.machines.meta.network.<String>call(
         store.node,
         next.node,
         HOP_TIMEOUT * rest.size(),
-        reply -> next.pipelines.relay(extent, frames, rest.subList(1, rest.size()), reply),
+        reply -> {
+          next.pipelines.note(era);
+          next.pipelines.relay(extent, frames, rest.subList(1, rest.size()), reply);
+        },
         culprit -> sync.accept(culprit == null ? next.node.name : culprit));
+  }
+
+  private void note(Era era) {
+    try {
+      store.disk.ids().note(era);
+    } catch (RoostException idsCameAgain) {
+      throw new UncheckedIOException(idsCameAgain);
+    }
   }
 
   private long now() {
