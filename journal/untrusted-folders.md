@@ -45,6 +45,7 @@ anything, and takes up the leader's only if both give its last entry the same ma
 first entry itself, and a restarted member has not applied the end of its log. `History.fateUnder` has the rules for a member that differs.
 
 The price: a current folder is distrusted too. With one member down, restarting two more stops the service until an operator acts.
+[Notaries](cold-start.md) later ended that, where four members run.
 
 ## Evidence
 

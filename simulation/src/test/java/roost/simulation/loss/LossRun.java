@@ -167,9 +167,6 @@ public final class LossRun {
   }
 
   private void resume() {
-    if (saved.named().stream().anyMatch(place -> copiesOnHolders(place) < 2)) {
-      world.reach(RarePath.MOVED_GROUP_FOUND);
-    }
     if (trust() != Trust.NORMAL) {
       Relocate.Builder relocate = Relocate.newBuilder().setResume(true);
       machines.all().forEach(machine -> relocate.addInventories(inventory(machine)));

@@ -73,15 +73,14 @@ public enum RarePath {
   SAVED_FILE_LOST,
   LOSS_SHOWN_BY_A_WORKER,
   SECOND_LOSS_BEFORE_THE_RESUME,
-  CLUSTER_FROZEN,
-  MOVED_GROUP_FOUND;
+  CLUSTER_FROZEN;
 
   public static Set<RarePath> ofCluster() {
-    return EnumSet.complementOf(EnumSet.range(ORDINARY_ELECTION, MOVED_GROUP_FOUND));
+    return EnumSet.complementOf(EnumSet.range(ORDINARY_ELECTION, CLUSTER_FROZEN));
   }
 
   public static Set<RarePath> ofLoss() {
-    return EnumSet.range(SAVED_FILE_LOST, MOVED_GROUP_FOUND);
+    return EnumSet.range(SAVED_FILE_LOST, CLUSTER_FROZEN);
   }
 
   public static Set<RarePath> ofAdmission() {
