@@ -59,7 +59,20 @@ Neither models terms after the start, or a second start. `ColdStartTest` and the
 
 ## The cost
 
-See the figures below.
+Closes of 4 KiB a second, from `bench/scenarios/Closes.java`, as pairs of without and with. The two clusters, of four workers each, ran side by side for 6 s on a machine with a load of 45 to 280.
+So only the ratio within a pair says anything. "Without" is the commit before in the first row, and then the same code with no panel and no early steps.
+
+| Step | One client | 64 clients |
+|---|---|---|
+| The commit rule alone | 31/29, 37/34, 18/15 | 821/791, 442/423, 577/420 |
+| A save's witnesses are called once three members have it. The fourth gets 25 ms, not 10, before the notaries are called | 17/16, 18/18, 24/24 | 291/217, 423/377, 475/406 |
+| **The next entry of saves starts then too** | Not affected | 1,051/1,166, 1,194/1,323, 1,308/1,442, 1,435/1,599, 1,782/1,929 |
+| With two members dead, before that last step | 41/36, 28/24, 31/27 | 353/383, 723/606, 764/589 |
+
+So closes are as fast as they were, but about a seventh slower while two members are dead. Other changes wait for the fourth member, and were not timed.
+
+The early call tells witnesses an index that has not committed. Only two faults can drop that entry. Four members then either wait, or hold deletion though nothing acknowledged is lost.
+A repeated command now moves the last index on too, or it would look like such a loss.
 
 ## What is left
 

@@ -25,7 +25,8 @@ One behaviour changed. The trash, `status` and a refused writer used to go by th
 Every simulated leader has a `LossWatch`, and every worker `KnownIds`. So the `cluster` scenario shows that no ordinary fault passes for a loss, since all space must return without a resume.
 The `loss` scenario cuts the log up to three times, as old folders, a recovery or a restore would, while files are saved and groups move.
 
-It found no bug in the product. It did show that an epoch can rise in the middle of a term without any loss, which the model had not allowed for.
+1,500 seeds found no bug in the product. Two planted defects fail 48 and 8 of 60 seeds.
+The `cluster` scenario did show that an epoch can rise in the middle of a term without any loss, which the model had not allowed for.
 It has no jobs, removals or clashing eras, and no worker stays away through a resume. `IdsTest`, `RelocationTest`, `IdMemoryTest` and `LostChangesTest` cover those.
 
 ## A lead

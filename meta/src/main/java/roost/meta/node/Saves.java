@@ -3,6 +3,7 @@ package roost.meta.node;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import roost.wire.Flights;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -79,11 +80,11 @@ final class Saves {
     return Optional.of(logAndWitness(entry, makeRoom)).filter(reply -> !reply.hasFailure());
   }
 
-  private Reply logAndWitness(Command.Builder entry, Runnable whenApplied)
+  private Reply logAndWitness(Command.Builder entry, Runnable makeRoom)
       throws RoostException, InterruptedException {
-    Reply reply =
-        Proposer.await(proposer.logAdmitted(term.checkHolders(entry), term.earlyWitnesses()));
-    whenApplied.run();
+    LongConsumer onMajority = term.earlyWitnesses().andThen(_ -> makeRoom.run());
+    Reply reply = Proposer.await(proposer.logAdmitted(term.checkHolders(entry), onMajority));
+    makeRoom.run();
     if (!reply.hasFailure()) {
       term.awaitWitness();
     }
