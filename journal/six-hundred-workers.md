@@ -64,3 +64,13 @@ A borrowed machine was lost after the night with a death, and the benchmark wait
 2. The first plan, and the 9 s before the first reduce.
 3. Partitions in a multiple of the workers, and pieces that leave their home only when that is quicker.
 4. Follow-ups: reduce where the table is stored, or send it compressed.
+
+## The second run's questions
+
+All four steps have been [taken](outlines.md) in [part](follow-ups.md), but their gains were seen only on a few workers or in simulation. Each cost grew with the workers, so only 600 can say:
+
+1. Are the first plan, the gap before the reduces, the later night's maps and the reduces' tail still the largest costs?
+2. What the first run never reached: does a small buffer still collapse, and what do a death and the leader's death cost, with checked answers?
+3. Does the new view of health take full links and cores for failures?
+
+The expected first night is 190 s less 14 for the plan and 5 for the gap, or 1.4 times one read. The set-up is the same, so it needs no rehearsal.
