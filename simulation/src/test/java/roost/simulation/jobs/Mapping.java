@@ -93,7 +93,7 @@ final class Mapping {
   /** As in a runner, a sum over the cells. */
   private static long digest(List<Place> cells, long salt) {
     return cells.stream()
-        .mapToLong(cell -> Sums.hash(List.of((long) cell.hashCode(), salt, 0L)))
+        .mapToLong(cell -> Sums.hash(List.of(cell.block(), (long) cell.hashCode(), salt, 0L)))
         .sum();
   }
 
