@@ -166,12 +166,12 @@ public final class ScaleRun {
     out.accept(
         "%,d small jobs ended beside it, in %.0f s on average and %d s at most"
             .formatted(small.getCount(), small.getAverage() / 1000, small.getMax() / 1000));
-    checkBriefings(report);
+    checkBriefings();
     Arrays.stream(Meter.Work.values()).map(work -> meter.describe(work, start)).forEach(out);
   }
 
   /** Each worker hears of each worker a few times, however many maps and changes there are. */
-  private void checkBriefings(JobReport report) {
+  private void checkBriefings() {
     List<LongSummaryStatistics> heard =
         workers.stream()
             .flatMap(worker -> Stream.ofNullable(worker.briefingsByJob.get(night.getId())))
