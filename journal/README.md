@@ -110,3 +110,11 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [The segments on 600 workers](six-hundred-workers.md)
 - [A plan for a ledger of space](space-ledger.md)
 - [Jobs in stages](stages.md)
+- [A cold start with a metadata node dead](cold-start.md)
+- [Follow-ups, the fixed cost and the tail](follow-ups.md)
+- [Rows from end to end, and the hard ones](hard-rows.md)
+- [One state machine for lost metadata](lost-metadata.md)
+- [One view of health](one-view-of-health.md)
+- [Fewer maps, and an outline in place of the list](outlines.md)
+- [Small reads, and reads beside other work](small-reads.md)
+- [Snapshots](snapshots.md)

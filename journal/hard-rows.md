@@ -97,3 +97,8 @@ Seven designs with a row past 0.6 were also run on the earlier code. Five gave t
 - **A merged file** hides its batches. Stored sums for fixed stretches of slots would let a stretch without any call count as absent, as the women do on Y.
 - **A lone linear phenotype** spends 65 µs on Σxxᵀ over the uncalled, in four patches where three would cover the triangle, and 14 on sorting them by slot, which pays only with several phenotypes.
   Its other sums take 95, joining 290 pieces 75, and reading and sending the kept runs about 70.
+
+## On an idle machine
+
+The steady benchmark, with 100 mixed phenotypes and `--min-mac 20`, alternately. `5391bc80` took 129, 153 and 146 µs a row, and `fe70d735` 135, 128 and 121. The ranges overlap, so the gain of a tenth is likely and not shown.
+That is twice what one reducer takes alone, and the difference is not yet explained. An earlier try with far fewer rows gave 184, 282 and 86: the fixed part drowned them.

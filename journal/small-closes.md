@@ -66,3 +66,14 @@ That is twice the rate for 40% of the CPU, and four to six times HDFS. **4,000 a
 With a worker paused for 7 s, the worst close took 3.5 to 4.3 s, before and after. With a pause and then the deaths of a worker and the leader it took 12 s, and every acknowledged file was there.
 
 The profile is still flat. In a worker, syncs are 12% and sockets 9%. In a follower, RocksDB's reads are 14%. The leader spends 10% on receipts, half of it in making a new HMAC for each.
+
+## Against the release, on an idle machine
+
+The release and `8651db88` took turns.
+
+| | Release | `8651db88` |
+|---|---|---|
+| Closes a second, from 64 clients | 1,089, 1,010, 1,106 | 2,144, 2,159, 2,098 |
+| The same from one client | 2,483, 2,558, 2,658 | 2,293, 2,380, 2,176 |
+| Small reads a second | 6,965, 7,376, 7,670 | 7,042, 7,082, 6,882 |
+| Seconds to load `small` | 14.7, 12.3, 12.6 | 14.1, 10.1, 12.4 |

@@ -294,3 +294,9 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A set lost a covariate whose outliers lay outside it](set-lost-a-covariate.md)
 - [A scan used side files that its owner could not read](summary-skips-side-file-rights.md)
 - [A set that many samples lack could have a wrong Z](gene-step-error-too-small.md)
+- [A joined file could get a false CRC32C](joined-file-with-a-false-crc.md)
+- [A name that is one variant's place and another's ID](names-that-spell-a-place.md)
+- [A model's weight was applied to both A/G and G/A](opposite-snp-predicted-twice.md)
+- [An owner was refused if her folder had many siblings](owner-among-many-siblings.md)
+- [A shared value carried a reference into kept output](shared-value-in-kept-work.md)
+- [Installing a snapshot on a busy disk cost the leader its term](snapshot-costs-a-term.md)

@@ -45,7 +45,17 @@ class S3WritesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"objects", "bad_bodies", "parts", "folders", "presigned", "owners", "repeats", "short_body"})
+  @ValueSource(
+      strings = {
+        "objects",
+        "bad_bodies",
+        "parts",
+        "folders",
+        "presigned",
+        "owners",
+        "repeats",
+        "short_body"
+      })
   void boto3(String check) throws Exception {
     shell.run(asAnn + Shell.python("writes.py", check));
   }
@@ -62,7 +72,8 @@ class S3WritesTest {
             cmp <(roost cat /ann/restored /ann/replaced) <(printf 'old\\nnewer\\n')
             """
                 .formatted(url));
-    shell.run(asAnn + "export AWS_ENDPOINT_URL=" + url + "\n" + Shell.python("writes.py", "conditions"));
+    shell.run(
+        asAnn + "export AWS_ENDPOINT_URL=" + url + "\n" + Shell.python("writes.py", "conditions"));
   }
 
   @Test

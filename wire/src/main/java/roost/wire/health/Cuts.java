@@ -52,7 +52,8 @@ public final class Cuts {
       if (links.size() == worst.lostLinks) {
         cutOff.add(worst.name);
         // A copy, since a worker may have lost itself.
-        List.copyOf(links).forEach(other -> Objects.requireNonNull(lostLinks.get(other)).remove(worst.name));
+        List.copyOf(links)
+            .forEach(other -> Objects.requireNonNull(lostLinks.get(other)).remove(worst.name));
       } else if (!links.isEmpty()) {
         suspects.add(new Suspect(worst.name, links.size(), worst.accusers));
       }
