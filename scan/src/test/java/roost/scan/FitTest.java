@@ -292,6 +292,31 @@ class FitTest {
         .containsExactly(statistics(Scans.rows(plain)), within(1e-4));
   }
 
+  @Test
+  void anIndelKeepsItsWeightWhenANewBatchTurnsItRound() throws IOException {
+    PredictionList model = model();
+    String flags = "--pheno-name Y --region 2" + COVARIATES;
+    String plain = scan(flags, model, Plan.SIMPLE).table("");
+    double[] calls = contigs.getFirst().getFirst();
+    Arrays.setAll(calls, i -> 2 - calls[i]);
+    batch("new.vcf", FITTED, SAMPLES);
+    files.replaceAll(
+        (name, text) ->
+            respelt(text, "A C . . .", name.equals("new.vcf") ? "AC A . . ." : "A AC . . PR"));
+    Path variants = folder.resolve("variants.tsv");
+    Files.write(variants, respelt(Files.readAllBytes(variants), "A C", "A AC"));
+    assertThat(statistics(Scans.rows(scan(flags, model, Plan.SIMPLE).table(""))))
+        .containsExactly(statistics(Scans.rows(plain)), within(1e-4));
+  }
+
+  /** Changes the first variant's cells, from REF on. */
+  private static byte[] respelt(byte[] text, String from, String to) {
+    String start = "\n1\t1\t.\t";
+    return new String(text, UTF_8)
+        .replace(start + from.replace(' ', '\t'), start + to.replace(' ', '\t'))
+        .getBytes(UTF_8);
+  }
+
   private static double[] statistics(List<List<String>> rows) {
     return rows.stream()
         .filter(row -> !row.get(Scans.STATISTIC).equals("NA"))

@@ -58,6 +58,10 @@ final class CallDecoder {
     held.clear();
   }
 
+  boolean anyFlipped() {
+    return held.stream().anyMatch(Held::flipped);
+  }
+
   /** A bound on the minor allele's copies, from the pieces' counts alone. */
   long mostMinorCopies() {
     if (held.stream().anyMatch(each -> each.flipped() != held.getFirst().flipped())) {

@@ -42,11 +42,13 @@ public final class ModelVariants {
       return Names.bytes(String.join("\t", contig, position, id, ref, alt, end, mean + "\n"));
     }
 
-    /** The same SNP, where a batch of PLINK's has guessed the other REF. */
+    /** As a batch of PLINK's has it that has guessed the other REF. */
     Site swapped() {
-      return ref.length() == 1 && alt.length() == 1
-          ? new Site(contig, position, id, alt, ref, end)
-          : this;
+      return new Site(contig, position, id, alt, ref, end);
+    }
+
+    boolean isSnp() {
+      return ref.length() == 1 && alt.length() == 1;
     }
 
     private long identity() {

@@ -9,7 +9,8 @@ import roost.api.TaskContext;
 
 /**
  * Writes the {@link NewSamples}' calls at the model's variants. A SNP with REF and ALT swapped
- * stands in for one of those, but only if the cohort lacks that one itself.
+ * stands in for one of those, but only if the cohort lacks that one itself. A swapped indel is
+ * another variant, unless the scan has turned some batch round to join it.
  */
 final class NewCalls extends CallWriter {
   private final ModelVariants variants;
@@ -32,7 +33,7 @@ final class NewCalls extends CallWriter {
     int opposite = variants.numberOf(site.swapped());
     if (number != ModelVariants.ABSENT) {
       write(contig(), number, variants.mean(number), calls.decode(false));
-    } else if (opposite != ModelVariants.ABSENT) {
+    } else if (opposite != ModelVariants.ABSENT && (site.isSnp() || calls.anyFlipped())) {
       standIns.put(opposite, calls.decode(true).clone());
     }
   }
