@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.stream.Stream;
 import roost.api.Bytes;
 import roost.api.Finisher;
 import roost.api.Reducer;
@@ -18,7 +19,7 @@ import roost.scan.vcf.ReadCount;
 /**
  * A stage that reads nothing that is kept, and narrows the next one to where some named variants
  * are. A name that spells a place may also be an ID anywhere else, and only the maps can rule that
- * out.
+ * out. Nor do a few places show the strand of a batch with provisional REF alleles.
  */
 final class Locating {
   interface Wanted {
@@ -58,8 +59,10 @@ final class Locating {
 
   private String handOn(Neighbourhoods wanted, TaskContext context, Finisher.Results results)
       throws IOException {
-    boolean misplaced = results.counters().getOrDefault(ReadCount.MISPLACED_IDS.counter(), 0L) > 0;
-    List<String> regions = misplaced ? List.of() : wanted.regions();
+    boolean needsAll =
+        Stream.of(ReadCount.MISPLACED_IDS, ReadCount.PROVISIONAL_RECORDS)
+            .anyMatch(count -> results.counters().getOrDefault(count.counter(), 0L) > 0);
+    List<String> regions = needsAll ? List.of() : wanted.regions();
     try (OutputStream out = results.create(file)) {
       out.write(String.join("\n", regions).getBytes(UTF_8));
     }

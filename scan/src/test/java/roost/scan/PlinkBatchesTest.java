@@ -168,6 +168,14 @@ class PlinkBatchesTest extends ScanFixture {
   }
 
   @Test
+  void aConditionByPlaceHasItsStrandJudgedByTheWholeGenome() throws IOException {
+    flags += " --condition 1:3:A:T";
+    batch("A B", "3 . A T . . .", "900000 . A G . . .");
+    batch("C D", "3 . T A . . PR", "900000 . A G . . PR");
+    assertThat(run().summary()).contains("Covariates: 1:3:A:T\n");
+  }
+
+  @Test
   void oneNeighbourIsEvidenceAndALoneBatchNeedsNone() throws IOException {
     flags += " --region 1:3-4";
     batch("A B", "3 . A T . . .", "9 . A G . . .");
