@@ -107,6 +107,12 @@ def conditions():
     assert http(*signed("PUT", name, b"0", {"If-Match": "*"})) == "NoSuchKey"
     assert http(*signed("PUT", name, b"0", {"If-None-Match": etag_of(b"0")})) == b""
     assert http(*signed("PUT", name, b"0", {"If-None-Match": etag_of(b"0")})) == "PreconditionFailed"
+    onto_itself = {"x-amz-copy-source": "/roost/" + at(name)["Key"], "x-amz-metadata-directive": "REPLACE"}
+    assert http(*signed("PUT", "conditions/folder/", b"", {"If-None-Match": "*"})) == b""
+    for unmet in {"If-None-Match": "*"}, {"If-Match": '"other"'}:
+        assert http(*signed("PUT", name, b"", {**onto_itself, **unmet})) == "PreconditionFailed"
+        assert http(*signed("PUT", "conditions/folder/", b"", unmet)) == "PreconditionFailed"
+    assert b"<ETag>" in http(*signed("PUT", name, b"", {**onto_itself, "If-Match": "*"}))
 
     def add_one(_):
         while True:

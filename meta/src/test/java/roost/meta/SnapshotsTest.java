@@ -22,6 +22,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import roost.meta.jobs.Accounts;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Rights;
@@ -135,6 +137,44 @@ class SnapshotsTest {
     assertThat(log.seenBy("bob", "/bob/frozen")).containsExactly("/bob/frozen/2");
     log.run(by("ann", purge("/ann")));
     assertThat(log.seenBy("bob", "/bob/frozen")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aRevocationReachesASourceThatWasRemoved(boolean expired, boolean loadedAgain)
+      throws IOException {
+    log.run(by("ann", toTrash("/ann")));
+    if (expired) {
+      log.run(purge(log.trash("/").getFirst()));
+      log.reap(100);
+    }
+    if (loadedAgain) {
+      log.run(by("ann", makeFolder("/ann/in/cohort")));
+    }
+    assertThat(log.seenBy("bob", "/bob/frozen")).hasSize(3);
+
+    log.run(by("ann", share("/ann/in", it -> it.addRevoke("bob"))));
+
+    assertRefused(DENIED, "source of a snapshot", () -> log.seenBy("bob", "/bob/frozen"));
+  }
+
+  @Test
+  void theNextOwnerOfAPathRevokesNothingOfTheLasts() throws IOException {
+    Command.Builder revocation = by("carl", share("/ann", it -> it.addRevoke("bob")));
+    log.run(by("ann", toTrash("/ann")));
+    assertRefused(NOT_FOUND, "does not exist", () -> log.run(revocation));
+    log.run(by("carl", makeFolder("/ann")));
+    log.run(revocation);
+
+    assertThat(log.seenBy("bob", "/bob/frozen")).hasSize(3);
+  }
+
+  @Test
+  void theAdviceToPurgeAnOriginalWarnsOfItsSuccessor() throws IOException {
+    log.run(by("ann", toTrash("/ann/in/cohort/2")));
+    log.run(by("ann", createFiles(log.file("/ann/in/cohort/2", 5))));
+
+    assertRefused(DENIED, "move it away first", () -> log.run(by("admin", purge("/bob/frozen/2"))));
   }
 
   @Test

@@ -3,6 +3,7 @@ package roost.s3;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import roost.s3.Refusal.Code;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Empty;
@@ -38,6 +39,7 @@ record ObjectPut(Saver saver) {
           asked != null ? asked : Algorithm.among(before.getChecksumsMap().keySet());
       copy = source.read(checksum, saver.turns(), bytes -> save(call, bytes, facts));
     } else if (replaces) {
+      Replacement.requireMet(call, source::file);
       copy = Saver.withHeaders(call, source.file(), facts.getHeadersMap());
     } else {
       throw new Refusal(
@@ -62,9 +64,21 @@ record ObjectPut(Saver saver) {
       throw new Refusal(
           Code.InvalidArgument, "A key that ends with a slash is a folder, and can have no bytes");
     }
+    Replacement.requireMet(call, () -> folderObject(call, key));
     call.change(
         Call.pathOf(Stored.withoutSlash(key)),
         ChangeObject.newBuilder().setMarkFolder(Empty.getDefaultInstance()));
     return Stored.emptyFolder(key);
+  }
+
+  private static @Nullable Entry folderObject(Call call, String key) throws IOException {
+    try {
+      return Stored.find(key, call.namespace(), false).getEntry();
+    } catch (IOException e) {
+      if (Refusal.of(e).code == Code.NoSuchKey) {
+        return null;
+      }
+      throw e;
+    }
   }
 }

@@ -15,16 +15,35 @@ import roost.wire.proto.Replaces;
  * @param conditional whether a file that gets in the way fails a condition
  */
 record Replacement(Replaces replaces, @Nullable Extent onlyIf, boolean conditional) {
+  /** Looks up the object at the request's key, if there is one. */
+  interface Occupant {
+    @Nullable Entry find() throws IOException;
+  }
+
   static Replacement of(Call call, boolean overwrites) throws IOException {
+    return of(call, overwrites, () -> call.fileAt(call.newPath()));
+  }
+
+  /** For a write that saves no file, so that no commit would meet what is at its key. */
+  static void requireMet(Call call, Occupant occupant) throws IOException {
+    Replacement replacement = of(call, false, occupant);
+    if (replacement.conditional() && occupant.find() != null) {
+      throw unmet("/" + call.target().key());
+    }
+  }
+
+  private static Replacement of(Call call, boolean overwrites, Occupant occupant)
+      throws IOException {
     Replaces allowed = overwrites ? Replaces.ANY_FILE : Replaces.NO_FILE;
     boolean needsFile = call.headers().contains("if-match");
     String unwanted = call.header("if-none-match");
     if (!needsFile && unwanted.isEmpty()) {
       return new Replacement(allowed, null, false);
     }
-    Entry file = needsFile || !unwanted.equals("*") ? call.fileAt(call.newPath()) : null;
+    Entry file = needsFile || !unwanted.equals("*") ? occupant.find() : null;
     if (file == null && needsFile) {
-      throw new Refusal(Code.NoSuchKey, call.newPath() + " is not a file. Nothing was saved");
+      throw new Refusal(
+          Code.NoSuchKey, "/" + call.target().key() + " is not a file. Nothing was saved");
     }
     if (file == null) {
       return new Replacement(Replaces.NO_FILE, null, true);

@@ -108,12 +108,12 @@ public final class ShareCommand implements Callable<Integer> {
     }
   }
 
-  /** An owner may have revoked her own right. */
+  /** An owner may have revoked her own right, or a share of a removed folder. */
   private List<PathRights.Folder> rightsIfVisible(Access access) throws IOException {
     try {
       return access.rights(path);
     } catch (RoostException e) {
-      if (e.code() == ErrorCode.DENIED) {
+      if (e.code() == ErrorCode.DENIED || e.code() == ErrorCode.NOT_FOUND) {
         return List.of();
       }
       throw e;

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.access.Members;
@@ -77,6 +78,11 @@ public final class FolderShares {
           ErrorCode.DENIED,
           "Cannot share %s: only an owner or an admin can, and you are %s. Nothing was changed"
               .formatted(path, actor.owner()));
+    }
+    if (revokeRemoved(store, rights, path, request.getRevokeList())
+        && request.getReadCount() + request.getWriteCount() == 0
+        && !rights.reach(path).whole()) {
+      return;
     }
     Link link = Tree.current(store).get(path);
     rights.requireOutsideSnapshots(path);
@@ -183,6 +189,37 @@ public final class FolderShares {
             save(store, folder, left);
           }
         });
+  }
+
+  /**
+   * Ends shares of her folders that were removed from the path, since snapshots of them are read by
+   * those. Returns whether there were any.
+   */
+  private static boolean revokeRemoved(
+      Transaction store, Rights rights, FilePath path, List<String> revoked) throws RoostException {
+    if (revoked.isEmpty() || path.isRoot()) {
+      return false;
+    }
+    Share revocation = Share.newBuilder().addAllRevoke(revoked).build();
+    Lineage lineage = new Lineage(store, path);
+    Map<Long, Shares> changed = new TreeMap<>();
+    for (Map.Entry<Long, Shares> shared : all(store).entrySet()) {
+      long folder = shared.getKey();
+      Shares left = change(shared.getValue(), revocation);
+      if (!left.equals(shared.getValue())
+          && lineage.covers(folder)
+          && isRemoved(store, folder)
+          && rights.ofFolder(folder, "").owns()) {
+        changed.put(folder, left);
+      }
+    }
+    changed.forEach((folder, left) -> save(store, folder, left));
+    return !changed.isEmpty();
+  }
+
+  private static boolean isRemoved(View view, long folder) {
+    return Stream.concat(Stream.of(folder), above(view, folder).stream())
+        .anyMatch(each -> Trash.isTop(FolderTotals.read(view, each)));
   }
 
   /** The folders that one lies in, or was removed from, the nearest first. */

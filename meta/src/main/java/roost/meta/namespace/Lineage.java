@@ -62,6 +62,13 @@ final class Lineage {
     return new Parts(meant, meant.size() < depths.size());
   }
 
+  /** Whether a purge of the path would take this folder, be it live or removed. */
+  boolean covers(long folder) throws RoostException {
+    learn(folder);
+    return depthsOfFolders.getOrDefault(folder, Set.of()).stream()
+        .anyMatch(depth -> depth >= whole);
+  }
+
   /** Whether the removal is traced through this folder's record. */
   boolean passesThrough(Removal removal, long folder) {
     Set<Long> seen = new HashSet<>();

@@ -50,22 +50,24 @@ final class Originals {
     if (folder == Trash.FOLDER || folder == Attic.FOLDER) {
       Link top = Tree.current(view, folder).get(original.prefix(1));
       List<String> below = original.names().subList(1, names.size());
-      refuse(
-          path,
-          FilePath.parse(top.getRemoval().getPath()).plus(below),
-          rights.reachRemoved(top, below));
+      FilePath was = FilePath.parse(top.getRemoval().getPath()).plus(below);
+      refuse(path, was, rights.reachRemoved(top, below), Tree.current(view).find(was) != null);
     } else if (folder == Tree.ROOT) {
-      refuse(path, original, rights.reach(original));
+      refuse(path, original, rights.reach(original), false);
     }
   }
 
-  private static void refuse(FilePath path, FilePath original, Rights.Reach right)
+  private static void refuse(FilePath path, FilePath original, Rights.Reach right, boolean replaced)
       throws RoostException {
     if (right.last().clearance().read()) {
       throw new RoostException(
           ErrorCode.DENIED,
           path
-              + " is in a snapshot, which is read-only. Nothing was changed. To take it out of all snapshots, purge its original: "
+              + " is in a snapshot, which is read-only. Nothing was changed. "
+              + (replaced
+                  ? "Something newer has its original's path. To keep that, move it away first. "
+                  : "")
+              + "To take it out of all snapshots, purge its original: "
               + original);
     }
   }
