@@ -44,6 +44,8 @@ public final class PanelChoice {
             .collect(Collectors.toSet());
     List<WorkerState> eligible = new ArrayList<>(workers);
     eligible.removeIf(state -> shared.contains(state.getWorker().getMachine()));
+    // A drained worker may be switched off, which is no failure.
+    eligible.removeIf(state -> state.getWorker().getDraining());
     List<WorkerInfo> chosen = pick(eligible, sitting);
     List<String> racks = chosen.stream().map(WorkerInfo::getRack).toList();
     int inOneRack =

@@ -44,6 +44,17 @@ class PanelChoiceTest {
     assertThat(choose("a1 a2 a3 b1 b2", sitting)).isEqualTo(sitting);
   }
 
+  @Test
+  void aDrainingWorkerLosesItsSeatThoughNoOtherCanTakeIt() {
+    Panel sitting = choose("a1", Panel.getDefaultInstance());
+    WorkerState.Builder leaving = worker("a1").toBuilder();
+    leaving.getWorkerBuilder().setDraining(true);
+
+    assertThat(names(sitting)).isEqualTo("a1");
+    assertThat(PanelChoice.among(List.of(leaving.build()), _ -> false, sitting))
+        .isEqualTo(Panel.getDefaultInstance());
+  }
+
   private static Panel choose(String workers, Panel sitting) {
     List<WorkerState> states = Stream.of(workers.split(" ")).map(PanelChoiceTest::worker).toList();
     return PanelChoice.among(states, worker -> workers.contains(worker.getName() + "*"), sitting);
