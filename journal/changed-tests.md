@@ -277,4 +277,17 @@ Models that did not write the changes read those from `534f5ecd` to `c4a55b06`.
 | The scheduler's `KeptShuffleTest` | Its assertion on homes moved to `SuccessionTest`, for follow-ups that run no maps |
 | `OwnersModelTest`, `PurgeTest` | **Looser at format 5.** The first skips restores and purges that it expects to be refused, and three cases of the second run only at format 4 |
 | The fault runner, in `af4d1f10` | Loosens no check that worked. But reruns of a job with 0 maps go unchecked, and a fault meant for the commit may strike before any map exists |
-| `RowChoiceTest`, `PiecesTest`, and `RightsTest` in `32fb1ca6` | Not yet read by another |
+| `RowChoiceTest`, `PiecesTest`, and `RightsTest` in `32fb1ca6` | Read later: equivalent, as strict, and stricter |
+
+## After `8651db88`
+
+Models that did not write the changes read them.
+
+| Test | Verdict |
+|---|---|
+| `OwnersModelTest`, `PurgeTest` | Strict again at format 5 |
+| `SlowRecoveryTest`, `S3WritesTest`, `ScaleRun` | Stricter |
+| `RightsTest`, `TaskAgentTest`, `s3/checks.py`, `RandomDesign`, and the fixtures `TestLog`, `TestGroup` and `MemoryJob` | As strict |
+| `TiersTest.check` | The same assertions, but it prints rows only when they differ |
+| The shuffle's `TestJob`, and the simulation | The same assertions. Homes ask for the list of outputs less often, so that path is met less |
+| `SuccessionTest.begin` | **Slightly looser:** every case has one more tick |

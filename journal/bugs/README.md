@@ -300,3 +300,8 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [An owner was refused if her folder had many siblings](owner-among-many-siblings.md)
 - [A shared value carried a reference into kept output](shared-value-in-kept-work.md)
 - [Installing a snapshot on a busy disk cost the leader its term](snapshot-costs-a-term.md)
+- [A model lost the indels that a new batch turned round](model-lost-an-indel-that-was-turned-round.md)
+- [A long purge destroyed a file that was saved after it began](purge-took-a-later-file.md)
+- [A revocation left snapshots of a removed folder open](revocation-missed-removed-source.md)
+- [Two kinds of S3 write ignored their conditions](s3-conditions-ignored.md)
+- [A sound follow-up was refused for lack of evidence on strands](strand-of-a-named-place.md)

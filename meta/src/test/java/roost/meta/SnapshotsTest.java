@@ -178,6 +178,29 @@ class SnapshotsTest {
   }
 
   @Test
+  void aPurgeThatTakesSeveralRoundsSparesWhatIsSavedAfterItsFirst() throws IOException {
+    for (int file = 0; file < 9000; file++) {
+      log.run(by("ann", createFiles(log.file("/ann/first/" + file, 0))));
+    }
+    log.run(by("ann", snapshot("/ann/first", "/old")));
+    for (int file = 0; file < 9000; file++) {
+      log.run(by("ann", move("/ann/first/" + file, "/ann/large/" + file)));
+    }
+    Command.Builder purge = by("ann", purge("/ann/large"));
+    long next = log.run(purge.clone()).getPurged().getNextId();
+    assertThat(next).isNotZero();
+
+    log.run(by("ann", createFiles(log.file("/ann/large/new", 5))));
+    while (next != 0) {
+      purge.getPurgeBuilder().setFromId(next);
+      next = log.run(purge.clone()).getPurged().getNextId();
+    }
+
+    assertThat(log.seenBy("ann", "/ann/large")).containsExactly("/ann/large/new");
+    assertThat(log.seenBy("ann", "/old")).isEmpty();
+  }
+
+  @Test
   void anEmptiedFolderTakesItsFrozenContentOnlyIfAsked() throws IOException {
     log.run(by("ann", move("/ann/in/cohort/b/1", "/ann/1")));
     Command.Builder alone = by("ann", purge("/ann/in/cohort/b"));

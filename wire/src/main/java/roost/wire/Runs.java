@@ -13,15 +13,18 @@ import roost.wire.proto.TaskCounts;
 /**
  * Shows each stage of a job to the scheduler, the workers and the runners as an ordinary job, its
  * <i>run</i>. A run's id is the job's with the stage's number in the top byte, and the count of its
- * rewinds in the next. So a job of one stage begins as its own run. See journal/stages.md.
+ * rewinds below it. So a job of one stage begins as its own run. See journal/stages.md.
  */
 public final class Runs {
   public static final int MOST_STAGES = 100;
 
-  public static final int MOST_REWINDS = 255;
-
   private static final int STAGE_SHIFT = 56;
-  private static final int REWINDS_SHIFT = 48;
+  private static final int REWINDS_SHIFT = 51;
+
+  public static final int MOST_REWINDS = (1 << (STAGE_SHIFT - REWINDS_SHIFT)) - 1;
+
+  /** Ids can jump by 10¹² at a start, so this allows for thousands of such jumps. */
+  public static final long LAST_JOB = (1L << REWINDS_SHIFT) - 1;
 
   private Runs() {}
 
@@ -31,7 +34,7 @@ public final class Runs {
 
   /** The id that users know, which is also the log index that pins the job's input. */
   public static long jobOf(long run) {
-    return run & (1L << REWINDS_SHIFT) - 1;
+    return run & LAST_JOB;
   }
 
   /** From 0. */

@@ -93,6 +93,9 @@ public final class Jobs {
           ErrorCode.UNAVAILABLE,
           MOST_RUNNING + " jobs are running, which is the limit. Submit this one when one ends");
     }
+    if (index > Runs.LAST_JOB) {
+      throw new RoostException(ErrorCode.INTERNAL, "This cluster has used up its ids for jobs");
+    }
     Stages.requireSound(spec);
     requireInputs(spec);
     for (String pinned : spec.getPinnedList()) {

@@ -198,6 +198,10 @@ public final class Pins {
 
   /** The path itself goes last, so that nothing that is restored meanwhile can outlast it. */
   public Purged purgePath(Purge request) throws RoostException {
+    if (request.getFromId() == PAST_THE_TRASH) {
+      // The path went in an earlier round, so whatever is there now was saved since.
+      return eraseFromSnapshots(Purged.newBuilder());
+    }
     FilePath path = FilePath.parse(request.getPath());
     boolean recursive = request.getRecursive();
     boolean exists = Tree.current(store).find(path) != null;
@@ -232,6 +236,10 @@ public final class Pins {
       names.erase(path, readers(jobs, path, Long.MAX_VALUE));
     }
     purged.setAny(!found.parts().isEmpty() || (exists && purged.getNextId() == 0));
+    return eraseFromSnapshots(purged);
+  }
+
+  private Purged eraseFromSnapshots(Purged.Builder purged) throws RoostException {
     purged.addAllSnapshots(erase(ERASED_AT_ONCE));
     if (purged.getNextId() == 0 && Erasures.hasWork(store)) {
       purged.setNextId(PAST_THE_TRASH);
