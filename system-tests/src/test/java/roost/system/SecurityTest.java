@@ -174,6 +174,7 @@ class SecurityTest {
             "restore",
             "move",
             "share",
+            "take_snapshot",
             "submit_job");
     try (Rpc rpc = cluster.config("ann.conf").rpc()) {
       MetaClient meta = new MetaClient(rpc, cluster.metas);
