@@ -291,3 +291,7 @@ Models that did not write the changes read them.
 | `TiersTest.check` | The same assertions, but it prints rows only when they differ |
 | The shuffle's `TestJob`, and the simulation | The same assertions. Homes ask for the list of outputs less often, so that path is met less |
 | `SuccessionTest.begin` | **Slightly looser:** every case has one more tick |
+| `SpaceTest`, `AbsentRoomTest`, `AttemptTest`, `FullDiskTest`, the caches' tests, `TrashKeeperTest`, `BufferPoolTest`, `SchedulerHostTest`, and the eight that followed `Trust` | As strict |
+| `RoomierWorkerTest`, `FullHomeTest`, `JoiningWorkerTest`, `DiskWatchTest` | **Looser.** The first allows 10 s for 1. The second lost its cases of a second home and an unmeasured one. The third has one refusal for two. The last one's temporary folder on another disk has no successor |
+| `SpaceScenario`, the scheduler's `Script` and `Simulation`, the fault runner's helpers, and the simulation's `Mapping`, whose made-up digests collided at seed 851 | Not yet read by another |
+| `SecurityTest`, which failed until it counted `take_snapshot` among an analyst's commands | Not yet read by another |
