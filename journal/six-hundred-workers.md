@@ -40,7 +40,29 @@ The large run therefore has 5.3 GB a machine, and a cap of 42 MiB/s, which keeps
 
 ## Two hundred machines
 
-The figures are in [docs/performance.md](../docs/performance.md#the-full-shape), and the timelines in `bench/results/mixed-200-machines.jsonl`. **The collapse is gone:** the maps kept every disk at its cap, at a third of its operations. That is with the default buffer.
+`b50b4276`, with [this set-up](../docs/performance.md#the-full-shape) and seed 82.
+
+| In this order | Seconds | Target |
+|---|---|---|
+| First night, of which planning took 20 | 190, which is 1.57 times one read | 1.3 times: **missed** |
+| Later night, with 2% new and 1% withdrawn | 45 | About 17: **missed** |
+| The same input again, which runs no map | 27 | |
+| 100 mixed phenotypes: 710 million rows | 226 | |
+| A follow-up of 30 kb, with ten phenotypes and a new table: ten in a row | 7.5 to 22 | 3: **missed** |
+| Twenty at once | 10 to 15 | **Missed** |
+| Ten in a row beside the 100 phenotypes | 5 to 75 | **Missed** |
+
+Over 99.99% of the first night's input was read on the task's machine, and no map ran again. The leader used at most 3.6 GB of memory.
+Another client called on a timer throughout, and no call failed. These are its p99 and its worst, in seconds, with files of 4 KiB:
+
+| During | `ls` | Read | Close |
+|---|---|---|---|
+| The load, at 55,000 files a second | 1.9, 2.3 | 1.9, 2.3 | 6.8, 9.1 |
+| The first night | 0.26, 1.2 | 0.99, 2.0 | 10, 14 |
+| The later night | 0.25, 0.66 | 0.35, 0.56 | 2.8, 3.1 |
+| The 100 phenotypes | 0.60, 0.85 | 0.61, 1.1 | 4.2, 6.4 |
+
+The timelines are in `bench/results/mixed-200-machines.jsonl`. **The collapse is gone:** the maps kept every disk at its cap, at a third of its operations. That is with the default buffer.
 A borrowed machine was lost after the night with a death, and the benchmark waited for it. So the small buffer and the leader's death were not run, and that night's check was never printed.
 
 | Night | Where the time went |
@@ -74,3 +96,23 @@ All four steps have been [taken](outlines.md) in [part](follow-ups.md), but thei
 3. Does the new view of health take full links and cores for failures?
 
 The expected first night is 190 s less 14 for the plan and 5 for the gap, or 1.4 times one read. The set-up is the same, so it needs no rehearsal.
+
+## The second run
+
+The figures are in [docs/performance.md](../docs/performance.md#the-full-shape), and the timelines in `bench/results/mixed-200-machines-again.jsonl`.
+
+| Night | Where the time went |
+|---|---|
+| First, 175 s | 6 to plan, 6 for the sample and the table, 127 of maps, 6 before busy reducers, 20 of reduces, and 10 for the last fifty parts |
+| Later, 48 s | The 7,152 maps had ended by 12 s, but the reducers were not reading until 20. The last 15 parts took 12 s. So fewer maps gained nothing in all, which I had not expected |
+| Nothing new, 28 s | 98% of the parts were done at 18 s. The disks again read 119 GB for runs of 78 |
+| 100 phenotypes, 155 s | The tail is gone, and no attempt failed. The first part ended at 36 s |
+
+- **Sound workers were taken for cut off:** two in the first night, and a dozen or more while the night beside the follow-ups fitted its models. With this benchmark's repair delay of 5 s, over 500 repairs began. The first run's logs were not searched for this, so it may be older than the one view of health.
+  My guess is `Trial`: it gives an echo about two seconds after a greeting, and a TLS handshake on full cores can take longer. The leader doesn't log which verdict it was.
+- Beside a night, the follow-ups that I saw in the list of jobs took 2.4 to 24 s. Their rows were not checked.
+- About 2,600 groups moved during the load, to relieve workers. I don't know why.
+- **A borrowed machine was lost again, and the benchmark waited for it again,** which I should have mended after the first run. So the death, the leader's death and the small buffer are still not run. Run those first, and let `Team` go on without a machine.
+- The bystander's small jobs push a night's timeline out of the last 100 within minutes. Save it at once.
+
+Next, largest first: the false verdicts; the last hundredth of the parts, which costs every night 10 s; and the wait after a later night's last map.

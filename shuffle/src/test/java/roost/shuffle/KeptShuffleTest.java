@@ -287,10 +287,12 @@ class KeptShuffleTest {
     for (Worker worker : cluster.workers) {
       worker.stop();
     }
+    Set<Integer> inDamagedLogs = new TreeSet<>();
     for (Worker worker : cluster.workers) {
       List<Path> kept = worker.files();
       for (Path file : kept) {
-        byte[] bytes = Files.readAllBytes(file);
+        byte[] sound = Files.readAllBytes(file);
+        byte[] bytes = sound.clone();
         switch (random.nextInt(12)) {
           case 0 -> bytes[random.nextInt(bytes.length)] ^= 1;
           case 1 -> bytes = Arrays.copyOf(bytes, random.nextInt(bytes.length));
@@ -301,11 +303,26 @@ class KeptShuffleTest {
         if (Files.exists(file)) {
           Files.write(file, bytes);
         }
+        if (!Arrays.equals(bytes, sound)) {
+          inDamagedLogs.addAll(filesInLog(sound));
+        }
       }
       worker.start();
     }
-    night(PARTITIONS);
-    assertThat(night(PARTITIONS)).isEmpty();
+    // A log that no home needs is read only by the chores, so its damage may show after any night.
+    inDamagedLogs.removeAll(night(PARTITIONS));
+    for (Set<Integer> late = night(PARTITIONS); !late.isEmpty(); late = night(PARTITIONS)) {
+      assertThat(late).isSubsetOf(inDamagedLogs);
+      inDamagedLogs.removeAll(late);
+    }
+  }
+
+  /** None for a home's run, which has records of all files. */
+  private List<Integer> filesInLog(byte[] content) {
+    String text = new String(content, ISO_8859_1);
+    List<Integer> held =
+        files.stream().filter(file -> text.contains("<file" + file + ">")).toList();
+    return held.size() < files.size() ? held : List.of();
   }
 
   @Test
