@@ -20,7 +20,7 @@ def time_job(cluster: Cluster, command: list[object], fault: Fault | None = None
         elif fault:
             cluster.team.announce()
             fault.strike(cluster)
-    return result | summary(counts)
+    return result | summary(counts) | {"machines_lost": list(cluster.team.lost)}
 
 
 def follow(cluster: Cluster, command: list[object], fault: Fault | None) -> Result:

@@ -76,7 +76,7 @@ class Machines(Cluster):
     def serves(self) -> bool:
         status = self.attempt("status")
         ready = [line for line in status.stdout.splitlines() if "ready" in line.split() and not line.startswith("meta")]
-        return status.returncode == 0 and len(ready) == self.workers
+        return status.returncode == 0 and len(ready) == self.workers - self.options.workers_per_machine * sum(host in self.rack_of for host in self.team.lost)
 
     def stop(self) -> None:
         self.slowness.close()

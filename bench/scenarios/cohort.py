@@ -81,10 +81,13 @@ class Cohort:
 
     def put_table(self, night: int) -> None:
         """A later night's has a phenotype more, which is the one that it scans."""
-        folder = self.table_folder(night)
-        flags = self.generate(folder, "--night", night, "--part=0/1", *(["--linear=2"] if night > 1 else []))
-        (folder / "flags").write_text(" ".join([f"--pheno-name=PHENO{min(2, night)}", *flags[1:]]))
+        folder, kind = self.table_folder(night), "case-control" if self.options.disease else "linear"
+        flags = self.generate(folder, "--night", night, "--part=0/1", f"--{kind}={min(2, night)}")
+        (folder / "flags").write_text(" ".join([self.phenotype_flag(night), *flags[1:]]))
         self.cluster.roost("put", folder / "pheno.tsv", f"/cohort/pheno{night}.tsv")
+
+    def phenotype_flag(self, night: int) -> str:
+        return f"--pheno-name={'CASE' if self.options.disease else 'PHENO'}{min(2, night)}"
 
     def warm_up(self) -> None:
         """A real night lasts an hour, so compiling is no part of it."""
@@ -137,7 +140,7 @@ class Cohort:
         shutil.rmtree(rows, ignore_errors=True)
         self.cluster.roost("get", output, rows)
         self.cluster.roost(*self.cluster.purge, output)
-        verified = subprocess.run([self.options.generator, "verify", self.table_folder(night), rows, f"--pheno-name=PHENO{min(2, night)}", "--rows=100"],
+        verified = subprocess.run([self.options.generator, "verify", self.table_folder(night), rows, self.phenotype_flag(night), "--rows=100"],
                                   capture_output=True, text=True)
         digest = hashlib.sha256(b"".join(part.read_bytes() for part in sorted(rows.glob("part-*"))))
         return {"right": verified.returncode == 0, "check": (verified.stdout + verified.stderr).strip(), "digest": digest.hexdigest()[:16]}
