@@ -47,9 +47,11 @@ final class Conditioning {
   private final Neighbourhoods around = new Neighbourhoods();
   private final List<String> given;
   private final List<String> wanted;
+  private final ScanOptions scan;
   private final ScanOptions options;
 
   private Conditioning(ScanOptions scan) {
+    this.scan = scan;
     given = scan.condition();
     wanted = given.stream().map(name -> VariantNames.usual(Names.raw(name))).toList();
 
@@ -67,7 +69,7 @@ final class Conditioning {
 
   private List<Stage> stages() {
     return namesOnlyPlaces()
-        ? List.of(LOCATING.stage(options, _ -> around), stage())
+        ? List.of(LOCATING.stage(options, scan, _ -> around), stage())
         : List.of(stage());
   }
 
@@ -75,6 +77,7 @@ final class Conditioning {
     return new Stage(
             "condition",
             ScanJob.kept(options)
+                .check(context -> ScanJob.check(context, options, scan))
                 .reduce(this::finder)
                 .inPieces(_ -> FitJob.DECODING)
                 .finish(this::handOn))

@@ -28,7 +28,6 @@ import roost.scan.genes.ModelFitter;
 import roost.scan.genes.SetKey;
 import roost.scan.join.VariantCount;
 import roost.scan.rows.Budget;
-import roost.scan.rows.Limits;
 import roost.scan.rows.RowTally;
 import roost.scan.table.Table;
 import roost.scan.text.ByteReader;
@@ -80,7 +79,8 @@ final class GeneStages {
     return options.regions().isEmpty()
         ? List.of(stages.collecting(), stages.testing())
         : List.of(
-            LOCATING.stage(options, context -> stages.definitions(context).neighbourhoods()),
+            LOCATING.stage(
+                options, options, context -> stages.definitions(context).neighbourhoods()),
             stages.collecting(),
             stages.testing());
   }
@@ -89,7 +89,7 @@ final class GeneStages {
     return new Stage(
             "variants",
             ScanJob.kept(everywhere)
-                .check(this::check)
+                .check(context -> ScanJob.check(context, options, options))
                 .reduce(this::collector)
                 .inPieces(_ -> FitJob.DECODING)
                 .finish(this::handOn))
@@ -109,12 +109,6 @@ final class GeneStages {
 
   private Definitions definitions(TaskContext context) throws IOException {
     return Definitions.of(context, genes, options.regions());
-  }
-
-  private void check(TaskContext context) throws IOException {
-    definitions(context);
-    Limits.check(options.readTable(context), Budget.of(context));
-    options.readListedVariants(context);
   }
 
   private Reducer<Bytes, Bytes> collector(TaskContext context) throws IOException {

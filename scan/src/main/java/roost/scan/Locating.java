@@ -37,7 +37,7 @@ final class Locating {
     file = "_summary." + name + "-regions";
   }
 
-  Stage stage(ScanOptions options, Wanted wanted) {
+  Stage stage(ScanOptions options, ScanOptions whole, Wanted wanted) {
     Reducer<Bytes, Bytes> idle =
         new Reducer<>() {
           @Override
@@ -51,6 +51,7 @@ final class Locating {
     return new Stage(
             "places",
             ScanJob.kept(options.in(NOWHERE))
+                .check(context -> ScanJob.check(context, options, whole))
                 .reduce(_ -> idle)
                 .inPieces(_ -> FitJob.DECODING)
                 .finish((context, results) -> handOn(wanted.find(context), context, results)))

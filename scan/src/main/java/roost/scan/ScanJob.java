@@ -14,6 +14,7 @@ import roost.api.Split;
 import roost.api.Stage;
 import roost.api.TaskContext;
 import roost.scan.files.GenotypeFiles;
+import roost.scan.genes.Definitions;
 import roost.scan.output.Format;
 import roost.scan.parquet.Footers;
 import roost.scan.parquet.ResultFile;
@@ -67,7 +68,7 @@ public final class ScanJob implements Job {
             Codec.BYTES,
             Codec.BYTES,
             context -> new ScanMapper(context, files, options.decoding()))
-        .check(context -> check(context, options))
+        .check(context -> check(context, options, options))
         .readReferencesOnce()
         .partition(new Partitioner.ByRange<>())
         .keep(KEPT_VERSION + " " + String.join(" ", options.decoding().toArgs()))
@@ -83,9 +84,13 @@ public final class ScanJob implements Job {
         .forEach(counter -> context.count(counter.getKey(), -counter.getValue()));
   }
 
-  private static void check(TaskContext context, ScanOptions options) throws IOException {
-    Limits.check(options.readTable(context), Budget.of(context));
-    options.readListedVariants(context);
+  /** A stage checks the lists of later ones too, so that a bad one costs no decoding. */
+  static void check(TaskContext context, ScanOptions stage, ScanOptions whole) throws IOException {
+    if (whole.genes() != null) {
+      var _ = Definitions.of(context, whole.genes(), whole.regions());
+    }
+    Limits.check(stage.readTable(context), Budget.of(context));
+    whole.readListedVariants(context);
   }
 
   private static void joinParquet(List<Split> pieces, OutputStream out) throws IOException {

@@ -26,15 +26,19 @@ final class ScanPredictions {
   private static final String KNOWN = "samples that the model was fitted on";
   private static final String WITHDRAWN = "samples of the model that have been withdrawn";
 
-  static final List<String> COUNTERS = List.of(KNOWN, NEW, WITHDRAWN);
+  private static final String UNCALLED = "variants of the model that no new sample has";
+  static final List<String> COUNTERS =
+      List.of(KNOWN, NEW, WITHDRAWN, UNCALLED, NewSamples.DOUBTFUL_INDELS);
 
   /** Past this share of new samples, too many pairs of relatives are both unknown to the model. */
   private static final double REFIT_SHARE = 0.1;
 
+  private final ScanOptions scan;
   private final ScanOptions options;
   private final PredictionList list;
 
   private ScanPredictions(ScanOptions scan, PredictionList list) {
+    this.scan = scan;
     this.list = list;
     options = scan.forWholeGenome();
   }
@@ -66,7 +70,11 @@ final class ScanPredictions {
     return new Stage(
         "new samples",
         ScanJob.kept(options)
-            .check(context -> NewSamples.check(context, list, options.readTable(context)))
+            .check(
+                context -> {
+                  NewSamples.check(context, list, options.readTable(context));
+                  ScanJob.check(context, options, scan);
+                })
             .reduce(this::reducer)
             .inPieces(_ -> FitJob.DECODING)
             .finish(this::handOn));
@@ -116,11 +124,13 @@ final class ScanPredictions {
     var _ =
         new InputSummary(context, options, MatchedTable.of(context, options), results, notes::add);
     NewSamples samples = samples(context);
-    samples.handOn(CallFiles.of(notes), results);
+    CallFiles calls = CallFiles.of(notes);
+    samples.handOn(calls, results);
     ScanJob.forgetInput(context, results);
     context.count(NEW, samples.count());
     context.count(KNOWN, samples.known());
     context.count(WITHDRAWN, samples.withdrawn());
+    context.count(UNCALLED, samples.uncalled(calls));
     return "";
   }
 
@@ -129,8 +139,14 @@ final class ScanPredictions {
     if (list == null || !list.isModel()) {
       return;
     }
-    for (String counter : COUNTERS) {
+    for (String counter : List.of(KNOWN, NEW, WITHDRAWN, UNCALLED)) {
       text.counted(counter, "", counters.applyAsLong(counter));
+    }
+    long doubtful = counters.applyAsLong(NewSamples.DOUBTFUL_INDELS);
+    if (doubtful > 0) {
+      text.counted(NewSamples.DOUBTFUL_INDELS, "", doubtful);
+      text.note(
+          "Warning: new samples took the mean at those indels. Give PLINK the true REF alleles with --ref-allele, or run roost fit again");
     }
     long fresh = counters.applyAsLong(NEW);
     if (fresh > REFIT_SHARE * (fresh + counters.applyAsLong(KNOWN))) {

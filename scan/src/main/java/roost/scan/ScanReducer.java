@@ -237,9 +237,12 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
       rows.repeatedVariant(site.view(), alleles.end());
       return;
     }
+    boolean provisional = true;
     for (Listing listing : listings) {
       rows.add(listing.list(), locus.genotypes(listing), listing.flipped());
+      provisional &= listing.layout().provisional();
     }
+    rows.setProvisional(provisional);
     rows.endVariant(site.view(), alleles.end(), LocusKey.isHaploid(key));
   }
 

@@ -2,6 +2,7 @@ package roost.scan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -41,13 +42,15 @@ class FitTest {
 
   @TempDir Path folder;
   private final Random random = new Random(35);
-  private final List<String> iids = IntStream.range(0, SAMPLES).mapToObj(i -> "S" + i * 7).toList();
+  private final List<String> iids =
+      new ArrayList<>(IntStream.range(0, SAMPLES).mapToObj(i -> "S" + i * 7).toList());
   private final double[] age = each(_ -> 2000 + random.nextInt(30));
   private final double[] sex = each(_ -> random.nextInt(2));
   private final double[] site = each(i -> random.nextInt(i < FITTED ? 3 : 4));
   private final List<List<double[]>> contigs = new ArrayList<>();
   private final Map<String, double[]> phenotypes = new TreeMap<>();
   private final SortedMap<String, byte[]> files = new TreeMap<>();
+  private boolean withFids;
 
   private static double[] each(IntToDoubleFunction value) {
     return IntStream.range(0, SAMPLES).mapToDouble(value).toArray();
@@ -115,11 +118,12 @@ class FitTest {
 
   /** The rows' order decides which level is the first. */
   private Path table(boolean backwards) throws IOException {
-    StringBuilder text = new StringBuilder("IID AGE SEX SITE ");
+    StringBuilder text = new StringBuilder(withFids ? "FID " : "").append("IID AGE SEX SITE ");
     text.append(String.join(" ", phenotypes.keySet())).append('\n');
     for (int row = 0; row < SAMPLES; row++) {
       int i = backwards ? SAMPLES - 1 - row : row;
       String level = (backwards ? "SITE" : "site") + (int) site[i];
+      text.append(withFids ? iids.get(i) + " " : "");
       text.append("%s %s %s %s".formatted(iids.get(i), age[i], sex[i], level));
       phenotypes.values().forEach(y -> text.append(' ').append(y[i]));
       text.append('\n');
@@ -307,6 +311,66 @@ class FitTest {
     Files.write(variants, respelt(Files.readAllBytes(variants), "A C", "A AC"));
     assertThat(statistics(Scans.rows(scan(flags, model, Plan.SIMPLE).table(""))))
         .containsExactly(statistics(Scans.rows(plain)), within(1e-4));
+  }
+
+  @Test
+  void aProvisionalIndelStandsInForItsOppositeIfItsFrequencyAndIdFit() throws IOException {
+    double[] calls = contigs.getFirst().getFirst();
+    Arrays.setAll(calls, i -> i % 3 == 0 ? 1 : 0);
+    PredictionList model = model();
+    String flags = "--pheno-name Y --region 2" + COVARIATES;
+    MemoryJob plain = scan(flags, model, Plan.SIMPLE);
+    assertThat(plain.summary()).containsPattern("that no new sample has.* 6\n");
+    Path variants = folder.resolve("variants.tsv");
+    Files.write(variants, named("rs1", respelt(Files.readAllBytes(variants), "A C", "A AC")));
+    files.replaceAll((_, text) -> respelt(text, "A C . . .", "A AC . . PR"));
+    byte[] unlike = respelt(requireNonNull(files.get("new.vcf")), "A AC", "AC A");
+    Arrays.setAll(calls, i -> 2 - calls[i]);
+    batch("new.vcf", FITTED, SAMPLES);
+    byte[] alike = respelt(requireNonNull(files.get("new.vcf")), "A C . . .", "AC A . . PR");
+
+    files.put("new.vcf", alike);
+    MemoryJob turned = scan(flags, model, SCATTERED);
+    assertThat(turned.table("")).isEqualTo(plain.table(""));
+    assertThat(turned.summary()).doesNotContain("may be the model's");
+
+    for (byte[] doubtful : List.of(unlike, named("rs2", alike))) {
+      files.put("new.vcf", doubtful);
+      assertThat(scan(flags, model, Plan.SIMPLE).summary())
+          .containsPattern("that no new sample has.* 7\n")
+          .containsPattern("may be the model's.* 1\n")
+          .contains("Warning: new samples took the mean");
+    }
+    files.put("new.vcf", respelt(alike, "AC A . . PR", "AC A . . ."));
+    assertThat(scan(flags, model, Plan.SIMPLE).summary())
+        .containsPattern("that no new sample has.* 6\n");
+    files.replaceAll((_, text) -> respelt(text, "A AC . . PR", "A AC . . ."));
+    assertThat(scan(flags, model, Plan.SIMPLE).summary())
+        .as("two variants with true REF alleles")
+        .containsPattern("that no new sample has.* 7\n")
+        .doesNotContain("may be the model's");
+
+    batch("b.vcf", WITHDRAWN, FITTED);
+    batch("new.vcf", FITTED, SAMPLES);
+    files.replaceAll((_, text) -> respelt(text, "A C . . .", "AC A . . PR"));
+    assertThat(scan(flags, model, Plan.SIMPLE).table("")).isEqualTo(plain.table(""));
+  }
+
+  @Test
+  void aModelTellsAnIidFromAnotherSamplesFidAndIid() throws IOException {
+    withFids = true;
+    iids.set(100, "1");
+    iids.set(101, "1_1");
+    iids.set(102, "2");
+    iids.set(FITTED, "2_2");
+    assertThat(scan("--pheno-name Y" + COVARIATES, model(), Plan.SIMPLE).summary())
+        .containsPattern("new to the model.* 120\n")
+        .containsPattern("have been withdrawn +40\n")
+        .containsPattern("missing prediction +0\n");
+  }
+
+  private static byte[] named(String id, byte[] text) {
+    return new String(text, UTF_8).replace("\n1\t1\t.", "\n1\t1\t" + id).getBytes(UTF_8);
   }
 
   /** Changes the first variant's cells, from REF on. */

@@ -150,6 +150,16 @@ class GeneRulesTest extends ScanFixture {
   }
 
   @Test
+  void aBadFileIsNamedBeforeAnyGenotypesAreRead() throws IOException {
+    save("sets.txt", "SET CHROM POS VARIANTS");
+    file("empty.vcf", "");
+    flags += " --region 1";
+    assertFails("sets.txt", "is no position");
+    flags += " --condition rs1";
+    assertFails("sets.txt", "is no position");
+  }
+
+  @Test
   void optionsForSingleVariantsAreRefused() {
     flags += " --min-mac 3";
     assertThatThrownBy(this::run).hasMessageContaining("leave out --min-mac");

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -19,6 +20,9 @@ final class CallDecoder {
   private static final byte NONE = 1;
   private static final byte BOTH = 2;
   private static final byte MISSING = NONE | BOTH;
+
+  /** How many samples have a call, and their copies of one allele. */
+  record AlleleCount(long samples, double copies) {}
 
   private record Held(int list, ByteReader piece, boolean flipped) {}
 
@@ -58,8 +62,37 @@ final class CallDecoder {
     held.clear();
   }
 
-  boolean anyFlipped() {
-    return held.stream().anyMatch(Held::flipped);
+  /** Those of the pieces so far. */
+  BitSet lists() {
+    BitSet numbers = new BitSet();
+    held.forEach(each -> numbers.set(each.list()));
+    return numbers;
+  }
+
+  /** Among all samples of the pieces so far, with a place or without. */
+  AlleleCount countRef() {
+    long samples = 0;
+    double ofRef = 0;
+    for (Held each : held) {
+      ByteReader in = each.piece().copy();
+      int listed = lists.of(each.list()).length;
+      int withCall = listed - piece.open(in, listed);
+      int carriers = piece.listMissing(in, 0, columns, 0);
+      piece.listCarriers(in, 0, columns, units, 0);
+      double sum = IntStream.range(0, carriers).mapToDouble(i -> units[i]).sum() / UNITS_PER_COPY;
+      samples += withCall;
+      ofRef += each.flipped() ? sum : 2 * withCall - sum;
+    }
+    return new AlleleCount(samples, ofRef);
+  }
+
+  /** Copies the calls that are not missing. */
+  static void overlay(long[] from, long[] onto) {
+    int words = from.length / 2;
+    for (int word = 0; word < from.length; word++) {
+      long missing = from[word % words] & from[words + word % words];
+      onto[word] = (onto[word] & missing) | (from[word] & ~missing);
+    }
   }
 
   /** A bound on the minor allele's copies, from the pieces' counts alone. */

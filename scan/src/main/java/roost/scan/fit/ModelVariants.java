@@ -13,7 +13,9 @@ import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import roost.api.Bytes;
 import roost.api.Split;
+import roost.scan.selection.VariantNames;
 import roost.scan.shuffle.LocusKey;
+import roost.scan.shuffle.VariantId;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.Names;
 import roost.scan.text.SplitStream;
@@ -24,6 +26,15 @@ public final class ModelVariants {
   static final String HEADER = "#CHROM\tPOS\tID\tREF\tALT\tEND\tMEAN\n";
   static final int ABSENT = -1;
   static final ModelVariants NONE = new ModelVariants();
+
+  /** Fewer samples' frequency would fit almost any variant. */
+  private static final int FEWEST_TO_COMPARE = 30;
+
+  /** How far frequencies may differ, in standard errors. */
+  private static final double MOST_ERRORS = 4;
+
+  /** The fixation index between batches of like ancestry. */
+  private static final double DRIFT = 0.002;
 
   /** A variant's cells, as {@link Names raw} text. */
   record Site(String contig, String position, String id, String ref, String alt, String end) {
@@ -58,6 +69,7 @@ public final class ModelVariants {
   }
 
   private final Map<Long, Integer> numbers = new HashMap<>();
+  private final Map<Integer, String> idsOfIndels = new HashMap<>();
   private final long[] loci;
   private final double[] means;
 
@@ -74,7 +86,11 @@ public final class ModelVariants {
         new BufferedReader(new InputStreamReader(new SplitStream(file), ISO_8859_1))) {
       for (String line : (Iterable<String>) in.lines().skip(1)::iterator) {
         String[] cells = line.split("\t", -1);
-        numbers.put(Site.of(cells, cells[5]).identity(), numbers.size());
+        Site site = Site.of(cells, cells[5]);
+        if (!site.isSnp()) {
+          idsOfIndels.put(numbers.size(), site.id());
+        }
+        numbers.put(site.identity(), numbers.size());
         found.add(Double.parseDouble(cells[6]));
         places.add(locus(LocusKey.encode(Names.bytes(cells[0]), Long.parseLong(cells[1]), key)));
       }
@@ -103,6 +119,23 @@ public final class ModelVariants {
 
   int numberOf(Site site) {
     return numbers.getOrDefault(site.identity(), ABSENT);
+  }
+
+  /** Whether an allele has the frequency of an indel's ALT, and no ID says that it is another. */
+  boolean resembles(int number, String id, CallDecoder.AlleleCount allele) {
+    double expected = means[number] / 2;
+    double alleles = 2.0 * allele.samples();
+    double error = Math.sqrt(expected * (1 - expected) * (1 / alleles + DRIFT));
+    return allele.samples() >= FEWEST_TO_COMPARE
+        && Math.abs(allele.copies() / alleles - expected) <= MOST_ERRORS * error
+        && !nameTwoVariants(id, idsOfIndels.getOrDefault(number, VariantId.NONE));
+  }
+
+  /** An ID that spells a place turns round with its alleles. */
+  private static boolean nameTwoVariants(String id, String other) {
+    return VariantId.areOfOneKind(id, other)
+        && !VariantId.shareAName(id, other)
+        && VariantNames.placeIn(id) == null;
   }
 
   double mean(int number) {

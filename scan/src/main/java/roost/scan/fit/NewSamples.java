@@ -16,6 +16,9 @@ import roost.scan.table.Table;
 
 /** The samples of a scan that its model has not seen. A machine's reducers share this. */
 public final class NewSamples {
+  public static final String DOUBTFUL_INDELS =
+      "indels that may be the model's turned round, and were not used";
+
   static final String FILE = "_model.samples";
 
   private final Model model;
@@ -34,7 +37,7 @@ public final class NewSamples {
     this.table = table;
     model = Model.of(context, list);
     BitSet seen = new BitSet();
-    Arrays.stream(table.rowsOf(model.samples(), list.beside(Model.FILE)))
+    Arrays.stream(table.rowsOfFullIds(model.samples(), list.beside(Model.FILE)))
         .filter(row -> row != Table.NO_ROW && inBoth.get(row))
         .forEach(seen::set);
     withdrawn = model.samples().size() - seen.cardinality();
@@ -72,6 +75,11 @@ public final class NewSamples {
   /** The model's samples that the files or the table no longer have. */
   public int withdrawn() {
     return withdrawn;
+  }
+
+  /** How many of the model's variants no new sample has a call at. None without such samples. */
+  public long uncalled(CallFiles calls) {
+    return count() == 0 ? 0 : model.variants() - calls.variants();
   }
 
   /** Read once on each machine, and only if some sample is new. */

@@ -12,6 +12,9 @@ public interface VariantSink {
    */
   void goTo(int contig) throws IOException;
 
+  /** Says whether every file that has the next variant only guesses which allele is REF. */
+  default void setProvisional(boolean provisional) {}
+
   /**
    * Reads one {@link roost.scan.genotype.Piece piece} of the next variant. Its pieces may come in
    * any order, and no usable sample may be in two of them. Their bytes must stay until the variant

@@ -66,7 +66,7 @@ public final class Predictions {
     private synchronized int[] rowsOf(String path, PredictionFile file) throws IOException {
       int[] rows = rowsByDigest.get(file.digest());
       if (rows == null) {
-        rows = ids.rowsOf(file.samples(context), path);
+        rows = ids.rowsOf(file.samples(context), list.isModel(), path);
         rowsByDigest.put(file.digest(), rows);
       }
       return rows;

@@ -131,12 +131,16 @@ final class SampleIds {
     return Objects.requireNonNullElse(family(row), "0") + "_" + id(row);
   }
 
-  /** The {@link #rowOf row} of each sample that a file names. */
-  int[] rowsOf(List<String> names, String path) throws BadInputException {
+  /**
+   * The {@link #rowOf row} of each sample that a file names.
+   *
+   * @param areFull whether each is known to be a FID_IID, though it may also be another's IID
+   */
+  int[] rowsOf(List<String> names, boolean areFull, String path) throws BadInputException {
     int[] rows = new int[names.size()];
     BitSet seen = new BitSet();
     for (int i = 0; i < rows.length; i++) {
-      rows[i] = rowOf(names.get(i));
+      rows[i] = areFull ? rowOfFull(names.get(i)) : rowOf(names.get(i));
       if (rows[i] != Table.NO_ROW) {
         if (seen.get(rows[i])) {
           throw new BadInputException(
@@ -202,9 +206,11 @@ final class SampleIds {
               .formatted(Spelling.shown(id)));
     }
     int found = rowOfKey(id);
-    if (found != Table.NO_ROW) {
-      return found;
-    }
+    return found != Table.NO_ROW ? found : rowOfFull(id);
+  }
+
+  private int rowOfFull(String id) throws BadInputException {
+    int found = Table.NO_ROW;
     for (int at = id.indexOf('_'); at >= 0; at = id.indexOf('_', at + 1)) {
       int row = rowInFamily(id.substring(0, at), id.substring(at + 1));
       if (row != Table.NO_ROW) {

@@ -393,8 +393,8 @@ public final class Table {
   }
 
   /** The row of each FID_IID that a file has, or {@link #NO_ROW}. */
-  public int[] rowsOf(List<String> fullIds, String path) throws BadInputException {
-    return ids.rowsOf(fullIds, path);
+  public int[] rowsOfFullIds(List<String> fullIds, String path) throws BadInputException {
+    return ids.rowsOf(fullIds, true, path);
   }
 
   public String iid(int row) {
