@@ -54,8 +54,29 @@ Predictions for 50,000 samples and 3,000 variants were within 0.00007 of the met
 On 10,000 samples and 4,400 variants without missing values, with three phenotypes of each kind:
 
 - Given REGENIE's predictions, or given Roost's model to REGENIE's step 2, case/control Z agrees to 0.0001.
-- Linear T is within 0.02 + 1% in all but 14 of 13,200 rows. Those have |T| over 14, and are larger by up to 2.4%. REGENIE's is a score statistic, with the null model's variance: T·√((df + 1)/(df + T²)) agrees with it to 0.0006 in every row.
+- Linear T is within 0.02 + 1% in all but 14 of 13,200 rows. The next section says why.
 - With each program's own model the statistics correlate at 0.988 to 0.994. The folds differ, and REGENIE's kept siblings together.
+
+## Why a strong hit's T is not REGENIE's
+
+The goal was agreement to 0.02 + 1%. The specification also defines T as the t of least squares on y − s × prediction, to 0.005. No program can do both.
+
+With R² the share of that residual which a variant explains, T = √(df·R²/(1 − R²)). REGENIE 4.1 divides by the variance without the variant, and so prints √((df + 1)·R²).
+They differ by 1% at R² = 2%, whatever the cohort's size.
+
+This was checked on new data: 10,000 siblings, 4,400 variants, three phenotypes with ten hits of 0.5% to 8% each, and REGENIE's own step 1 for all. Both formulas were computed apart, in numpy.
+
+| Of 13,200 rows | Largest difference | Outside 0.02 + 1% |
+|---|---|---|
+| Roost's T and the specification's | 0.00004 | 0 |
+| REGENIE's statistic and the second formula | 0.0003 | 0 |
+| The specification's T and REGENIE's | 1.63 | 18, also if each is moved by the 0.005 allowed |
+| Roost's T and REGENIE's | 1.63: 32.77 against 31.14 | 18: all with T of 15.4 or more, and none up to 15.1 |
+| Roost's T·√((df + 1)/(df + T²)) and REGENIE's | 0.0003 | 0 |
+| Their BETA | 0.000004 SE | |
+
+By the formulas, the gap opens at a T of 15.1 with 10,000 samples, 46 with 100,000 and 101 with 500,000. There P is under 10⁻⁴⁹ in both programs.
+Roost keeps the specified T. It is the exact test, and a prediction of zero then gives the plain scan's row, which is plink2's.
 
 ## Three workers and twelve
 
