@@ -4,7 +4,6 @@ import json
 import os
 import signal
 import time
-import urllib.request
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -13,9 +12,9 @@ from pathlib import Path
 from harness.cluster import Cluster, Result
 from harness.local import Local
 from harness.shell import wait_until
+from harness.timeline import read_marks
 from scenarios.overhead import fresh
 
-PAGE_PORT_OFFSET = 10_000
 LONGER_THAN_A_SWEEP_SECONDS = 75
 
 
@@ -136,15 +135,7 @@ class Nights:
     def marks(self, job: str) -> list[Result]:
         """The last ones are logged after the job's end."""
         self.await_quiet()
-        host, port = self.leader()["address"].split(":")
-        marks: list[Result] = []
-        page = {"more": True, "next": 0}
-        while page.get("more"):
-            request = urllib.request.Request(f"http://{host}:{int(port) + PAGE_PORT_OFFSET}/api/timeline?id={job}&from={page['next']}",
-                                             headers={"Authorization": f"Bearer {self.token}"})
-            page = json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request))
-            marks += page["marks"]
-        return marks
+        return read_marks(self.leader()["address"], self.token, job)
 
     def cpu_seconds(self) -> dict[tuple[str, int], float]:
         """By role and process. The first leader counts among the metadata nodes too."""
