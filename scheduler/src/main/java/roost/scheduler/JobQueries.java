@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import roost.scheduler.core.Excerpts;
+import roost.scheduler.core.figures.Excerpts;
 import roost.scheduler.plan.Plan;
 import roost.wire.Frames;
 import roost.wire.JobTotals;

@@ -1,6 +1,7 @@
 package roost.system;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -58,6 +59,11 @@ class ModuleStructureTest {
     assertThat(used.keySet()).isEqualTo(MAY_USE.keySet());
     used.forEach(
         (module, targets) -> assertThat(targets).as(module).isSubsetOf(MAY_USE.get(module)));
+  }
+
+  @Test
+  void theSchedulersPackagesHaveNoCycle() {
+    slices().matching("roost.scheduler.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -3,20 +3,19 @@
  * reads no clock and iterates in stable orders, so a list of events replays exactly. The reasons
  * and the measurements are in journal/scheduler-balance.md and journal/scheduler-recovery.md.
  *
- * <p>Start at {@code SchedulerCore}, which takes each event, and then read {@code Job}. The other
- * classes fall into these parts, each with its main class first:
+ * <p>Start at {@code SchedulerCore}, which takes each event, and then read {@code jobs.Job}. Each
+ * part uses only those after it:
  *
- * <ul>
- *   <li>Who is alive: Roster, Worker, Crew, Reconciler.
- *   <li>A job's tasks: Stage, Task, Attempt, TaskTable, Parts, Outcomes, FailedStarts.
- *   <li>Where tasks run: Dispatcher, Backlog, HolderQueue, Spillover, Stragglers, Launcher. Whose
- *       turn it is, is decided in {@code roost.scheduler.slots}.
- *   <li>The shuffle: ShuffleTracker, Homes, MapSources, Overlaps, Briefings.
- *   <li>Boundaries and reuse: Ranges, Succession, KeptSurvey, KeptChoice.
- *   <li>Full disks: JobSpace. Who gives way is decided in {@code roost.scheduler.space}.
- *   <li>The log and the leader's memory: Recorder, Intake, Condensed, Footprint.
- *   <li>What users see: Reports, Chronicle, Tally, Forecast, Counters.
- * </ul>
+ * <ol>
+ *   <li>{@code dispatch}: which task starts where.
+ *   <li>{@code jobs}: a job from its submission to its end.
+ *   <li>{@code shuffle}: where map output is, and who collects it.
+ *   <li>{@code kept}: reuse of earlier jobs' map output.
+ *   <li>{@code tasks}: tasks and their attempts.
+ *   <li>{@code figures}: counters, usage and the timeline.
+ *   <li>{@code workers}: who is alive.
+ *   <li>{@code events}: what goes in and comes out.
+ * </ol>
  */
 @NullMarked
 package roost.scheduler.core;

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import roost.scheduler.Inputs;
+import roost.scheduler.core.events.Action;
+import roost.scheduler.core.events.Event;
 import roost.wire.Amendments;
 import roost.wire.health.HealthView;
 import roost.wire.proto.Attach;
@@ -43,27 +45,27 @@ import roost.wire.proto.WorkerEvent;
 import roost.wire.proto.WorkerInfo;
 
 /** Drives a core by hand. A worker's name starts with its rack's letter, and it has one slot. */
-final class Script {
-  static final long EPOCH = 5;
-  static final long JOB = 1;
-  static final long DISK_BYTES = 1L << 30;
+public final class Script {
+  public static final long EPOCH = 5;
+  public static final long JOB = 1;
+  public static final long DISK_BYTES = 1L << 30;
   private static final NamedFile BIG = Inputs.file("/in/big", Inputs.extent(1, 1, 0, 1L << 30));
 
-  record Run(String worker, Launch launch) {
-    AttemptId id() {
+  public record Run(String worker, Launch launch) {
+    public AttemptId id() {
       return launch.getAttempt();
     }
   }
 
   /** Launched, and not yet ended or killed. */
-  final List<Run> runs = new ArrayList<>();
+  public final List<Run> runs = new ArrayList<>();
 
-  final Deque<Command> proposed = new ArrayDeque<>();
-  final List<RecordResults> chronicled = new ArrayList<>();
-  final List<Long> roomWantedFor = new ArrayList<>();
-  final List<String> dropped = new ArrayList<>();
-  final Map<Integer, List<String>> groups = new HashMap<>();
-  final SchedulerCore core =
+  public final Deque<Command> proposed = new ArrayDeque<>();
+  public final List<RecordResults> chronicled = new ArrayList<>();
+  public final List<Long> roomWantedFor = new ArrayList<>();
+  public final List<String> dropped = new ArrayList<>();
+  public final Map<Integer, List<String>> groups = new HashMap<>();
+  public final SchedulerCore core =
       new SchedulerCore(EPOCH, 1, 0, this::locate, new HealthView(Duration.ZERO, 0));
   private final Map<String, List<SchedulerOrder>> orders = new HashMap<>();
   private final Map<String, Long> speaking = new LinkedHashMap<>();
@@ -71,16 +73,16 @@ final class Script {
   private long now;
 
   /** Of each attempt that ends. */
-  Usage usage = Usage.newBuilder().setMetadataCalls(1).build();
+  public Usage usage = Usage.newBuilder().setMetadataCalls(1).build();
 
   /** Group 1 is on a1, a2 and b1. */
-  Script(String... workers) {
+  public Script(String... workers) {
     groups.put(1, List.of("a1", "a2", "b1"));
     Stream.of(workers).forEach(name -> attach(hello(name)));
     pass(Duration.ofSeconds(3));
   }
 
-  static WorkerInfo info(String name) {
+  public static WorkerInfo info(String name) {
     return WorkerInfo.newBuilder()
         .setName(name)
         .setMachine(name)
@@ -89,7 +91,7 @@ final class Script {
         .build();
   }
 
-  static Attach.Builder hello(String name) {
+  public static Attach.Builder hello(String name) {
     return Attach.newBuilder().setWorker(info(name)).setSlots(1).setDiskBytes(DISK_BYTES);
   }
 
@@ -100,7 +102,7 @@ final class Script {
         .build();
   }
 
-  void on(Event event) {
+  public void on(Event event) {
     for (Action action : core.on(event, now)) {
       switch (action) {
         case Action.Start start -> runs.add(new Run(workerOn(start.session()), whole(start)));
@@ -129,11 +131,11 @@ final class Script {
     return workerBySession.get((int) session);
   }
 
-  List<SchedulerOrder> ordersTo(String worker) {
+  public List<SchedulerOrder> ordersTo(String worker) {
     return orders.computeIfAbsent(worker, _ -> new ArrayList<>());
   }
 
-  SchedulerOrder lastOrder(String worker, SchedulerOrder.KindCase kind) {
+  public SchedulerOrder lastOrder(String worker, SchedulerOrder.KindCase kind) {
     return ordersTo(worker).stream()
         .map(new Amendments()::expand)
         .filter(order -> order.getKindCase() == kind)
@@ -141,26 +143,26 @@ final class Script {
         .getLast();
   }
 
-  JobSetup setupOf(String worker) {
+  public JobSetup setupOf(String worker) {
     return lastOrder(worker, SchedulerOrder.KindCase.SETUP).getSetup();
   }
 
-  MapOutputs outputsOf(String home) {
+  public MapOutputs outputsOf(String home) {
     return lastOrder(home, SchedulerOrder.KindCase.MAP_OUTPUTS).getMapOutputs();
   }
 
   /** Every home that has been told of the map outputs has them all. */
-  void collect() {
+  public void collect() {
     speaking.keySet().stream()
         .filter(worker -> ordersTo(worker).stream().anyMatch(SchedulerOrder::hasMapOutputs))
         .forEach(this::collectAt);
   }
 
-  void collectAt(String home) {
+  public void collectAt(String home) {
     collectAt(home, Map.of());
   }
 
-  void collectAt(String home, Map<Integer, Long> bytesByReduce) {
+  public void collectAt(String home, Map<Integer, Long> bytesByReduce) {
     PartitionsReady.Builder ready =
         PartitionsReady.newBuilder().setJob(JOB).setDigest(outputsOf(home).getDigest());
     setupOf(home).getHomesList().stream()
@@ -169,14 +171,14 @@ final class Script {
     say(home, WorkerEvent.newBuilder().setReady(ready.putAllBytesByReduce(bytesByReduce)));
   }
 
-  void reportMissing(String home, String source, int map, boolean unreachable) {
+  public void reportMissing(String home, String source, int map, boolean unreachable) {
     say(
         home,
         WorkerEvent.newBuilder()
             .setOutputsMissing(missing(home, source, map).setUnreachable(unreachable)));
   }
 
-  OutputsMissing.Builder missing(String home, String source, int map) {
+  public OutputsMissing.Builder missing(String home, String source, int map) {
     return OutputsMissing.newBuilder()
         .setJob(JOB)
         .setSource(source)
@@ -184,29 +186,29 @@ final class Script {
         .addOutputs(outputsOf(home).getOutputs(map));
   }
 
-  void attach(Attach.Builder attach) {
+  public void attach(Attach.Builder attach) {
     long session = workerBySession.size();
     workerBySession.add(attach.getWorker().getName());
     speaking.put(attach.getWorker().getName(), session);
     on(new Event.Attached(session, attach.build()));
   }
 
-  void silence(String worker) {
+  public void silence(String worker) {
     speaking.remove(worker);
   }
 
-  void disconnect(String worker) {
+  public void disconnect(String worker) {
     on(new Event.Detached(speaking.remove(worker)));
   }
 
   /** Disconnects a worker, and waits until it is given up. */
-  void kill(String worker) {
+  public void kill(String worker) {
     runs.removeIf(run -> run.worker.equals(worker));
     disconnect(worker);
     pass(Duration.ofMillis(600));
   }
 
-  void pass(Duration time) {
+  public void pass(Duration time) {
     for (long left = time.toNanos(); left > 0; left -= Event.Tick.INTERVAL.toNanos()) {
       now += Event.Tick.INTERVAL.toNanos();
       speaking.keySet().forEach(worker -> say(worker, WorkerEvent.newBuilder()));
@@ -215,25 +217,25 @@ final class Script {
   }
 
   /** Time in which the scheduler itself does not run. */
-  void freeze(Duration time) {
+  public void freeze(Duration time) {
     now += time.toNanos();
   }
 
-  void say(String worker, WorkerEvent.Builder event) {
+  public void say(String worker, WorkerEvent.Builder event) {
     on(new Event.Heard(speaking.get(worker), event.build()));
   }
 
   /** Submits a job whose input is one large file in group 1. */
-  JobRecord submit(JobSpec.Builder spec, TaskResult... recorded) {
+  public JobRecord submit(JobSpec.Builder spec, TaskResult... recorded) {
     return submit(JOB, spec, BIG, recorded);
   }
 
-  JobRecord submit(long id, JobSpec.Builder spec, NamedFile input, TaskResult... recorded) {
+  public JobRecord submit(long id, JobSpec.Builder spec, NamedFile input, TaskResult... recorded) {
     return announce(Inputs.job(id, spec), input, recorded);
   }
 
   /** As a new scheduler finds a job in the log. */
-  void resume(JobRecord job) {
+  public void resume(JobRecord job) {
     announce(job, BIG);
   }
 
@@ -243,16 +245,16 @@ final class Script {
     return job;
   }
 
-  List<Run> running(Phase phase) {
+  public List<Run> running(Phase phase) {
     return runs.stream().filter(run -> run.id().getPhase() == phase).toList();
   }
 
-  Run only(Phase phase) {
+  public Run only(Phase phase) {
     assertThat(running(phase)).hasSize(1);
     return running(phase).getFirst();
   }
 
-  static TaskResult.Builder resultOf(Run run) {
+  public static TaskResult.Builder resultOf(Run run) {
     return TaskResult.newBuilder()
         .setAttempt(run.id())
         .setDigest(run.launch.getDigest())
@@ -260,23 +262,23 @@ final class Script {
         .addCounters(Counter.newBuilder().setName(run.id().getPhase().name()).setValue(1));
   }
 
-  void finish(Run run) {
+  public void finish(Run run) {
     finish(run, resultOf(run));
   }
 
-  void finish(Run run, TaskResult.Builder result) {
+  public void finish(Run run, TaskResult.Builder result) {
     end(run, AttemptEnded.newBuilder().setResult(result));
   }
 
   /** The first task's first window finds these keys, and the others find none. */
-  void finishSample(List<ByteString> keys) {
+  public void finishSample(List<ByteString> keys) {
     Run first = running(Phase.SAMPLE).getFirst();
     finish(first, resultOf(first).addAllSampledKeys(keys).addKeysPerSplit(keys.size()));
     finishAll(Phase.SAMPLE);
   }
 
   /** After the maps, the homes collect their output too. */
-  void finishAll(Phase phase) {
+  public void finishAll(Phase phase) {
     while (!running(phase).isEmpty()) {
       finish(running(phase).getFirst());
     }
@@ -285,20 +287,20 @@ final class Script {
     }
   }
 
-  void fail(Run run, AttemptFailure.Blame blame, String message) {
+  public void fail(Run run, AttemptFailure.Blame blame, String message) {
     AttemptFailure.Builder failure =
         AttemptFailure.newBuilder().setBlame(blame).setMessage(message);
     end(run, AttemptEnded.newBuilder().setFailure(failure).setLog("last words"));
   }
 
-  void failForSpace(Run run, long writtenBytes) {
+  public void failForSpace(Run run, long writtenBytes) {
     AttemptFailure.Builder failure =
         AttemptFailure.newBuilder().setBlame(AttemptFailure.Blame.SPACE).setMessage("no room");
     end(run, AttemptEnded.newBuilder().setFailure(failure.setWrittenBytes(writtenBytes)));
   }
 
   /** Its work folder or its log had grown to this. */
-  void outgrow(Run run, long bytes) {
+  public void outgrow(Run run, long bytes) {
     AttemptFailure.Builder failure =
         AttemptFailure.newBuilder().setBlame(AttemptFailure.Blame.SPACE).setMessage("no room");
     end(
@@ -306,26 +308,26 @@ final class Script {
         AttemptEnded.newBuilder().setFailure(failure.setWrittenBytes(bytes).setLocalBytes(bytes)));
   }
 
-  void progress(Run run, float fraction) {
+  public void progress(Run run, float fraction) {
     AttemptProgress.Builder progress = AttemptProgress.newBuilder().setAttempt(run.id());
     say(run.worker, WorkerEvent.newBuilder().setProgress(progress.setFraction(fraction)));
   }
 
-  void end(Run run, AttemptEnded.Builder ended) {
+  public void end(Run run, AttemptEnded.Builder ended) {
     runs.remove(run);
     ended.setAttempt(run.id()).setUsage(usage);
     say(run.worker, WorkerEvent.newBuilder().setEnded(ended));
   }
 
   /** Answers the command in flight, and returns it. */
-  Command reply(Reply.Builder reply) {
+  public Command reply(Reply.Builder reply) {
     Command command = proposed.remove();
     on(new Event.Replied(JOB, reply.build()));
     return command;
   }
 
   /** Accepts all results that are proposed, and returns them. */
-  List<TaskResult> commitResults() {
+  public List<TaskResult> commitResults() {
     List<TaskResult> results = new ArrayList<>();
     while (!proposed.isEmpty() && proposed.peek().hasRecordResults()) {
       results.addAll(reply(Reply.newBuilder()).getRecordResults().getResultsList());

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import roost.scheduler.core.Condensed;
+import roost.scheduler.core.figures.Condensed;
 import roost.wire.Layout;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Command;

@@ -2,7 +2,7 @@ package roost.simulation.meta;
 
 import java.util.function.Consumer;
 import java.util.function.Function;
-import roost.scheduler.core.Event;
+import roost.scheduler.core.events.Event;
 import roost.simulation.world.Node;
 import roost.wire.Runs;
 import roost.wire.proto.JobRecord;

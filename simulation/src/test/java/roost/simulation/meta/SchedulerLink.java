@@ -5,7 +5,7 @@ import static roost.simulation.world.World.SECOND;
 
 import java.util.List;
 import java.util.function.Supplier;
-import roost.scheduler.core.Event;
+import roost.scheduler.core.events.Event;
 import roost.simulation.world.Node;
 import roost.simulation.world.Pipe;
 import roost.wire.proto.Attach;

@@ -1,0 +1,176 @@
+package roost.scheduler.core.dispatch;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import roost.scheduler.core.jobs.Job;
+import roost.scheduler.core.tasks.Attempt;
+import roost.scheduler.core.tasks.Task;
+import roost.scheduler.core.tasks.TaskSet;
+import roost.scheduler.core.workers.Context;
+import roost.scheduler.core.workers.Roster;
+import roost.scheduler.core.workers.Worker;
+import roost.scheduler.slots.Lane;
+
+/**
+ * Uses idle slots to back up the attempts that a fresh one would clearly beat. A backup is more
+ * load, so none starts where load is the likelier cause of the delay.
+ */
+final class Stragglers {
+  /** Before this, a cold JVM or a busy core explains any delay. */
+  private static final long YOUNGEST_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long SMALLEST_GAIN_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Where no pace tells how long a fresh attempt would take. */
+  private static final long UNPACED_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** A map that decodes its input may take far longer than those that adopt. */
+  private static final int PATIENCE_WHILE_ADOPTING = 3;
+
+  private static final double SLOWNESS = 1.5;
+  private static final int TASKS_PER_BACKUP = 8;
+  private static final int MOST_COMPARED_REDUCES = 2000;
+  private static final int FEWEST_BACKUPS = 4;
+  private static final int WORKERS_PER_STRAGGLER = 8;
+
+  private final Context context;
+  private final Roster roster;
+  private final Launcher launcher;
+
+  Stragglers(Context context, Roster roster, Launcher launcher) {
+    this.roster = roster;
+    this.context = context;
+    this.launcher = launcher;
+  }
+
+  void backUp(Job job, TaskSet taskSet, IdleWorkers idle) {
+    if (taskSet.running().isEmpty() || !taskSet.isOpen() || roster.isStrained()) {
+      return;
+    }
+    long now = context.now();
+    double pace = paceOf(job, taskSet, now);
+    // A pace of running attempts may be the slow one's own.
+    boolean unpaced = pace == 0 || taskSet.nanosPerCost() == 0;
+    List<Attempt> slow = new ArrayList<>();
+    int doubled = 0;
+    for (Attempt attempt : List.copyOf(taskSet.running())) {
+      if (attempt.task.attempts.size() > 1) {
+        doubled++;
+      } else if (attempt.worker.lanes.isQueued(attempt)) {
+        if (freeWorker(job, attempt.task, idle, 0) != null) {
+          taskSet.kill(attempt);
+        }
+      } else if ((pace > 0 && isSlow(attempt, pace)) || (unpaced && lingers(job, attempt))) {
+        slow.add(attempt);
+      }
+    }
+    if (taskSet.equals(job.tasks.reduces) && !slow.isEmpty()) {
+      dropThoseAtFullerHomes(job, slow, pace);
+    }
+    if (job.tasks.isLogged(taskSet)) {
+      dropThoseHeldUp(job, taskSet, slow, pace);
+    }
+    slow.sort(Comparator.comparingDouble(attempt -> -attempt.remaining(now)));
+    int room = Math.max(FEWEST_BACKUPS, taskSet.tasks.size() / TASKS_PER_BACKUP) - doubled / 2;
+    for (Attempt attempt : slow) {
+      Worker worker =
+          room > 0
+              ? freeWorker(
+                  job, attempt.task, idle, attempt.remaining(now) - pace * attempt.task.cost)
+              : null;
+      if (worker != null) {
+        launcher.launch(job, attempt.task, worker, Lane.SLOT);
+        room--;
+      }
+    }
+  }
+
+  /**
+   * The first reduces to end are those of the emptiest homes, and a backup shares a home's disk.
+   */
+  private void dropThoseAtFullerHomes(Job job, List<Attempt> slow, double pace) {
+    int stride = Math.ceilDiv(job.tasks.reduces.tasks.size(), MOST_COMPARED_REDUCES);
+    double usual =
+        job.tasks.reduces.tasks.stream()
+            .filter(Task::done)
+            .filter(task -> task.index % stride == 0)
+            .mapToLong(job.shuffle::bytesAtHomeOf)
+            .filter(bytes -> bytes > 0)
+            .average()
+            .orElse(Double.MAX_VALUE);
+    slow.removeIf(
+        attempt ->
+            !roster.isQuiet(attempt.worker)
+                && !isSlow(
+                    attempt, pace * ((double) job.shuffle.bytesAtHomeOf(attempt.task) / usual)));
+  }
+
+  private boolean isSlow(Attempt attempt, double pace) {
+    long now = context.now();
+    return attempt.elapsed(now) > YOUNGEST_NANOS
+        && attempt.remaining(now) > SLOWNESS * pace * attempt.task.cost + SMALLEST_GAIN_NANOS;
+  }
+
+  /** Until some attempt of its phase has ended, any that advances may be as fast as can be. */
+  private boolean lingers(Job job, Attempt attempt) {
+    long now = context.now();
+    long patience = UNPACED_NANOS * (job.adopts(attempt.taskSet) ? PATIENCE_WHILE_ADOPTING : 1);
+    return attempt.stalled(now) > patience
+        || (attempt.taskSet.nanosPerCost() > 0
+            && attempt.elapsed(now) > patience
+            && attempt.remaining(now) > patience);
+  }
+
+  /**
+   * Tasks that write output share the uplinks and other workers' disks. If some worker is quiet, or
+   * they are slow on many workers, their backups would wait as they do.
+   */
+  private void dropThoseHeldUp(Job job, TaskSet taskSet, List<Attempt> slow, double pace) {
+    long now = context.now();
+    long workers = slow.stream().map(attempt -> attempt.worker).distinct().count();
+    if (workers > Math.max(1, roster.live().size() / WORKERS_PER_STRAGGLER)) {
+      taskSet.backUpsPausedUntil =
+          now + (pace > 0 ? (long) (pace * slow.getFirst().task.cost) : UNPACED_NANOS);
+    }
+    if (now < taskSet.backUpsPausedUntil || roster.live().stream().anyMatch(roster::isQuiet)) {
+      // A reduce's backup reads from the same home, so it can't help if that is the quiet one.
+      slow.removeIf(
+          attempt ->
+              !roster.isQuiet(attempt.worker)
+                  || (attempt.task.readsShuffle()
+                      && job.placeOf(attempt.task).contains(attempt.worker.name())));
+    }
+  }
+
+  /** Nanoseconds that a fresh attempt would take for a unit of cost; 0 if nothing tells. */
+  private static double paceOf(Job job, TaskSet taskSet, long now) {
+    if (job.adopts(taskSet)) {
+      return taskSet.nanosPerCostRead();
+    }
+    // It takes better evidence than progress to stream a partition again.
+    return taskSet.nanosPerCost() > 0 || taskSet.equals(job.tasks.reduces)
+        ? taskSet.nanosPerCost()
+        : medianPace(taskSet, now);
+  }
+
+  private @Nullable Worker freeWorker(Job job, Task task, IdleWorkers idle, double savedNanos) {
+    List<String> place = job.placeOf(task);
+    Worker local = idle.among(place, task);
+    return local == null && task.readsShuffle()
+        ? idle.toStream(roster.findAll(place), task, job.shuffle.bytesOf(task), _ -> savedNanos)
+        : local;
+  }
+
+  private static double medianPace(TaskSet taskSet, long now) {
+    double[] paces =
+        taskSet.running().stream()
+            .filter(attempt -> attempt.timedProgress() > 0)
+            .mapToDouble(each -> each.elapsed(now) / (each.timedProgress() * each.task.cost))
+            .sorted()
+            .toArray();
+    return paces.length == 0 ? 0 : paces[(paces.length - 1) / 2];
+  }
+}

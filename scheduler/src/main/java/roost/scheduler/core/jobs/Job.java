@@ -1,0 +1,526 @@
+package roost.scheduler.core.jobs;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import roost.scheduler.core.figures.Chronicle;
+import roost.scheduler.core.figures.CounterNames;
+import roost.scheduler.core.figures.Counters;
+import roost.scheduler.core.figures.Tally;
+import roost.scheduler.core.kept.FollowUp;
+import roost.scheduler.core.kept.Ranges;
+import roost.scheduler.core.shuffle.ShuffleTracker;
+import roost.scheduler.core.tasks.Attempt;
+import roost.scheduler.core.tasks.Parts;
+import roost.scheduler.core.tasks.Task;
+import roost.scheduler.core.tasks.TaskSet;
+import roost.scheduler.core.tasks.TaskTable;
+import roost.scheduler.core.tasks.Workloads;
+import roost.scheduler.core.workers.Context;
+import roost.scheduler.core.workers.Crew;
+import roost.scheduler.core.workers.Roster;
+import roost.scheduler.core.workers.Worker;
+import roost.scheduler.plan.Plan;
+import roost.scheduler.plan.PlannedTask;
+import roost.scheduler.plan.Planner;
+import roost.scheduler.slots.Entitlement;
+import roost.wire.Runs;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.Boundaries;
+import roost.wire.proto.Counter;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Failure;
+import roost.wire.proto.GenerationSummary;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.Handover;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobState;
+import roost.wire.proto.LogGeneration;
+import roost.wire.proto.Phase;
+import roost.wire.proto.Reply;
+import roost.wire.proto.TaskResult;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * A planned job, and the rule for which of its phases are open.
+ *
+ * <p>It succeeds only when the gatherer and every reduce have read the same map outputs, the
+ * finisher and the joins have seen exactly those reduces, and the log holds all their results.
+ */
+public final class Job {
+  private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long STANDSTILL_NANOS = Duration.ofSeconds(15).toNanos();
+
+  public final long id;
+  public final Plan plan;
+  public final Entitlement entitlement;
+  final Crew crew;
+  public final TaskTable tasks;
+  public final Parts parts;
+  public final ShuffleTracker shuffle;
+  final Recorder recorder;
+  public final Tally tally;
+  final Chronicle chronicle;
+  final JobSpace space;
+  final FailedStarts failedStarts;
+  final CounterNames counterNames = new CounterNames();
+  final Forecast forecast = new Forecast();
+  final Succession succession;
+  private final FollowUp followUp;
+  private final Ranges ranges;
+  private final Context context;
+  private final Roster roster;
+  private final Workloads workloads;
+  private JobRecord record;
+  private boolean started;
+
+  /** When the job last did not wait for its shuffle beside a worker that is cut off. */
+  private long unhinderedAt;
+
+  /** The counters of the maps that reducers read, which outlast the loss of those maps' output. */
+  private @Nullable List<Counter> mapTotals;
+
+  /** What stands for the maps, until they have all run after all. */
+  private @Nullable GenerationSummary recalled;
+
+  /** An earlier scheduler recorded all reduces, on one digest, so no map is needed again. */
+  private boolean reducedEarlier;
+
+  Job(
+      Context context,
+      Roster roster,
+      Workloads workloads,
+      JobRecord record,
+      Plan plan,
+      Tally tally) {
+    this.context = context;
+    this.roster = roster;
+    this.workloads = workloads;
+    this.record = record.toBuilder().clearProgress().build();
+    this.plan = plan;
+    this.tally = tally;
+    id = record.getId();
+    entitlement = new Entitlement(record, plan);
+    unhinderedAt = context.now();
+    crew = new Crew(context, roster, record.getSpec().getJobCode());
+    failedStarts = new FailedStarts(roster);
+    Chronicle timeline = new Chronicle(context, id, record.getProgress().getMarks());
+    chronicle = timeline;
+    tasks =
+        new TaskTable(
+            plan,
+            record.getSpec(),
+            crew,
+            each ->
+                new TaskSet(
+                    context,
+                    roster,
+                    workloads,
+                    timeline,
+                    counterNames,
+                    each,
+                    this::placeOf,
+                    this::canStart));
+    parts = new Parts(tasks, crew, this.record);
+    shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record, plan);
+    succession = new Succession(plan, tasks, shuffle.sources);
+    followUp = new FollowUp(record, plan, roster, crew, tasks, shuffle.kept);
+    ranges = new Ranges(plan, record.getSpec(), tasks, shuffle.kept, followUp.sitsAtHome());
+    space = new JobSpace(context, roster, this, record.getEarlierStages().getWrittenBytes());
+    recorder = new Recorder(context, id, tasks, parts);
+  }
+
+  /** The workers on which a task should run; none if it is the same everywhere. */
+  public List<String> placeOf(Task task) {
+    List<String> holders = holdersOf(task);
+    return followUp.seatOf(task, holders).map(seat -> List.of(seat.name())).orElse(holders);
+  }
+
+  private List<String> holdersOf(Task task) {
+    if (task.readsShuffle()) {
+      return shuffle.homeOf(task);
+    }
+
+    if (task.group() == PlannedTask.NO_GROUP) {
+      return List.of();
+    }
+    List<String> holders = context.holdersOf(task.group(), Job::bestHolders);
+    List<String> usable =
+        holders.stream().filter(name -> !crew.excludes(name) && !roster.isWithdrawn(name)).toList();
+    // A holder that gets no task may still be read from elsewhere.
+    boolean remote =
+        usable.size() < holders.size()
+            && roster.findAll(usable).isEmpty()
+            && !roster.findAll(holders).isEmpty();
+    return remote ? List.of() : usable;
+  }
+
+  private static List<String> bestHolders(GroupLocation location) {
+    List<String> all =
+        location.getHoldersList().stream().map(WorkerInfo::getName).sorted().toList();
+    List<String> complete =
+        all.stream().filter(name -> !location.getIncompleteList().contains(name)).toList();
+    return complete.isEmpty() ? all : complete;
+  }
+
+  private boolean canStart(Task task) {
+    return switch (task.phase) {
+      case SAMPLE -> ranges.needs(task);
+      case GATHER, REDUCE -> shuffle.isReady(task);
+      case JOIN -> parts.canStart(task);
+      default -> true;
+    };
+  }
+
+  /** Of the map outputs that reducers must read, while that is known. */
+  public OptionalLong digest() {
+    return shuffle.sources.digest();
+  }
+
+  boolean started() {
+    return started;
+  }
+
+  boolean needsBoundaries() {
+    return Planner.needsBoundaries(record, plan.reduces());
+  }
+
+  /** Whether the parts of the output are all made, and agree. */
+  boolean partsDone() {
+    return tasks.parts().complete()
+        && (plan.reduces() == 0 || reducedEarlier || digest().isPresent());
+  }
+
+  /** The maps until they have all been done once, and then the tasks that write the parts. */
+  TaskSet mainStage() {
+    return digest().isPresent() || reducedEarlier ? tasks.parts() : tasks.maps;
+  }
+
+  /** Whether its maps adopt kept output, so that their costs say little of their lengths. */
+  public boolean adopts(TaskSet taskSet) {
+    return taskSet.equals(tasks.maps) && !shuffle.kept.sourcesByGroup().isEmpty();
+  }
+
+  /** Whether this phase's waiting tasks are lost maps, which hold up reduces. */
+  public boolean isUrgent(TaskSet taskSet) {
+    return taskSet.equals(tasks.maps) && !tasks.reduces.running().isEmpty();
+  }
+
+  JobReport.Builder figures() {
+    int maps = shuffle.isRecalling() ? 0 : tasks.maps.tasks.size();
+    JobReport.Builder report =
+        parts
+            .count(tally.report())
+            .setMaps(maps)
+            .setMapsDone(partsDone() ? maps : tasks.maps.done())
+            .setMapShare(partsDone() || shuffle.isRecalling() ? 1 : tasks.maps.shareDone())
+            .setReduceShare(tasks.reduces.shareDone())
+            .setWrittenBytes(space.outputBytes())
+            .setAttemptsRunning(tasks.attemptsRunning())
+            .addAllCounters(counters());
+    if (recalled != null) {
+      report.getUsageBuilder().setReusedInput(plan.start().orElseThrow().input().getCellBytes());
+    }
+    if (tasks.finisher.complete()) {
+      tasks.finisher.results().stream().map(TaskResult::getSummary).forEach(report::setSummary);
+    }
+    return report;
+  }
+
+  /** Counts each task once. */
+  public List<Counter> counters() {
+    Counters all = new Counters();
+    all.add(mapTotals != null ? mapTotals : tasks.maps.counters.toList());
+    all.add(tasks.gatherer.counters.toList());
+    all.add(tasks.reduces.counters.toList());
+    all.add(tasks.joins.counters.toList());
+    all.add(tasks.finisher.counters.toList());
+    return all.toList();
+  }
+
+  /** Takes over what earlier schedulers recorded. The finisher is short, and simply runs again. */
+  void inherit(List<TaskResult> recorded) {
+    if (recorded.stream()
+        .anyMatch(r -> r.hasHandover() && r.getHandover().getPlan() != cutOfResults())) {
+      fail(
+          ErrorCode.INTERNAL,
+          "The job began under a version of Roost that cut its input differently. It wrote no output; submit it again.");
+      return;
+    }
+    for (TaskResult result : recorded) {
+      tally.inherit(result.getHandover());
+      TaskSet taskSet = tasks.of(result.getAttempt().getPhase());
+      if (!taskSet.equals(tasks.finisher)) {
+        Task task = taskSet.tasks.get(result.getAttempt().getTask());
+        taskSet.accept(task, result);
+        taskSet.logged(task);
+      }
+    }
+    if (tasks.reduces.complete() && tasks.gatherer.complete()) {
+      List<TaskResult> readers =
+          recorded.stream().filter(r -> r.getAttempt().getPhase() != Phase.FINISH).toList();
+      if (readers.stream().map(TaskResult::getDigest).distinct().count() == 1) {
+        readers.stream()
+            .map(TaskResult::getHandover)
+            .filter(handover -> handover.getMapsCounted())
+            .findFirst()
+            .ifPresent(handover -> mapTotals = handover.getMapCountersList());
+        reducedEarlier = mapTotals != null;
+      }
+    }
+    recalled = succession.recallable().orElse(null);
+    if (recalled != null) {
+      shuffle.recall(recalled.getDigest());
+      mapTotals = recalled.getCountersList();
+    }
+  }
+
+  /** What the recorded results depend on. In a series, that is not how the maps are cut. */
+  private long cutOfResults() {
+    return record.hasKeptInput() ? plan.reduces() : plan.fingerprint();
+  }
+
+  /** Once the log knows that it has abandoned its base: what to plan it from again. */
+  Optional<JobRecord> toPlanAgain() {
+    return succession.isAbandoning() && record.getKeptInput().getAbandoned() && !recorder.ending()
+        ? Optional.of(
+            record.toBuilder().setProgress(chronicle.handOver(tally.progress(figures()))).build())
+        : Optional.empty();
+  }
+
+  void abandonBase(String why) {
+    context.note("Job %s will plan its whole input: %s".formatted(Runs.name(id), why));
+    recalled = null;
+    succession.abandon();
+    tally.forgetMaps();
+  }
+
+  /** Reduces keep failing, and what they read of an earlier job's gatherer may be lost. */
+  void gatherAgain() {
+    if (tasks.reduces.done() == 0
+        && tasks.gatherer.complete()
+        && tasks.gatherer.results().stream().anyMatch(TaskResult::getKept)) {
+      shuffle.stopRecalling();
+      tasks.gatherer.tasks.forEach(tasks.gatherer::undo);
+    }
+  }
+
+  void start() {
+    started = true;
+    context.note(
+        shuffle.isRecalling()
+            ? "Job %s starts, on the maps of job %d"
+                .formatted(Runs.name(id), record.getKeptInput().getBase())
+            : "Job %s starts, with %d of %d maps done"
+                .formatted(Runs.name(id), tasks.maps.done(), tasks.maps.tasks.size()));
+    shuffle.start();
+  }
+
+  /** Takes the log's answer to the recorder's last command. */
+  void replied(Reply reply) {
+    if (recorder.awaitsGeneration()) {
+      generationReplied(reply);
+      return;
+    }
+    if (recorder.awaitsBoundaries() && !reply.hasFailure()) {
+      record = reply.getJob();
+      parts.setRecord(record);
+      shuffle.setRecord(record);
+    }
+    recorder
+        .replied(reply)
+        .ifPresent(
+            refusal ->
+                fail(refusal.getCode(), "The job's results were refused: " + refusal.getMessage()));
+  }
+
+  /** A job can do without a generation of its own. */
+  private void generationReplied(Reply reply) {
+    Optional<Failure> refusal = recorder.replied(reply);
+    if (!reply.hasFailure() || refusal.isPresent()) {
+      succession.settled();
+    }
+    if (reply.getJob().getKeptInput().getAbandoned() && succession.isAbandoning()) {
+      record = reply.getJob();
+    }
+  }
+
+  List<Attempt> attemptsOn(Worker worker) {
+    return workloads.on(worker).filter(attempt -> attempt.id.getJob() == id).toList();
+  }
+
+  @Nullable Attempt attemptOn(Worker worker, AttemptId attempt) {
+    return workloads.find(worker, attempt);
+  }
+
+  /** Writes off all that the job has on these workers, in one round of reruns. */
+  void doWithout(List<Worker> workers) {
+    for (Worker worker : workers) {
+      for (Attempt attempt : attemptsOn(worker)) {
+        if (worker.live) {
+          attempt.taskSet.kill(attempt);
+        } else {
+          attempt.taskSet.abandon(attempt);
+        }
+      }
+      shuffle.lost(worker);
+      tasks.sets.forEach(taskSet -> taskSet.backlog.refileWithout(worker));
+    }
+  }
+
+  /** Does what can wait for a tick, or is better done for many changes at once. */
+  void tick() {
+    if (crew.staysOutdated() && !recorder.ending()) {
+      fail(
+          ErrorCode.INTERNAL,
+          "The job began under a version of Roost that no worker runs any more, and the present one may compute other results. It wrote no output; submit it again.");
+    }
+    if (isHeldUpByCutOff()) {
+      crew.noteHeldUp();
+    }
+    List<Worker> cutOff = crew.excludeCutOff();
+    if (!cutOff.isEmpty()) {
+      context.note(
+          "Job %s goes on without workers that are cut off from others or from a disk: %s"
+              .formatted(Runs.name(id), cutOff.stream().map(Worker::name).toList()));
+      doWithout(cutOff);
+    }
+    tasks.sets.forEach(TaskSet::endBackOffs);
+    shuffle.kept.askAgainIfOutdated();
+    if (started) {
+      followUp.tick();
+    }
+    shuffle.houseHomeless();
+    advance();
+    shuffle.announceSetup();
+    space.tick();
+    forecast.follow(mainStage(), context.now());
+    chronicle.logIfDue(() -> tally.progress(figures()));
+  }
+
+  /** Whoever needs a worker with a hung disk just waits, and reports nothing. */
+  private boolean isHeldUpByCutOff() {
+    List<Worker> suspects = roster.cutOff().stream().filter(crew::has).toList();
+    long now = context.now();
+    if (suspects.isEmpty() || !shuffle.isAwaited()) {
+      unhinderedAt = now;
+    }
+    if (suspects.isEmpty()) {
+      return false;
+    }
+    List<Attempt> running =
+        tasks.sets.stream().flatMap(taskSet -> taskSet.running().stream()).toList();
+    List<Attempt> still =
+        running.stream().filter(attempt -> attempt.stalled(now) >= STANDSTILL_NANOS).toList();
+    return now - unhinderedAt >= STANDSTILL_NANOS
+        || suspects.stream().flatMap(workloads::on).anyMatch(this::isStalledWriter)
+        || still.stream().anyMatch(attempt -> suspects.contains(attempt.worker))
+        || (!still.isEmpty() && still.size() == running.size());
+  }
+
+  private boolean isStalledWriter(Attempt attempt) {
+    return attempt.id.getJob() == id
+        && tasks.isLogged(attempt.taskSet)
+        && attempt.stalled(context.now()) >= STALL_NANOS;
+  }
+
+  /** Opens and shuts phases to fit the results so far, and logs what there is to log. */
+  void advance() {
+    if (started && !recorder.ending() && !succession.isAbandoning()) {
+      tasks.samples.setOpen(needsBoundaries());
+      if (needsBoundaries()) {
+        ranges.glance();
+      } else if (partsDone() || shuffle.kept.settled()) {
+        advancePastSample();
+      }
+      Supplier<Boundaries> boundaries =
+          recorder.isBusy() || succession.isAbandoning() ? null : ranges.due(record, recalled);
+      if (boundaries != null) {
+        recorder.proposeBoundaries(boundaries);
+      }
+    }
+    Supplier<LogGeneration.Builder> generation =
+        recorder.isBusy() || recorder.ending() ? null : succession.due(record);
+    if (generation != null) {
+      recorder.proposeGeneration(generation);
+    }
+    recorder.flush(this::handover);
+  }
+
+  private Handover handover(TaskResult result) {
+    Handover.Builder handover = tally.handover().setPlan(cutOfResults());
+    // A successor that lacks a reduce needs the maps again, and so counts them itself.
+    if (mapTotals != null
+        && tasks.reduces.complete()
+        && digest().stream().anyMatch(d -> d == result.getDigest())) {
+      handover.setMapsCounted(true).addAllMapCounters(mapTotals);
+    }
+    return handover.build();
+  }
+
+  private void advancePastSample() {
+    shuffle.startCollecting();
+    if (plan.reduces() > 0
+        && !reducedEarlier
+        && tasks.maps.complete()
+        && !shuffle.sources.isSealed()) {
+      if (!succession.planHolds(record)) {
+        abandonBase("what has gone changes how it is divided");
+        return;
+      }
+      sealMaps();
+    }
+    if (digest().isEmpty() && !reducedEarlier) {
+      mapTotals = null;
+    }
+    if (!tasks.gatherer.complete() && tasks.reduces.done() > 0) {
+      // They read what an earlier attempt gathered. The log drops them with it.
+      tasks.reduces.tasks.forEach(parts::undo);
+    }
+    boolean partsDone = partsDone();
+    boolean gathered = tasks.gatherer.tasks.stream().allMatch(recorder::hasLogged);
+    tasks.maps.setOpen(!partsDone && !shuffle.isRecalling());
+    tasks.gatherer.setOpen(digest().isPresent());
+    tasks.reduces.setOpen(digest().isPresent() && gathered && !record.getBoundaries().getUncut());
+    tasks.joins.setOpen(tasks.reduces.isOpen() || partsDone);
+    // It reads the parts' notes from the log.
+    tasks.finisher.setOpen(
+        partsDone && tasks.joins.complete() && recorder.hasLogged(tasks.parts()));
+    if (!partsDone) {
+      tasks.finisher.tasks.forEach(tasks.finisher::undo);
+      shuffle.announceOutputs();
+    } else if (tasks.joins.complete() && tasks.finisher.complete() && recorder.idle()) {
+      recorder.end(JobState.SUCCEEDED, figures().build());
+    }
+  }
+
+  private void sealMaps() {
+    OptionalLong expected = digest();
+    long digest = shuffle.sources.seal();
+    mapTotals = tasks.maps.counters.toList();
+    recalled = null;
+    if (expected.equals(OptionalLong.of(digest))) {
+      return;
+    }
+    for (TaskSet taskSet : List.of(tasks.gatherer, tasks.reduces)) {
+      // Attempts that run on the old digest go first: shutting their phase kills them.
+      taskSet.setOpen(false);
+      for (Task task : taskSet.tasks) {
+        if (task.result != null && task.result.getDigest() != digest) {
+          parts.undo(task);
+        }
+      }
+    }
+    shuffle.houseHomeless();
+  }
+
+  void fail(ErrorCode code, String error) {
+    tasks.stop();
+    JobReport report = figures().setError(error).setErrorCode(code).build();
+    recorder.end(JobState.FAILED, report);
+  }
+}

@@ -1,0 +1,217 @@
+package roost.scheduler.core.jobs;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import roost.scheduler.core.events.Action;
+import roost.scheduler.core.tasks.Attempt;
+import roost.scheduler.core.tasks.Task;
+import roost.scheduler.core.tasks.TaskSet;
+import roost.scheduler.core.workers.Context;
+import roost.scheduler.core.workers.Roster;
+import roost.scheduler.core.workers.Worker;
+import roost.scheduler.space.FullHomes;
+import roost.scheduler.space.Litter;
+import roost.scheduler.space.Refusals;
+import roost.scheduler.space.Tenant;
+import roost.wire.Runs;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.SpaceUse;
+import roost.wire.proto.TaskResult;
+
+/** Shows one job to {@code roost.scheduler.space}, and carries out what that decides. */
+final class JobSpace implements Tenant {
+  private static final int COPIES = 3;
+
+  final FullHomes fullHomes;
+
+  private final Context context;
+  private final Roster roster;
+  private final Job job;
+  private final Refusals refusals;
+  private final Litter litter;
+
+  /** What earlier stages' files still hold. */
+  private final long temporaryBytes;
+
+  private int tasksDone;
+  private String complaint = "";
+
+  JobSpace(Context context, Roster roster, Job job, long temporaryBytes) {
+    this.context = context;
+    this.roster = roster;
+    this.job = job;
+    this.temporaryBytes = temporaryBytes;
+    refusals = new Refusals(context.ledgers);
+    fullHomes = new FullHomes(context.ledgers, refusals);
+    litter = new Litter(context.ledgers, job.id);
+  }
+
+  void refused(Attempt attempt, AttemptEnded ended) {
+    Task task = attempt.task;
+    Worker worker = attempt.worker;
+    complaint = task + " on " + worker.name() + ": " + Errors.messageOf(ended);
+    var refusal =
+        new Refusals.Refusal(
+            task.toString(),
+            worker.name(),
+            worker.slots(),
+            task.lackedRoom || worker.disks == 1,
+            ended.getFailure());
+    if (ended.getFailure().getNoRoomForBlocks()) {
+      refusals.everywhere(refusal, context.now());
+    } else {
+      task.lackedRoom = true;
+      task.avoided.addAll(names(roster.live()));
+      refusals
+          .redirect(refusal, names(job.crew.inService()), context.now())
+          .forEach(task.avoided::remove);
+    }
+    clearLitterIfDue();
+  }
+
+  /** Not where homes have what earlier jobs kept, which would all be pulled again. */
+  private void clearLitterIfDue() {
+    if (litter.noteReach()) {
+      fullHomes.forgetMoves();
+    }
+    long wastedBytes =
+        job.tally.report().getUsage().getShuffleBytes() - job.shuffle.sources.logBytes();
+    if (refusals.isStuck()
+        && !job.adopts(job.tasks.maps)
+        && !job.shuffle.awaitedHomes().isEmpty()
+        && litter.takeTurnToClear(wastedBytes, expectedBytes())) {
+      job.shuffle.rehouse(fullHomes.emptyInPlace(job.shuffle.neededPartitions()));
+    }
+  }
+
+  private long expectedBytes() {
+    TaskSet maps = job.tasks.maps;
+    return job.shuffle.sources.logBytes() / Math.max(1, maps.done()) * maps.tasks.size();
+  }
+
+  /** Call it before the result is accepted. */
+  void succeeded(Task task) {
+    if (!task.wasDone) {
+      tasksDone++;
+      litter.gotFurther();
+    }
+    if (task.lackedRoom || refusals.isStuck()) {
+      refusals.succeeded(task.toString(), !task.wasDone);
+    }
+  }
+
+  void homeIsFull(Worker home) {
+    if (job.shuffle.awaitedOn(home).isEmpty()) {
+      return;
+    }
+    complaint = home.name() + " has no room for the job's shuffle";
+    List<Worker> involved =
+        job.shuffle.briefings.involved().stream().filter(job.crew::has).toList();
+    if (fullHomes.reported(home.name(), names(involved), context.now())) {
+      involved.forEach(
+          each -> context.send(each, SchedulerOrder.newBuilder().setSizePartitions(job.id)));
+    }
+    clearLitterIfDue();
+  }
+
+  void tick() {
+    if (fullHomes.tick(context.now())) {
+      fullHomes
+          .plan(job.shuffle.neededPartitions(), names(job.crew.inService()), expectedBytes())
+          .ifPresent(job.shuffle::rehouse);
+    }
+  }
+
+  private static List<String> names(Collection<Worker> workers) {
+    return workers.stream().map(Worker::name).toList();
+  }
+
+  /** The latest refusal. */
+  String complaint() {
+    return complaint;
+  }
+
+  /** Without the copies. */
+  long outputBytes() {
+    return job.tasks.parts().tasks.stream()
+        .flatMap(task -> Stream.ofNullable(task.result))
+        .mapToLong(TaskResult::getFileBytes)
+        .sum();
+  }
+
+  SpaceUse use() {
+    return context.ledgers.useOf(job.id).toBuilder()
+        .setOutputBytes(COPIES * (temporaryBytes + outputBytes()))
+        .build();
+  }
+
+  @Override
+  public long run() {
+    return job.id;
+  }
+
+  @Override
+  public int priority() {
+    return job.entitlement.rank;
+  }
+
+  @Override
+  public Refusals refusals() {
+    return refusals;
+  }
+
+  @Override
+  public long storedBytes() {
+    return COPIES * (temporaryBytes + outputBytes() + refusals.abandonedBytes());
+  }
+
+  @Override
+  public int tasksDone() {
+    return tasksDone;
+  }
+
+  @Override
+  public boolean hasAttempts() {
+    return job.tasks.attemptsRunning() > 0;
+  }
+
+  @Override
+  public boolean helpsItself() {
+    return fullHomes.isEmpty()
+        ? job.tasks.sets.stream()
+            .flatMap(taskSet -> taskSet.running().stream())
+            .anyMatch(
+                each ->
+                    each.fraction() > 0
+                        && !refusals.cameFrom(each.worker.name())
+                        && !each.task.lackedRoom)
+        : fullHomes.mayMove();
+  }
+
+  @Override
+  public Set<String> awaitedWorkers() {
+    return job.crew.awaited();
+  }
+
+  @Override
+  public void askTheTrash(long heldBytes) {
+    context.act(new Action.WantRoom(heldBytes));
+  }
+
+  @Override
+  public void yieldTo(Tenant other) {
+    long ahead = Runs.jobOf(other.run());
+    context.note("Job %s gives its space to job %d".formatted(Runs.name(job.id), ahead));
+    job.fail(ErrorCode.NO_SPACE, Errors.gaveItsSpace(ahead));
+    job.recorder.yieldTo(ahead);
+  }
+
+  @Override
+  public void failForSpace() {
+    job.fail(ErrorCode.NO_SPACE, Errors.outOfSpace(complaint));
+  }
+}

@@ -1,0 +1,248 @@
+package roost.scheduler.core.kept;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import roost.scheduler.core.workers.Context;
+import roost.scheduler.core.workers.Crew;
+import roost.scheduler.core.workers.Roster;
+import roost.scheduler.core.workers.Worker;
+import roost.scheduler.plan.Plan;
+import roost.scheduler.plan.PlannedTask;
+import roost.wire.JobTrust;
+import roost.wire.proto.FileStart;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.KeptAnswer;
+import roost.wire.proto.KeptHolding;
+import roost.wire.proto.KeptLayout;
+import roost.wire.proto.KeptQuestion;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.WorkerInfo;
+
+/** What the workers say that they have kept of one job's form. It is empty for most jobs. */
+public final class KeptSurvey {
+  /**
+   * A silent worker is given up long before this. A slow one is worth the wait, since without its
+   * answer its share of the input is decoded again. See journal/kept-choice.md.
+   */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final Context context;
+  private final Roster roster;
+  private final Crew crew;
+  private final JobRecord job;
+  private final Set<Worker> awaited = new LinkedHashSet<>();
+  private final Map<Worker, KeptAnswer> answers = new TreeMap<>(Comparator.comparing(Worker::name));
+  private final List<FileStart> probes;
+  private final boolean baseLeansOnMirrors;
+  private long chosen;
+  private long patientUntil;
+  private boolean settled;
+  private boolean outdated;
+  private @Nullable Map<Integer, List<WorkerInfo>> sourcesByGroup;
+
+  public KeptSurvey(Context context, Roster roster, Crew crew, JobRecord job, Plan plan) {
+    this.context = context;
+    this.roster = roster;
+    this.crew = crew;
+    probes = plan.probes();
+    chosen = plan.start().map(start -> start.layout().getId()).orElse(0L);
+    baseLeansOnMirrors =
+        plan.start().filter(start -> start.input().getLeansOnMirrors()).isPresent();
+    boolean keeps = plan.reduces() > 0 && job.getSpec().getRangePartitioned();
+    this.job = keeps && !job.getSpec().getNoReuse() ? job : JobRecord.getDefaultInstance();
+  }
+
+  private boolean wanted() {
+    return !job.getSpec().getKeptForm().isEmpty();
+  }
+
+  public void askAll() {
+    patientUntil = context.now() + PATIENCE_NANOS;
+    roster.live().forEach(this::ask);
+  }
+
+  /** After a loss. The last job's mirrors may have been made since the workers answered. */
+  public void askAgainIfOutdated() {
+    if (outdated && settled && probes.isEmpty()) {
+      outdated = false;
+      roster.live().forEach(this::ask);
+    }
+  }
+
+  public void ask(Worker worker) {
+    if (wanted()) {
+      awaited.add(worker);
+      KeptQuestion.Builder question =
+          KeptQuestion.newBuilder()
+              .setJob(job.getId())
+              .setForm(JobTrust.keptForm(job))
+              .addAllProbes(probes);
+      context.send(worker, SchedulerOrder.newBuilder().setKept(question));
+    }
+  }
+
+  public void answered(Worker worker, KeptAnswer answer) {
+    awaited.remove(worker);
+    if (crew.has(worker)) {
+      answers.put(worker, answer);
+      sourcesByGroup = null;
+    }
+  }
+
+  public void forget(Worker worker) {
+    outdated |= answers.remove(worker) != null;
+    sourcesByGroup = null;
+  }
+
+  /** Whether the answers after {@link #askAll} are in. Later ones still count where they can. */
+  public boolean settled() {
+    settled =
+        settled
+            || context.now() >= patientUntil
+            || awaited.stream().noneMatch(worker -> worker.live);
+    return settled;
+  }
+
+  /** Stops waiting if these partitions have homes with as many outputs as any has. */
+  void settleIfFound(Set<Integer> partitions) {
+    Map<Integer, Integer> outputs = new HashMap<>();
+    for (KeptHolding holding : holdingsOf(chosen).values()) {
+      holding
+          .getOutputsByPartitionMap()
+          .forEach((partition, count) -> outputs.merge(partition, count, Math::max));
+    }
+    int most = outputs.values().stream().reduce(1, Math::max);
+    settled |=
+        answers.size() > awaited.size()
+            && partitions.stream()
+                .allMatch(partition -> outputs.getOrDefault(partition, 0) == most);
+  }
+
+  KeptChoice choice(Plan plan) {
+    if (!wanted()) {
+      return new KeptChoice(List.of(), 0, crew.inService().size(), 0);
+    }
+    long input = plan.maps().stream().mapToLong(PlannedTask::cost).sum();
+    Map<Long, KeptLayout> layouts = new TreeMap<>();
+    answers.values().stream()
+        .flatMap(answer -> answer.getShufflesList().stream())
+        .forEach(holding -> layouts.putIfAbsent(holding.getLayout().getId(), holding.getLayout()));
+    // The time tells this job from one that had its id before the metadata was restored.
+    long newId = new SplittableRandom(job.getSubmittedMillis() << 20 ^ job.getId()).nextLong() | 1;
+    return new KeptChoice(
+        layouts.values().stream().map(layout -> candidate(layout, input)).toList(),
+        input,
+        crew.inService().size(),
+        newId);
+  }
+
+  private KeptChoice.Candidate candidate(KeptLayout layout, long input) {
+    long covered =
+        holdingsOf(layout.getId()).values().stream()
+            .flatMap(holding -> holding.getInputBytesByGroupMap().values().stream())
+            .mapToLong(Long::longValue)
+            .sum();
+    BitSet found = found(layout.getId(), KeptHolding::getProbes);
+    found.or(found(layout.getId(), KeptHolding::getMirroredProbes));
+    double share = (double) found.cardinality() / Math.max(1, probes.size());
+    return new KeptChoice.Candidate(layout, covered, (long) Math.ceil(share * input));
+  }
+
+  private BitSet found(long id, Function<KeptHolding, ByteString> bits) {
+    BitSet found = new BitSet();
+    holdingsOf(id)
+        .values()
+        .forEach(holding -> found.or(BitSet.valueOf(bits.apply(holding).asReadOnlyByteBuffer())));
+    return found;
+  }
+
+  /** Whether a mirror stands in for some of the input. It has only its source's own partitions. */
+  public boolean leansOnMirrors() {
+    BitSet mirrored = found(chosen, KeptHolding::getMirroredProbes);
+    mirrored.andNot(found(chosen, KeptHolding::getProbes));
+    return baseLeansOnMirrors || !mirrored.isEmpty();
+  }
+
+  /** The log has this one for the job; 0 is none. */
+  public void setChosen(long id) {
+    chosen = id;
+    sourcesByGroup = null;
+  }
+
+  /** For each partition that some worker in service has, the one that has most of it. */
+  public Map<Integer, Worker> bestHomes() {
+    Map<Integer, Worker> homes = new TreeMap<>();
+    Map<Integer, Integer> most = new HashMap<>();
+    holdingsOf(chosen)
+        .forEach(
+            (worker, holding) ->
+                holding
+                    .getOutputsByPartitionMap()
+                    .forEach(
+                        (partition, outputs) -> {
+                          if (outputs > most.getOrDefault(partition, 0)
+                              && !roster.isWithdrawn(worker.name())) {
+                            most.put(partition, outputs);
+                            homes.put(partition, worker);
+                          }
+                        }));
+    return homes;
+  }
+
+  /** The workers that have map output of the chosen shuffle. */
+  public List<Worker> sources() {
+    return answers.keySet().stream().filter(this::isSource).toList();
+  }
+
+  public boolean isSource(Worker worker) {
+    return holdingOf(worker).anyMatch(holding -> holding.getInputBytesByGroupCount() > 0);
+  }
+
+  public boolean isHome(Worker worker) {
+    return holdingOf(worker).anyMatch(holding -> holding.getOutputsByPartitionCount() > 0);
+  }
+
+  private Stream<KeptHolding> holdingOf(Worker worker) {
+    return answers.getOrDefault(worker, KeptAnswer.getDefaultInstance()).getShufflesList().stream()
+        .filter(holding -> holding.getLayout().getId() == chosen);
+  }
+
+  public Map<Integer, List<WorkerInfo>> sourcesByGroup() {
+    if (sourcesByGroup == null) {
+      Map<Integer, List<WorkerInfo>> byGroup = new HashMap<>();
+      holdingsOf(chosen)
+          .forEach(
+              (worker, holding) -> {
+                for (int group : holding.getInputBytesByGroupMap().keySet()) {
+                  byGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(worker.info());
+                }
+              });
+      sourcesByGroup = byGroup;
+    }
+    return sourcesByGroup;
+  }
+
+  private Map<Worker, KeptHolding> holdingsOf(long id) {
+    Map<Worker, KeptHolding> holdings = new LinkedHashMap<>();
+    answers.forEach(
+        (worker, answer) ->
+            answer.getShufflesList().stream()
+                .filter(holding -> holding.getLayout().getId() == id)
+                .forEach(holding -> holdings.put(worker, holding)));
+    return holdings;
+  }
+}

@@ -1,0 +1,507 @@
+package roost.scheduler.core.shuffle;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import roost.scheduler.core.kept.KeptSurvey;
+import roost.scheduler.core.tasks.Task;
+import roost.scheduler.core.tasks.TaskTable;
+import roost.scheduler.core.workers.Context;
+import roost.scheduler.core.workers.Crew;
+import roost.scheduler.core.workers.Roster;
+import roost.scheduler.core.workers.Worker;
+import roost.scheduler.plan.Plan;
+import roost.scheduler.plan.Planner;
+import roost.scheduler.space.FullHomes;
+import roost.wire.Layout;
+import roost.wire.Runs;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.KeepOutputs;
+import roost.wire.proto.KeptAnswer;
+import roost.wire.proto.OutputsMissing;
+import roost.wire.proto.PartitionsReady;
+import roost.wire.proto.Phase;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.TaskResult;
+
+/**
+ * Follows one job's map output from the mappers to the homes, and says which tasks can read theirs.
+ *
+ * <p>A gatherer or a reduce waits outside the backlog until its partitions are whole, so none waits
+ * in a slot. A finished map runs again only if a partition that is still needed lacks its output.
+ */
+public final class ShuffleTracker {
+  /** Every home makes new plans from each change, so small ones are gathered. */
+  private static final long OUTPUTS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** About what a map or a simple reducer takes for a byte. */
+  private static final double NANOS_PER_COST = 10;
+
+  private static final int MOST_TIMES_USUAL_PIECE = 3;
+
+  public final MapSources sources;
+  public final Briefings briefings;
+  public final KeptSurvey kept;
+
+  private final Context context;
+  private final Roster roster;
+  private final Crew crew;
+  private final TaskTable tasks;
+
+  private final SortedSet<Worker> mappers = new TreeSet<>(Comparator.comparing(Worker::name));
+
+  /** Outputs that their holders could not deliver, and may yet offer again at an attach. */
+  private final Set<Long> damaged = new HashSet<>();
+
+  private JobRecord record;
+  private Overlaps overlaps = Overlaps.NONE;
+  private Homes homes;
+
+  /** The homes are taken to have all records from an earlier job, so that no map need run. */
+  private boolean recalling;
+
+  private boolean collecting;
+  private boolean started;
+  private boolean setupChanged;
+  private long outputsSentAt;
+
+  public ShuffleTracker(
+      Context context, Roster roster, Crew crew, TaskTable tasks, JobRecord record, Plan plan) {
+    this.context = context;
+    this.roster = roster;
+    this.crew = crew;
+    this.tasks = tasks;
+
+    this.record = record;
+    sources = new MapSources(record, plan.fingerprint(), tasks.maps.tasks.size());
+    briefings = new Briefings(context, record.getId());
+    kept = new KeptSurvey(context, roster, crew, record, plan);
+
+    homes = new Homes(record.getId(), crew, 0, 0);
+
+    setRecord(record);
+  }
+
+  private int reduces() {
+    return tasks.reduces.tasks.size();
+  }
+
+  /** Takes the record again when its boundaries are logged. */
+  public void setRecord(JobRecord latest) {
+    record = latest;
+    setupChanged = true;
+    if (reduces() > 0 && !Planner.needsBoundaries(record, reduces())) {
+      Layout layout = new Layout(record, reduces());
+      overlaps = Overlaps.of(layout, reduces());
+      if (homes.notices() == 0) {
+        homes = new Homes(record.getId(), crew, layout.notices(), layout.partitions());
+
+        kept.setChosen(record.getBoundaries().getKept().getId());
+      }
+    }
+    announceSetup();
+  }
+
+  /** The job's workers have attached. */
+  public void start() {
+    started = true;
+    kept.askAll();
+    if (Planner.needsBoundaries(record, reduces())) {
+      announceSetup();
+    }
+  }
+
+  /** Asks the homes for the records that an earlier job read under this digest. */
+  public void recall(long digest) {
+    recalling = true;
+    sources.recall(digest);
+  }
+
+  public boolean isRecalling() {
+    return recalling;
+  }
+
+  /** The maps must run after all. Reduces at homes that do recall their records go on. */
+  public void stopRecalling() {
+    if (recalling) {
+      recalling = false;
+      collecting = false;
+    }
+  }
+
+  /** Finds the first homes, once the layout and what is kept are known. */
+  public void startCollecting() {
+    if (!collecting) {
+      collecting = true;
+      if (!recalling) {
+        kept.sources().forEach(this::addMapper);
+      }
+      if (recalling && record.getSpec().getKeyRangesCount() > 0) {
+        houseOnlyWhatIsRead();
+      } else {
+        houseAll();
+      }
+      setupChanged = true;
+      announceSetup();
+    }
+  }
+
+  /** The other partitions stay as they are kept, and the next job that reads them catches up. */
+  private void houseOnlyWhatIsRead() {
+    Map<Integer, Worker> best = kept.bestHomes();
+    best.keySet().removeIf(partition -> partition >= homes.notices() || !isNeeded(partition));
+    best.forEach(homes::keep);
+    houseHomeless();
+  }
+
+  private void houseAll() {
+    boolean begunEarlier = !homes.isEmpty();
+    kept.bestHomes().forEach(homes::keep);
+    Set<Integer> homeless = Set.copyOf(homes.homeless(_ -> true));
+    // While a source is gone, only a partition's own home has that source's part of it.
+    boolean sourceIsGone =
+        kept.leansOnMirrors()
+            || homeless.stream().anyMatch(partition -> partition < homes.notices());
+    // Those outside the job's key ranges are collected for later jobs.
+    house(partition -> isNeeded(partition) || (!begunEarlier && readersOf(partition).isEmpty()));
+    if (!begunEarlier && !crew.inService().isEmpty()) {
+      homes.evenOut(crew.inService(), sourceIsGone ? homeless::contains : _ -> true);
+    }
+  }
+
+  public void keptAnswered(Worker worker, KeptAnswer answer) {
+    kept.answered(worker, answer);
+    if (kept.isHome(worker) && record.getSpec().getKeyRangesCount() == 0) {
+      // It can fetch and read the job's references while the job is checked.
+      briefings.involve(worker);
+    }
+    if (collecting && !recalling && kept.isSource(worker)) {
+      // Before any map can adopt its output.
+      addMapper(worker);
+      announceSetup();
+    }
+  }
+
+  public void addMapper(Worker worker) {
+    stopRecalling();
+    setupChanged |= reduces() > 0 && crew.has(worker) && mappers.add(worker);
+  }
+
+  /** Whether all that this task reads of the shuffle is at its homes. */
+  public boolean isReady(Task task) {
+    OptionalLong digest = sources.digest();
+    return digest.isPresent()
+        && readBy(task).stream()
+            .allMatch(partition -> homes.isReady(partition, digest.getAsLong()));
+  }
+
+  /** The home of most of what this task reads, if it reads anything. */
+  public List<String> homeOf(Task task) {
+    return homesOf(task)
+        .max(Comparator.comparingLong(home -> homes.bytesAt(home, task.index)))
+        .stream()
+        .map(Worker::name)
+        .toList();
+  }
+
+  /** How much a task that is ready will stream. The notices are too few to count. */
+  public long bytesOf(Task task) {
+    return task.phase == Phase.GATHER
+        ? 0
+        : homesOf(task).mapToLong(home -> bytesAt(home, task)).sum();
+  }
+
+  /** A home counts all that it holds in memory of a partition, for each piece of it. */
+  private long bytesAt(Worker home, Task reduce) {
+    long said = homes.bytesAt(home, reduce.index);
+    long usual = record.getBoundaries().getPieceBytes();
+    return usual == 0 ? said : Math.min(said, MOST_TIMES_USUAL_PIECE * usual);
+  }
+
+  /** What all reduces will read at the fullest of this one's homes. */
+  public long bytesAtHomeOf(Task task) {
+    return homesOf(task).mapToLong(homes::bytesAt).max().orElse(0);
+  }
+
+  private Stream<Worker> homesOf(Task task) {
+    return readBy(task).stream().flatMap(each -> Stream.ofNullable(homes.of(each))).distinct();
+  }
+
+  private List<Integer> readBy(Task task) {
+    return task.phase == Phase.GATHER
+        ? List.of(homes.notices())
+        : overlaps.partitionsByReduce().get(task.index);
+  }
+
+  private List<Task> readersOf(int partition) {
+    return partition == homes.notices()
+        ? tasks.gatherer.tasks
+        : overlaps.reducesByPartition().get(partition).stream()
+            .map(tasks.reduces.tasks::get)
+            .toList();
+  }
+
+  private boolean isNeeded(int partition) {
+    return readersOf(partition).stream().anyMatch(task -> !task.done());
+  }
+
+  /** The partitions on this worker that tasks are waiting for. */
+  public List<Integer> awaitedOn(Worker home) {
+    OptionalLong digest = sources.digest();
+    return homes.partitionsOn(home).stream()
+        .filter(this::isNeeded)
+        .filter(partition -> digest.isEmpty() || !homes.isReady(partition, digest.getAsLong()))
+        .toList();
+  }
+
+  /** Whether all maps are done, and some task still waits for their output. */
+  public boolean isAwaited() {
+    return sources.digest().isPresent() && !awaitedHomes().isEmpty();
+  }
+
+  public List<Worker> awaitedHomes() {
+    return homes.workers().stream().filter(home -> !awaitedOn(home).isEmpty()).toList();
+  }
+
+  public void ready(Worker home, PartitionsReady ready) {
+    homes.setReady(home, ready);
+    if (ready.getWantsList()) {
+      briefings.listOutputsFor(home);
+    }
+    if (ready.getForgotten() && !awaitedOn(home).isEmpty()) {
+      stopRecalling();
+    }
+    homes.partitionsOn(home).forEach(this::reconsiderReaders);
+  }
+
+  private void reconsiderReaders(int partition) {
+    if (record.getBoundaries().getUncut() && partition != homes.notices()) {
+      // No reduce can start yet, and the first stands for all, so weighing it visits every home.
+      return;
+    }
+    double costPerByte =
+        Math.max(1, record.getBoundaries().getPieceCost().getNanosPerByte() / NANOS_PER_COST);
+    for (Task task : readersOf(partition)) {
+      long cost = (long) (costPerByte * bytesOf(task)) + bytesAcrossRacks(task);
+      tasks.of(task).reconsider(task, Math.max(TaskTable.SMALL_COST, cost));
+    }
+  }
+
+  /**
+   * They are slow to come, so among even parts those that straddle two racks should start first.
+   */
+  private long bytesAcrossRacks(Task task) {
+    if (task.phase == Phase.GATHER) {
+      return 0;
+    }
+    Map<String, Long> byRack = new HashMap<>();
+    homesOf(task).forEach(home -> byRack.merge(home.rack(), bytesAt(home, task), Long::sum));
+    return bytesOf(task) - byRack.values().stream().mapToLong(Long::longValue).max().orElse(0);
+  }
+
+  /** Takes a map's output as the one that reducers read. */
+  public void acceptMap(Task task, Worker holder, TaskResult result, long logBytes) {
+    tasks.maps.accept(task, result);
+    sources.set(task.index, result, holder, logBytes);
+    addMapper(holder);
+  }
+
+  /** Lets later jobs adopt those of a worker's outputs that count for these maps. */
+  public void keepOutputs(Worker holder, List<TaskResult> maps) {
+    KeepOutputs.Builder order = KeepOutputs.newBuilder().setJob(record.getId());
+    for (TaskResult map : maps) {
+      if (map.getAttempt().getJob() == record.getId()
+          && holder.equals(sources.sourceOf(map.getAttempt().getTask(), map.getOutput()))) {
+        order.addOutputs(map.getOutput());
+      }
+    }
+    if (order.getOutputsCount() > 0 && record.getBoundaries().getKept().getId() != 0) {
+      context.send(holder, SchedulerOrder.newBuilder().setKeep(order));
+    }
+  }
+
+  /** Whether a map could do with this output, which a worker says that it holds. */
+  public boolean couldUse(Task map, Worker holder, TaskResult held) {
+    return crew.has(holder)
+        && !damaged.contains(held.getOutput())
+        && (map.done()
+            ? sources.isOrphan(map.index) && sources.digestOf(map.index) == held.getDigest()
+            : sources.agreesWith(map.index, held.getDigest()));
+  }
+
+  /** A worker has a new session, in which it is still home to these partitions. */
+  public void attached(Worker worker, Set<Integer> partitions) {
+    // It says again what is ready, and its address may be new.
+    ready(worker, PartitionsReady.getDefaultInstance());
+    setupChanged = true;
+    sources.touch();
+    if (started) {
+      kept.ask(worker);
+    }
+    List<Integer> emptied = new ArrayList<>(homes.partitionsOn(worker));
+    emptied.removeAll(partitions);
+    refill(emptied);
+    partitions.forEach(partition -> homes.keep(partition, worker));
+  }
+
+  /** The job can no longer count on this worker's outputs or partitions. */
+  public void lost(Worker worker) {
+    sources.mapsOn(worker).forEach(sources::orphan);
+    setupChanged |= mappers.remove(worker);
+    kept.forget(worker);
+    evict(worker);
+  }
+
+  /** The partitions that tasks have yet to read. */
+  public List<FullHomes.Partition> neededPartitions() {
+    List<FullHomes.Partition> needed = new ArrayList<>();
+    for (Worker home : homes.workers()) {
+      Set<Integer> awaited = Set.copyOf(awaitedOn(home));
+      homes.partitionsOn(home).stream()
+          .filter(this::isNeeded)
+          .forEach(
+              each ->
+                  needed.add(new FullHomes.Partition(each, home.name(), !awaited.contains(each))));
+    }
+    return needed;
+  }
+
+  /** Moves partitions for lack of room. The homes that lose any pull the rest again. */
+  public void rehouse(FullHomes.Move move) {
+    Map<Integer, Worker> targets = new TreeMap<>();
+    move.homes()
+        .forEach(
+            (partition, name) -> targets.put(partition, Objects.requireNonNull(crew.find(name))));
+    // A home frees its runs only once all their partitions are elsewhere, so those that stay leave
+    // too, for a moment.
+    Map<Integer, Worker> away = new TreeMap<>();
+    for (Worker home : homes.workers()) {
+      List<Integer> own = homes.partitionsOn(home);
+      if (move.afresh()
+          || own.stream().anyMatch(each -> !home.equals(targets.getOrDefault(each, home)))) {
+        Worker other =
+            crew.inService().stream().filter(each -> !each.equals(home)).findFirst().orElse(home);
+        own.stream()
+            .filter(each -> targets.containsKey(each) || !isNeeded(each))
+            .forEach(each -> away.put(each, other));
+      }
+    }
+    for (Map<Integer, Worker> step : List.of(away, targets)) {
+      away.keySet().forEach(partition -> homes.move(partition, step.get(partition)));
+      setupChanged = true;
+      announceSetup();
+    }
+    refill(List.copyOf(away.keySet()));
+    context.note(
+        "Job %s pulls %d partitions again, for lack of room at their homes"
+            .formatted(Runs.name(record.getId()), away.size()));
+  }
+
+  private void evict(Worker worker) {
+    List<Integer> partitions = homes.partitionsOn(worker);
+    homes.vacate(worker);
+    setupChanged |= !partitions.isEmpty();
+    refill(partitions);
+  }
+
+  /** One that no task needs stays without a home, as filling it could make maps run again. */
+  public void houseHomeless() {
+    house(this::isNeeded);
+  }
+
+  private void house(IntPredicate wanted) {
+    List<Integer> homeless = collecting ? homes.homeless(wanted) : List.of();
+    List<Worker> workers = homeless.isEmpty() ? List.of() : crew.inService();
+    if (!workers.isEmpty()) {
+      homes.house(homeless, workers);
+      setupChanged = true;
+      refill(homeless);
+    }
+  }
+
+  /** These partitions start from nothing, so their readers stop and every output is needed. */
+  private void refill(List<Integer> partitions) {
+    for (int partition : partitions) {
+      for (Task reader : readersOf(partition)) {
+        List.copyOf(reader.attempts).forEach(tasks.of(reader)::kill);
+      }
+      reconsiderReaders(partition);
+    }
+    if (partitions.stream().anyMatch(this::isNeeded)) {
+      sources.orphans().forEach(this::runAgain);
+    }
+  }
+
+  public void missing(Worker home, OutputsMissing missing) {
+    Worker source = crew.find(missing.getSource());
+    if (missing.getMapsCount() == 0 && missing.getUnreachable() && source != null) {
+      crew.unread(home, source);
+    }
+    if (!crew.has(home) || awaitedOn(home).isEmpty()) {
+      return;
+    }
+    for (int i = 0; i < Math.min(missing.getMapsCount(), missing.getOutputsCount()); i++) {
+      int map = missing.getMaps(i);
+      Worker holder = sources.sourceOf(map, missing.getOutputs(i));
+      if (holder == null) {
+        continue;
+      }
+      if (source == null || !mappers.contains(source) || sources.isOrphan(map)) {
+        runAgain(map);
+      } else if (missing.getUnreachable()) {
+        crew.unreachable(home, source);
+      } else {
+        Task task = tasks.maps.tasks.get(map);
+        if (missing.getOnlyMirrors() && roster.hasLostAny()) {
+          // A second death leaves mirrors short, and casts no doubt on the live workers' outputs.
+          task.barsMirrors = true;
+        } else {
+          task.adoptsNothing = true;
+        }
+        if (source.equals(holder) && !missing.getOnlyMirrors()) {
+          task.avoided.add(source.name());
+        }
+        damaged.add(missing.getOutputs(i));
+        runAgain(map);
+      }
+    }
+  }
+
+  private void runAgain(int map) {
+    sources.clear(map);
+    tasks.maps.undo(tasks.maps.tasks.get(map));
+  }
+
+  /** Tells the workers of new homes and mappers. With boundaries, that waits for the homes. */
+  public void announceSetup() {
+    if (started && setupChanged && (collecting || Planner.needsBoundaries(record, reduces()))) {
+      setupChanged = false;
+      briefings.announce(record, tasks.maps.tasks.size(), reduces(), homes, mappers);
+    }
+  }
+
+  /** Tells the homes of new sources: at once if that may complete their partitions. */
+  public void announceOutputs() {
+    if (sources.hasNews()
+        && (recalling
+            || tasks.maps.complete()
+            || context.now() - outputsSentAt >= OUTPUTS_INTERVAL_NANOS)) {
+      // A home gives up on a source that is not among the mappers.
+      announceSetup();
+      outputsSentAt = context.now();
+      briefings.announce(sources.publish());
+    }
+  }
+}

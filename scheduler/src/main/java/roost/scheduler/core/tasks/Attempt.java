@@ -1,0 +1,112 @@
+package roost.scheduler.core.tasks;
+
+import roost.scheduler.core.workers.Worker;
+import roost.scheduler.slots.Entitlement;
+import roost.scheduler.slots.Occupant;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.AttemptProgress;
+
+/** One run of a task on a worker, and how far it has come. */
+public final class Attempt implements Occupant {
+  public final AttemptId id;
+  public final TaskSet taskSet;
+  public final Task task;
+  public final Worker worker;
+  private final Entitlement entitlement;
+
+  private long startedAt;
+  private long advancedAt;
+  private double startFraction;
+  private double fraction;
+  private String status = "";
+
+  Attempt(
+      AttemptId id, TaskSet taskSet, Task task, Worker worker, Entitlement entitlement, long now) {
+    this.id = id;
+    this.taskSet = taskSet;
+    this.task = task;
+    this.worker = worker;
+    this.entitlement = entitlement;
+    restartClock(now);
+  }
+
+  boolean isOn(Worker other) {
+    return worker.equals(other);
+  }
+
+  @Override
+  public Entitlement entitlement() {
+    return entitlement;
+  }
+
+  @Override
+  public boolean isRerun() {
+    return task.wasDone;
+  }
+
+  @Override
+  public boolean hasGivenWay() {
+    return task.gaveWay;
+  }
+
+  @Override
+  public void giveWay() {
+    task.gaveWay = true;
+    taskSet.kill(this);
+  }
+
+  @Override
+  public void restartClock(long now) {
+    startedAt = now;
+    advancedAt = now;
+    startFraction = fraction;
+  }
+
+  public void progress(AttemptProgress progress, long now) {
+    status = progress.getStatus();
+    if (progress.getFraction() > fraction) {
+      fraction = Math.min(1, progress.getFraction());
+      advancedAt = now;
+    }
+  }
+
+  double costLeft() {
+    return task.cost * (1 - fraction);
+  }
+
+  public double fraction() {
+    return fraction;
+  }
+
+  public String status() {
+    return status;
+  }
+
+  @Override
+  public long elapsed(long now) {
+    return now - startedAt;
+  }
+
+  public long stalled(long now) {
+    return now - advancedAt;
+  }
+
+  /** The part of its task that it has to do since its clock started. */
+  double timedShare() {
+    return 1 - startFraction;
+  }
+
+  /** The part of its task that it has done since its clock started. */
+  public double timedProgress() {
+    return fraction - startFraction;
+  }
+
+  /**
+   * Nanoseconds to go at its speed so far. A stalled attempt is expected to stall as long again.
+   */
+  public double remaining(long now) {
+    double atItsSpeed =
+        timedProgress() > 0 ? (advancedAt - startedAt) * (1 - fraction) / timedProgress() : 0;
+    return Math.max(atItsSpeed, (double) stalled(now));
+  }
+}

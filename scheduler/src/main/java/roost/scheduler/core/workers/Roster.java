@@ -1,0 +1,231 @@
+package roost.scheduler.core.workers;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import roost.scheduler.core.events.Action;
+import roost.scheduler.space.Outlook;
+import roost.wire.health.HealthView;
+import roost.wire.proto.Attach;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * Which workers jobs have, on which sessions, and which of them may be able to take a task. The
+ * {@link HealthView} says when one is given up.
+ */
+public final class Roster {
+  private static final long CUT_SETTLING_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long CUT_PATIENCE_NANOS = Duration.ofMinutes(2).toNanos();
+  private static final long GATHERING_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Context context;
+  private final HealthView health;
+  private final SortedMap<String, Worker> inNameOrder = new TreeMap<>();
+  private final Map<String, Worker> byName = new HashMap<>();
+  private final Map<Long, Worker> bySession = new HashMap<>();
+  private final SortedMap<String, Long> cutOffSince = new TreeMap<>();
+  private Set<Worker> woken = new LinkedHashSet<>();
+  private Set<String> draining = Set.of();
+  private Outlook outlook = Outlook.unknown(Outlook.Trash.NOTHING);
+  private boolean allWoken;
+  private long lastNewcomerAt;
+  private long healthMillis;
+
+  public Roster(Context context, HealthView health) {
+    this.context = context;
+    this.health = health;
+  }
+
+  public void advanceTo(long nowNanos) {
+    healthMillis = health.advance(nowNanos);
+  }
+
+  /** Returns null if the session is refused. */
+  public @Nullable Worker attach(long session, Attach attach) {
+    WorkerInfo info = attach.getWorker();
+    if (!byName.containsKey(info.getName())) {
+      lastNewcomerAt = context.now();
+    }
+    Worker worker = byName.computeIfAbsent(info.getName(), _ -> new Worker(info, health.of(info)));
+    if (attach.getEpoch() > context.epoch || attach.getIncarnation() < worker.incarnation) {
+      context.act(new Action.Drop(session));
+      return null;
+    }
+    drop(worker);
+    worker.attach(session, attach);
+    inNameOrder.put(worker.name(), worker);
+    bySession.put(session, worker);
+    wake(worker);
+    worker.vitals.attach(healthMillis);
+    return worker;
+  }
+
+  /** Returns the session's worker, or null if the session is no longer its current one. */
+  public @Nullable Worker heard(long session) {
+    Worker worker = bySession.get(session);
+    if (worker != null) {
+      worker.vitals.hearSession(healthMillis);
+    }
+    return worker;
+  }
+
+  public void detach(long session) {
+    Worker worker = bySession.remove(session);
+    if (worker != null) {
+      worker.detach();
+      worker.vitals.detach(healthMillis);
+    }
+  }
+
+  /** Gives up the workers whose time has run out, and returns them. */
+  public List<Worker> expire() {
+    boolean wasStrained = health.isStrained();
+    health.weighSessions(healthMillis);
+    if (health.isStrained() && !wasStrained) {
+      context.note("Workers in many racks are silent. They may be overloaded, and get more time");
+    }
+    List<Worker> lost =
+        live().stream().filter(worker -> health.isGone(worker.vitals, healthMillis)).toList();
+    for (Worker worker : lost) {
+      String why = worker.attached() ? "is silent" : "did not attach again";
+      context.note("Worker " + worker.name() + " is given up: it " + why);
+      drop(worker);
+      worker.live = false;
+      inNameOrder.remove(worker.name());
+    }
+    return lost;
+  }
+
+  private void drop(Worker worker) {
+    if (worker.attached()) {
+      context.act(new Action.Drop(worker.session()));
+      detach(worker.session());
+    }
+  }
+
+  /** The worker of this name, if it is live. */
+  public @Nullable Worker find(String name) {
+    Worker worker = byName.get(name);
+    return worker != null && worker.live ? worker : null;
+  }
+
+  /** Those of these workers that are live. */
+  public List<Worker> findAll(List<String> names) {
+    return names.stream().map(byName::get).filter(worker -> worker != null && worker.live).toList();
+  }
+
+  /** Whether it has missed some signs of life, and may soon be given up. */
+  public boolean isQuiet(Worker worker) {
+    return worker.vitals.isQuiet(healthMillis);
+  }
+
+  /** Whether the cluster seems overloaded, so that extra work would slow it further. */
+  public boolean isStrained() {
+    return health.isStrained();
+  }
+
+  /** Whether workers are here and have stopped arriving, as they do after a failover or a start. */
+  public boolean gathered() {
+    return !inNameOrder.isEmpty() && context.now() - lastNewcomerAt >= GATHERING_NANOS;
+  }
+
+  /** In name order. */
+  public Collection<Worker> live() {
+    return inNameOrder.values();
+  }
+
+  /** Whether a worker has been given up, and has not come back. */
+  public boolean hasLostAny() {
+    return byName.size() > inNameOrder.size();
+  }
+
+  /** The same, of those that would take work if they came back. */
+  public boolean hasLostAnyInService() {
+    return byName.values().stream().anyMatch(each -> !each.live && !draining.contains(each.name()));
+  }
+
+  public void setOutlook(Outlook latest) {
+    outlook = latest;
+  }
+
+  public Outlook outlook() {
+    return outlook;
+  }
+
+  /** The workers that are away or cut off, and may return with their room. */
+  Stream<String> awaited() {
+    return Stream.concat(
+            outlook.expected().stream().filter(name -> find(name) == null),
+            cutOffSince.keySet().stream())
+        .filter(this::mayBeReachedSoon);
+  }
+
+  /** False for one that is draining, or has been cut off for too long to wait for. */
+  boolean mayBeReachedSoon(String worker) {
+    long now = context.now();
+    return !draining.contains(worker)
+        && now - cutOffSince.getOrDefault(worker, now) < CUT_PATIENCE_NANOS;
+  }
+
+  public void setDraining(Set<String> names) {
+    draining = names;
+    wakeAll();
+  }
+
+  public void setCutOff(Set<String> names) {
+    if (cutOffSince.keySet().retainAll(names)) {
+      wakeAll();
+    }
+    names.forEach(name -> cutOffSince.putIfAbsent(name, context.now()));
+  }
+
+  /** The workers that the leader finds cut off from others, in name order. */
+  public List<Worker> cutOff() {
+    return findAll(List.copyOf(cutOffSince.keySet()));
+  }
+
+  /** At first the leader may blame the wrong end of a link. */
+  boolean staysCutOff(String worker) {
+    Long since = cutOffSince.get(worker);
+    return since != null && context.now() - since >= CUT_SETTLING_NANOS;
+  }
+
+  /** Such a worker runs only the reducers that had their home there before. */
+  public boolean isWithdrawn(String worker) {
+    return draining.contains(worker) || staysCutOff(worker);
+  }
+
+  /** The live workers that take new work, in name order. */
+  public Collection<Worker> inService() {
+    return draining.isEmpty() && cutOffSince.isEmpty()
+        ? live()
+        : live().stream().filter(worker -> !isWithdrawn(worker.name())).toList();
+  }
+
+  /** Notes that a worker has new room, or that there is new work for it. */
+  public void wake(@Nullable Worker worker) {
+    if (worker != null) {
+      woken.add(worker);
+    }
+  }
+
+  public void wakeAll() {
+    allWoken = true;
+  }
+
+  public List<Worker> takeWoken() {
+    List<Worker> taken = List.copyOf(allWoken ? live() : woken);
+    // Clearing a set that was once large would take as long each time.
+    woken = new LinkedHashSet<>();
+    allWoken = false;
+    return taken;
+  }
+}

@@ -1,0 +1,75 @@
+package roost.scheduler.core.dispatch;
+
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.scheduler.Inputs.spec;
+import static roost.wire.proto.Phase.MAP;
+import static roost.wire.proto.Phase.REDUCE;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import roost.scheduler.core.Script;
+import roost.scheduler.core.Script.Run;
+import roost.wire.proto.Boundaries;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.Reply;
+
+/** One home has all pieces, and every worker has a rack of its own. */
+class PiecesAwayTest {
+  private static final long PIECE_BYTES = 4 << 20;
+
+  private final Script script = new Script("a1", "b1", "c1", "d1", "e1");
+
+  @Test
+  void piecesCrossRacksOneAtATime() {
+    begin(20, Duration.ofSeconds(10));
+
+    script.pass(Duration.ofSeconds(1));
+    assertThat(script.running(REDUCE)).hasSize(2);
+    script.pass(Duration.ofSeconds(2));
+    assertThat(script.running(REDUCE)).hasSize(3);
+    script.pass(Duration.ofSeconds(4));
+    assertThat(script.running(REDUCE)).hasSize(5);
+  }
+
+  @Test
+  void shortPiecesStayWhereTheFirstHasPaidForTheStart() {
+    begin(8, Duration.ofMillis(200));
+    Run first = script.only(REDUCE);
+
+    script.pass(Duration.ofSeconds(20));
+    assertThat(script.running(REDUCE)).containsExactly(first);
+    script.finish(first);
+    script.pass(Duration.ofMillis(500));
+    assertThat(script.only(REDUCE).worker()).isEqualTo(first.worker());
+  }
+
+  private void begin(int pieces, Duration each) {
+    JobRecord job =
+        script.submit(
+            spec()
+                .setRangePartitioned(true)
+                .setKeptForm("form")
+                .setNoReuse(true)
+                .setInPieces(true)
+                .setReduces(1));
+    script.finishSample(List.of());
+    Boundaries.Builder cut =
+        script.proposed.element().getSetBoundaries().getBoundaries().toBuilder();
+    script.reply(Reply.newBuilder().setJob(job.toBuilder().setBoundaries(cut)));
+    script.finishAll(MAP);
+    cut.clearUncut()
+        .addPartEnds(pieces)
+        .getPieceCostBuilder()
+        .setNanosPerByte((float) each.toNanos() / PIECE_BYTES);
+    IntStream.range(1, pieces)
+        .forEach(i -> cut.addKeys(ByteString.copyFrom(new byte[] {(byte) i})));
+    script.reply(Reply.newBuilder().setJob(job.toBuilder().setBoundaries(cut)));
+    script.collectAt(
+        script.setupOf("a1").getHomes(0).getWorker().getName(),
+        IntStream.range(0, pieces).boxed().collect(toMap(piece -> piece, _ -> PIECE_BYTES)));
+  }
+}

@@ -1,0 +1,357 @@
+package roost.scheduler.space;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static roost.scheduler.Inputs.spec;
+import static roost.scheduler.core.Script.DISK_BYTES;
+import static roost.scheduler.core.Script.JOB;
+import static roost.wire.proto.Phase.MAP;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import roost.scheduler.Inputs;
+import roost.scheduler.core.Script;
+import roost.scheduler.core.Script.Run;
+import roost.scheduler.space.Outlook.Trash;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure;
+import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.Command;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobState;
+import roost.wire.proto.Priority;
+import roost.wire.proto.Usage;
+
+/** Which stuck job fails, and when. */
+class SpaceTest extends SpaceScenario {
+  @Test
+  void aJobWhoseOutputFillsTheDisksFailsSoonAndSaysWhy() {
+    script.submit(spec().setMaps(6).setReduces(0));
+
+    eachSecond(15, () -> failMaps(DISK_BYTES / 4));
+
+    JobReport report = script.proposed.remove().getEndJob().getReport();
+    assertThat(report.getErrorCode()).isEqualTo(ErrorCode.NO_SPACE);
+    assertThat(report.getError()).contains("ran out of space", "no room");
+    assertThat(script.runs).isEmpty();
+  }
+
+  @Test
+  void onDisksThatOthersHaveFilledItWaitsSaysSoAndGoesOnLater() {
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    script.usage = Usage.newBuilder().setShuffleBytes(1 << 20).build();
+    eachSecond(1800, () -> failMaps(1 << 20));
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.core.report(JOB).getWaiting(0)).startsWith("The disks are full");
+
+    script.pass(Duration.ofSeconds(7));
+    script.finishAll(MAP);
+    script.commitResults();
+    assertThat(proposedEnd()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aJobThatHoldsALittleDoesNotWaitForEver() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    Runnable failAll = () -> failMaps(DISK_BYTES / 290);
+
+    eachSecond(25, failAll);
+    assertThat(script.proposed).isEmpty();
+    eachSecond(20, failAll);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSmallJobWaitsOnWorkersOfOneHostIfTheyHaveDisksOfTheirOwn(boolean own) {
+    int port = 7100;
+    for (String name : List.of("a1", "a2", "b1")) {
+      var hello = Script.hello(name).addDevices(own ? port : 1);
+      hello.getWorkerBuilder().setAddress("host:" + port++);
+      script.attach(hello);
+    }
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    eachSecond(120, () -> failMaps(DISK_BYTES / 400));
+
+    assertThat(script.proposed).hasSize(own ? 0 : 1);
+  }
+
+  @Test
+  void theMoreAJobHoldsTheSoonerItFails() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    Runnable failAll = () -> failMaps(DISK_BYTES / 100);
+
+    eachSecond(8, failAll);
+    assertThat(script.proposed).isEmpty();
+    eachSecond(10, failAll);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void theTimeThatAnAttemptSpendsWaitingForRoomCounts() {
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    failMaps(DISK_BYTES / 50);
+    script.pass(Duration.ofSeconds(20));
+    assertThat(script.proposed).isEmpty();
+    failMaps(DISK_BYTES / 50);
+    script.pass(Duration.ofSeconds(1));
+
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void refusalsOfBlocksCountTogetherWhicheverTasksMeetThem() {
+    script.submit(spec().setMaps(3).setReduces(0));
+    var failure =
+        AttemptFailure.newBuilder()
+            .setBlame(Blame.SPACE)
+            .setNoRoomForBlocks(true)
+            .setWrittenBytes(DISK_BYTES / 4);
+
+    for (Run run : script.running(MAP).subList(0, 2)) {
+      script.end(run, AttemptEnded.newBuilder().setFailure(failure));
+      script.pass(Duration.ofSeconds(6));
+    }
+
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void twoRefusalsFarApartAreNoLongWait() {
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    failMaps(DISK_BYTES / 50);
+    script.pass(Duration.ofMinutes(2));
+    failMaps(DISK_BYTES / 50);
+    script.pass(Duration.ofSeconds(2));
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.running(MAP)).isNotEmpty();
+  }
+
+  @Test
+  void aJobOfLowerPriorityGivesItsSpaceToTheLargestOne() {
+    script.submit(spec().setMaps(1).setReduces(0).setPriority(Priority.HIGH));
+    submitSecondJob();
+
+    eachSecond(
+        60,
+        () ->
+            script
+                .running(MAP)
+                .forEach(r -> script.failForSpace(r, DISK_BYTES / 4 / r.id().getJob())));
+
+    assertThat(script.proposed)
+        .singleElement()
+        .returns(2L, command -> command.getEndJob().getJob());
+    assertThat(script.proposed.remove().getEndJob().getYieldsTo()).isEqualTo(JOB);
+  }
+
+  @Test
+  void theOlderOfTwoJobsWaitsForTheOthersFilesToLeaveTheDisks() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    submitSecondJob();
+
+    eachSecond(
+        60,
+        () ->
+            script
+                .running(MAP)
+                .forEach(r -> script.failForSpace(r, r.id().getJob() * DISK_BYTES / 8)));
+
+    assertThat(script.proposed)
+        .extracting(command -> command.getEndJob().getJob())
+        .containsExactly(2L);
+  }
+
+  @Test
+  void twoJobsThatFitOnlyOneAtATimeBothGoOn() {
+    List.of("a1", "a2", "b1").forEach(name -> script.attach(Script.hello(name).setSlots(2)));
+    script.submit(spec().setMaps(1).setReduces(0));
+    submitSecondJob();
+
+    eachSecond(
+        60,
+        () -> {
+          List<Run> running = script.running(MAP);
+          if (script.proposed.isEmpty()) {
+            running.forEach(run -> script.outgrow(run, DISK_BYTES / 2));
+          }
+        });
+
+    assertThat(script.proposed)
+        .extracting(Command::getEndJob)
+        .singleElement()
+        .returns(2L, EndJob::getJob)
+        .returns(JOB, EndJob::getYieldsTo);
+    assertThat(script.running(MAP)).extracting(run -> run.id().getJob()).containsOnly(JOB);
+  }
+
+  @Test
+  void aJobThatDoesNotFitAloneEitherFailsSoonAfterTheOtherHasYielded() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    submitSecondJob();
+
+    eachSecond(60, () -> script.running(MAP).forEach(run -> script.outgrow(run, DISK_BYTES / 2)));
+
+    assertThat(script.proposed)
+        .extracting(Command::getEndJob)
+        .extracting(EndJob::getJob, EndJob::getYieldsTo)
+        .containsExactly(tuple(2L, JOB), tuple(JOB, 0L));
+  }
+
+  @Test
+  void aSmallJobLosesNothingToAnOlderOneThatIsTooLarge() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    submitSecondJob();
+
+    eachSecond(
+        60,
+        () ->
+            script
+                .running(MAP)
+                .forEach(run -> script.outgrow(run, run.id().getJob() == JOB ? DISK_BYTES : 1000)));
+
+    assertThat(script.proposed)
+        .extracting(Command::getEndJob)
+        .extracting(EndJob::getJob, EndJob::getYieldsTo)
+        .containsExactly(tuple(JOB, 0L));
+  }
+
+  @Test
+  void aTaskThatTakesMinutesToOutgrowADiskIsNotTriedForEver() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    for (int tries = 0; tries < 3; tries++) {
+      script.pass(Duration.ofMinutes(2));
+      script.running(MAP).forEach(run -> script.outgrow(run, DISK_BYTES));
+    }
+    script.pass(Duration.ofSeconds(1));
+
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void aDiskThatWasFullTooBrieflyToBeMeasuredCostsNoTryButSuchWordsFailAJobInTheEnd() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.MAY_GIVE);
+    for (int tries = 0; tries < 8; tries++) {
+      assertThat(script.proposed).isEmpty();
+      script.end(
+          script.only(MAP),
+          AttemptEnded.newBuilder().setFailure(AttemptFailure.newBuilder().setUnprovenBytes(0)));
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+    assertThat(script.roomWantedFor).isEmpty();
+  }
+
+  @Test
+  void aJobWhoseRoomOthersHaveTakenWaits() {
+    waitForRoomThatOthersTook();
+  }
+
+  private void waitForRoomThatOthersTook() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.NOTHING, DISK_BYTES, DISK_BYTES, DISK_BYTES);
+    script.pass(Duration.ofSeconds(3));
+
+    measure(Trash.NOTHING, 0, 0, 0);
+    eachSecond(600, () -> failMaps(DISK_BYTES / 100));
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.core.report(JOB).getWaiting(0)).startsWith("The disks are full");
+  }
+
+  @Test
+  void aJobThatHasUsedTheLittleRoomThatItHadFailsWhateverWasMeasuredBeforeIt() {
+    measure(Trash.NOTHING, DISK_BYTES, DISK_BYTES, DISK_BYTES);
+    script.submit(spec().setMaps(1).setReduces(0));
+    script.pass(Duration.ofSeconds(1));
+    measure(Trash.NOTHING, DISK_BYTES / 50, DISK_BYTES / 50, DISK_BYTES / 50);
+    script.pass(Duration.ofSeconds(3));
+
+    measure(Trash.NOTHING, 0, 0, 0);
+    eachSecond(20, () -> failMaps(DISK_BYTES / 100));
+
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void aStuckJobWaitsForTheSpaceOfOneThatGetsOn() {
+    waitBesideAJobThatGetsOn();
+  }
+
+  private void waitBesideAJobThatGetsOn() {
+    script.submit(spec().setMaps(2).setReduces(1));
+    script.usage = Usage.newBuilder().setShuffleBytes(DISK_BYTES / 10).build();
+    script.finish(script.running(MAP).getFirst());
+    submitSecondJob();
+    holds("a1", JOB, DISK_BYTES / 5);
+
+    eachSecond(
+        60,
+        () ->
+            script.running(MAP).stream()
+                .filter(run -> run.id().getJob() == 2)
+                .forEach(run -> script.failForSpace(run, DISK_BYTES / 4)));
+
+    assertThat(script.core.report(2).getWaiting(0)).startsWith("The disks are full");
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @Test
+  void aJobThatHasWaitedForItsRoomGetsANewStartWhenThatReturns() {
+    waitForRoomThatOthersTook();
+
+    measure(Trash.NOTHING, DISK_BYTES, DISK_BYTES, DISK_BYTES);
+    script.pass(Duration.ofSeconds(7));
+    assertThat(script.proposed).isEmpty();
+    failMaps(DISK_BYTES / 100);
+    script.pass(Duration.ofSeconds(2));
+    assertThat(script.proposed).isEmpty();
+
+    eachSecond(30, () -> failMaps(DISK_BYTES / 4));
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void aJobThatHasWaitedForAnotherOutlivesItsShuffle() {
+    waitBesideAJobThatGetsOn();
+
+    script.running(MAP).stream()
+        .filter(run -> run.id().getJob() == JOB)
+        .forEach(run -> script.fail(run, Blame.INPUT, "bad line"));
+    script.pass(Duration.ofSeconds(20));
+
+    assertThat(script.proposed)
+        .extracting(command -> command.getEndJob().getJob())
+        .containsExactly(JOB);
+  }
+
+  @Test
+  void aSmallJobThatGrowsOnceRoomIsBackIsNotFailedForOldRefusals() {
+    script.submit(spec().setMaps(3).setReduces(1));
+    eachSecond(120, () -> failMaps(1));
+    script.pass(Duration.ofSeconds(7));
+
+    script.usage = Usage.newBuilder().setShuffleBytes(DISK_BYTES / 10).build();
+    script.finish(script.running(MAP).getFirst());
+    script.pass(Duration.ofSeconds(5));
+
+    assertThat(script.proposed).isEmpty();
+  }
+
+  private void submitSecondJob() {
+    script.submit(
+        2, spec().setMaps(1).setReduces(0), Inputs.file("/in/b", Inputs.extent(1, 2, 0, 9)));
+  }
+}

@@ -1,0 +1,60 @@
+package roost.scheduler.space;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.scheduler.Inputs.spec;
+import static roost.scheduler.core.Script.DISK_BYTES;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import roost.scheduler.space.Outlook.Trash;
+import roost.wire.proto.JobState;
+
+/** When a stuck job asks the trash for room. */
+class StuckJobTrashTest extends SpaceScenario {
+
+  @Test
+  void aStuckJobAsksTheTrashAndFailsOnlyOnceThatHasNothingToGive() {
+    script.submit(spec().setMaps(6).setReduces(3));
+    Runnable allFull = () -> List.of("a1", "a2", "b1").forEach(this::isFull);
+
+    measure(Trash.MAY_GIVE, 0, 0, 0);
+    eachSecond(15, allFull);
+    assertThat(script.roomWantedFor).isNotEmpty().containsOnly(3 * DISK_BYTES / 2);
+    measure(Trash.GIVING, 0, 0, 0);
+    eachSecond(200, allFull);
+    assertThat(script.proposed).isEmpty();
+
+    measure(Trash.NOTHING, 0, 0, 0);
+    eachSecond(3, allFull);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MAY_GIVE", "NOTHING"})
+  void refusalsFromBeforeTheTrashGaveCountForNothing(Trash afterwards) {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.GIVING, 0, 0, 0);
+    eachSecond(15, () -> failMaps(DISK_BYTES / 4));
+    script.pass(Duration.ofSeconds(2));
+
+    measure(afterwards, 0, 0, 0);
+    script.pass(Duration.ofSeconds(30));
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.roomWantedFor).isEmpty();
+  }
+
+  @Test
+  void aSmallJobAsksTheTrashOnlyAfterAWhile() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.MAY_GIVE, 0, 0, 0);
+
+    eachSecond(25, () -> failMaps(1));
+    assertThat(script.roomWantedFor).isEmpty();
+    eachSecond(20, () -> failMaps(1));
+    assertThat(script.roomWantedFor).isNotEmpty();
+  }
+}
