@@ -89,3 +89,17 @@ A disease with 15 cases among 3,000 samples and 110,000 variants took 59 passes,
 So that is the method's. The likely cause is that a fold's outcomes shape the other folds' columns, from which level 1 learns.
 
 The first fit of 50,000 samples never ended. It was [a bug in the client's reads](bugs/read-past-a-short-frame.md), which the smaller checks had not met.
+
+## What a fit needs
+
+For 500,000 samples and as many variants, by arithmetic from measured blocks:
+
+| | Once | For each phenotype |
+|---|---|---|
+| A fit's CPU time | 25 minutes | 1 minute |
+| Its temporary space | 63 GB, in three copies | 5 GB of shuffle in two copies, and 5 GB on its reducer's disk |
+| The model | 30 MB | 120 MB |
+| A scan's temporary space | 125 KB for each new sample | 54 MB |
+| What a worker fetches for each contig | | 2 MB |
+
+A task needs up to 250 MB. Where a worker's memory holds fewer tasks than it has slots, they take turns.

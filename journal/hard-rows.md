@@ -102,3 +102,15 @@ Seven designs with a row past 0.6 were also run on the earlier code. Five gave t
 
 The steady benchmark, with 100 mixed phenotypes and `--min-mac 20`, alternately. `5391bc80` took 129, 153 and 146 µs a row, and `fe70d735` 135, 128 and 121. The ranges overlap, so the gain of a tenth is likely and not shown.
 That is twice what one reducer takes alone, and the difference is not yet explained. An earlier try with far fewer rows gave 184, 282 and 86: the fixed part drowned them.
+
+## Other designs that cost more
+
+| Case | Why |
+|---|---|
+| Case/control on Y with sex as a covariate, where a few women have calls | Those few decide the effect of sex, so the row is fitted from all samples or in full. Set their calls to missing, or scan Y with a table of males |
+| A linear phenotype that about half of the samples lack | It needs sums of its own over the samples that lack it, or over those that have it if they are fewer |
+| Many uncalled samples, with many covariates | Each costs a product for every pair of covariates. That is most of a `genomes` row |
+| A covariate or phenotype that varies thousands of times less among the called samples than among all; a covariate that the uncalled samples alone keep from being redundant; a nearly perfect fit | The row is fitted from the table's values, in a pass over its samples for each pair of covariates |
+| A group without cases in which a sample has a far-out covariate | Rows past \|Z\| = 1.95 are fitted in full. Make that group's phenotype missing |
+| A processor without fused multiply-add, from before 2013 | Java computes it in software, to the same bits |
+| Thousands of small batches that each list other variants | Their sums may not fit in the heap, and are then made again whenever a batch comes or goes |

@@ -56,3 +56,23 @@ heartbeat now says which it is.
 
 Three workers with ext4 disks of 500 MB and a delete delay of 5 s had 300 MiB in the trash. A `put` of as much again succeeded in 19 s. After a second `rm`,
 a third `put` took 53 s, since it had to wait out the first round. A fourth, with nothing left to take, was refused after 56 s.
+
+## When the trash gives way
+
+Roost purges the oldest removals, each whole, when both of these hold:
+
+- Over half of all workers are low, or writes are being refused and no worker has been away for less than `--repair-delay`. A worker is low under
+  16 GiB free, or a twentieth of small disks, but always under four blocks. Kept output counts as free. What running jobs use of it counts
+  so until writes are refused.
+- A write asks for a block, a job is running, a worker is draining, or one is silent while over half are low.
+
+It takes enough to give the low workers a tenth of their disks. A job that is stuck for lack of space gets as much again as it holds, and a tenth of all disks at least,
+unless it waits for a worker that is away or cut off. Roost passes over what a running job reads, and logs each path at the leader. The space
+takes a minute or two to return. A write or a job that finds none meanwhile waits, also through a change of leader, and fails only when the trash has
+nothing left to give. So **on a nearly full cluster a removal may be gone in seconds.**
+
+The trash also gives way to a repair that has no room. Roost purges the oldest removals that lie where the room is needed, and only
+as many as it takes. It purges none if they would not be enough, or if the blocks to repair hold only trash. It first waits for the running jobs to end, and then
+for a minute and a half, since room may return by itself.
+
+Nothing is taken for space between a recovery and its `roost meta resume`, since none would return.

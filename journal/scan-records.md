@@ -41,3 +41,35 @@ Joining and checking took 4.3% of a one-phenotype reduce of `genomes`, by sample
 whose nodes the sums had pushed out of the cache. An open table, and not decoding a value that starts like the one before, brought it to 3.0% together. Two small objects a record remain, and removing them could gain 1% at most.
 
 Matching 500,000 ids with the table took 0.5 to 0.8 s on one thread of that machine, and 0.3 to 0.5 s on two. Every reducer waits for it.
+
+## The rules for joining records
+
+| Input | Result |
+|---|---|
+| `chr1`, `Chr1`, `01`; 23, 25, XY, `0X`; 24; M, 26 | Printed as 1; X; Y; MT. Other contigs are kept as written |
+| POS 0, which PLINK gives to unplaced probes | Records with different IDs are different variants. Those with the same alleles are sorted by ID |
+| Padded alleles | Bases that REF and ALT both end with are cut, then those that both start with, leaving one in each. So `CAG>TAG` is `C>T`, and `CAG>CTG` is `A>T` one position on. Alleles are not left-aligned |
+| Symbolic alleles | Different variants if their ends differ. The end is END, or else POS plus the size of SVLEN. Among several ALTs, END is only the furthest one's, so SVLEN comes first. Insertions also differ by SVLEN, or else INSLEN, and end where REF does unless their own END says otherwise. Any allele differs by INSLEN, by its repeats' unit (RUS, or else RUL) and by their size (RUC, or else RB, or else a `<CNV>`'s CN) |
+| ALT `.` | Its `0/0` calls count for every variant which its batch doesn't list, and which has that POS and REF as written or in shortest form, or, without `PR`, that POS and the start of that REF. A record that `--pass-only` leaves out still lists its variant. Where a file has it twice, a `0/0` in either counts. It has its own row only where there is no such variant. A call of allele 1 is left out, and counted |
+| `PR` in INFO | REF and ALT may be swapped |
+| Any other disagreement on the REF base | The rows stay apart, and the position is counted. `N` agrees with any base |
+| A variant absent from a batch | That batch's samples are missing, not `0/0`. The variant is counted |
+| A variant repeated within a file | One row, with OBS_CT 0, and counted |
+
+### Provisional REF alleles
+
+PLINK often makes the commoner allele REF, and then marks the record with `PR`. The scan lets the batches without `PR` say which allele is the true REF.
+It counts the records that it turns round, and the indels that it leaves out. To avoid all of this, give PLINK 2 the true REF alleles with `--ref-allele`, and write VCF or `.pgen`.
+
+| Record with `PR` | Other batches | Result |
+|---|---|---|
+| `G>A` | `A>G` or `A .` without `PR`, and no `G>A` without it | Turned round, to `A>G` |
+| `G>A` | Only `A>G` with `PR` | Joined. The bytewise smaller allele is REF |
+| `G .`, as PLINK writes a site with one allele | `A>G` without `PR` | Its `0/0` calls are `1/1` there, and `0/0` at `A>T`. This is done for no indel |
+| `C>CA` | Either `C>CA` or `CA>C` without `PR` | Joined to that match, turned round if need be. It is not turned if its own batch lists both |
+| `C>CA` | Both directions: without `PR`, or in one batch | Left out, since it may be either. Its batch's samples are missing there |
+| `C>CA` with an ID | The records that it would join have another ID of the same kind: both are rsIDs, or neither is | The same |
+| `C>CA` | No match without `PR` | It keeps its direction, and takes no calls from records with ALT `.`. If another batch has `CA>C` with `PR`, each gets a row, and the pair is counted |
+
+A record that `--pass-only` leaves out turns no other round, but still shows that its variant exists.
+A batch's ALT `.` is not taken as `0/0` where a `PR` record of the same batch may hold the variant's ALT.

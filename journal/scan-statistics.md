@@ -62,3 +62,8 @@ without the samples that a linear program shows to be separated. The scan was ri
 | 0.0403013 | 0.0403013 | 0.008 | 0.0136 | It sought no root past t = 8,192, and so lost the tail at 8,216 |
 | 0.0446344 | 0.0446349 | 0.031 | 0.0826 | It left out samples of weight under 1e-11, which matter once they are tilted |
 | 0.0366681 | 0.0366682 | 0.022 | 0.0648 | The same |
+
+## The price of an SE that is safe to pool
+
+Firth's own SE, which PLINK 2 prints, makes false hits of rare alleles when it is pooled. The wider SE costs power: with 100 copies in each cohort and an odds ratio of 4, it falls from 0.28 to 0.16.
+The pooled BETA is also still too large, 1.62 for a true 1.39.
