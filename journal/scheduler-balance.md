@@ -48,3 +48,21 @@ bounds how many are. With that lane removed for lost maps, the random runs deadl
 With 1,000 fake workers, a job of 15,000 maps and 2,000 reduces, 19 small jobs resubmitted each second and one death, the core was busy for
 4.5 s of 106 simulated seconds. An attempt's end took 29 µs on average and a tick 1.5 ms. The longest event, 200 ms, was taking in a
 plan. These were timed on an overloaded machine, so they are only indicative.
+
+## Simulated figures
+
+These come from the real planner and core among fake workers, on a simulated clock, so they don't depend on hardware. Each worker has
+4 slots that share one disk, and 25 maps. Groups are filled to between 0.5 and 1.5 times the mean. The ideal is 100 s, and all reads were local.
+
+| Workers | Night | Seconds |
+|---|---|---|
+| 12 | Clean | 101.2 |
+| 600 | Clean | 102.1 |
+| 600 | Six workers at a fifth of their speed | 109.2 |
+| 600 | A silent death of a home at 95 s | 109.0 |
+| 600 | The same of a worker that is no home | 106.0 |
+| 12 | A silent death of a home at 95 s | 112.8 |
+| 12 | Clean, but bound by cores: 25 maps in 4 slots take 7 waves | 111.4 |
+
+    mvn -pl scheduler -am test -Dtest=BalanceTest      # prints to scheduler/target/surefire-reports/*-output.txt
+    mvn -pl scheduler -am test -Dtest=RandomFaultsTest -Dseeds=10000

@@ -60,7 +60,25 @@ identical with and without it, so those seeds never take a part back that late. 
 
 ## Scale
 
-The figures are in the manual. The controller's time is half `Repair.plan`, which looks at all 8,000 groups four times a second, and half
+The scale run fails if a worker gets more messages or bytes about homes and map outputs than a budget allows. Seeks have no budget here.
+
+These figures are from **simulation**: the leader's real code and RocksDB, with workers that only report. They leave out RPC, Raft and
+the encoding of messages. The run was `bin/simulate scale 40 100000000`, with the controller of `b203d38`: 1,000 workers in 40 racks and
+100 million files of 2 MB, of which one job reads 30 million in 15,000 maps and 2,000 reduces. Nineteen small jobs run all the while, and a
+worker dies late in the maps. Then a rack is drained and ten are added, with copies that take 10 s each. It is one run, on a 32-core VM at
+a load of 50 to 110. The night lasts 578 simulated seconds, and the rebalancing 168.
+
+| Work | CPU per simulated second, mean | Busiest second |
+|---|---|---|
+| Apply thread | 2% | 8% |
+| Controller | 9% | 18% |
+| Controller, while draining and rebalancing | 12% | 21% |
+| Scheduler | 7% | 144%, as the jobs start |
+
+The target is 50%, so the scheduler misses it in that one second. Input was read 100.00% locally. Workers had 40 to 50 partners, and 32 to 40
+after the 4,972 moves that left each in 19 or 20 groups. Naming the files took 477 s of the apply thread's CPU.
+
+The controller's time is half `Repair.plan`, which looks at all 8,000 groups four times a second, and half
 heartbeats, mostly `Copies.isUrgent`. Nothing was tuned. A first run with 100 million files named them all and planned a job over 30
 million. Then the harness ran out of memory, holding 8,000 launches of 2,000 splits. It now builds each as it arrives. The second run had
 too little CPU to finish.

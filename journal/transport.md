@@ -66,7 +66,7 @@ one run each (indicative only):
 
 A `put` encrypts each byte three times, and here all hops share the same cores. A scan reads locally, and encrypts only its shuffle
 and output. The start-up caches are trained on a local cluster, so they hold none of TLS's classes. On an idle machine
-([the figures](../docs/security.md#cost)) the client's start was the largest cost, 0.27 s a command. A cache trained with TLS is the next thing to try.
+the client's start was the largest cost, 0.27 s a command. A cache trained with TLS is the next thing to try.
 
 ## A relay on the same machine
 

@@ -12,6 +12,15 @@ import roost.wire.Frames;
 /**
  * Where a worker keeps what. The runners of Roost's own jobs open block files directly.
  *
+ * <pre>
+ * worker.properties        the format, the worker's name, its cluster and its mount points
+ * applied-index, attested  how far the metadata log had got, as a witness and as a notary
+ * spent-ids                the eras and ids that the worker has seen
+ * blocks/G/G.N             block N of group G; G.N.unfinished is there while it is repaired
+ * set-aside/               blocks of a lost history, which only an operator deletes
+ * kept/, scratch/          what can be computed again
+ * </pre>
+ *
  * <p>Any block may lie on any disk, and no index says which: the file system is asked. So no disk
  * is special, and none knows anything that the others need.
  *

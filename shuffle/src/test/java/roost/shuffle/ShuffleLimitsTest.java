@@ -73,7 +73,7 @@ class ShuffleLimitsTest {
 
       assertThat(job.reduceAll().size()).isEqualTo(maps * pairs.size());
 
-      // The sizes are those of docs/shuffle.md. Each map and each run may add two short ones.
+      // Requests' sizes follow from the memory. Each map and each run may add two short ones.
       long runs = 2 * bytes / memory + 1;
       long toLogs = bytes / (memory / 12);
       long toRuns = bytes / (memory / 24);

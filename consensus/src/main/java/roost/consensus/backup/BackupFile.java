@@ -20,7 +20,10 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.StatePage;
 import roost.wire.rpc.Exchange;
 
-/** The state in one file. Gzip's checksum shows damage. */
+/**
+ * The state in one file: a gzip stream of a BackupHeader and then StatePages, each after its
+ * length. Gzip's checksum shows damage.
+ */
 public final class BackupFile {
   private static final String FORMAT = "roost metadata backup, format 1";
   private static final int BUFFER_BYTES = 1 << 16;
