@@ -19,6 +19,7 @@ import roost.api.Bytes;
 import roost.api.TaskContext;
 import roost.scan.genotype.GenotypeEncoder;
 import roost.scan.genotype.Genotypes;
+import roost.scan.genotype.Units;
 import roost.scan.output.Format;
 import roost.scan.rows.Budget;
 import roost.scan.rows.RowFilters;
@@ -40,8 +41,12 @@ import roost.scan.vcf.Variant;
  * of CALLING:VARIANTS.
  */
 final class RowBench {
-  static final int SAMPLES = 500_000;
+  static final int SAMPLES = Integer.getInteger("samples", 500_000);
   static final int BATCH = 1000;
+
+  /** With -Dmerged=true one file has all batches, and no calls for those that lack a variant. */
+  static final int FILE = Boolean.getBoolean("merged") ? SAMPLES : BATCH;
+
   static final int COVARIATES = 20;
   static final int PASSES = 4;
 
@@ -66,7 +71,7 @@ final class RowBench {
     DOSAGES
   }
 
-  record Piece(int batch, byte[] bytes) {}
+  record Piece(int file, byte[] bytes) {}
 
   final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
   final boolean[] isFirstCase = new boolean[SAMPLES];
@@ -78,8 +83,8 @@ final class RowBench {
     Design design = Design.valueOf(args[1].toUpperCase(Locale.ROOT));
     Table table = table(folder, design, Integer.parseInt(args[2]), Integer.parseInt(args[3]));
     List<int[]> lists =
-        IntStream.range(0, SAMPLES / BATCH)
-            .mapToObj(batch -> IntStream.range(batch * BATCH, (batch + 1) * BATCH).toArray())
+        IntStream.range(0, SAMPLES / FILE)
+            .mapToObj(file -> IntStream.range(file * FILE, (file + 1) * FILE).toArray())
             .toList();
     TaskContext context = context(folder);
     double start = cpuSeconds();
@@ -104,7 +109,7 @@ final class RowBench {
       RowWriter rows = new RowWriter(study, RowFilters.NONE, Format.TSV, context);
       for (int i = 0; i < count; i++) {
         for (Piece piece : variants.get(i)) {
-          rows.add(piece.batch(), new ByteReader().open(piece.bytes(), 0), false);
+          rows.add(piece.file(), new ByteReader().open(piece.bytes(), 0), false);
         }
         rows.endVariant(Bytes.of("1\t" + i + "\t.\tA\tC\tC"), Variant.NO_END, false);
       }
@@ -209,13 +214,24 @@ final class RowBench {
     List<Piece> pieces = new ArrayList<>();
     Genotypes genotypes = new Genotypes();
     GenotypeEncoder encoder = new GenotypeEncoder();
-    for (int from = 0; from < copies.length; from += BATCH) {
-      byte[] calls = Arrays.copyOfRange(copies, from, from + BATCH);
-      if (clinic || from / BATCH % 2 == 0 || !Arrays.equals(calls, new byte[BATCH])) {
-        fill(genotypes, calling, first + from, calls, ofCases, own);
+    for (int start = 0; start < SAMPLES; start += FILE) {
+      genotypes.reset(FILE);
+      boolean listed = false;
+      for (int column = 0; column < FILE; column += BATCH) {
+        int from = start + column - first;
+        boolean typed = from >= 0 && from < copies.length;
+        byte[] calls = typed ? Arrays.copyOfRange(copies, from, from + BATCH) : new byte[BATCH];
+        if (typed && (clinic || from / BATCH % 2 == 0 || !Arrays.equals(calls, new byte[BATCH]))) {
+          fill(genotypes, calling, start + column, calls, ofCases, own);
+          listed = true;
+        } else {
+          IntStream.range(column, column + BATCH).forEach(genotypes::setMissing);
+        }
+      }
+      if (listed) {
         ByteWriter out = new ByteWriter();
         encoder.encode(genotypes, out);
-        pieces.add(new Piece((first + from) / BATCH, out.putLong(0).view().copy()));
+        pieces.add(new Piece(start / FILE, out.putLong(0).view().copy()));
       }
     }
     return pieces;
@@ -223,25 +239,26 @@ final class RowBench {
 
   void fill(
       Genotypes into, Calling calling, int first, byte[] calls, double ofCases, SplittableRandom own) {
-    into.reset(BATCH);
+    int column = first % FILE;
     if (calling == Calling.DOSAGES) {
-      double[] dosages = new double[BATCH];
-      Arrays.setAll(dosages, i -> Math.abs(calls[i] - own.nextInt(1, 90) / 1000.0));
-      into.setDosages(dosages);
+      char[] units = into.useDosages();
+      for (int i = 0; i < BATCH; i++) {
+        units[column + i] = Units.of(Math.abs(calls[i] - own.nextInt(1, 90) / 1000.0));
+      }
       return;
     }
     for (int i = 0; i < BATCH; i++) {
       if (calls[i] > 0) {
-        into.setCopies(i, calls[i]);
+        into.setCopies(column + i, calls[i]);
       }
       if ((calling == Calling.Y && !isMale[first + i])
           || (calling == Calling.HALF && own.nextBoolean())
           || (ofCases > 0 && isFirstCase[first + i] && own.nextDouble() < ofCases)) {
-        into.takeAsMissing(i);
+        into.takeAsMissing(column + i);
       }
     }
     for (int i = 0; i < BATCH / 50; i++) {
-      into.takeAsMissing(own.nextInt(BATCH));
+      into.takeAsMissing(column + own.nextInt(BATCH));
     }
   }
 

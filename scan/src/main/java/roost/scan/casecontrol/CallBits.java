@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import roost.scan.casecontrol.Sides.Side;
 import roost.scan.sums.Listed;
+import roost.scan.sums.Spans;
 
 /**
  * Whose batch has each of a few variants, who has no call there, and who carries a rare one. Each
@@ -26,6 +27,10 @@ final class CallBits {
   /** The variants at which each side is absent. */
   private final Map<Side, Integer> absences = new HashMap<>();
 
+  /** By slot, the variants whose spans hold it. It is empty until one has spans. */
+  private int[] spanned = {};
+
+  private boolean hasSpans;
   private int[] presentByKind = {};
   private long version;
 
@@ -41,7 +46,7 @@ final class CallBits {
     BitSet[] lists = new BitSet[variants.size()];
     for (int variant = 0; variant < lists.length; variant++) {
       Genotype genotype = variants.get(variant);
-      lists[variant] = genotype.calls.lists();
+      lists[variant] = genotype.calls.spans() == null ? genotype.calls.lists() : new BitSet();
       add(genotype.missing, UNCALLED, 1 << variant);
       if (genotype.absent != null) {
         absences.merge(genotype.absent, 1 << variant, Integer::sum);
@@ -51,6 +56,31 @@ final class CallBits {
       }
     }
     presentByKind = samples.presence(lists);
+    hasSpans = variants.stream().anyMatch(genotype -> genotype.calls.spans() != null);
+    if (hasSpans) {
+      markSpans(variants);
+    }
+  }
+
+  private void markSpans(List<Genotype> variants) {
+    spanned = spanned.length == 0 ? new int[samples.slots + 1] : spanned;
+    int[] bySlot = spanned;
+    Arrays.fill(bySlot, 0);
+    for (int variant = 0; variant < variants.size(); variant++) {
+      if (variants.get(variant).calls.spans() instanceof Spans(int[] bounds)) {
+        for (int bound : bounds) {
+          bySlot[bound] ^= 1 << variant;
+        }
+      }
+    }
+    for (int slot = 0, inside = 0; slot < bySlot.length; slot++) {
+      inside ^= bySlot[slot];
+      bySlot[slot] = inside;
+    }
+  }
+
+  private int presentAt(int slot, int kind) {
+    return presentByKind[kind] | (hasSpans ? spanned[slot] : 0);
   }
 
   /** Whether it marks a variant's carriers. */
@@ -67,7 +97,8 @@ final class CallBits {
 
   boolean isCalled(int slot, Row row) {
     Side absent = row.genotype().absent;
-    return (presentByKind[samples.kindOfSlot[slot]] & ~marks[2 * slot + UNCALLED] & row.bit()) != 0
+    return (presentAt(slot, samples.kindOfSlot[slot]) & ~marks[2 * slot + UNCALLED] & row.bit())
+            != 0
         && (absent == null || absent.has(slot) == 0);
   }
 
@@ -81,7 +112,7 @@ final class CallBits {
     if (members.markedFor != version) {
       members.markedFor = version;
       for (int i = 0; i < people.count; i++) {
-        members.present[i] = presentByKind[members.kinds[i]];
+        members.present[i] = presentAt(people.slots[i], members.kinds[i]);
         members.uncalled[i] = marks[2 * people.slots[i] + UNCALLED];
         members.carrying[i] = marks[2 * people.slots[i] + CARRYING];
       }

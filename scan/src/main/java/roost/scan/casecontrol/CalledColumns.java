@@ -111,7 +111,7 @@ final class CalledColumns {
   private void setLeast(Row row, double timesUncalled) {
     solver.matrix.set(information);
     solver.matrix.add(timesUncalled, byChance);
-    row.model().overall().removeRounding(i -> sums.diagonals[i], solver.matrix);
+    Overall.removeRounding(i -> sums.diagonals[i], row.totalsError(), solver.matrix);
   }
 
   /** Only those without copies count, so that they also show the genotype to be no covariate. */

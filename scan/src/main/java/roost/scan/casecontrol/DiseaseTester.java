@@ -12,6 +12,7 @@ import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Trait;
 import roost.scan.sums.Calls;
+import roost.scan.sums.SpanSums;
 import roost.scan.text.DoubleStore;
 
 /** Tests blocks of variants against all diseases, a panel at a time. Not thread-safe. */
@@ -35,6 +36,8 @@ public final class DiseaseTester {
   private final long drawBytes;
   private final List<DoubleStore.Buffer> buffers;
   private final PanelSums panelSums;
+  private final List<SpanSums> spanSums;
+  private final ListTotals ofSpans;
   private final CallBits bits;
   private final RowSums sums;
   private final QuickTest quick;
@@ -53,6 +56,9 @@ public final class DiseaseTester {
     drawBytes = panelBytes / width - each;
     buffers = Stream.generate(DoubleStore.Buffer::new).limit(3L * width).toList();
     panelSums = new PanelSums(samples, width);
+    spanSums =
+        Stream.generate(() -> new SpanSums(ListTotals.length(samples))).limit(width).toList();
+    ofSpans = new ListTotals(samples);
     bits = new CallBits(samples);
     sums = new RowSums(samples);
     quick = new QuickTest(samples, bits, sums, maxLog10P, progress);
@@ -64,6 +70,11 @@ public final class DiseaseTester {
     return panelSums.bytesPerVariant();
   }
 
+  /** What one with spans needs beyond that. */
+  public long bytesForSpans() {
+    return (long) Double.BYTES * width * ListTotals.length(samples);
+  }
+
   public void test(List<Calls> block, Rows rows) throws IOException {
     test(block, 0, models.size(), rows);
   }
@@ -72,11 +83,14 @@ public final class DiseaseTester {
   public void test(List<Calls> block, int from, int to, Rows rows) throws IOException {
     List<Genotype> variants = block.stream().map(calls -> new Genotype(samples, calls)).toList();
     ListRoutes routes = new ListRoutes(samples, block);
+    SpanSums.Stops stops = new SpanSums.Stops(block);
     for (int first = from; first < to; first += width) {
       List<Lane> panel = new ArrayList<>();
       for (int i = 0; i < Math.min(width, to - first); i++) {
         panel.add(
             new Lane(samples, models.get(first + i), routes, buffers.subList(3 * i, 3 * i + 3)));
+        progress.run();
+        spanSums.get(i).sum(stops, ListTotals.running(samples, panel.get(i).odds));
       }
       testPanel(variants, panel, rows);
     }
@@ -91,7 +105,7 @@ public final class DiseaseTester {
         Lane lane = panel.get(place);
         for (int variant = from; variant < to; variant++) {
           Row row = new Row(lane, variants.get(variant), 1 << (variant - from));
-          offer(row, variant, place, lane.totals(variant, row.genotype().absent), rows);
+          offer(row, variant, place, rows);
         }
         lane.trim(drawBytes);
       }
@@ -99,9 +113,17 @@ public final class DiseaseTester {
     }
   }
 
-  private void offer(Row row, int variant, int lane, ListTotals totals, Rows rows)
-      throws IOException {
+  private ListTotals totals(Row row, int variant, int lane) {
+    if (row.genotype().calls.spans() == null) {
+      return row.lane().totals(variant, row.genotype().absent);
+    }
+    ofSpans.set(spanSums.get(lane).of(variant));
+    return ofSpans;
+  }
+
+  private void offer(Row row, int variant, int lane, Rows rows) throws IOException {
     progress.run();
+    ListTotals totals = totals(row, variant, lane);
     sums.setCounts(totals, panelSums.of(variant), lane);
     rows.take(
         variant,
@@ -109,7 +131,7 @@ public final class DiseaseTester {
         sums.count,
         sums.units,
         result -> {
-          sums.setProducts(totals, panelSums.of(variant), lane, row.model());
+          sums.setProducts(totals, panelSums.of(variant), lane, row);
           return test(row, result);
         });
   }

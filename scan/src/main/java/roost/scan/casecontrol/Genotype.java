@@ -13,6 +13,7 @@ import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierBits;
 import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Listed;
+import roost.scan.sums.Spans;
 
 /** One variant's calls, and what all diseases' rows need of them. Each is made on first use. */
 final class Genotype {
@@ -33,6 +34,9 @@ final class Genotype {
   final Listed missing;
   final int carriers;
   final boolean common;
+
+  /** How many times a sum over its spans is rounded, or 0 without spans. */
+  final int spanRoundings;
 
   private final Samples samples;
 
@@ -58,6 +62,8 @@ final class Genotype {
           case CarrierBits bits -> bits.size();
         };
     common = carriers > samples.slots / COMMON;
+    Spans spans = calls.spans();
+    spanRoundings = spans == null ? 0 : spans.size() + spans.bounds().length;
     atLeast[0] = carriers;
     Arrays.fill(atLeast, 1, Character.SIZE, -1);
   }

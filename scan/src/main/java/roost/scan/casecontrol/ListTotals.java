@@ -8,6 +8,7 @@ import jdk.incubator.vector.DoubleVector;
 import org.jspecify.annotations.Nullable;
 import roost.scan.sums.Grid;
 import roost.scan.sums.SampleLists;
+import roost.scan.sums.SpanSums;
 
 /**
  * A null model's sums over a set of sample lists. Each list's sums lie on a grid, so totals are
@@ -67,6 +68,10 @@ final class ListTotals {
     return length(slopes, level);
   }
 
+  static int length(Samples samples) {
+    return length(samples.slopes, samples.levels);
+  }
+
   private static int length(int slopes, int levels) {
     return slopes * (slopes + 3) / 2 + levels * (slopes + BESIDE_SLOPES);
   }
@@ -113,19 +118,43 @@ final class ListTotals {
     Information products = new Information(samples);
     squares.start(products, 0);
     for (int slot : slots) {
-      if (slot < samples.slots && odds[slot] != 0) {
-        int level = samples.design.level(slot);
-        double residual = Odds.residual(odds[slot]);
-        squares.add(slot, Odds.weight(odds[slot]));
-        Floats.addWidened(
-            sums, shared - slopes, residual, samples.covariates, slot * slopes, slopes);
-        int at = levelAt(level) + slopes;
-        sums[at + RESIDUAL] += residual;
-        sums[at + COUNT]++;
-        sums[at + CASES] += odds[slot] > 0 ? 1 : 0;
+      if (slot < samples.slots) {
+        addSample(slot, odds[slot], squares);
       }
     }
     squares.finish();
+    setProducts(products);
+  }
+
+  /** The same sums over slot after slot, and on no grid. */
+  static SpanSums.Running running(Samples samples, float[] odds) {
+    ListTotals totals = new ListTotals(samples);
+    SampleSquares squares = new SampleSquares(samples);
+    squares.start(new Information(samples), 0);
+    Information products = new Information(samples);
+    return (from, to, into) -> {
+      for (int slot = from; slot < to; slot++) {
+        totals.addSample(slot, odds[slot], squares);
+      }
+      squares.peek(products);
+      totals.setProducts(products);
+      System.arraycopy(totals.sums, 0, into, 0, into.length);
+    };
+  }
+
+  private void addSample(int slot, float odds, SampleSquares products) {
+    if (odds != 0) {
+      double residual = Odds.residual(odds);
+      products.add(slot, Odds.weight(odds));
+      Floats.addWidened(sums, shared - slopes, residual, samples.covariates, slot * slopes, slopes);
+      int at = levelAt(samples.design.level(slot)) + slopes;
+      sums[at + RESIDUAL] += residual;
+      sums[at + COUNT]++;
+      sums[at + CASES] += odds > 0 ? 1 : 0;
+    }
+  }
+
+  private void setProducts(Information products) {
     for (int j = 0, at = 0; j < slopes; at += slopes - j++) {
       System.arraycopy(products.values, j * products.stride + j, sums, at, slopes - j);
     }
@@ -136,7 +165,11 @@ final class ListTotals {
   }
 
   void set(ListTotals other) {
-    System.arraycopy(other.sums, 0, sums, 0, sums.length);
+    set(other.sums);
+  }
+
+  void set(double[] other) {
+    System.arraycopy(other, 0, sums, 0, sums.length);
   }
 
   /** Adds those of some lists that are wanted, and takes away the others. */

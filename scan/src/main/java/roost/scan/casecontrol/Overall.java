@@ -74,7 +74,7 @@ final class Overall {
     boolean[] wanted = new boolean[spread.size];
     Arrays.fill(wanted, true);
     solver.matrix.set(spread);
-    removeRounding(spread::diagonal, solver.matrix);
+    removeRounding(spread::diagonal, gridError, solver.matrix);
     solver.factor(wanted);
     int clear = solver.keptSlopes();
     hasFarCertain = anyCertainIsFar(solver, listSums.odds());
@@ -128,11 +128,11 @@ final class Overall {
    * Takes from a matrix the most that rounding can have added to some totals, in any direction.
    *
    * @param diagonals those of the totals
+   * @param error what each may be off by, whatever its size
    */
-  void removeRounding(IntToDoubleFunction diagonals, Information from) {
+  static void removeRounding(IntToDoubleFunction diagonals, double error, Information from) {
     for (int i = 0; i < from.size; i++) {
-      from.addToDiagonal(
-          i, -(from.columns + 1) * (0x1p-21 * diagonals.applyAsDouble(i) + gridError));
+      from.addToDiagonal(i, -(from.columns + 1) * (0x1p-21 * diagonals.applyAsDouble(i) + error));
     }
   }
 }

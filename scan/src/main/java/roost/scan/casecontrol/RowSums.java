@@ -90,7 +90,7 @@ final class RowSums {
     caseUnits = (long) sums.carriers.total(SlotSums.CASE_AMOUNT, lane);
   }
 
-  void setProducts(ListTotals totals, PanelSums.OfVariant sums, int lane, NullModel model) {
+  void setProducts(ListTotals totals, PanelSums.OfVariant sums, int lane, Row row) {
     totals.copyTo(present, gradient);
     SlotSums carriers = sums.carriers;
     filler = sums.common ? (float) (copies() / count) : 0;
@@ -111,7 +111,7 @@ final class RowSums {
     setGenotypeProduct(slopes, ofGenotype);
     gradient[slopes] = carriers.total(SlotSums.SCORE, lane) * perUnit;
     for (int i = 0; i < lengths.length; i++) {
-      double byGrid = i == slopes ? 0 : model.overall().gridError / SlotSums.ROUNDING;
+      double byGrid = i == slopes ? 0 : row.totalsError() / SlotSums.ROUNDING;
       diagonals[i] = present.diagonal(i);
       lengths[i] = Math.sqrt(diagonals[i] + byGrid);
     }
@@ -120,7 +120,7 @@ final class RowSums {
     // Σ|rx| ≤ √(Σ|r| Σx²), and no covariate's squares add up to more than the slots.
     double uncalled = sums.uncalled.total(SlotSums.SCORE_SIZE, lane);
     double ofLists =
-        0x1p-23 * Math.sqrt(model.overall().misses * samples.slots) + model.overall().gridError;
+        0x1p-23 * Math.sqrt(row.model().overall().misses * samples.slots) + row.totalsError();
     slopeRounding = SlotSums.ROUNDING * Math.sqrt(uncalled * samples.slots) + ofLists;
     levelRounding = SlotSums.ROUNDING * uncalled + ofLists;
   }

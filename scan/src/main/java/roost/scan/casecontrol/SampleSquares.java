@@ -61,19 +61,35 @@ final class SampleSquares {
   }
 
   void finish() {
-    endLevel();
-    for (int i = 0; i < into.columns; i++) {
-      for (int at = i * stride + i; at < i * stride + into.columns; at++) {
-        into.values[at] += square[at];
-      }
-    }
+    addSoFar(into);
     Arrays.fill(square, 0);
   }
 
-  private void endLevel() {
+  /** Sets a matrix to what {@link #finish} would leave. That changes no later sum. */
+  void peek(Information matrix) {
+    matrix.set(into);
+    addSoFar(matrix);
+  }
+
+  private void addSoFar(Information matrix) {
+    addLevel(matrix);
+    for (int i = 0; i < matrix.columns; i++) {
+      for (int at = i * stride + i; at < i * stride + matrix.columns; at++) {
+        matrix.values[at] += square[at];
+      }
+    }
+  }
+
+  private void addLevel(Information matrix) {
     multiply();
-    for (int j = 0, at = (into.columns + level) * stride; j <= into.columns; j++) {
-      into.values[at + j] += square[j * stride + into.columns];
+    for (int j = 0, at = (matrix.columns + level) * stride; j <= matrix.columns; j++) {
+      matrix.values[at + j] += square[j * stride + matrix.columns];
+    }
+  }
+
+  private void endLevel() {
+    addLevel(into);
+    for (int j = 0; j <= into.columns; j++) {
       square[j * stride + into.columns] = 0;
     }
   }

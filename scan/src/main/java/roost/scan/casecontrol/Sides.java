@@ -43,7 +43,7 @@ final class Sides {
 
   /** The first in which a variant with many uncalled samples has no call. */
   @Nullable Side uncalledAt(Calls calls) {
-    if (calls.missing().size() < raw.design().slots() / LARGE) {
+    if (calls.spans() != null || calls.missing().size() < raw.design().slots() / LARGE) {
       return null;
     }
     BitSet called = calls.calledSlots(raw.lists());

@@ -34,7 +34,12 @@ public final class IndexList {
     size = count;
   }
 
-  /** The same, in the way that suits their number. */
+  /** Lists all bits of an array, in the way that suits their number. */
+  public void setToAny(long[] set) {
+    setTo(set, set.length, SetCoder.count(set, Long.SIZE * set.length));
+  }
+
+  /** The same for a number that is known. */
   void setTo(long[] set, int words, int count) {
     if (count < words / 4) {
       listSparse(set, resize(count));

@@ -61,6 +61,23 @@ public final class Piece {
     return count;
   }
 
+  /** Whether so many have no call that {@link #missingBits} is the quicker way. */
+  public boolean lacksMany() {
+    return SetCoder.isDense(count, samples);
+  }
+
+  /** In place of {@link #listMissing}. Valid until the carriers are read. */
+  public long[] missingBits(ByteReader in) {
+    long[] missing = sets.bits(in, count, samples);
+    count = in.getCount();
+    return missing;
+  }
+
+  /** How many follow, once the missing calls are read. */
+  public int carriers() {
+    return count;
+  }
+
   public boolean hasDosages() {
     return dosages;
   }

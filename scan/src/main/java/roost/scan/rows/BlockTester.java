@@ -9,12 +9,14 @@ import roost.scan.stats.Subject;
 import roost.scan.stats.Trait;
 import roost.scan.sums.Block;
 import roost.scan.sums.BlockSums;
+import roost.scan.sums.Calls;
 import roost.scan.sums.Design;
 import roost.scan.sums.FloatError;
 import roost.scan.sums.Layout;
 import roost.scan.sums.ListSums;
 import roost.scan.sums.NarrowSums;
 import roost.scan.sums.Panel;
+import roost.scan.sums.SpanSums;
 import roost.scan.text.DoubleStore;
 
 /** Tests blocks of variants against a study's panels. Not thread-safe. */
@@ -24,6 +26,7 @@ final class BlockTester {
   private final BlockSums sums;
   private final LinearTest linear;
   private final NarrowSums summer;
+  private final SpanSums spanSums;
   private final FloatError floats;
   private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
   private final Result result = new Result();
@@ -40,6 +43,7 @@ final class BlockTester {
     linear = new LinearTest(study.covariates(), progress);
     sums = new BlockSums(design);
     summer = new NarrowSums(design);
+    spanSums = new SpanSums(layout.sampleSums());
     floats = new FloatError(layout);
     samples = Layout.allocate(layout.sampleSums());
     carriers = Layout.allocate(layout.carrierSums());
@@ -47,11 +51,14 @@ final class BlockTester {
 
   /** Hands each row to its phenotype's part. */
   void test(List<Variant> block, List<TraitGroup> groups, List<Part> parts) throws IOException {
-    sums.take(Block.of(block.stream().map(Variant::calls).toList()));
+    List<Calls> calls = block.stream().map(Variant::calls).toList();
+    SpanSums.Stops stops = new SpanSums.Stops(calls);
+    sums.take(Block.of(calls));
     for (TraitGroup group : groups) {
       Panel panel = group.panel(buffer);
       sums.start(panel);
       for (int lane = 0; lane < group.traits().size(); lane++) {
+        spanSums.sum(stops, summer.running(panel, lane));
         test(block, group, panel, lane, parts.get(group.traits().get(lane).index()));
       }
     }
@@ -70,7 +77,10 @@ final class BlockTester {
         part.writeRepeated(variant);
         continue;
       }
-      double[] covered = totals.of(variant.calls().lists(), panel, lane, summer);
+      double[] covered =
+          variant.calls().spans() == null
+              ? totals.of(variant.calls().lists(), panel, lane, summer)
+              : spanSums.of(i);
       System.arraycopy(covered, 0, samples, 0, covered.length);
       sums.subtractUncalled(i, lane, samples, floats);
       sums.pickCarriers(i, lane, carriers);

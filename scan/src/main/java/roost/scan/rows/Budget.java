@@ -41,7 +41,7 @@ public record Budget(long task, long machine) {
     return task / 8;
   }
 
-  /** For their sums against one panel. */
+  /** For their sums against one panel, and as much again for those over their spans. */
   long sums() {
     return task / 16;
   }

@@ -5,14 +5,13 @@ import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
-import roost.scan.genotype.Genotypes;
-import roost.scan.genotype.IndexList;
 import roost.scan.genotype.Piece;
 import roost.scan.sums.Calls;
 import roost.scan.sums.Carriers;
 import roost.scan.sums.Listed;
 import roost.scan.sums.SampleLists;
 import roost.scan.sums.Slabs;
+import roost.scan.sums.Spans;
 import roost.scan.text.ByteReader;
 
 /**
@@ -27,23 +26,31 @@ final class CallsBuilder {
   private final Slabs missingSlabs = new Slabs(false);
   private final Slabs carrierSlabs = new Slabs(true);
   private final Piece piece = new Piece();
-  private final SlotList missing;
+  private final MissingCalls missing;
   private final SlotList carriers;
   private final CarrierPlanes planes;
-  private final IndexList sorted = new IndexList();
-  private final long[] bitmap;
+  private final int leastGapWords;
   private BitSet present = new BitSet();
   private @Nullable Haploids haploids;
   private boolean listTwice;
   private boolean dosages;
   private int covered;
 
+  /** One whose variants have no spans. */
   CallsBuilder(SampleLists lists) {
+    this(lists, Integer.MAX_VALUE);
+  }
+
+  CallsBuilder(Study study) {
+    this(study.lists(), Spans.leastGapWords(study.design().layout()));
+  }
+
+  private CallsBuilder(SampleLists lists, int leastGapWords) {
+    this.leastGapWords = leastGapWords;
     this.lists = lists;
-    missing = new SlotList(lists, false);
+    missing = new MissingCalls(lists);
     carriers = new SlotList(lists, true);
     planes = new CarrierPlanes(lists.slots());
-    bitmap = new long[Genotypes.wordsFor(lists.slots())];
   }
 
   /**
@@ -62,8 +69,14 @@ final class CallsBuilder {
     int samples = lists.slotOfColumn(list).length;
     int uncalled = piece.open(in, samples);
     dosages |= piece.hasDosages();
-    missing.reserve(uncalled);
-    int listed = piece.listMissing(in, base, missing.slots, missing.size);
+    if (piece.lacksMany() && !flipped) {
+      missing.addColumns(list, piece.missingBits(in));
+      uncalled = 0;
+    } else {
+      missing.listed.reserve(uncalled);
+      piece.listMissing(in, base, missing.listed.slots, missing.listed.size);
+    }
+    int listed = piece.carriers();
     if (piece.isDense() && !flipped && lists.isRun(list)) {
       long[] carrying = piece.carrierBits(in);
       planes.add(
@@ -75,10 +88,10 @@ final class CallsBuilder {
       listed = flipped ? flip(samples, uncalled, listed) : listed;
     }
     if (isRange) {
-      missing.addSlots(list, uncalled);
+      missing.listed.addSlots(list, uncalled);
       carriers.addSlots(list, listed);
     } else {
-      missing.addColumns(list, uncalled);
+      missing.listed.addColumns(list, uncalled);
       carriers.addColumns(list, listed);
     }
     if (piece.hasHaploids()) {
@@ -91,8 +104,8 @@ final class CallsBuilder {
   private int flip(int samples, int uncalled, int carrying) {
     char[] amounts = new char[samples];
     Arrays.fill(amounts, (char) BOTH_COPIES);
-    for (int i = missing.size; i < missing.size + uncalled; i++) {
-      amounts[missing.slots[i]] = 0;
+    for (int i = 0; i < uncalled; i++) {
+      amounts[missing.listed.slots[missing.listed.size + i]] = 0;
     }
     for (int i = carriers.size; i < carriers.size + carrying; i++) {
       amounts[carriers.slots[i]] = (char) (BOTH_COPIES - carriers.units[i]);
@@ -113,20 +126,30 @@ final class CallsBuilder {
    * @param ofRef whether the allele that they were taken to count is REF
    */
   Calls build(boolean ofRef) {
-    long called = (long) covered - missing.size;
+    int called = covered - missing.size();
     // Under half as many carriers as samples can't have most of the alleles. A tie counts ALT.
     boolean turned =
         2L * (carriers.size + planes.carriers()) >= called
-            && carriers.totalUnits() + planes.units() + (ofRef ? 1 : 0) > called * UNITS_PER_COPY;
+            && carriers.totalUnits() + planes.units() + (ofRef ? 1 : 0)
+                > (long) called * UNITS_PER_COPY;
     boolean inOrder = !listTwice && lists.areInOrder(present);
-    Listed uncalled = inOrder ? missing.join(missingSlabs) : sortMissing();
+    Spans spans = missing.findSpans(present, leastGapWords);
+    Listed uncalled =
+        spans == null
+            ? missing.all(inOrder, missingSlabs)
+            : missing.within(spans, present, missingSlabs);
+    if (haploids != null) {
+      haploids.keepOnly(missing.calledAmong(present));
+    }
     boolean listed =
         inOrder && !turned && planes.carriers() == 0 && (dosages || !planes.suits(carriers.size));
     Calls calls =
         new Calls(
             present,
+            spans,
+            called,
             uncalled,
-            listed ? carriers.join(carrierSlabs) : throughPlanes(turned, uncalled),
+            listed ? carriers.join(carrierSlabs) : throughPlanes(turned),
             turned != ofRef);
     present = new BitSet(lists.size());
     listTwice = false;
@@ -138,34 +161,16 @@ final class CallsBuilder {
   }
 
   /** The haploid calls of the variant that was just built, if it has any. */
-  @Nullable Haploids takeHaploids(Calls built) {
+  @Nullable Haploids takeHaploids() {
     Haploids taken = haploids;
     haploids = null;
-    if (taken != null) {
-      taken.remove(built.missing());
-    }
     return taken;
   }
 
-  private Listed sortMissing() {
-    for (int i = 0; i < missing.size; i++) {
-      bitmap[missing.slots[i] >>> 6] |= 1L << missing.slots[i];
-    }
-    sorted.setTo(bitmap, bitmap.length);
-    Arrays.fill(bitmap, 0);
-    Listed kept = missingSlabs.take(sorted.size());
-    System.arraycopy(sorted.indexes(), 0, kept.slots(), kept.from(), sorted.size());
-    return kept;
-  }
-
-  private Carriers throughPlanes(boolean turned, Listed uncalled) {
+  private Carriers throughPlanes(boolean turned) {
     planes.add(carriers, dosages);
     if (turned) {
-      BitSet called = lists.slotsOf(present);
-      for (int i = uncalled.from(); i < uncalled.to(); i++) {
-        called.clear(uncalled.slots()[i]);
-      }
-      planes.turnRound(called);
+      planes.turnRound(missing.calledAmong(present));
     }
     return planes.take(carrierSlabs);
   }

@@ -40,6 +40,12 @@ final class ContigTester {
     return widest + (diseases == null ? 0 : diseases.bytesPerVariant());
   }
 
+  /** What each takes beyond that if it has spans. */
+  long bytesForSpans() {
+    return (long) Double.BYTES * study.design().layout().sampleSums()
+        + (diseases == null ? 0 : diseases.bytesForSpans());
+  }
+
   boolean isFor(Models models, RowFilters filters) {
     return this.models.equals(models) && this.filters.equals(filters);
   }

@@ -2,6 +2,8 @@ package roost.scan.rows;
 
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import roost.scan.sums.CarrierBits;
 import roost.scan.sums.Carriers;
 import roost.scan.sums.Listed;
@@ -21,28 +23,12 @@ final class Haploids {
   }
 
   void add(long[] columns, SampleLists lists, int list) {
-    long[] slotted = lists.slottedColumns(list);
-    int[] slotOfColumn = lists.slotOfColumn(list);
-    boolean isRun = lists.isRun(list);
-    for (int word = 0, next = lists.leastSlot(list); word < slotted.length; word++) {
-      if (isRun) {
-        long bits = Long.compress(columns[word], slotted[word]);
-        slots[next >>> 6] |= bits << next;
-        slots[(next >>> 6) + 1] |= bits >>> 1 >>> ~next;
-        next += Long.bitCount(slotted[word]);
-        continue;
-      }
-      for (long left = columns[word] & slotted[word]; left != 0; left &= left - 1) {
-        int slot = slotOfColumn[word << 6 | Long.numberOfTrailingZeros(left)];
-        slots[slot >>> 6] |= 1L << slot;
-      }
-    }
+    var _ = lists.markSlots(list, columns, slots);
   }
 
-  void remove(Listed uncalled) {
-    for (int i = uncalled.from(); i < uncalled.to(); i++) {
-      slots[uncalled.slots()[i] >>> 6] &= ~(1L << uncalled.slots()[i]);
-    }
+  void keepOnly(BitSet called) {
+    long[] kept = Arrays.copyOf(called.toLongArray(), slots.length);
+    Arrays.setAll(slots, word -> slots[word] & kept[word]);
   }
 
   boolean has(int slot) {

@@ -9,19 +9,16 @@ import roost.scan.stats.HardyWeinberg;
 import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Listed;
-import roost.scan.sums.SampleLists;
 
 /** Applies --hwe and --min-info to one reducer's variants. Not thread-safe. */
 final class QualityCheck {
   private final QualityFilters filters;
-  private final SampleLists lists;
   private final TaskContext context;
   private final CarrierLister lister = new CarrierLister();
   private long units;
 
-  QualityCheck(QualityFilters filters, SampleLists lists, TaskContext context) {
+  QualityCheck(QualityFilters filters, TaskContext context) {
     this.filters = filters;
-    this.lists = lists;
     this.context = context;
   }
 
@@ -34,7 +31,7 @@ final class QualityCheck {
       return Verdict.SOUND;
     }
     Listed carriers = lister.of(calls.carriers());
-    int called = calls.lists().stream().map(lists::slotCount).sum() - calls.missing().size();
+    int called = calls.called();
     VariantCount fault = null;
     if (lacksInformation(carriers, called)) {
       fault = VariantCount.LOW_INFO;

@@ -59,6 +59,11 @@ public final class RowWriter implements VariantSink {
   private @Nullable Models models;
   private int maxBlockVariants;
   private long blockBytes;
+
+  /** The variants of a block that have spans, and the most whose sums fit. */
+  private int spanned;
+
+  private long maxSpanned;
   private long tested;
   private long tooRare;
 
@@ -71,10 +76,10 @@ public final class RowWriter implements VariantSink {
     List<Trait> traits = study.traits();
     tally = new RowTally(traits.size());
     output = format.open(traits.stream().map(Part::shown).toList(), context);
-    calls = new CallsBuilder(study.lists());
+    calls = new CallsBuilder(study);
     pieces = new HeldPieces(study.lists(), calls);
     this.filters = filters;
-    quality = new QualityCheck(filters.quality(), study.lists(), context);
+    quality = new QualityCheck(filters.quality(), context);
     maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
     turn = study.cores().newTurn();
     RowText text = new RowText();
@@ -121,7 +126,7 @@ public final class RowWriter implements VariantSink {
       return;
     }
 
-    Haploids haploids = calls.takeHaploids(built);
+    Haploids haploids = calls.takeHaploids();
     QualityCheck.Verdict verdict = quality.judge(built, haploids, halved, filters.minMac());
     if (verdict == QualityCheck.Verdict.SOUND) {
       hold(new Variant(site(site, end), halved, false, built, haploids));
@@ -150,8 +155,10 @@ public final class RowWriter implements VariantSink {
   private Models models() throws IOException {
     if (models == null) {
       models = study.models(line, context);
-      long sums = new ContigTester(study, models, filters, () -> {}).bytesPerVariant();
+      ContigTester tester = new ContigTester(study, models, filters, () -> {});
+      long sums = tester.bytesPerVariant();
       Budget budget = study.budget();
+      maxSpanned = Math.max(1, budget.sums() / tester.bytesForSpans());
       long fitting =
           Math.min(budget.sums() / sums, budget.sumsAndRows() / (sums + output.bytesPerVariant()));
       maxBlockVariants = Math.clamp(fitting, 1, MAX_BLOCK_VARIANTS);
@@ -166,7 +173,8 @@ public final class RowWriter implements VariantSink {
     }
     block.add(variant);
     blockBytes += variant.bytes();
-    if (blockBytes >= maxBlockBytes || block.size() == maxBlockVariants) {
+    spanned += variant.calls().spans() == null ? 0 : 1;
+    if (blockBytes >= maxBlockBytes || block.size() == maxBlockVariants || spanned == maxSpanned) {
       testBlock();
     }
   }
@@ -208,6 +216,7 @@ public final class RowWriter implements VariantSink {
     output.endBlock(block.stream().map(Variant::site).toList());
     tested += block.size();
     block.clear();
+    spanned = 0;
     calls.release();
     blockBytes = 0;
     demandCopiesOnceAllAreCalled();

@@ -39,7 +39,7 @@ public final class WholeCalls {
   public WholeCalls(SampleLists lists, QualityFilters filters, TaskContext context) {
     this.lists = lists;
     builder = new CallsBuilder(lists);
-    quality = new QualityCheck(filters, lists, context);
+    quality = new QualityCheck(filters, context);
   }
 
   static int copiesOf(int units) {
@@ -55,7 +55,7 @@ public final class WholeCalls {
   /** Returns the variant of the pieces so far, or null if a filter leaves it out. */
   public @Nullable Joined endVariant(boolean halved) {
     Calls calls = builder.build(false);
-    Haploids haploids = builder.takeHaploids(calls);
+    Haploids haploids = builder.takeHaploids();
     boolean sound = quality.judge(calls, haploids, halved, 0) == QualityCheck.Verdict.SOUND;
     Joined joined = sound ? whole(calls, haploids, halved) : null;
     builder.release();
@@ -65,7 +65,7 @@ public final class WholeCalls {
   /** The same with no filter and no rounding: each slot's g, or NaN. */
   public double[] endAsDosages(boolean halved) {
     Calls calls = builder.build(false);
-    var _ = builder.takeHaploids(calls);
+    var _ = builder.takeHaploids();
     double[] copies = new double[lists.slots()];
     Arrays.fill(copies, Double.NaN);
     calls.calledSlots(lists).stream().forEach(slot -> copies[slot] = 0);

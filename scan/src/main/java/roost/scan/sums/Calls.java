@@ -1,25 +1,32 @@
 package roost.scan.sums;
 
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One variant's genotypes.
+ * One variant's genotypes. It covers the slots of its spans, or without spans those of its lists.
  *
  * @param lists the sample lists that have the variant
- * @param missing their slots that have no call
+ * @param called how many calls those have
+ * @param missing the covered slots that have no call
  * @param countsRef whether the carriers are those of REF, as the rarer allele
  */
-public record Calls(BitSet lists, Listed missing, Carriers carriers, boolean countsRef) {
+public record Calls(
+    BitSet lists,
+    @Nullable Spans spans,
+    int called,
+    Listed missing,
+    Carriers carriers,
+    boolean countsRef) {
   public BitSet calledSlots(SampleLists all) {
-    BitSet called = all.slotsOf(lists);
-    for (int i = missing.from(); i < missing.to(); i++) {
-      called.clear(missing.slots()[i]);
-    }
+    BitSet called = spans == null ? all.slotsOf(lists) : spans.slots();
+    called.andNot(missing.toBits());
     return called;
   }
 
-  /** The heap that it takes in a block, whose sums copy the uncalled slots. */
+  /** The heap that it takes in a block, whose sums copy the uncalled slots and the bounds. */
   public long bytes() {
-    return lists.size() / Byte.SIZE + 2 * missing.bytes() + carriers.bytes();
+    long bounds = spans == null ? 0 : (long) Integer.BYTES * spans.bounds().length;
+    return lists.size() / Byte.SIZE + 2 * (missing.bytes() + bounds) + carriers.bytes();
   }
 }

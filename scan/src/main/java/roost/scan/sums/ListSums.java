@@ -109,15 +109,9 @@ public final class ListSums {
             cached.set(list, part);
           }
         }
-        add(part, present.get(list) ? -1 : 1);
+        SpanSums.add(sums, present.get(list) ? -1 : 1, part);
       }
       present = wanted;
-    }
-
-    private void add(double[] part, double sign) {
-      for (int i = 0; i < sums.length; i++) {
-        sums[i] += sign * part[i];
-      }
     }
   }
 

@@ -1,6 +1,7 @@
 package roost.scan.sums;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Some slots in order, as a stretch of an array.
@@ -46,5 +47,13 @@ public record Listed(int[] slots, char[] units, int from, int to) implements Car
 
   public int[] toArray() {
     return Arrays.copyOfRange(slots, from, to);
+  }
+
+  BitSet toBits() {
+    long[] words = new long[from == to ? 0 : (slots[to - 1] >>> 6) + 1];
+    for (int i = from; i < to; i++) {
+      words[slots[i] >>> 6] |= 1L << slots[i];
+    }
+    return BitSet.valueOf(words);
   }
 }

@@ -1,6 +1,7 @@
 package roost.scan.sums;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import roost.scan.sums.Products.Rows;
 
 /** Sums in doubles for one phenotype, with vectors across the covariates. Not thread-safe. */
@@ -26,6 +27,17 @@ public final class NarrowSums {
   /** Sets the sums over those of some samples that have one of a panel's phenotypes. */
   public void sumSamples(Panel panel, int lane, Listed samples, double[] sums) {
     Arrays.fill(own, 0);
+    addSamples(panel, lane, samples, sums);
+  }
+
+  /** The same over slot after slot. It is valid until any other sums are made. */
+  public SpanSums.Running running(Panel panel, int lane) {
+    Arrays.fill(own, 0);
+    return (from, to, sums) ->
+        addSamples(panel, lane, Listed.of(IntStream.range(from, to).toArray()), sums);
+  }
+
+  private void addSamples(Panel panel, int lane, Listed samples, double[] sums) {
     int[] slots = samples.slots();
     for (int start = samples.from(), end; start < samples.to(); start = end) {
       end = design.endOfLevel(slots, start, Math.min(samples.to(), start + CHUNK));

@@ -124,6 +124,30 @@ public final class SampleLists {
     return true;
   }
 
+  /** Sets the bits of some columns' slots, and counts those. There must be a word to spare. */
+  public int markSlots(int list, long[] columns, long[] bits) {
+    long[] own = slotted[list];
+    int[] slotOfColumn = lists[list];
+    boolean isRun = isRun(list);
+    int count = 0;
+    for (int word = 0, next = leastSlot(list); word < own.length; word++) {
+      long chosen = columns[word] & own[word];
+      count += Long.bitCount(chosen);
+      if (isRun) {
+        long packed = Long.compress(chosen, own[word]);
+        bits[next >>> 6] |= packed << next;
+        bits[(next >>> 6) + 1] |= packed >>> 1 >>> ~next;
+        next += Long.bitCount(own[word]);
+        continue;
+      }
+      for (; chosen != 0; chosen &= chosen - 1) {
+        int slot = slotOfColumn[word << 6 | Long.numberOfTrailingZeros(chosen)];
+        bits[slot >>> 6] |= 1L << slot;
+      }
+    }
+    return count;
+  }
+
   /** The slots of one list, in order. */
   public int[] slotsOf(int list) {
     int[] found = new int[slotCount(list)];

@@ -107,6 +107,13 @@ final class Cohort {
     batchesOf.add(List.copyOf(batches));
   }
 
+  /** Puts all batches in one file, where those that lack a variant have no calls. */
+  Cohort merge() {
+    List<int[]> file = List.of(batches.stream().flatMapToInt(Arrays::stream).toArray());
+    batchesOf.replaceAll(_ -> file);
+    return this;
+  }
+
   Table table(Path folder, List<String> chosen, TableRoom room) throws IOException {
     StringBuilder text = new StringBuilder("IID\t" + String.join("\t", columns.keySet()) + "\n");
     for (int row = 0; row < samples; row++) {

@@ -116,7 +116,7 @@ final class Reduction {
   }
 
   private Calls callsOf(int variant) {
-    CallsBuilder builder = new CallsBuilder(study.lists());
+    CallsBuilder builder = new CallsBuilder(study);
     addPieces(variant, new Random(seed), builder::add);
     return builder.build(false);
   }

@@ -14,7 +14,7 @@ import roost.scan.stats.Result.Tier;
 
 /**
  * Holds -Drows quick rows of random designs to the full fits. It also takes the -Dseed, -Dsamples
- * and -Dvariants of {@link TiersTest}.
+ * and -Dvariants of {@link TiersTest}. With -Dmerged=true, each design is one file.
  */
 class TierSweepTest {
   /** Smaller designs have only full fits. */
@@ -33,8 +33,9 @@ class TierSweepTest {
         continue;
       }
       try {
+        Cohort cohort = new RandomDesign(seed, most, variants, seed % 2 == 1).cohort;
         TierCheck check =
-            TiersTest.check(new RandomDesign(seed, most, variants, seed % 2 == 1).cohort, folder);
+            TiersTest.check(Boolean.getBoolean("merged") ? cohort.merge() : cohort, folder);
         int quick =
             check.tiers.getOrDefault(Tier.DRAWN, 0) + check.tiers.getOrDefault(Tier.EVERYONE, 0);
         rows += quick;
