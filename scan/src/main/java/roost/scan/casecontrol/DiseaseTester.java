@@ -106,10 +106,12 @@ public final class DiseaseTester {
         for (int variant = from; variant < to; variant++) {
           Row row = new Row(lane, variants.get(variant), 1 << (variant - from));
           offer(row, variant, place, rows);
+          if (place == panel.size() - 1) {
+            row.genotype().forget();
+          }
         }
         lane.trim(drawBytes);
       }
-      variants.subList(from, to).forEach(Genotype::forget);
     }
   }
 

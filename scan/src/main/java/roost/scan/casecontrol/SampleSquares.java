@@ -21,7 +21,6 @@ final class SampleSquares {
 
   private final double[] weights = new double[MOST_WAITING];
   private final double[] rows;
-  private final double[] weighted;
 
   /** The upper triangle. The level's 1 is its last column. */
   private final double[] square;
@@ -36,7 +35,6 @@ final class SampleSquares {
     into = new Information(samples);
     stride = into.stride;
     rows = new double[MOST_WAITING * stride];
-    weighted = new double[rows.length];
     square = new double[stride * stride];
   }
 
@@ -99,7 +97,6 @@ final class SampleSquares {
       return;
     }
     fetch();
-    weigh();
     for (int row = 0; row <= into.columns; row += ROWS_AT_ONCE) {
       for (int column = row; column <= into.columns; column += LANES) {
         addPatch(row, column);
@@ -123,15 +120,6 @@ final class SampleSquares {
     }
   }
 
-  private void weigh() {
-    for (int column = 0; column < stride; column += LANES) {
-      for (int i = 0; i < waiting; i++) {
-        int at = i * stride + column;
-        fromArray(DOUBLES, rows, at).mul(weights[i]).intoArray(weighted, at);
-      }
-    }
-  }
-
   private void addPatch(int row, int column) {
     int stride = this.stride;
     int to = row * stride + column;
@@ -145,7 +133,7 @@ final class SampleSquares {
     DoubleVector s7 = fromArray(DOUBLES, square, to + 7 * stride);
     double[] rows = this.rows;
     for (int i = 0; i < waiting; i++) {
-      DoubleVector part = fromArray(DOUBLES, weighted, i * stride + column);
+      DoubleVector part = fromArray(DOUBLES, rows, i * stride + column).mul(weights[i]);
       int at = i * stride + row;
       s0 = part.fma(broadcast(DOUBLES, rows[at]), s0);
       s7 = part.fma(broadcast(DOUBLES, rows[at + 7]), s7);
