@@ -26,8 +26,11 @@ final class ScanCost {
   /** Its files, and a first pass over its values. */
   private static final Amount START_NANOS_PER_PHENOTYPE = new Amount(100_000, 3_000_000);
 
-  /** A first pass over the covariates. */
-  private static final Amount START_NANOS = new Amount(0, 40_000_000);
+  /** A first pass over the covariates, and what a large cohort's piece costs the other nodes. */
+  private static final Amount START_NANOS = new Amount(0, 400_000_000);
+
+  /** With more, a follow-up would leave cores idle. */
+  private static final double MOST_START_NANOS = 80_000_000;
 
   private ScanCost() {}
 
@@ -41,7 +44,9 @@ final class ScanCost {
     }
     return new ReduceCost(
         Duration.ofNanos(
-            (long) (START_NANOS.at(samples) + phenotypes * START_NANOS_PER_PHENOTYPE.at(samples))),
+            (long)
+                (Math.min(START_NANOS.at(samples), MOST_START_NANOS)
+                    + phenotypes * START_NANOS_PER_PHENOTYPE.at(samples))),
         nanos / BYTES_PER_VARIANT.at(samples),
         options.filesPerPart(phenotypes));
   }

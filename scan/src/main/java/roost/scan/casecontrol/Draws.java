@@ -80,9 +80,9 @@ record Draws(int[] ends, float[] members) {
   BitSet sound(Samples samples, float[] odds) {
     Information all = new Information(samples);
     SampleSquares squares = new SampleSquares(samples);
-    squares.start(all, 0);
+    squares.start(all);
     for (int slot = 0; slot < samples.slots && ends.length > 0; slot++) {
-      squares.add(slot, Odds.weight(odds[slot]));
+      squares.add(slot, Odds.weight(odds[slot]), 0);
     }
     squares.finish();
     BitSet sound = new BitSet();
@@ -94,12 +94,12 @@ record Draws(int[] ends, float[] members) {
         wanted[i] = all.diagonal(i) > 0;
         surplus.matrix.addToDiagonal(i, SlotSums.ROUNDING / 10 * all.diagonal(i));
       }
-      squares.start(surplus.matrix, 0);
+      squares.start(surplus.matrix);
       for (int i = 0; i < ends[draw]; i++) {
         int slot = Float.floatToRawIntBits(members[2 * i]);
         double chance = (SMALLEST << draw) * members[2 * i + 1];
         double weight = Odds.weight(odds[slot]) / (chance < 1 ? FAIR_SHARE * chance : 1);
-        squares.add(slot, weight);
+        squares.add(slot, weight, 0);
       }
       squares.finish();
       surplus.factor(wanted);

@@ -116,7 +116,7 @@ final class ListTotals {
     Arrays.fill(sums, 0);
     squares = squares == null ? new SampleSquares(samples) : squares;
     Information products = new Information(samples);
-    squares.start(products, 0);
+    squares.start(products);
     for (int slot : slots) {
       if (slot < samples.slots) {
         addSample(slot, odds[slot], squares);
@@ -130,7 +130,7 @@ final class ListTotals {
   static SpanSums.Running running(Samples samples, float[] odds) {
     ListTotals totals = new ListTotals(samples);
     SampleSquares squares = new SampleSquares(samples);
-    squares.start(new Information(samples), 0);
+    squares.start(new Information(samples));
     Information products = new Information(samples);
     return (from, to, into) -> {
       for (int slot = from; slot < to; slot++) {
@@ -142,13 +142,12 @@ final class ListTotals {
     };
   }
 
+  /** With r/w as the genotype, the products give Σrx too. */
   private void addSample(int slot, float odds, SampleSquares products) {
     if (odds != 0) {
-      double residual = Odds.residual(odds);
-      products.add(slot, Odds.weight(odds));
-      Floats.addWidened(sums, shared - slopes, residual, samples.covariates, slot * slopes, slopes);
+      double weight = Odds.weight(odds);
+      products.add(slot, weight, weight == 0 ? 0 : Odds.residual(odds) / weight);
       int at = levelAt(samples.design.level(slot)) + slopes;
-      sums[at + RESIDUAL] += residual;
       sums[at + COUNT]++;
       sums[at + CASES] += odds > 0 ? 1 : 0;
     }
@@ -157,10 +156,12 @@ final class ListTotals {
   private void setProducts(Information products) {
     for (int j = 0, at = 0; j < slopes; at += slopes - j++) {
       System.arraycopy(products.values, j * products.stride + j, sums, at, slopes - j);
+      sums[shared - slopes + j] = products.values[j * products.stride + slopes];
     }
     for (int level = 0, i = slopes + 1; level < samples.levels; level++, i++) {
       System.arraycopy(products.values, i * products.stride, sums, levelAt(level), slopes);
       sums[levelAt(level) + slopes + WEIGHT] = products.diagonal(i);
+      sums[levelAt(level) + slopes + RESIDUAL] = products.values[i * products.stride + slopes];
     }
   }
 

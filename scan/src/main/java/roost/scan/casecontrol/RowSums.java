@@ -133,9 +133,9 @@ final class RowSums {
     for (int i = 0; i < odds.length; i++) {
       odds[i] = row.lane().odds[missing.slots()[missing.from() + i]];
     }
-    squares.start(present, filler);
+    squares.start(present);
     for (int i = 0; i < odds.length; i++) {
-      squares.add(missing.slots()[missing.from() + i], -Odds.weight(odds[i]));
+      squares.add(missing.slots()[missing.from() + i], -Odds.weight(odds[i]), filler);
     }
     squares.finish();
     for (int level = 0, i = slopes + 1; level < samples.levels; level++, i++) {

@@ -16,17 +16,18 @@ final class SampleSquares {
   private final Samples samples;
   private final int stride;
 
-  /** The waiting samples' slots, weights and columns. */
+  /** The waiting samples' slots, weights, genotypes and columns. */
   private final int[] slots = new int[MOST_WAITING];
 
   private final double[] weights = new double[MOST_WAITING];
+  private final double[] genotypes = new double[MOST_WAITING];
   private final double[] rows;
 
   /** The upper triangle. The level's 1 is its last column. */
   private final double[] square;
 
   private Information into;
-  private double genotype;
+
   private int waiting;
   private int level;
 
@@ -38,14 +39,12 @@ final class SampleSquares {
     square = new double[stride * stride];
   }
 
-  /** Takes the genotype that all of the samples are given. */
-  void start(Information matrix, double copies) {
+  void start(Information matrix) {
     into = matrix;
-    genotype = copies;
   }
 
   /** It is quickest if the levels come in order. */
-  void add(int slot, double weight) {
+  void add(int slot, double weight, double genotype) {
     int own = samples.design.level(slot);
     if (own != level) {
       endLevel();
@@ -55,6 +54,7 @@ final class SampleSquares {
     }
     slots[waiting] = slot;
     weights[waiting] = weight;
+    genotypes[waiting] = genotype;
     waiting += weight == 0 ? 0 : 1;
   }
 
@@ -115,7 +115,7 @@ final class SampleSquares {
       }
     }
     for (int i = 0; i < waiting; i++) {
-      rows[i * stride + slopes] = genotype;
+      rows[i * stride + slopes] = genotypes[i];
       rows[i * stride + slopes + 1] = 1;
     }
   }
@@ -144,13 +144,14 @@ final class SampleSquares {
       s5 = part.fma(broadcast(DOUBLES, rows[at + 5]), s5);
       s6 = part.fma(broadcast(DOUBLES, rows[at + 6]), s6);
     }
-    s0.intoArray(square, to);
-    s1.intoArray(square, to + stride);
-    s2.intoArray(square, to + 2 * stride);
-    s3.intoArray(square, to + 3 * stride);
-    s4.intoArray(square, to + 4 * stride);
-    s5.intoArray(square, to + 5 * stride);
-    s6.intoArray(square, to + 6 * stride);
-    s7.intoArray(square, to + 7 * stride);
+    DoubleVector zero = DoubleVector.zero(DOUBLES);
+    zero.add(s0).intoArray(square, to);
+    zero.add(s1).intoArray(square, to + stride);
+    zero.add(s2).intoArray(square, to + 2 * stride);
+    zero.add(s3).intoArray(square, to + 3 * stride);
+    zero.add(s4).intoArray(square, to + 4 * stride);
+    zero.add(s5).intoArray(square, to + 5 * stride);
+    zero.add(s6).intoArray(square, to + 6 * stride);
+    zero.add(s7).intoArray(square, to + 7 * stride);
   }
 }

@@ -26,6 +26,8 @@ final class MissingCalls {
   /** How many have gone into the bits. */
   private int marked;
 
+  private @Nullable BitSet called;
+
   MissingCalls(SampleLists lists) {
     this.lists = lists;
     listed = new SlotList(lists, false);
@@ -46,15 +48,18 @@ final class MissingCalls {
     if (size() < Math.max(lists.slots() / MANY, (long) Long.SIZE * leastGapWords)) {
       return null;
     }
-    BitSet called = calledAmong(present);
-    Spans spans = Spans.around(called.toLongArray(), leastGapWords);
-    return spans.size() - called.cardinality() <= size() / FEW ? spans : null;
+    BitSet calls = calledAmong(present);
+    Spans spans = Spans.around(calls.toLongArray(), leastGapWords);
+    return spans.size() - calls.cardinality() <= size() / FEW ? spans : null;
   }
 
+  /** Once all pieces have come. Not to be changed. */
   BitSet calledAmong(BitSet present) {
-    markListed();
-    BitSet called = lists.slotsOf(present);
-    called.andNot(BitSet.valueOf(bits));
+    if (called == null) {
+      markListed();
+      called = lists.slotsOf(present);
+      called.andNot(BitSet.valueOf(bits));
+    }
     return called;
   }
 
@@ -94,6 +99,7 @@ final class MissingCalls {
       Arrays.fill(bits, 0);
     }
     marked = 0;
+    called = null;
     listed.clear();
   }
 }

@@ -35,6 +35,11 @@ public final class RowWriter implements VariantSink {
   /** With this much of genotypes for each phenotype, a panel's rows are used many times a visit. */
   private static final long BLOCK_BYTES_PER_PHENOTYPE = 128 << 20;
 
+  /** Fewer samples need less for that, and every reducer pays to clear its own room. */
+  private static final long BLOCK_BYTES_PER_SLOT = 270;
+
+  private static final long LEAST_BLOCK_BYTES = 16 << 20;
+
   private static final int MAX_BLOCK_VARIANTS = 4096;
 
   /**
@@ -80,7 +85,12 @@ public final class RowWriter implements VariantSink {
     pieces = new HeldPieces(study.lists(), calls);
     this.filters = filters;
     quality = new QualityCheck(filters.quality(), context);
-    maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
+    long bytesEach =
+        Math.clamp(
+            BLOCK_BYTES_PER_SLOT * study.lists().slots(),
+            LEAST_BLOCK_BYTES,
+            BLOCK_BYTES_PER_PHENOTYPE);
+    maxBlockBytes = Math.min(budget.block(), bytesEach * traits.size());
     turn = study.cores().newTurn();
     RowText text = new RowText();
     for (Trait trait : traits) {
