@@ -1,6 +1,7 @@
 package roost.scheduler.plan;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -21,6 +22,19 @@ public record Sample(List<PlannedTask> tasks, List<Integer> hits) {
 
   /** More than a task's windows cost, so that the check starts before them. */
   private static final long CHECK_COST = 4 << 20;
+
+  private static final Comparator<ByteString> ORDER =
+      ByteString.unsignedLexicographicalComparator();
+
+  /** A window whose keys reach past so many others has no neighbours to be compared with. */
+  private static final int MOST_SPANNED = 32;
+
+  /** Its keys are in order. */
+  private record Window(List<ByteString> keys, int hits, double output) {
+    void addTo(WeightedKeys weighted, double outputPerByte) {
+      keys.forEach(key -> weighted.add(key, hits * outputPerByte / keys.size()));
+    }
+  }
 
   /** Joins the parts of a job's sample. Its check needs a task, even with nothing to sample. */
   static Sample of(JobRecord job, List<Sample> parts) {
@@ -85,18 +99,40 @@ public record Sample(List<PlannedTask> tasks, List<Integer> hits) {
   }
 
   private static WeightedKeys weigh(List<TaskResult> results, Iterator<Integer> hits) {
+    List<Window> windows = windowsOf(results, hits);
     WeightedKeys weighted = new WeightedKeys();
-    for (TaskResult result : results) {
-      Iterator<ByteString> keys = result.getSampledKeysList().iterator();
-      for (int split = 0; split < result.getKeysPerSplitCount(); split++) {
-        int count = result.getKeysPerSplit(split);
-        double output = split < result.getOutputPerByteCount() ? result.getOutputPerByte(split) : 1;
-        double weight = hits.next() * output / count;
-        for (int i = 0; i < count; i++) {
-          weighted.add(keys.next(), weight);
-        }
+    List<Window> narrow = new ArrayList<>();
+    for (int i = 0; i < windows.size(); i++) {
+      Window window = windows.get(i);
+      Window later = windows.get(Math.min(i + MOST_SPANNED, windows.size() - 1));
+      if (window.hits == 1 && ORDER.compare(window.keys.getLast(), later.keys.getFirst()) < 0) {
+        narrow.add(window);
+      } else {
+        window.addTo(weighted, window.output);
       }
     }
+    double[] outputs = Yields.smooth(narrow.stream().mapToDouble(Window::output).toArray());
+    for (int i = 0; i < outputs.length; i++) {
+      narrow.get(i).addTo(weighted, outputs[i]);
+    }
     return weighted;
+  }
+
+  /** Those that have keys, by their least. */
+  private static List<Window> windowsOf(List<TaskResult> results, Iterator<Integer> hits) {
+    List<Window> windows = new ArrayList<>();
+    for (TaskResult result : results) {
+      int start = 0;
+      for (int split = 0; split < result.getKeysPerSplitCount(); split++) {
+        int end = start + result.getKeysPerSplit(split);
+        List<ByteString> keys = result.getSampledKeysList().subList(start, end);
+        double output = split < result.getOutputPerByteCount() ? result.getOutputPerByte(split) : 1;
+        windows.add(new Window(keys.stream().sorted(ORDER).toList(), hits.next(), output));
+        start = end;
+      }
+    }
+    windows.removeIf(window -> window.keys.isEmpty());
+    windows.sort(Comparator.comparing(window -> window.keys.getFirst(), ORDER));
+    return windows;
   }
 }

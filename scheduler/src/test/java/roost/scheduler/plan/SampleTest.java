@@ -11,7 +11,12 @@ import static roost.scheduler.plan.PlannerTest.splitsOf;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import roost.wire.proto.InputSplit;
@@ -102,6 +107,45 @@ class SampleTest {
             .build();
 
     assertThat(boundaries(sample, result, 4)).containsExactly("x", "y", "z");
+  }
+
+  @Test
+  void denseFilesAmongSparseOnesAddLittleToTheUnevennessOfSixHundredHomes() {
+    assertThat(fullestShare(600, _ -> 1)).isLessThan(1.6);
+  }
+
+  @Test
+  void keysWhoseFilesAreReallyDenserStillGetMoreHomes() {
+    assertThat(fullestShare(600, place -> 1 + 14 * Math.sin(Math.PI * place))).isLessThan(1.7);
+    assertThat(fullestShare(600, place -> place > 0.3 && place < 0.302 ? 8 : 1)).isLessThan(2.1);
+  }
+
+  /**
+   * How many times its share the fullest range gets from 55 windows each, if a tenth of the bytes
+   * anywhere give twenty times the output.
+   */
+  private static double fullestShare(int ranges, DoubleUnaryOperator densityAt) {
+    int places = 1_000_000;
+    SplittableRandom random = new SplittableRandom(1);
+    TaskResult.Builder result = TaskResult.newBuilder();
+    for (int place : random.ints(55L * ranges, 0, places).toArray()) {
+      double density = densityAt.applyAsDouble((double) place / places);
+      result
+          .addSampledKeys(ByteString.copyFromUtf8("%06d".formatted(place)))
+          .addKeysPerSplit(1)
+          .addOutputPerByte((float) density * (random.nextInt(10) == 0 ? 20 : 1));
+    }
+    List<Integer> starts =
+        Sample.weighSome(List.of(result.build())).cut(ranges).stream()
+            .map(start -> Integer.valueOf((start.toStringUtf8() + "00000").substring(0, 6)))
+            .toList();
+    double[] loads = new double[ranges];
+    for (int place = 0; place < places; place++) {
+      loads[Math.abs(Collections.binarySearch(starts, place) + 1)] +=
+          densityAt.applyAsDouble((double) place / places);
+    }
+    DoubleSummaryStatistics all = Arrays.stream(loads).summaryStatistics();
+    return all.getMax() / all.getAverage();
   }
 
   @Test
