@@ -30,6 +30,7 @@ public final class RunningJob {
   private final Map<Class<?>, Once> shared = new ConcurrentHashMap<>();
   private volatile RunnerJob setup;
   private volatile long lastBuild;
+  private volatile boolean hasMadeAReducer;
 
   public RunningJob(RunnerJob setup, Loader loader) {
     this.setup = setup;
@@ -47,6 +48,15 @@ public final class RunningJob {
   /** For a job with reduces, once its boundaries are known. */
   public Layout layout() {
     return new Layout(setup.getJob(), setup.getReduces());
+  }
+
+  /** If so, the values that its reducers share are built. */
+  public boolean hasMadeAReducer() {
+    return hasMadeAReducer;
+  }
+
+  public void madeAReducer() {
+    hasMadeAReducer = true;
   }
 
   /** Defines the job on first use, and lends its class loader to the calling thread. */

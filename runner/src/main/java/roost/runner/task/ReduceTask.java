@@ -27,9 +27,9 @@ final class ReduceTask {
   }
 
   /**
-   * A job of a few keys may fetch them from another rack, so it starts before its reducer is made.
+   * A kept pipeline's first reducers may take seconds to make, in which disks and links would idle.
    */
-  private static final int BYTES_AHEAD_OF_RANGES = 8 << 20;
+  private static final int BYTES_AHEAD = 8 << 20;
 
   private ReduceTask() {}
 
@@ -40,10 +40,11 @@ final class ReduceTask {
     }
     List<Layout.Read> reads = layout.readsOf(attempt.id().getTask());
     boolean early =
-        attempt.job().setup().getJob().getSpec().getKeyRangesCount() > 0 && !reads.isEmpty();
-    try (Section first = early ? open(attempt, reads, 0, BYTES_AHEAD_OF_RANGES) : null) {
+        pipeline.keptVersion() != null && !attempt.job().hasMadeAReducer() && !reads.isEmpty();
+    try (Section first = early ? open(attempt, reads, 0, BYTES_AHEAD) : null) {
       Reducer<K, V> reducer =
           attempt.create(Objects.requireNonNull(pipeline.reducer(), "The job has no reducer"));
+      attempt.job().madeAReducer();
       int sections = reducer.needsInput() ? reads.size() : 0;
       for (int i = 0; i < sections; i++) {
         feed(
