@@ -26,12 +26,21 @@ final class Readers implements AutoCloseable {
 
   private static final int MORE_THAN_PULSES = 64 << 10;
 
-  private final Rpc rpc;
+  /** For how long a worker has shown no life, counted from this moment at the earliest. */
+  interface Silence {
+    Duration of(String address, long sinceNanos);
+  }
+
+  private final Silence silence;
   private final Set<Exchange> open = new HashSet<>();
   private boolean closed;
 
   Readers(Rpc rpc) {
-    this.rpc = rpc;
+    this((address, since) -> rpc.silence(address, Duration.ofNanos(System.nanoTime() - since)));
+  }
+
+  Readers(Silence silence) {
+    this.silence = silence;
   }
 
   /** Watches a stream until the result is closed. The address is empty for a runner's. */
@@ -55,9 +64,7 @@ final class Readers implements AutoCloseable {
         sent = reader.bytesSent();
         since = System.nanoTime();
       }
-      if (rpc.silence(address, Duration.ofNanos(System.nanoTime() - since))
-              .compareTo(LONGEST_SILENCE)
-          > 0) {
+      if (silence.of(address, since).compareTo(LONGEST_SILENCE) > 0) {
         LOG.warn("Ending the stream of a reducer on {}, which shows no life", address);
         reader.close();
         return;

@@ -12,12 +12,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +33,11 @@ import roost.folders.WorkerFolder;
 import roost.shuffle.TestCluster.Worker;
 import roost.shuffle.TestJob.Pair;
 import roost.shuffle.kept.StateFile;
+import roost.testing.KnownBug;
 import roost.wire.RoostException;
+import roost.wire.proto.KeptCells;
+import roost.wire.proto.OutputsMissing;
+import roost.wire.proto.SavedBatch;
 import roost.wire.proto.SavedOutput;
 import roost.wire.proto.SavedShuffle;
 import roost.wire.rpc.Exchange;
@@ -44,6 +53,7 @@ class KeptShuffleTest {
   private final List<Integer> files = new ArrayList<>(IntStream.range(0, 30).boxed().toList());
   private final Set<Integer> mapped = new TreeSet<>();
   private long crossRackBytes;
+  private boolean barredMirrors;
   private int nights;
 
   @BeforeEach
@@ -85,13 +95,20 @@ class KeptShuffleTest {
       }
       assertThat(got.equals(expected)).as("every record, once and in order").isTrue();
       crossRackBytes = job.crossRackBytes();
+      barredMirrors = job.mirrorsBarred;
     }
     return Set.copyOf(mapped);
   }
 
   private List<String> reduceOrMapAgain(TestJob job) throws Exception {
     if (!job.missing.isEmpty()) {
-      job.missing.forEach(report -> job.barred.add(report.getSource()));
+      for (OutputsMissing report : job.missing) {
+        if (report.getOnlyMirrors()) {
+          job.mirrorsBarred = true;
+        } else {
+          job.barred.add(report.getSource());
+        }
+      }
       mapAll(job);
       job.missing.clear();
       return null;
@@ -287,42 +304,68 @@ class KeptShuffleTest {
     for (Worker worker : cluster.workers) {
       worker.stop();
     }
-    Set<Integer> inDamagedLogs = new TreeSet<>();
+    Set<Integer> harmedAtSource = new TreeSet<>();
+    Set<Integer> harmedAtMirror = new TreeSet<>();
+    Map<Worker, SavedShuffle> states = new HashMap<>();
     for (Worker worker : cluster.workers) {
-      List<Path> kept = worker.files();
-      for (Path file : kept) {
-        byte[] sound = Files.readAllBytes(file);
-        byte[] bytes = sound.clone();
-        switch (random.nextInt(12)) {
-          case 0 -> bytes[random.nextInt(bytes.length)] ^= 1;
-          case 1 -> bytes = Arrays.copyOf(bytes, random.nextInt(bytes.length));
-          case 2 -> bytes = Files.readAllBytes(kept.getLast());
-          case 3 -> Files.move(file, file.resolveSibling("lost" + random.nextInt()));
-          default -> {}
-        }
-        if (Files.exists(file)) {
-          Files.write(file, bytes);
-        }
-        if (!Arrays.equals(bytes, sound)) {
-          inDamagedLogs.addAll(filesInLog(sound));
+      SavedShuffle state = saved(worker);
+      states.put(worker, state);
+      Set<String> harmed = harmSome(worker.files(), random);
+      for (SavedOutput output : state.getOutputsList()) {
+        if (harmed.contains("state") || segmentsOf(output, state).anyMatch(harmed::contains)) {
+          (output.getMirror() ? harmedAtMirror : harmedAtSource).addAll(filesOf(output));
         }
       }
       worker.start();
     }
-    // A log that no home needs is read only by the chores, so its damage may show after any night.
-    inDamagedLogs.removeAll(night(PARTITIONS));
-    for (Set<Integer> late = night(PARTITIONS); !late.isEmpty(); late = night(PARTITIONS)) {
-      assertThat(late).isSubsetOf(inDamagedLogs);
-      inDamagedLogs.removeAll(late);
+    harmedAtSource.removeAll(night(PARTITIONS));
+
+    // A chore could find the damage in logs that no home needed at any time. This finds it all now.
+    for (Map.Entry<Worker, SavedShuffle> state : states.entrySet()) {
+      cluster.verify(state.getKey(), state.getValue().getOutputsList());
+    }
+    while (!night(PARTITIONS).isEmpty()) {
+      assertThat(harmedAtSource).containsAll(mapped);
+      // A sound mirror will do, unless a home needs other slices than it has.
+      assertThat(barredMirrors || harmedAtMirror.containsAll(mapped)).isTrue();
+      harmedAtSource.removeAll(mapped);
     }
   }
 
-  /** None for a home's run, which has records of all files. */
-  private List<Integer> filesInLog(byte[] content) {
-    String text = new String(content, ISO_8859_1);
-    List<Integer> held =
-        files.stream().filter(file -> text.contains("<file" + file + ">")).toList();
-    return held.size() < files.size() ? held : List.of();
+  /** Returns the names of those that it has changed or moved. */
+  private static Set<String> harmSome(List<Path> kept, Random random) throws IOException {
+    Set<String> harmed = new TreeSet<>();
+    for (Path file : kept) {
+      byte[] sound = Files.readAllBytes(file);
+      switch (random.nextInt(12)) {
+        case 0 -> {
+          byte[] flipped = sound.clone();
+          flipped[random.nextInt(sound.length)] ^= 1;
+          Files.write(file, flipped);
+        }
+        case 1 -> Files.write(file, Arrays.copyOf(sound, random.nextInt(sound.length)));
+        case 2 -> Files.write(file, Files.readAllBytes(kept.getLast()));
+        case 3 -> Files.move(file, file.resolveSibling("lost" + random.nextInt()));
+        default -> {}
+      }
+      if (!Files.exists(file) || !Arrays.equals(sound, Files.readAllBytes(file))) {
+        harmed.add(file.getFileName().toString());
+      }
+    }
+    return harmed;
+  }
+
+  private static Stream<String> segmentsOf(SavedOutput output, SavedShuffle state) {
+    List<Long> serials = output.getBatchesList().stream().map(SavedBatch::getSerial).toList();
+    return state.getSegmentsList().stream()
+        .filter(segment -> !Collections.disjoint(serials, segment.getIndex().getSerialsList()))
+        .map(segment -> HexFormat.of().toHexDigits(segment.getFile()));
+  }
+
+  private static List<Integer> filesOf(SavedOutput output) throws IOException {
+    return KeptCells.parseFrom(output.getCells()).getCellsList().stream()
+        .map(cell -> (int) (cell.getOffset() / TestCluster.FILE_BYTES))
+        .toList();
   }
 
   @Test
@@ -409,6 +452,24 @@ class KeptShuffleTest {
       assertThat(copiesOf(40, source)).isPositive();
     }
     TestCluster.await(() -> copiesOf(40) == 0 && copiesOf(41, source) >= 10 * 500);
+  }
+
+  @Test
+  @KnownBug("The records of maps that were refused stay in their homes' runs until the job ends")
+  void refusedAttemptsLeaveTheDisksBeforeTheReduces() throws Exception {
+    try (TestJob job = cluster.keptJob(PARTITIONS, PARTITIONS)) {
+      job.acceptsMaps = false;
+      for (int attempt = 0; attempt < 40; attempt++) {
+        job.mapKept(0, cluster.worker(0), List.of(40), KeptShuffleTest::pairs);
+      }
+      TestCluster.await(() -> copiesOf(40, cluster.worker(1)) > 0);
+      job.acceptsMaps = true;
+      job.mapKept(0, cluster.worker(0), List.of(40), _ -> pairs(41));
+      job.name();
+      job.awaitReady();
+
+      assertThat(copiesOf(40, cluster.worker(1))).isZero();
+    }
   }
 
   @Test

@@ -26,12 +26,17 @@ import roost.wire.MetaClient;
 import roost.wire.access.Security;
 import roost.wire.access.Tls;
 import roost.wire.methods.MetaMethods;
+import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.KeptLayout;
 import roost.wire.proto.Manifest;
+import roost.wire.proto.Pull;
+import roost.wire.proto.Pulled;
+import roost.wire.proto.SavedOutput;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerList;
+import roost.wire.rpc.Exchange;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
 
@@ -143,6 +148,17 @@ final class TestCluster implements AutoCloseable {
     KeptLayout.Builder layout = job.getBoundariesBuilder().getKeptBuilder().setId(7);
     partitionKeys.forEach(key -> layout.addKeys(ByteString.copyFromUtf8(key)));
     return new TestJob(this, job.build(), partKeys.size() + 1);
+  }
+
+  /** Has the worker check these outputs' segments, as it does for a map that adopts their cells. */
+  void verify(Worker worker, List<SavedOutput> outputs) throws IOException {
+    Pull.Builder pull = Pull.newBuilder().setJob(++jobs).setAdopting(true);
+    outputs.forEach(output -> pull.addWantedBuilder().setOutput(output.getId()));
+    try (Exchange source =
+        rpc.open(
+            worker.info.getAddress(), ShuffleMethods.PULL, pull.build(), Duration.ofMinutes(1))) {
+      source.receive(Pulled.parser());
+    }
   }
 
   long bytesOnDisk() {
