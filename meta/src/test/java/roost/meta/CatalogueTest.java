@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import roost.meta.jobs.JobRecords;
 import roost.meta.tables.Table;
 import roost.scheduler.plan.Base;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -173,6 +174,16 @@ class CatalogueTest {
     log.upkeep(Upkeep.newBuilder().setReap(100));
     assertThat(log.rows(Table.GENERATIONS) + log.rows(Table.SERIES) + log.rows(Table.CHANGES))
         .isZero();
+  }
+
+  @Test
+  @KnownBug("A removed file's name stays among the changes until the next scan of its folder")
+  void aPurgedFilesNameGoesThoughNoJobComes() throws RoostException {
+    night();
+    log.run(TestLog.remove("/in/a/1", false));
+    log.reap(100);
+
+    assertThat(log.rows(Table.CHANGES)).isZero();
   }
 
   @Test

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.testing.KnownBug;
 
 /** What earlier jobs kept of an input changes no answer, and goes with that input. */
 class ReuseTest {
@@ -252,6 +253,21 @@ class ReuseTest {
     cluster.ok("rm", "/places/in/refused-if-read.vcf");
     put(vcf(700_000, "1:5:A:C", "0/1"), "/places/in/lifted.vcf");
     assertThat(scan(flags).text()).contains("which is 2 variants");
+  }
+
+  @Test
+  @KnownBug("Only a job's first stage starts from the catalogue, so later ones plan every file")
+  void aFollowUpWithAConditionRunsNoMap() throws IOException {
+    put(vcf(5, "given", "0/1").replace("./1", "0/0"), "/followed/a.vcf");
+    put(vcf(6, "asked", "0/0").replace("./1", "0/1"), "/followed/b.vcf");
+    String flags = "--input=/followed --pheno=/table";
+    scan(flags);
+    String followUp =
+        "scan --json --pheno-name=PHENO1 --output=/given --region=1:1-9 --condition=1:5:A:C "
+            + flags;
+
+    assertThat(cluster.roost((Object[]) followUp.split(" ")).json().get("maps").getAsInt())
+        .isZero();
   }
 
   private static String vcf(int position, String id, String firstCall) {

@@ -25,7 +25,12 @@ public final class KeyRanges {
   private final List<ByteString> edges;
 
   public KeyRanges(JobSpec spec) {
-    edges = spec.getKeyRangesCount() == 0 ? List.of(ByteString.EMPTY) : spec.getKeyRangesList();
+    edges = isFollowUp(spec) ? spec.getKeyRangesList() : List.of(ByteString.EMPTY);
+  }
+
+  /** Whether the job reduces only some keys. It is then taken to be short, and on kept input. */
+  public static boolean isFollowUp(JobSpec spec) {
+    return spec.getKeyRangesCount() > 0;
   }
 
   /**

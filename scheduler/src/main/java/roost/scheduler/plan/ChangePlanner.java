@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import roost.wire.KeyRanges;
 import roost.wire.MapInputs;
 import roost.wire.proto.Carry;
 import roost.wire.proto.Generation;
@@ -133,7 +134,7 @@ public final class ChangePlanner {
   private @Nullable GenerationSummary recallable(double keyShare) {
     KeptInput input = job.getKeptInput();
     boolean needsUpkeep =
-        job.getSpec().getKeyRangesCount() == 0
+        !KeyRanges.isFollowUp(job.getSpec())
             && (before.getLeansOnMirrors()
                 || job.getSubmittedMillis() - base.generation().getMillis()
                     > LONGEST_RECALL_MILLIS);

@@ -3,6 +3,7 @@ package roost.scheduler.plan;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import roost.wire.KeyRanges;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.PieceCost;
@@ -43,10 +44,10 @@ public final class PartCutter {
     }
     long bytes = (long) keys.weight();
     int parts =
-        job.getSpec().getKeyRangesCount() == 0 || job.getSpec().hasReduces()
+        !KeyRanges.isFollowUp(job.getSpec()) || job.getSpec().hasReduces()
             ? shape.parts()
             : Math.clamp(bytes / BYTES_PER_PART_OF_RANGES, 1, shape.parts());
-    long shortest = job.getSpec().getKeyRangesCount() == 0 ? 0 : SHORTEST_PIECE_OF_RANGES_NANOS;
+    long shortest = !KeyRanges.isFollowUp(job.getSpec()) ? 0 : SHORTEST_PIECE_OF_RANGES_NANOS;
     int piecesEach = piecesInEach(parts, bytes, cut.getPieceCost(), shape.cores(), shortest);
     List<ByteString> starts = keys.cut(parts);
     List<WeightedKeys> filled = keys.splitAt(starts);

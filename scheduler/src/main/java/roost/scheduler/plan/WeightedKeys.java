@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import roost.wire.KeyRanges;
 import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.JobSpec;
@@ -90,11 +89,15 @@ public final class WeightedKeys {
   }
 
   void add(ByteString key, double weight) {
+    entries.add(entryOf(key, weight));
+  }
+
+  private static Entry entryOf(ByteString key, double weight) {
     long head = 0;
     for (int i = 0; i < Long.BYTES; i++) {
       head = head << Byte.SIZE | (i < key.size() ? Byte.toUnsignedLong(key.byteAt(i)) : 0);
     }
-    entries.add(new Entry(head, key.substring(0, Math.min(key.size(), MOST_KEY_BYTES)), weight));
+    return new Entry(head, key.substring(0, Math.min(key.size(), MOST_KEY_BYTES)), weight);
   }
 
   /**
@@ -128,13 +131,20 @@ public final class WeightedKeys {
 
   /** The keys before the first start, and those from each start on. */
   List<WeightedKeys> splitAt(List<ByteString> starts) {
-    List<WeightedKeys> ranges =
-        Stream.generate(WeightedKeys::new).limit(starts.size() + 1L).toList();
-    for (Entry each : entries) {
-      int found =
-          Collections.binarySearch(
-              starts, each.key, ByteString.unsignedLexicographicalComparator());
-      ranges.get(Math.abs(found + 1)).entries.add(each);
+    Collections.sort(entries);
+    List<WeightedKeys> ranges = new ArrayList<>();
+    int from = 0;
+    for (int i = 0; i <= starts.size(); i++) {
+      // By its weight, the probe goes before the keys that equal it.
+      int to =
+          i == starts.size()
+              ? entries.size()
+              : -Collections.binarySearch(entries, entryOf(starts.get(i), Double.NEGATIVE_INFINITY))
+                  - 1;
+      WeightedKeys range = new WeightedKeys();
+      range.entries.addAll(entries.subList(from, to));
+      ranges.add(range);
+      from = to;
     }
     return ranges;
   }

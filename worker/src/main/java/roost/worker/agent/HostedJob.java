@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.JobShuffle;
+import roost.wire.KeyRanges;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
@@ -58,7 +59,7 @@ final class HostedJob {
 
   /** The home of a few keys may only have to send them to a reducer elsewhere. */
   boolean needsItsFiles() {
-    return launched || setup.getJob().getSpec().getKeyRangesCount() == 0;
+    return launched || !KeyRanges.isFollowUp(setup.getJob().getSpec());
   }
 
   /** Whether some of its tasks can start before all its files are here. */
@@ -100,7 +101,7 @@ final class HostedJob {
     }
     // The worker that checks a job of a few keys is likely to be its only one.
     boolean shared =
-        setup.getJob().hasBoundaries() || setup.getJob().getSpec().getKeyRangesCount() == 0;
+        setup.getJob().hasBoundaries() || !KeyRanges.isFollowUp(setup.getJob().getSpec());
     crossRackReferenceBytes.addAndGet(
         reader.read(file, setup.getLocationsList(), shared, position, into));
   }

@@ -13,6 +13,7 @@ import roost.scheduler.core.workers.Crew;
 import roost.scheduler.core.workers.Roster;
 import roost.scheduler.core.workers.Worker;
 import roost.scheduler.plan.Plan;
+import roost.wire.KeyRanges;
 import roost.wire.Layout;
 import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.JobRecord;
@@ -41,7 +42,7 @@ public final class FollowUp {
     this.crew = crew;
     this.kept = kept;
     GenerationSummary summary = plan.start().map(Plan.Start::summary).orElse(null);
-    if (summary == null || job.getSpec().getKeyRangesCount() == 0) {
+    if (summary == null || !KeyRanges.isFollowUp(job.getSpec())) {
       keysTravel = false;
       return;
     }

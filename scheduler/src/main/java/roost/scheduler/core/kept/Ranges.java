@@ -15,6 +15,7 @@ import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.scheduler.plan.Sample;
 import roost.scheduler.plan.WeightedKeys;
+import roost.wire.KeyRanges;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.JobRecord;
@@ -48,7 +49,7 @@ public final class Ranges {
 
   public Ranges(
       Plan plan, JobSpec spec, TaskTable tasks, KeptSurvey kept, boolean checkAwaitsHomes) {
-    followUp = spec.getKeyRangesCount() > 0;
+    followUp = KeyRanges.isFollowUp(spec);
     this.plan = plan;
     this.tasks = tasks;
     this.kept = kept;

@@ -26,6 +26,9 @@ final class Homes {
   /** A partition that moves is read again from every mapper's log, on the night's critical path. */
   private static final int PARTITIONS_PER_MOVE = 32;
 
+  /** Filling fewer of the workers delays the night, and hardly relieves the other homes. */
+  private static final int WORKERS_PER_SHORT_ONE = 32;
+
   private final long job;
   private final Crew crew;
   private final int notices;
@@ -133,6 +136,10 @@ final class Homes {
 
   /** Gives a few partitions of the fullest homes to workers with far less than their share. */
   void evenOut(List<Worker> workers, Predicate<Integer> mayMove) {
+    Predicate<Worker> isShort = worker -> 2L * count(worker) * workers.size() < notices;
+    if (workers.stream().filter(isShort).count() * WORKERS_PER_SHORT_ONE < workers.size()) {
+      return;
+    }
     for (int moves = Math.ceilDiv(notices, PARTITIONS_PER_MOVE); moves > 0; moves--) {
       List<Worker> turns = emptiestFirst(workers);
       int fewest = count(turns.getFirst());
@@ -142,7 +149,7 @@ final class Homes {
               .flatMap(home -> partitionsOn(home).stream())
               .filter(each -> each < notices && mayMove.test(each))
               .findFirst();
-      if (2L * fewest * workers.size() >= notices || partition.isEmpty()) {
+      if (!isShort.test(turns.getFirst()) || partition.isEmpty()) {
         return;
       }
       move(partition.get(), turns.getFirst());

@@ -25,6 +25,7 @@ import roost.scheduler.core.workers.Worker;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.scheduler.space.FullHomes;
+import roost.wire.KeyRanges;
 import roost.wire.Layout;
 import roost.wire.Runs;
 import roost.wire.proto.JobRecord;
@@ -148,7 +149,7 @@ public final class ShuffleTracker {
       if (!recalling) {
         kept.sources().forEach(this::addMapper);
       }
-      if (recalling && record.getSpec().getKeyRangesCount() > 0) {
+      if (recalling && KeyRanges.isFollowUp(record.getSpec())) {
         houseOnlyWhatIsRead();
       } else {
         houseAll();
@@ -183,7 +184,7 @@ public final class ShuffleTracker {
 
   public void keptAnswered(Worker worker, KeptAnswer answer) {
     kept.answered(worker, answer);
-    if (kept.isHome(worker) && record.getSpec().getKeyRangesCount() == 0) {
+    if (kept.isHome(worker) && !KeyRanges.isFollowUp(record.getSpec())) {
       // It can fetch and read the job's references while the job is checked.
       briefings.involve(worker);
     }

@@ -23,6 +23,7 @@ import roost.scheduler.plan.ChangePlanner;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.PlannedTask;
 import roost.scheduler.plan.Planner;
+import roost.testing.KnownBug;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.Counter;
 import roost.wire.proto.Generation;
@@ -213,12 +214,7 @@ class SuccessionTest {
   @Test
   void aLostInventoryEndsTheBaseAndTheJobIsPlannedAgain() throws IOException {
     begin(spec(), false);
-    for (int tick = 0; tick < 30 && script.proposed.isEmpty(); tick++) {
-      script
-          .running(Phase.MAP)
-          .forEach(map -> script.fail(map, AttemptFailure.Blame.INVENTORY, "gone"));
-      script.pass(Event.Tick.INTERVAL);
-    }
+    loseTheRunningMapsInventories();
     JobRecord.Builder abandoned = job.toBuilder();
     abandoned.getKeptInputBuilder().setAbandoned(true);
 
@@ -227,6 +223,25 @@ class SuccessionTest {
     assertThat(script.runs).isEmpty();
     assertThat(requireNonNull(script.core.report(Script.JOB)).getWaitingList())
         .containsExactly("Planning");
+  }
+
+  @Test
+  @KnownBug("An inventory that is lost with its mirror costs a plan of the whole input")
+  void oneLostInventoryLeavesTheRestOfTheBase() throws IOException {
+    begin(spec(), false);
+    script.finish(script.running(Phase.MAP).getFirst());
+    loseTheRunningMapsInventories();
+
+    assertThat(script.proposed).noneMatch(each -> each.getLogGeneration().getAbandonBase());
+  }
+
+  private void loseTheRunningMapsInventories() {
+    for (int tick = 0; tick < 30 && script.proposed.isEmpty(); tick++) {
+      script
+          .running(Phase.MAP)
+          .forEach(map -> script.fail(map, AttemptFailure.Blame.INVENTORY, "gone"));
+      script.pass(Event.Tick.INTERVAL);
+    }
   }
 
   @ParameterizedTest

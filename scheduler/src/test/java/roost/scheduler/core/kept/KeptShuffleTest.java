@@ -11,6 +11,7 @@ import static roost.wire.proto.Phase.SAMPLE;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
+import roost.testing.KnownBug;
+import roost.wire.Layout;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.JobRecord;
@@ -360,6 +363,39 @@ class KeptShuffleTest {
     assertThat(script.setupOf("a1").getHomesList())
         .extracting(PartitionHome::getPartitionsCount)
         .containsExactlyInAnyOrder(4, 3, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 39", "2, 40"})
+  void oneEmptyWorkerAmongFortyIsNotWorthARefillButTwoAre(int empty, int homes) {
+    List<String> all = new ArrayList<>(WORKERS);
+    IntStream.range(0, 36).forEach(i -> all.add("c" + i));
+    all.stream().skip(WORKERS.size()).forEach(name -> script.attach(hello(name)));
+    KeptLayout layout =
+        layout(1, IntStream.range(101, 260).mapToObj(Integer::toString).toArray(String[]::new));
+    source("a1", layout, GIB);
+    for (int partition = 0; partition < 160; partition++) {
+      holding(all.get(partition % (all.size() - empty)), layout)
+          .putOutputsByPartition(partition, 9);
+    }
+    job = script.submit(kept(4));
+    all.forEach(this::answer);
+    finishSample();
+
+    assertThat(log().getKept()).isEqualTo(layout);
+    assertThat(script.setupOf("a1").getHomesList()).hasSize(homes);
+  }
+
+  @Test
+  @KnownBug("A kept partition that grows crowded is not split")
+  void severalHomesShareTheKeysOfACrowdedPartition() {
+    KeptLayout layout = layout(1, "x", "y", "z");
+    source("a1", layout, GIB);
+    IntStream.range(0, 4).forEach(i -> holding(WORKERS.get(i), layout).putOutputsByPartition(i, 9));
+    begin(4);
+    Layout cut = new Layout(job.toBuilder().setBoundaries(finishMaps()).build(), 4);
+
+    assertThat(cut.partitionsOf(0)).doesNotContainAnyElementsOf(cut.partitionsOf(2));
   }
 
   @Test
