@@ -13,7 +13,7 @@ public interface Finisher {
 
   /** What the job's tasks left. */
   interface Results {
-    /** JobTotals that count each task once, those of earlier stages too. */
+    /** Totals that count each task once, those of earlier stages too. */
     Map<String, Long> counters();
 
     /** Each reducer's {@link TaskContext#note}, in order; each map's in a map-only job. */
@@ -41,6 +41,11 @@ public interface Finisher {
      * @param encoded the keys as that stage's codec writes them. None leaves its ranges as they are
      */
     default void narrowNextStage(List<KeyRange<Bytes>> encoded) {
+      throw new UnsupportedOperationException("No stage follows this one");
+    }
+
+    /** The next stage then ends at once, with no task and no file. It may not be the last. */
+    default void skipNextStage() {
       throw new UnsupportedOperationException("No stage follows this one");
     }
   }

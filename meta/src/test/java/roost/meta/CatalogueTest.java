@@ -18,17 +18,21 @@ import roost.scheduler.plan.Base;
 import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.proto.Command;
+import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
 import roost.wire.proto.KeptInput;
 import roost.wire.proto.LogGeneration;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.RemovedPart;
+import roost.wire.proto.StageInput;
 import roost.wire.proto.SubmitJob;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.Upkeep;
@@ -148,10 +152,9 @@ class CatalogueTest {
     long before = log.liveBytes();
     night();
     JobRecord followUp = submit();
-    List<TaskResult> results = new ArrayList<>();
-    new JobRecords(log.store).readResults(followUp.getId(), results::add);
+
     assertThat(followUp.getKeptInput().getRecalls()).isTrue();
-    assertThat(results).singleElement().matches(TaskResult::getKept);
+    assertThat(resultsOf(followUp)).singleElement().matches(TaskResult::getKept);
 
     log.run(TestLog.move("/in/a", "/in/c"));
     log.reap(100);
@@ -215,8 +218,80 @@ class CatalogueTest {
         .allMatch(job -> job.getKeptInput().getAwaits() == 0 && job.getKeptInput().getRecalls());
   }
 
+  @Test
+  void laterStagesRecallTheirOwnJobsMapsWhateverHasChangedSince() throws IOException {
+    long before = log.liveBytes();
+    JobRecord first = nextStage(submitStaged());
+    assertThat(first.getKeptInput().getBase()).isZero();
+    gatherAndLog(first);
+    log.run(TestLog.move("/in/a", "/in/c"));
+    JobRecord between = nextStage(first);
+    assertThat(between.hasKeptInput()).isFalse();
+    assertThat(resultsOf(between)).isEmpty();
+    log.reap(100);
+
+    JobRecord later = nextStage(between);
+    assertRecalls(later, first);
+    JobRecord otherSelection = nextStage(nextStage(later));
+    assertThat(otherSelection.hasKeptInput()).isFalse();
+    assertThat(resultsOf(otherSelection)).isEmpty();
+    assertThat(log.liveBytes()).isEqualTo(before);
+  }
+
+  @Test
+  void aJobsStagesKeepItsBaseThoughALaterJobHasMappedOtherFiles() throws IOException {
+    JobRecord night = nextStage(submitStaged());
+    gatherAndLog(night);
+    log.cancel(Runs.jobOf(night.getId()));
+    JobRecord followUp = submitStaged();
+    assertThat(resultsOf(followUp)).isEmpty();
+    log.put("/in/new");
+    JobRecord next = nextStage(submitStaged());
+    List<NamedFile> added = new ArrayList<>();
+    log.put("/in/too-late");
+    assertThat(log.base(next, added)).isPresent();
+    assertThat(added).extracting(NamedFile::getPath).containsExactly("/in/new");
+    gatherAndLog(next);
+    log.reap(100);
+
+    JobRecord second = nextStage(followUp);
+    assertRecalls(second, night);
+    assertRecalls(nextStage(nextStage(second)), night);
+  }
+
+  @Test
+  void aJobWaitsForAnothersMapsOnlyWhileBothAreInTheSeries() throws RoostException {
+    JobRecord elsewhere = submitStaged();
+    JobRecord mapping = nextStage(submitStaged());
+    assertThat(mapping.getKeptInput().getAwaits()).isZero();
+    JobRecord waiting = nextStage(submitStaged());
+    assertThat(waiting.getKeptInput().getAwaits()).isEqualTo(Runs.jobOf(mapping.getId()));
+    assertThat(nextStage(elsewhere).getKeptInput().getAwaits()).isZero();
+    log.jobChanges.clear();
+
+    nextStage(mapping);
+    assertThat(log.jobChanges)
+        .map(Runs::current)
+        .anyMatch(run -> run.getId() == waiting.getId() && run.getKeptInput().getAwaits() == 0);
+  }
+
+  private void assertRecalls(JobRecord run, JobRecord earlier) throws IOException {
+    List<NamedFile> added = new ArrayList<>();
+    Base base = log.base(run, added).orElseThrow();
+    assertThat(base.generation().getId()).isEqualTo(Runs.jobOf(earlier.getId()));
+    assertThat(base.summary()).isNotNull();
+    assertThat(base.gone()).isEmpty();
+    assertThat(added).isEmpty();
+    assertThat(resultsOf(run)).singleElement().matches(TaskResult::getKept);
+  }
+
   private void night() throws RoostException {
     JobRecord job = submit();
+    gatherAndLog(job);
+    log.cancel(job.getId());
+  }
+
+  private void gatherAndLog(JobRecord job) throws RoostException {
     TaskResult.Builder gathered = TaskResult.newBuilder().addFiles(log.file("gathered", 10));
     gathered.getAttemptBuilder().setPhase(Phase.GATHER).setJob(job.getId());
     log.run(
@@ -227,7 +302,6 @@ class CatalogueTest {
                     .setEpoch(log.term)
                     .addResults(gathered)));
     logGeneration(job);
-    log.cancel(job.getId());
   }
 
   private void logGeneration(JobRecord job) throws RoostException {
@@ -244,5 +318,27 @@ class CatalogueTest {
 
   private static JobSpec.Builder spec() {
     return JobSpec.newBuilder().setInput("/in").setKeptForm("form").setRangePartitioned(true);
+  }
+
+  /** Its second, fourth and fifth stages are of the series. */
+  private JobRecord submitStaged() throws RoostException {
+    JobSpec.Builder other = JobSpec.newBuilder().setReads(StageInput.NO_INPUT);
+    JobSpec.Builder kept = spec().clearInput().setKeptSelection("all");
+    JobSpec.Builder whole = JobSpec.newBuilder().setInput("/in");
+    List.of(other, kept, other, kept, kept, kept.clone().setKeptSelection("some"))
+        .forEach(whole::addStages);
+    return Runs.current(log.submit(whole));
+  }
+
+  private JobRecord nextStage(JobRecord run) throws RoostException {
+    EndJob.Builder end =
+        EndJob.newBuilder().setJob(run.getId()).setEpoch(log.term).setState(JobState.SUCCEEDED);
+    return Runs.current(log.run(Command.newBuilder().setEndJob(end)).getJob());
+  }
+
+  private List<TaskResult> resultsOf(JobRecord run) {
+    List<TaskResult> results = new ArrayList<>();
+    new JobRecords(log.store).readResults(run.getId(), results::add);
+    return results;
   }
 }

@@ -506,6 +506,24 @@ class JobsTest {
     return job;
   }
 
+  @Test
+  void aFinisherMaySkipAnyStageButTheLast() throws IOException {
+    JobSpec.Builder stage = JobSpec.newBuilder().setHasFinisher(true);
+    long job =
+        log.submit(spec().addStages(stage).addStages(stage).addStages(stage).addStages(stage))
+            .getId();
+    TaskResult.Builder skipping = result(FINISH, 0, 0, "index").toBuilder();
+    skipping.getNextStageBuilder().setSkipped(true);
+    record(job, skipping.build());
+    JobRecord third = succeed(job, 0, 0);
+    long run = Runs.id(job, 2, 0);
+    assertThat(Runs.changedBy(third)).extracting(JobRecord::getId).containsExactly(job, run);
+    assertThat(third.getHandedOnList()).extracting(NamedFile::getPath).containsExactly("index");
+
+    record(run, skipping.clearFiles().build());
+    assertRefused(INVALID, "last stage", () -> succeed(run, 0, 0));
+  }
+
   private TaskResult piece(int task, long digest, String... files) {
     return result(REDUCE, task, digest, files).toBuilder()
         .setPieceOf(0)

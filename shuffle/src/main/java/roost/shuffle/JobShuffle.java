@@ -26,6 +26,7 @@ import roost.shuffle.streams.Uplink;
 import roost.wire.JobTrust;
 import roost.wire.Layout;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FindKept;
@@ -116,7 +117,7 @@ public final class JobShuffle implements AutoCloseable {
             : null;
     keptBytesBefore = kept == null ? 0 : kept.folder().bytes();
     if (kept != null && job.hasKeptInput()) {
-      kept.continueSeries(job.getId(), job.getKeptInput());
+      kept.continueSeries(Runs.jobOf(job.getId()), job.getKeptInput());
     }
     JobSource source =
         kept == null

@@ -64,8 +64,11 @@ public final class Runs {
       return job.hasRewind() ? job.toBuilder().setId(currentId(job)).build() : job;
     }
     JobReport earlier = job.getEarlierStages();
-    return job.toBuilder()
-        .setId(currentId(job))
+    JobRecord.Builder run = job.toBuilder();
+    if (!job.getKeptInput().getStagesList().contains(job.getStage())) {
+      run.clearKeptInput();
+    }
+    return run.setId(currentId(job))
         .setSpec(currentSpec(job))
         .addAllStaged(job.getHandedOnList())
         .clearHandedOn()
@@ -86,7 +89,10 @@ public final class Runs {
     long ended =
         job.getStage() == 0
             ? job.getRewind().getEndedRun()
-            : id(job.getId(), job.getStage() - 1, job.getRewind().getCount());
+            : id(
+                job.getId(),
+                job.getStage() - (job.getSkippedStageBefore() ? 2 : 1),
+                job.getRewind().getCount());
     JobRecord.Builder before = JobRecord.newBuilder().setId(ended);
     return List.of(before.setState(JobState.SUCCEEDED).build(), current(job));
   }

@@ -1,10 +1,13 @@
 package roost.meta.jobs;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import roost.consensus.Transaction;
 import roost.consensus.View;
@@ -38,6 +41,9 @@ import roost.wire.proto.Totals;
  * <i>generation</i> once its maps are done, and starts from the latest earlier one, its
  * <i>base</i>. A generation stays while it is the latest or a running job's base. Its summary holds
  * keys and what was gathered, so that goes with the first change to the input.
+ *
+ * <p>A job stays in its series until its last stage that maps in that way. Each of those starts
+ * from the job's own generation, once it has one.
  */
 final class Catalogue {
   private static final int MOST_IDLE_SERIES = 64;
@@ -51,7 +57,7 @@ final class Catalogue {
   private final Blocks blocks;
   private final Actor actor;
   private final JobRecords records;
-  private final List<JobRecord> released = new ArrayList<>();
+  private final List<Long> released = new ArrayList<>();
 
   Catalogue(Transaction store, long index, Blocks blocks, Actor actor) {
     this.store = store;
@@ -62,18 +68,29 @@ final class Catalogue {
   }
 
   /** The jobs that this entry has freed from waiting for another's maps. */
-  List<JobRecord> released() {
-    return released.stream().filter(job -> records.findRunning(job.getId()) != null).toList();
+  List<JobRecord> released() throws RoostException {
+    List<JobRecord> running = new ArrayList<>();
+    for (long job : released) {
+      if (records.findRunning(job) != null) {
+        running.add(records.get(job));
+      }
+    }
+    return running;
   }
 
-  /** Enters a job that has just been submitted, if its first stage keeps its map output. */
+  /** Enters a job that has just been submitted, if one of its stages keeps its map output. */
   void join(JobRecord.Builder job) throws RoostException {
-    JobRecord run = Runs.current(job.build());
+    List<JobRecord> keeping =
+        IntStream.range(0, Math.max(1, job.getSpec().getStagesCount()))
+            .mapToObj(stage -> Runs.current(job.clone().setStage(stage).build()))
+            .filter(each -> keeps(each.getSpec()))
+            .toList();
+    if (keeping.isEmpty()) {
+      return;
+    }
+    JobRecord run = keeping.getFirst();
     JobSpec spec = run.getSpec();
     if (actor.format() < 5
-        || spec.getKeptForm().isEmpty()
-        || !spec.getRangePartitioned()
-        || (spec.hasReduces() && spec.getReduces() == 0)
         || spec.getNoReuse()
         || spec.getInput().isEmpty()
         || String.join("", JobInputs.of(spec)).length() > MOST_CHARS_OF_INPUTS
@@ -102,25 +119,64 @@ final class Catalogue {
     all.add(series);
     series.clearInputs().clearSideFolders().mergeFrom(watched.build());
     series.setKey(key).setEpoch(index).setUsedMillis(actor.millis());
-    // Jobs that start together share one decoding.
+    SeriesMember.Builder member = series.addMembersBuilder().setId(index).setRunning(true);
+    series.getMembersList().forEach(each -> kept.addNeeded(each.getId()));
+    kept.setSeries(key);
+    // Only a selection says that two stages gather alike.
+    keeping.stream()
+        .filter(each -> SeriesKey.of(each, watched.getInputsList()) == key)
+        .limit(spec.getKeptSelection().isEmpty() ? 1 : Runs.MOST_STAGES)
+        .forEach(each -> kept.addStages(each.getStage()));
+    beginStage(series, member, job);
+    save(all);
+  }
+
+  private static boolean keeps(JobSpec run) {
+    return !run.getKeptForm().isEmpty()
+        && run.getRangePartitioned()
+        && !(run.hasReduces() && run.getReduces() == 0);
+  }
+
+  /** The job has just entered its next stage. */
+  void advance(JobRecord.Builder job) throws RoostException {
+    if (job.getKeptInput().getStagesList().stream().allMatch(stage -> stage < job.getStage())) {
+      job.clearKeptInput();
+      leave(job.getId());
+      return;
+    }
+    List<Series.Builder> all = load();
+    for (Series.Builder series : all) {
+      release(series, job.getId());
+      for (SeriesMember.Builder member :
+          members(series, each -> each.getId() == job.getId()).toList()) {
+        beginStage(series, member, job);
+      }
+    }
+    save(all);
+  }
+
+  /** Jobs that start together share one decoding. */
+  private void beginStage(Series.Builder series, SeriesMember.Builder member, JobRecord.Builder job)
+      throws RoostException {
+    chooseBase(series, member, job);
     long mapping =
         members(
                 series,
                 each ->
                     each.getRunning()
-                        && !each.getRecalls()
-                        && !each.getHasGeneration()
+                        && each.getId() < member.getId()
+                        && mayDecode(each)
                         && each.getAwaits() == 0)
             .map(SeriesMember.Builder::getId)
             .reduce(0L, Math::max);
-    SeriesMember.Builder member = series.addMembersBuilder().setId(index).setRunning(true);
-    series.getMembersList().forEach(each -> kept.addNeeded(each.getId()));
-    chooseBase(series, member, kept.setSeries(key));
-    if (!member.getRecalls() && mapping != 0 && !isLessUrgent(records.get(mapping), run)) {
+    if (mayDecode(member) && mapping != 0 && !isLessUrgent(records.get(mapping), job.build())) {
       member.setAwaits(mapping);
-      kept.setAwaits(mapping);
+      job.getKeptInputBuilder().setAwaits(mapping);
     }
-    save(all);
+  }
+
+  private static boolean mayDecode(SeriesMember.Builder member) {
+    return !member.getInOtherStage() && !member.getRecalls() && !member.getHasGeneration();
   }
 
   /** A file's side files lie in its folder, and only maps check the right to read them. */
@@ -141,21 +197,36 @@ final class Catalogue {
         < rising.indexOf(other.getSpec().getPriority());
   }
 
+  /** In another stage too, so that the base stays for a later one. */
   private void chooseBase(
-      Series.Builder series, SeriesMember.Builder member, KeptInput.Builder kept)
-      throws RoostException {
-    Optional<SeriesMember.Builder> base = latestBefore(series, member.getId());
+      Series.Builder series, SeriesMember.Builder member, JobRecord.Builder job) {
+    Optional<SeriesMember.Builder> base = latestUpTo(series, member.getId());
     member
         .clearAwaits()
-        .setBase(base.map(SeriesMember.Builder::getId).orElse(0L))
+        .setInOtherStage(!job.getKeptInput().getStagesList().contains(job.getStage()))
         .setRecalls(
-            base.filter(each -> each.getHasSummary() && isUnchangedSince(series, each))
-                .isPresent());
-    kept.clearAwaits().setBase(member.getBase()).setRecalls(member.getRecalls());
+            base.filter(each -> each.getHasSummary() && hasInputOf(series, member, each))
+                .isPresent())
+        .setBase(base.map(SeriesMember.Builder::getId).orElse(0L));
+    job.getKeptInputBuilder()
+        .clearAwaits()
+        .clearAbandoned()
+        .setBase(member.getBase())
+        .setRecalls(member.getRecalls());
     List<TaskResult> gathered = Generations.gathered(store, member.getBase());
-    if (member.getRecalls() && !gathered.isEmpty()) {
+    if (member.getRecalls() && !member.getInOtherStage() && !gathered.isEmpty()) {
       resultsOf(member.getId()).borrowGathered(gathered.getLast());
     }
+  }
+
+  /**
+   * A job's input is pinned, so what held for an earlier stage holds whatever has changed since.
+   */
+  private static boolean hasInputOf(
+      Series.Builder series, SeriesMember.Builder job, SeriesMember.Builder base) {
+    return isUnchangedSince(series, base)
+        || base.getId() == job.getId()
+        || (job.getRecalls() && job.getBase() == base.getId());
   }
 
   void log(LogGeneration request) throws RoostException {
@@ -164,7 +235,7 @@ final class Catalogue {
     List<Series.Builder> all = load();
     for (Series.Builder series : all) {
       for (SeriesMember.Builder member :
-          members(series, each -> each.getId() == request.getJob()).toList()) {
+          members(series, each -> each.getId() == job.getId()).toList()) {
         if (request.getAbandonBase()) {
           members(series, each -> each.getId() == member.getBase())
               .forEach(base -> base.setRetired(true));
@@ -190,7 +261,7 @@ final class Catalogue {
     release(series, member.getId());
   }
 
-  /** The job has ended, or has left its first stage. */
+  /** The job has ended, or has no stage in its series left. */
   void leave(long job) throws RoostException {
     List<Series.Builder> all = load();
     for (Series.Builder series : all) {
@@ -204,9 +275,9 @@ final class Catalogue {
     for (SeriesMember.Builder waiter :
         members(series, each -> each.getRunning() && each.getAwaits() == awaited).toList()) {
       JobRecord.Builder job = records.get(waiter.getId()).toBuilder();
-      chooseBase(series, waiter, job.getKeptInputBuilder());
-      released.add(job.build());
-      store.put(Table.JOBS.key(job.getId()), released.getLast().toByteArray());
+      chooseBase(series, waiter, job);
+      released.add(job.getId());
+      store.put(Table.JOBS.key(job.getId()), job.build().toByteArray());
     }
   }
 
@@ -309,14 +380,14 @@ final class Catalogue {
   }
 
   private static boolean isLatest(Series.Builder series, SeriesMember.Builder member) {
-    return latestBefore(series, Long.MAX_VALUE)
+    return latestUpTo(series, Long.MAX_VALUE)
         .filter(latest -> latest.getId() == member.getId())
         .isPresent();
   }
 
   /** The generation that a job with this id starts from. */
-  private static Optional<SeriesMember.Builder> latestBefore(Series.Builder series, long job) {
-    return members(series, each -> each.getHasGeneration() && each.getId() < job)
+  private static Optional<SeriesMember.Builder> latestUpTo(Series.Builder series, long job) {
+    return members(series, each -> each.getHasGeneration() && each.getId() <= job)
         .reduce((_, later) -> later)
         .filter(latest -> !latest.getRetired());
   }
@@ -326,7 +397,7 @@ final class Catalogue {
     return series.getMembersBuilderList().stream().filter(wanted);
   }
 
-  private Results resultsOf(long job) throws RoostException {
-    return new Results(store, index, records.requireRunning(job), blocks, actor);
+  private Results resultsOf(long job) {
+    return new Results(store, index, requireNonNull(records.findRunning(job)), blocks, actor);
   }
 }

@@ -21,6 +21,7 @@ import roost.scheduler.plan.Base;
 import roost.scheduler.plan.Planner;
 import roost.wire.JobInputs;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.proto.FileData;
 import roost.wire.proto.Generation;
 import roost.wire.proto.GenerationSummary;
@@ -64,7 +65,8 @@ final class Generations {
     }
     Predicate<String> replacesAnInput =
         path -> inputs.stream().anyMatch(input -> input.startsWith(path));
-    return ChangeFeed.between(view, kept.getSeries(), kept.getBase(), job.getId(), MOST_CHANGES)
+    return ChangeFeed.between(
+            view, kept.getSeries(), kept.getBase(), Runs.jobOf(job.getId()), MOST_CHANGES)
         .filter(changes -> changes.came().stream().noneMatch(replacesAnInput))
         .map(
             changes -> new Base(generation, summary, changes.gone(), walker.apply(changes.came())));

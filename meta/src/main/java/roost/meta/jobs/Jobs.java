@@ -235,7 +235,7 @@ public final class Jobs {
   }
 
   /** The jobs that no longer wait for another. The scheduler must hear of them. */
-  public List<JobRecord> released() {
+  public List<JobRecord> released() throws RoostException {
     return Stream.concat(
             catalogue.released().stream(),
             noLongerBehind.stream().filter(job -> records.findRunning(job.getId()) != null))
@@ -295,13 +295,15 @@ public final class Jobs {
       results.requireWhole(Runs.current(job).getSpec(), request.getReport());
     }
     results.freeGathered();
+    if (succeeds && !Runs.isInLastStage(job)) {
+      JobRecord.Builder next =
+          stages.advance(job, running, request.getReport(), results.takeFinisher(), timeMillis);
+      catalogue.advance(next);
+      return save(next);
+    }
     catalogue.leave(job.getId());
     if (Rewinds.isAskedBy(request, running)) {
       return save(rewinds.rewind(job, running, request.getYieldsTo()));
-    }
-    if (succeeds && !Runs.isInLastStage(job)) {
-      return save(
-          stages.advance(job, running, request.getReport(), results.takeFinisher(), timeMillis));
     }
     JobReport report =
         request.hasReport() ? request.getReport() : records.progress(job.getId()).getReport();
@@ -343,6 +345,7 @@ public final class Jobs {
         results.withdrawAll();
       } else {
         results.freeGathered();
+        catalogue.leave(job.getId());
         save(stages.restart(records.get(job.getId()), job));
         // No earlier stage's row may be left for its second run to find, or swept from under it.
         Results.sweep(store, Integer.MAX_VALUE, Long.MAX_VALUE);

@@ -25,7 +25,7 @@ record Rewinds(Transaction store, Stages stages) {
 
   JobRecord.Builder rewind(JobRecord job, RunningJob running, long ahead) throws RoostException {
     JobRecords records = new JobRecords(store);
-    JobRecord.Builder again = stages.restart(job, running).clearKeptInput();
+    JobRecord.Builder again = stages.restart(job, running);
     Rewind.Builder rewind =
         again
             .getRewindBuilder()

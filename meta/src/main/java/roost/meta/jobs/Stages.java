@@ -48,11 +48,32 @@ record Stages(Transaction store, Namespace names, Blocks blocks) {
   }
 
   /**
-   * Returns the job in its next stage. The caller has checked that this one's results are whole.
+   * Returns the job in the next stage that is to run. The caller has checked that this one's
+   * results are whole.
    *
    * @param finisher its result, whose files have been taken out of the stage's folder
    */
   JobRecord.Builder advance(
+      JobRecord job, RunningJob running, JobReport report, TaskResult finisher, long timeMillis)
+      throws RoostException {
+    JobRecord.Builder next = endStage(job, running, report, finisher, timeMillis);
+    if (!finisher.getNextStage().getSkipped()) {
+      return next;
+    }
+    JobRecord skipped = next.build();
+    if (Runs.isInLastStage(skipped)) {
+      throw invalid("A finisher skipped the job's last stage, which writes its output");
+    }
+    return endStage(
+            skipped,
+            new JobRecords(store).requireRunning(Runs.currentId(skipped)),
+            JobReport.getDefaultInstance(),
+            TaskResult.getDefaultInstance(),
+            timeMillis)
+        .setSkippedStageBefore(true);
+  }
+
+  private JobRecord.Builder endStage(
       JobRecord job, RunningJob running, JobReport report, TaskResult finisher, long timeMillis)
       throws RoostException {
     List<NamedFile> handedOn = handOn(job, finisher.getFilesList());
@@ -65,7 +86,7 @@ record Stages(Transaction store, Namespace names, Blocks blocks) {
     long age = Math.max(0, timeMillis - job.getSubmittedMillis());
     return job.toBuilder()
         .setStage(job.getStage() + 1)
-        .clearKeptInput()
+        .clearSkippedStageBefore()
         .setStageTasks(finisher.getNextStage())
         .setEarlierStages(JobTotals.withEndedStage(job, report, age))
         .clearBoundaries()
@@ -73,13 +94,15 @@ record Stages(Transaction store, Namespace names, Blocks blocks) {
         .addAllHandedOn(handedOn);
   }
 
-  /** Returns the job in its first stage again, with nothing of the others. */
+  /** Returns the job in its first stage again, with nothing of the others, and in no series. */
   JobRecord.Builder restart(JobRecord job, RunningJob running) {
     release(job, running);
     names.discard(running.getFolder());
     enter(running, 0, List.of());
     return job.toBuilder()
         .clearStage()
+        .clearKeptInput()
+        .clearSkippedStageBefore()
         .clearStageTasks()
         .clearEarlierStages()
         .clearBoundaries()

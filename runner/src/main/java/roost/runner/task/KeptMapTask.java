@@ -27,6 +27,7 @@ import roost.shuffle.records.Keys;
 import roost.shuffle.records.Origin;
 import roost.shuffle.task.Digest;
 import roost.wire.MapInputs;
+import roost.wire.Runs;
 import roost.wire.proto.Bundle;
 import roost.wire.proto.BundleNotes;
 import roost.wire.proto.Bundles;
@@ -145,7 +146,7 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
             .build();
     return MapInventory.newBuilder()
         .setSeries(job.getKeptInput().getSeries())
-        .setJob(job.getId())
+        .setJob(Runs.jobOf(job.getId()))
         .addAllGroups(input.getGroupsList())
         .setBundles(listed.toByteString())
         .build();

@@ -132,6 +132,11 @@ public final class Tasks {
             }
             attempt.result().getNextStageBuilder().clearKeyRanges().addAllKeyRanges(edges);
           }
+
+          @Override
+          public void skipNextStage() {
+            attempt.result().getNextStageBuilder().setSkipped(true);
+          }
         };
     String summary = finisher.finish(attempt.context(), results);
     if (summary.length() > MOST_SUMMARY_CHARS) {
