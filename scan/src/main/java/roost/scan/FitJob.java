@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.List;
 import roost.api.Bytes;
 import roost.api.Codec;
-import roost.api.InputFormat;
 import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
@@ -52,7 +51,7 @@ public final class FitJob implements StagedJob {
             .finish((context, results) -> FitSummary.handOn(context, options, results));
     Pipeline<Split, Parcel, Bytes> fit =
         Pipeline.<Split, Parcel, Bytes>map(
-                new CallSplits(),
+                (_, _) -> {},
                 Parcel.CODEC,
                 Codec.BYTES,
                 context -> new BlockMapper(context, fit(context, options)))
@@ -62,7 +61,8 @@ public final class FitJob implements StagedJob {
             .withoutEmptyParts()
             .finish(
                 (context, results) -> FitSummary.write(context, fit(context, options), results));
-    return List.of(new Stage("choose variants", choose), new Stage("fit", fit));
+    return List.of(
+        new Stage("choose variants", choose), new Stage("fit", fit).reading(Stage.Input.NOTHING));
   }
 
   private static Reducer<Bytes, Bytes> chooser(TaskContext context, ScanOptions options)
@@ -88,17 +88,5 @@ public final class FitJob implements StagedJob {
 
   private static Fit fit(TaskContext context, ScanOptions options) throws IOException {
     return Fit.of(context, options.readTable(context));
-  }
-
-  private static final class CallSplits implements InputFormat<Split> {
-    @Override
-    public void read(Split split, Sink<Split> records) throws IOException {
-      records.accept(split);
-    }
-
-    @Override
-    public boolean accepts(String path) {
-      return BlockMapper.reads(path);
-    }
   }
 }

@@ -57,6 +57,10 @@ final class GeneStages {
   private static final double SECONDS_PER_SET_AND_SAMPLE = 2e-9;
 
   private static final double SECONDS_PER_REDUCE = 0.25;
+
+  /** About fifteen times what it costs the cluster to store and log one of a reduce's files. */
+  private static final double SECONDS_PER_FILE = 0.004;
+
   private static final int MOST_REDUCES = 2000;
   private static final int MOST_FILES = 500_000;
 
@@ -181,8 +185,10 @@ final class GeneStages {
             * (SECONDS_PER_VARIANT * (phenotypes + 1)
                 + SECONDS_PER_VARIANT_AND_SAMPLE * table.rows());
     seconds += SECONDS_PER_SET_AND_SAMPLE * sets * phenotypes * table.rows();
-    int most = Math.min(MOST_REDUCES, MOST_FILES / options.filesPerPart(phenotypes));
-    return Math.clamp(Math.round(seconds / SECONDS_PER_REDUCE), 1, Math.min(sets, most));
+    int files = options.filesPerPart(phenotypes);
+    int most = Math.min(MOST_REDUCES, MOST_FILES / files);
+    double each = SECONDS_PER_REDUCE + SECONDS_PER_FILE * files;
+    return Math.clamp(Math.round(seconds / each), 1, Math.min(sets, most));
   }
 
   private static DataInputStream handedOn(TaskContext context, String name) throws IOException {

@@ -1,7 +1,7 @@
 package roost.scan.fit;
 
 import java.io.IOException;
-import java.util.List;
+import java.util.Comparator;
 import roost.api.Bytes;
 import roost.api.Emitter;
 import roost.api.Mapper;
@@ -9,7 +9,7 @@ import roost.api.Split;
 import roost.api.TaskContext;
 import roost.scan.text.DoubleStore;
 
-/** Takes the blocks whose middles lie in its splits through level 0. */
+/** Takes one block through level 0. The largest go first, so that the maps end together. */
 public final class BlockMapper implements Mapper<Split, Parcel, Bytes> {
   /** Beside the calls: a full block's products, factors and weights. */
   private static final long OTHER_BYTES = 80 << 20;
@@ -27,22 +27,20 @@ public final class BlockMapper implements Mapper<Split, Parcel, Bytes> {
     places = fit.cohort().places();
   }
 
-  public static boolean reads(String path) {
-    return !path.startsWith(ChosenCalls.SITES_FOLDER);
-  }
+  @Override
+  public void map(Split none, Emitter<Parcel, Bytes> out) {}
 
   @Override
-  public void map(Split split, Emitter<Parcel, Bytes> out) throws IOException {
-    List<CallFiles.Block> blocks = fit.blocks();
-    for (int number = 0; number < blocks.size(); number++) {
-      CallFiles.Block block = blocks.get(number);
-      if (fit.plan().calls().isIn(block, split, places)) {
-        Sender sender = new Sender(number, out);
-        Targets targets = targets();
-        long bytes = (long) block.size() * CallFiles.recordBytes(places) + OTHER_BYTES;
-        Room.with(bytes, context, () -> run(block, targets, sender));
-      }
-    }
+  public void finish(Emitter<Parcel, Bytes> out) throws IOException {
+    CallFiles.Block block =
+        fit.blocks().stream()
+            .sorted(Comparator.comparingInt(CallFiles.Block::size).reversed())
+            .toList()
+            .get(context.task());
+    Sender sender = new Sender(fit.blocks().indexOf(block), out);
+    Targets targets = targets();
+    long bytes = (long) block.size() * CallFiles.recordBytes(places) + OTHER_BYTES;
+    Room.with(bytes, context, () -> run(block, targets, sender));
   }
 
   private Targets targets() throws IOException {

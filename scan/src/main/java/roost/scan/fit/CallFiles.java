@@ -96,19 +96,6 @@ public final class CallFiles {
     return "part-%05d".formatted(part);
   }
 
-  /** Whether a block's middle lies in a split. */
-  boolean isIn(Block block, Split split, Places places) {
-    long record = block.first() + block.size() / 2;
-    int part = 0;
-    for (; record >= byPart[part]; part++) {
-      record -= byPart[part];
-    }
-    long position = record * recordBytes(places);
-    return split.path().equals("/" + nameOf(part))
-        && position >= split.start()
-        && position < split.end();
-  }
-
   /** Fills a block, and returns its variants' numbers. */
   int[] load(Block block, Places places, CallBlock into, TaskContext context) throws IOException {
     ByteBuffer record = ByteBuffer.allocate(recordBytes(places)).order(ByteOrder.LITTLE_ENDIAN);

@@ -3,7 +3,6 @@ package roost.scan.fit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import roost.api.Bytes;
 import roost.api.Finisher;
 import roost.api.TaskContext;
+import roost.scan.refusals.Lookups;
 import roost.scan.table.Phenotype;
 import roost.scan.table.PredictionList;
 import roost.scan.table.Table;
@@ -118,12 +118,15 @@ public final class Fit {
     }
     try (OutputStream out = results.create(ModelVariants.FILE)) {
       Bytes.of(ModelVariants.HEADER).writeTo(out);
-      for (String part : plan.calls().parts()) {
-        String name = ChosenCalls.SITES_FOLDER + "/" + part;
-        try (InputStream in = new SplitStream(context.temporaryFile(name))) {
-          in.transferTo(out);
-        }
+      for (byte[] sites : Lookups.each(plan.calls().parts(), part -> sitesOf(part, context))) {
+        out.write(sites);
       }
     }
+  }
+
+  private static byte[] sitesOf(String part, TaskContext context) throws IOException {
+    return Binary.from(
+            new SplitStream(context.temporaryFile(ChosenCalls.SITES_FOLDER + "/" + part)))
+        .readAllBytes();
   }
 }
