@@ -3,16 +3,16 @@ package roost.scan.selection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import roost.scan.shuffle.MisplacedIds;
+import roost.scan.shuffle.SpeltPlace;
 
 /**
  * The regions that hold every variant with one of some names, if the cohort has no {@link
  * MisplacedIds}.
  */
 public final class Neighbourhoods {
-  private static final Pattern PLACE = Pattern.compile("([\\w.-]+):([0-9]+):[A-Z]+:.*");
+  private static final Pattern PLAIN_CONTIG = Pattern.compile("[\\w.-]+");
   private static final int MOST_REGIONS = 20_000;
 
   private final Set<String> regions = new TreeSet<>();
@@ -23,17 +23,20 @@ public final class Neighbourhoods {
     if (everywhere) {
       return;
     }
-    Matcher place = PLACE.matcher(String.valueOf(VariantNames.placeIn(name)));
-    everywhere = !place.matches() || regions.size() == MOST_REGIONS;
-    if (!everywhere) {
-      long start = Long.parseLong(place.group(2)) / MisplacedIds.NEAR * MisplacedIds.NEAR;
-      regions.add(
-          place.group(1)
-              + ":"
-              + Math.max(0, start - MisplacedIds.NEAR)
-              + "-"
-              + (start + 2 * MisplacedIds.NEAR));
+    SpeltPlace place = SpeltPlace.in(VariantNames.usual(name));
+    if (place == null
+        || !PLAIN_CONTIG.matcher(place.contig()).matches()
+        || regions.size() == MOST_REGIONS) {
+      everywhere = true;
+      return;
     }
+    long start = place.position() / MisplacedIds.NEAR * MisplacedIds.NEAR;
+    regions.add(
+        place.contig()
+            + ":"
+            + Math.max(0, start - MisplacedIds.NEAR)
+            + "-"
+            + (start + 2 * MisplacedIds.NEAR));
   }
 
   /** As --region takes them. There are none if those variants may be anywhere. */

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.scan.shuffle.LocusKey;
+import roost.scan.shuffle.SpeltPlace;
 import roost.scan.shuffle.VariantId;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.Contigs;
@@ -17,7 +18,6 @@ import roost.scan.vcf.Variant;
 
 /** A user names a variant by its ID, or as CONTIG:POS:REF:ALT. All text is {@link Names raw}. */
 public final class VariantNames {
-  private static final int MOST_DIGITS = 12;
 
   private static final Set<String> AUTOSOMES =
       IntStream.range(1, Contigs.X).mapToObj(Integer::toString).collect(Collectors.toSet());
@@ -30,62 +30,48 @@ public final class VariantNames {
     return place == null ? name : place;
   }
 
-  /**
-   * The place as a scan prints it, or null for another name. A contig's name may hold colons, and
-   * so may a symbolic ALT.
-   */
+  /** The place as a scan prints it, or null for another name. */
   public static @Nullable String placeIn(String name) {
-    for (int colon = name.indexOf(':', 1); colon > 0; colon = name.indexOf(':', colon + 1)) {
-      int second = endOfRun(name, colon + 1, '0', '9');
-      int third = endOfRun(name, second + 1, 'A', 'z');
-      if (second > colon && second - colon - 1 <= MOST_DIGITS && third > 0) {
-        if (isPlainSnp(name, colon, second)) {
-          return name.startsWith("chr") ? name.substring("chr".length()) : name;
-        }
-        Variant variant =
-            Variant.shortest(
-                Long.parseLong(name, colon + 1, second, 10),
-                name.substring(second + 1, third).toUpperCase(Locale.ROOT),
-                name.substring(third + 1).toUpperCase(Locale.ROOT));
-        Bytes contig = Names.bytes(name.substring(0, colon));
-        return place(
-            LocusKey.encode(contig, variant.position(), new ByteWriter()),
-            raw(variant.ref()),
-            raw(variant.alt()));
-      }
+    SpeltPlace spelt = SpeltPlace.in(name);
+    if (spelt == null) {
+      return null;
     }
-    return null;
+    int start = name.startsWith("chr") ? "chr".length() : 0;
+    if (isPlainSnp(name, spelt, start)) {
+      return name.substring(start);
+    }
+    Variant variant =
+        Variant.shortest(
+            spelt.position(),
+            spelt.ref().toUpperCase(Locale.ROOT),
+            spelt.alt().toUpperCase(Locale.ROOT));
+    return place(
+        LocusKey.encode(Names.bytes(spelt.contig()), variant.position(), new ByteWriter()),
+        raw(variant.ref()),
+        raw(variant.alt()));
   }
 
-  /** Whether only a "chr" may keep it from being as a scan prints it. Most of millions are so. */
-  private static boolean isPlainSnp(String name, int colon, int second) {
-    int start = name.startsWith("chr") ? "chr".length() : 0;
-    return name.length() == second + ":A:C".length()
-        && AUTOSOMES.contains(name.substring(start, colon))
-        && name.charAt(colon + 1) != '0'
-        && Character.isUpperCase(name.charAt(second + 1))
-        && Character.isUpperCase(name.charAt(second + 3));
+  /** Whether it is as a scan prints it, past any "chr". Most of millions are so. */
+  private static boolean isPlainSnp(String name, SpeltPlace spelt, int start) {
+    return spelt.ref().length() + spelt.alt().length() == 2
+        && AUTOSOMES.contains(spelt.contig().substring(start))
+        && name.charAt(spelt.contig().length() + 1) != '0'
+        && Character.isUpperCase(spelt.ref().charAt(0))
+        && Character.isUpperCase(spelt.alt().charAt(0));
   }
 
   /** Those of a variant's {@link #of names} that spell another position, as after a liftover. */
   public static List<String> misplaced(List<String> names) {
     return names.stream()
         .skip(1)
-        .filter(id -> placeIn(id) != null && !positionOf(id).equals(positionOf(names.getFirst())))
+        .filter(id -> spellsAnotherPosition(id, names.getFirst()))
         .toList();
   }
 
-  private static String positionOf(String place) {
-    return place.replaceFirst("(:[0-9]+):[A-Z]+:.*", "$1");
-  }
-
-  /** Where a colon ends some characters of a range and more follows, or else −1. */
-  private static int endOfRun(String text, int from, char least, char most) {
-    int at = from;
-    while (at < text.length() && text.charAt(at) >= least && text.charAt(at) <= most) {
-      at++;
-    }
-    return at > from && at + 1 < text.length() && text.charAt(at) == ':' ? at : -1;
+  private static boolean spellsAnotherPosition(String id, String place) {
+    SpeltPlace spelt = SpeltPlace.in(id);
+    SpeltPlace own = SpeltPlace.in(place);
+    return spelt != null && (own == null || !spelt.isAt(own));
   }
 
   static String place(Bytes key, String ref, String alt) {
