@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.testing.KnownBug;
 
 /** Well-formed files that would give wrong rows are refused, and their sound neighbours are not. */
 class UnsoundCohortsTest extends ScanFixture {
@@ -136,5 +137,36 @@ class UnsoundCohortsTest extends ScanFixture {
     assertFails("Every row of Z is NA");
     flags += " --region 1";
     assertThat(run().summary()).contains("Not tested. Every row of Z is NA");
+  }
+
+  @Test
+  @KnownBug("Batches on two genome builds pass if they have no contig lengths")
+  void theSameIdsAtShiftedPositionsAreRefused() {
+    for (int shift : new int[] {0, 5000}) {
+      String[] records = new String[30];
+      Arrays.setAll(records, i -> "1 %d rs%d A C . . . %s".formatted(shift + i + 1, i + 1, CALLS));
+      file(shift + ".vcf", vcf(shift == 0 ? "A B C" : "D E F", records));
+    }
+    assertFails("build");
+  }
+
+  @Test
+  @KnownBug("One-person VCFs pass if over a tenth of their calls are 0/0")
+  void onePersonFilesWithSomeReferenceCallsAreRefused() {
+    for (int person = 0; person < 6; person++) {
+      int first = 1 + person;
+      String[] records = new String[20];
+      Arrays.setAll(records, i -> record(first + 2 * i, i % 5 == 0 ? "GT 0/0" : "GT 0/1"));
+      file(person + ".vcf", vcf(Character.toString('A' + person), records));
+    }
+    assertFails("joint-call");
+  }
+
+  @Test
+  @KnownBug("A code for missing that lies among a column's real values is fitted as a number")
+  void aCodeAmongRealValuesIsRefused() {
+    table = "IID Y\nA 71.5\nB 99\nC 104.2\nD 99\nE 87.5\nF 99\n";
+    records(record(1, CALLS + " 0/0 0/1 0/1"));
+    assertFails("--missing-code");
   }
 }
