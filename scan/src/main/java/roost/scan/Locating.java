@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import roost.api.Bytes;
 import roost.api.Finisher;
+import roost.api.Pipeline;
 import roost.api.Reducer;
+import roost.api.Split;
 import roost.api.Stage;
 import roost.api.TaskContext;
 import roost.scan.selection.Neighbourhoods;
@@ -38,6 +40,16 @@ final class Locating {
   }
 
   Stage stage(ScanOptions options, ScanOptions whole, Wanted wanted) {
+    return new Stage(
+            "places",
+            withoutKeys(options)
+                .check(context -> ScanJob.check(context, options, whole))
+                .finish((context, results) -> handOn(wanted.find(context), context, results)))
+        .reading(Stage.Input.JOB);
+  }
+
+  /** Gives a finisher the maps' counters and the lists of samples, as quickly as a follow-up. */
+  static Pipeline<Split, Bytes, Bytes> withoutKeys(ScanOptions options) {
     Reducer<Bytes, Bytes> idle =
         new Reducer<>() {
           @Override
@@ -48,14 +60,7 @@ final class Locating {
           @Override
           public void reduce(Bytes key, Iterable<Bytes> values) {}
         };
-    return new Stage(
-            "places",
-            ScanJob.kept(options.in(NOWHERE))
-                .check(context -> ScanJob.check(context, options, whole))
-                .reduce(_ -> idle)
-                .inPieces(_ -> FitJob.DECODING)
-                .finish((context, results) -> handOn(wanted.find(context), context, results)))
-        .reading(Stage.Input.JOB);
+    return ScanJob.kept(options.in(NOWHERE)).reduce(_ -> idle).inPieces(_ -> FitJob.DECODING);
   }
 
   private String handOn(Neighbourhoods wanted, TaskContext context, Finisher.Results results)

@@ -2,6 +2,7 @@ package roost.scan;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import roost.api.Bytes;
@@ -16,7 +17,9 @@ import roost.scan.fit.CallFiles;
 import roost.scan.fit.ModelVariants;
 import roost.scan.fit.NewSamples;
 import roost.scan.fit.PredictionMapper;
+import roost.scan.selection.Regions;
 import roost.scan.table.PredictionList;
+import roost.scan.table.Predictions;
 import roost.scan.table.Table;
 import roost.scan.text.ByteReader;
 
@@ -48,12 +51,14 @@ final class ScanPredictions {
     if (list == null) {
       return List.of();
     }
+    BitSet lines = new BitSet();
+    new Regions(options.regions()).contigs().map(Predictions::lineOf).forEach(lines::set);
     Pipeline<Split, Bytes, Bytes> convert =
         Pipeline.<Split, Bytes, Bytes>map(
                 (_, _) -> {},
                 Codec.BYTES,
                 Codec.BYTES,
-                context -> new PredictionMapper(context, list))
+                context -> new PredictionMapper(context, list, lines))
             .readReferencesOnce()
             .withoutEmptyParts();
     Stage predictions =
@@ -61,23 +66,35 @@ final class ScanPredictions {
             .reading(Stage.Input.NOTHING)
             .maps(PredictionMapper.tasks(list))
             .lasting();
-    return list.isModel()
-        ? List.of(new ScanPredictions(options, list).newSamples(), predictions)
-        : List.of(predictions);
+    if (!list.isModel()) {
+      return List.of(predictions);
+    }
+    ScanPredictions model = new ScanPredictions(options, list);
+    return options.regions().isEmpty()
+        ? List.of(model.newSamples(), predictions)
+        : List.of(model.lookForNewSamples(), model.newSamples(), predictions);
+  }
+
+  /** Spares a follow-up the next stage, which involves every worker, if no sample is new. */
+  private Stage lookForNewSamples() {
+    return new Stage(
+        "samples", Locating.withoutKeys(options).check(this::check).finish(this::skipIfNoneIsNew));
   }
 
   private Stage newSamples() {
     return new Stage(
-        "new samples",
-        ScanJob.kept(options)
-            .check(
-                context -> {
-                  NewSamples.check(context, list, options.readTable(context));
-                  ScanJob.check(context, options, scan);
-                })
-            .reduce(this::reducer)
-            .inPieces(_ -> FitJob.DECODING)
-            .finish(this::handOn));
+            "new samples",
+            ScanJob.kept(options)
+                .check(this::check)
+                .reduce(this::reducer)
+                .inPieces(_ -> FitJob.DECODING)
+                .finish(this::collectCalls))
+        .reading(Stage.Input.JOB);
+  }
+
+  private void check(TaskContext context) throws IOException {
+    NewSamples.check(context, list, options.readTable(context));
+    ScanJob.check(context, options, scan);
   }
 
   private NewSamples samples(TaskContext context) throws IOException {
@@ -119,19 +136,32 @@ final class ScanPredictions {
     };
   }
 
-  private String handOn(TaskContext context, Finisher.Results results) throws IOException {
+  private String skipIfNoneIsNew(TaskContext context, Finisher.Results results) throws IOException {
+    ScanJob.forgetInput(context, results);
+    if (samples(context).count() == 0) {
+      handOn(CallFiles.of(List.of()), context, results);
+      results.skipNextStage();
+    }
+    return "";
+  }
+
+  private String collectCalls(TaskContext context, Finisher.Results results) throws IOException {
     List<ByteReader> notes = new ArrayList<>();
     var _ =
         new InputSummary(context, options, MatchedTable.of(context, options), results, notes::add);
-    NewSamples samples = samples(context);
-    CallFiles calls = CallFiles.of(notes);
-    samples.handOn(calls, results);
     ScanJob.forgetInput(context, results);
+    handOn(CallFiles.of(notes), context, results);
+    return "";
+  }
+
+  private void handOn(CallFiles calls, TaskContext context, Finisher.Results results)
+      throws IOException {
+    NewSamples samples = samples(context);
+    samples.handOn(calls, results);
     context.count(NEW, samples.count());
     context.count(KNOWN, samples.known());
     context.count(WITHDRAWN, samples.withdrawn());
     context.count(UNCALLED, samples.uncalled(calls));
-    return "";
   }
 
   static void describe(ScanOptions options, ToLongFunction<String> counters, SummaryText text) {

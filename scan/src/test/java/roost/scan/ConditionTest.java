@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import roost.testing.KnownBug;
 
 class ConditionTest extends ScanFixture {
   @BeforeEach
@@ -79,5 +80,12 @@ class ConditionTest extends ScanFixture {
     file("lifted.vcf", vcf("A B C D E F", "2 9 1:77:A:C A C . . . GT 0/0 0/1 1/1 0/1 0/0 0/1"));
     flags += " --condition 1:77:A:C";
     assertThat(run().summary()).contains("Covariates: 2:9:A:C\n");
+  }
+
+  @Test
+  @KnownBug("A region reads all that is kept if --condition names an ID")
+  void aRegionReadsNoFarVariant() throws IOException {
+    flags += " --region 1 --condition rs1";
+    assertThat(run().mostKeysReduced()).isEqualTo(2);
   }
 }

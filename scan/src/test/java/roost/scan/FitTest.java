@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.api.BadInputException;
 import roost.scan.MemoryJob.Plan;
 import roost.scan.table.PredictionList;
+import roost.testing.KnownBug;
 
 class FitTest {
   private static final int SAMPLES = 900;
@@ -272,6 +273,28 @@ class FitTest {
       assertThat(Scans.rows(region.table(name + "/")))
           .isEqualTo(rows.stream().filter(row -> row.getFirst().equals("2")).toList());
     }
+  }
+
+  @Test
+  void aFollowUpWithoutNewSamplesHasTheWholeScansRows() throws IOException {
+    PredictionList model = model();
+    files.remove("new.vcf");
+    String flags = "--pheno-name CASE" + COVARIATES;
+    List<List<String>> rows = Scans.rows(scan(flags, model, Plan.SIMPLE).table(""));
+    MemoryJob some = scan(flags + " --region 1 --region 3 --region X", model, SCATTERED);
+    assertThat(Scans.rows(some.table("")))
+        .isEqualTo(rows.stream().filter(row -> !row.getFirst().equals("2")).toList());
+    assertThat(some.mostKeysReduced()).isEqualTo(Scans.rows(some.table("")).size());
+    assertThat(some.summary())
+        .containsPattern("have been withdrawn +40\n")
+        .containsPattern("Files read +1\n");
+  }
+
+  @Test
+  @KnownBug("A region reads all that is kept if any sample is new to the model")
+  void aFollowUpWithNewSamplesReadsNoVariantThatTheModelLacks() throws IOException {
+    MemoryJob job = scan("--pheno-name Y --region 3" + COVARIATES, model(), Plan.SIMPLE);
+    assertThat(job.mostKeysReduced()).isLessThanOrEqualTo(58);
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import roost.testing.KnownBug;
 
 /** Which variants and samples make up each row of a gene test, and which files are refused. */
 class GeneRulesTest extends ScanFixture {
@@ -196,5 +197,15 @@ class GeneRulesTest extends ScanFixture {
     assertThat(rows()).isEqualTo(all.stream().filter(row -> row.get(2).equals("B")).toList());
     assertThat(counted("Variants")).isEqualTo(variantsRead);
     assertThat(counted("Names listed in sets that match no variant")).isEqualTo(namesNotFound);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"rs1,.", "1:1:A:C,PR"})
+  @KnownBug("A region reads all that is kept if its sets name IDs, or any REF is provisional")
+  void aRegionsSetsReadNoFarVariant(String name, String info) throws IOException {
+    file("far.vcf", vcf("A B", "5 70000 . A G . . " + info + " GT 0/0 0/1"));
+    save("sets.txt", "B 1 5 " + name);
+    flags += " --region 1";
+    assertThat(run().mostKeysReduced()).isEqualTo(3);
   }
 }

@@ -78,6 +78,8 @@ final class MemoryJob implements Finisher.Results {
   private final List<MemorySplit> lasting = new ArrayList<>();
   private List<KeyRange<Bytes>> nextRanges = List.of();
   private Plan nextPlan = Plan.SIMPLE;
+  private boolean skipping;
+  private int mostKeysReduced;
 
   private MemoryJob(Path table, Path scratch) {
     this.table = table;
@@ -105,10 +107,15 @@ final class MemoryJob implements Finisher.Results {
                 plan.splitBytes(),
                 stage.maps().orElse(plan.maps()),
                 stage.reduces().orElse(plan.reduces()));
-        if (i > 0) {
+        if (job.skipping) {
+          job.skipping = false;
+          job.temporary = List.of();
+        } else if (i > 0) {
           job.handOn(stages.get(i - 1));
         }
-        job.runStage(stage.pipeline(), stage.inputAt(i), files);
+        if (!job.skipping) {
+          job.runStage(stage.pipeline(), stage.inputAt(i), files);
+        }
       }
       job.finish(stages.getLast().pipeline());
       return job;
@@ -188,6 +195,11 @@ final class MemoryJob implements Finisher.Results {
   }
 
   @Override
+  public void skipNextStage() {
+    skipping = true;
+  }
+
+  @Override
   public void sizeNextStage(int maps, int reduces) {
     nextPlan =
         new Plan(
@@ -218,6 +230,11 @@ final class MemoryJob implements Finisher.Results {
 
   String summary() {
     return summary;
+  }
+
+  /** The most positions that any stage asked of what is kept. */
+  int mostKeysReduced() {
+    return mostKeysReduced;
   }
 
   /** The bytes of all values, which is about what is kept. */
@@ -281,6 +298,7 @@ final class MemoryJob implements Finisher.Results {
   private void reduce(int reduces) throws IOException {
     List<Map.Entry<byte[], List<Value>>> groups =
         shuffled.entrySet().stream().filter(group -> isWanted(group.getKey())).toList();
+    mostKeysReduced = Math.max(mostKeysReduced, groups.size());
     for (int task = 0; task < reduces; task++) {
       Context context = new Context(task, reduces);
       Reducer<Bytes, Bytes> reducer = requireNonNull(pipeline.reducer()).create(context);

@@ -79,6 +79,14 @@ class PredictionsTest extends ScanFixture {
   }
 
   @Test
+  void aRegionLeavesOutASampleThatAnotherContigsLineLacks() throws IOException {
+    predictions("FID_IID A B C D E F\n1 0 0 1 0 0 0\n2 0 0 0 0 0 NA\n23 0 0 0 0 0 0\n");
+    List<String> first = rows().getFirst();
+    flags += " --region 1";
+    assertThat(rows()).containsExactly(first);
+  }
+
+  @Test
   void refusesAPhenotypeThatTheListLacks() throws IOException {
     predictions("FID_IID A B C\n1 0 0 1\n");
     table = table.replace("Y", "Z");

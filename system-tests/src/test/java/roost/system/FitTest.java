@@ -1,5 +1,7 @@
 package roost.system;
 
+import java.util.Comparator;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
@@ -14,7 +16,7 @@ import roost.client.RoostClient;
 import roost.client.jobs.JobClient;
 import roost.system.TestCluster.Outcome;
 
-/** From a cohort of families to a corrected scan on a later night. */
+/** From a cohort of families to gene tests, follow-ups and a corrected scan on a later night. */
 class FitTest {
   private static final List<String> COHORT =
       List.of("--shape=families", "--samples=3000", "--bytes=6m", "--files=24", "--put=/c");
@@ -49,7 +51,12 @@ class FitTest {
             .hasSameBinaryContentAs(scratch.resolve("clean/" + name));
       }
 
-      generate(cluster, "2");
+      assertGeneTestsWork(cluster);
+run(cluster, "scan", "pheno.tsv", "/first", "--model=/clean");
+assertFollowsUp(cluster, "/first", "pheno.tsv", "--model=/clean");
+assertFollowsUp(cluster, "/first", "pheno.tsv", "--loco=/clean/pred.list");
+
+generate(cluster, "2");
       JsonObject later =
           run(cluster, "scan", "pheno2.tsv", "/later", "--json", "--model=/clean").json();
       assertThat(counter(later, "samples that are new to the model, and were predicted"))
@@ -58,7 +65,36 @@ class FitTest {
       assertThat(counter(later, "PHENO1: samples left out for a missing prediction")).isZero();
       String inflation = "PHENO1: inflation in thousandths";
       assertThat(counter(later, inflation)).isLessThan(counter(plain, inflation));
+assertFollowsUp(cluster, "/later", "pheno2.tsv", "--model=/clean");
     }
+  }
+
+  private void assertGeneTestsWork(TestCluster cluster) {
+    List<String> flags = new ArrayList<>(List.of("--model=/clean"));
+    for (String name : List.of("sets", "annotations", "masks")) {
+      cluster.ok("put", scratch.resolve("night1/" + name + ".txt"), "/" + name);
+      flags.add("--" + name + "=/" + name);
+    }
+    run(cluster, "scan", "pheno.tsv", "/genes", flags.toArray(String[]::new));
+    assertThat(
+            rows(cluster, "/genes")
+                .map(row -> List.of(row.split("\t")))
+                .filter(cells -> cells.contains("ALL"))
+                .min(Comparator.comparing(cells -> Double.valueOf(cells.get(cells.size() - 2)))).orElseThrow())
+        .contains("PLANTED");
+    assertFollowsUp(cluster, "/genes", "pheno.tsv", flags.toArray(String[]::new));
+  }
+
+  /** One contig has the rows that it had in a whole scan. */
+  private static void assertFollowsUp(TestCluster cluster, String whole, String table, String... flags) {
+    String[] all = Stream.concat(Stream.of(flags), Stream.of("--region=2")).toArray(String[]::new);
+    run(cluster, "scan", table, "/follow-up", all);
+    assertThat(rows(cluster, "/follow-up")).isNotEmpty().isEqualTo(rows(cluster, whole).filter(row -> row.startsWith("2\t")).toList());
+    cluster.ok("rm", "-r", "/follow-up");
+  }
+
+  private static Stream<String> rows(TestCluster cluster, String output) {
+    return cluster.ok("cat", output + "/PHENO1").out().lines().filter(row -> !row.startsWith("#"));
   }
 
   private void generate(TestCluster cluster, String night) {

@@ -1,10 +1,11 @@
 package roost.scan.fit;
 
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,10 +48,15 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
 
   private final TaskContext context;
   private final PredictionList list;
+  private final BitSet lines;
 
-  public PredictionMapper(TaskContext context, PredictionList list) {
+  /**
+   * @param lines the numbers of those that the scan needs
+   */
+  public PredictionMapper(TaskContext context, PredictionList list, BitSet lines) {
     this.context = context;
     this.list = list;
+    this.lines = lines;
   }
 
   public static int tasks(PredictionList list) {
@@ -95,12 +101,23 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
     }
   }
 
+  /** In other files than a model's own, an NA in any line leaves its sample out. */
+  private void fetch(Split file, OutputStream out) throws IOException {
+    if (list.isModel()
+        && file.path().endsWith(PredictionList.MODELS_SUFFIX)
+        && lines.cardinality() < ContigSums.LINES) {
+      new LocoExcerpt(file).copy(lines, out);
+    } else {
+      Binary.from(new SplitStream(file)).transferTo(out);
+    }
+  }
+
   private void convert(int phenotype, @Nullable Additions additions) throws IOException {
     String path = list.files().get(phenotype);
     context.status("Reading " + path);
     Path local = context.workFolder().resolve("predictions");
-    try (InputStream in = Binary.from(new SplitStream(Model.file(context, path)))) {
-      Files.copy(in, local);
+    try (OutputStream out = Files.newOutputStream(local)) {
+      fetch(Model.file(context, path), out);
     }
     try (LocoText text = new LocoText(new TableFile(path, local))) {
       List<String> header = text.readHeader();
@@ -112,7 +129,10 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
         if (additions != null) {
           additions.complete(line, values);
         }
-        out.add(line, values);
+        out.noteMissing(values);
+        if (lines.get(line)) {
+          out.add(line, values);
+        }
       }
       out.finish();
     }

@@ -3,6 +3,7 @@ package roost.scan.selection;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import roost.api.Bytes;
 import roost.api.KeyRange;
 import roost.scan.shuffle.LocusKey;
@@ -53,6 +54,13 @@ public final class Regions {
     return LocusKey.encode(
             Names.bytes(contig), Math.min(position, LocusKey.MAX_POSITION), new ByteWriter())
         .copy();
+  }
+
+  /** The {@link Contigs codes} of those that they touch. */
+  public IntStream contigs() {
+    return everywhere
+        ? IntStream.rangeClosed(1, Contigs.OTHER)
+        : spans.stream().mapToInt(span -> span.first().contig());
   }
 
   public boolean areEverywhere() {

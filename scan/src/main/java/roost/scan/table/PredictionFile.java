@@ -46,14 +46,19 @@ public final class PredictionFile {
       line = ByteBuffer.allocate(Integer.BYTES * samples.size());
     }
 
-    /** A value is NaN where it is missing. */
-    public void add(int number, double[] values) throws IOException {
-      line.clear();
+    /** Takes each line, also one that is not added. A value is NaN where it is missing. */
+    public void noteMissing(double[] values) {
       for (int column = 0; column < values.length; column++) {
         if (Double.isNaN(values[column])) {
           lacking.set(column);
         }
-        line.putInt((int) Math.rint(values[column] * SCALE));
+      }
+    }
+
+    public void add(int number, double[] values) throws IOException {
+      line.clear();
+      for (double value : values) {
+        line.putInt((int) Math.rint(value * SCALE));
       }
       out.write(line.array());
       trailer.put((byte) number);
@@ -121,7 +126,7 @@ public final class PredictionFile {
   }
 
   boolean predicts(int column) {
-    return numbers[0] != 0 && !lacking.get(column);
+    return !lacking.get(column);
   }
 
   boolean hasLine(int number) {
