@@ -72,5 +72,4 @@ With both, six runs in turns under a load of 190 took 1.7 to 2.8 s for 2.5 to 4.
 
 ## Left
 
-- Let later stages start from the catalogue: keep a job in its series until its last stage that reads the input, and borrow the gathered file again at each. That would take `--condition`, `--sets`, `--loco` and `--model` to seconds, and give them a seat too.
-- `--model` with new samples needs the model's variants everywhere. Only keeping a night's predictions for its follow-ups can end that. It would also spare parsing the model's text in each scan.
+[follow-ups-with-predictions.md](follow-ups-with-predictions.md) has since let later stages start from the catalogue, and says what remains.

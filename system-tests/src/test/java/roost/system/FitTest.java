@@ -1,13 +1,13 @@
 package roost.system;
 
-import java.util.Comparator;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,11 +52,11 @@ class FitTest {
       }
 
       assertGeneTestsWork(cluster);
-run(cluster, "scan", "pheno.tsv", "/first", "--model=/clean");
-assertFollowsUp(cluster, "/first", "pheno.tsv", "--model=/clean");
-assertFollowsUp(cluster, "/first", "pheno.tsv", "--loco=/clean/pred.list");
+      run(cluster, "scan", "pheno.tsv", "/first", "--model=/clean");
+      assertFollowsUp(cluster, "/first", "pheno.tsv", "--model=/clean");
+      assertFollowsUp(cluster, "/first", "pheno.tsv", "--loco=/clean/pred.list");
 
-generate(cluster, "2");
+      generate(cluster, "2");
       JsonObject later =
           run(cluster, "scan", "pheno2.tsv", "/later", "--json", "--model=/clean").json();
       assertThat(counter(later, "samples that are new to the model, and were predicted"))
@@ -65,7 +65,7 @@ generate(cluster, "2");
       assertThat(counter(later, "PHENO1: samples left out for a missing prediction")).isZero();
       String inflation = "PHENO1: inflation in thousandths";
       assertThat(counter(later, inflation)).isLessThan(counter(plain, inflation));
-assertFollowsUp(cluster, "/later", "pheno2.tsv", "--model=/clean");
+      assertFollowsUp(cluster, "/later", "pheno2.tsv", "--model=/clean");
     }
   }
 
@@ -80,16 +80,20 @@ assertFollowsUp(cluster, "/later", "pheno2.tsv", "--model=/clean");
             rows(cluster, "/genes")
                 .map(row -> List.of(row.split("\t")))
                 .filter(cells -> cells.contains("ALL"))
-                .min(Comparator.comparing(cells -> Double.valueOf(cells.get(cells.size() - 2)))).orElseThrow())
+                .min(Comparator.comparing(cells -> Double.valueOf(cells.get(cells.size() - 2))))
+                .orElseThrow())
         .contains("PLANTED");
     assertFollowsUp(cluster, "/genes", "pheno.tsv", flags.toArray(String[]::new));
   }
 
   /** One contig has the rows that it had in a whole scan. */
-  private static void assertFollowsUp(TestCluster cluster, String whole, String table, String... flags) {
+  private static void assertFollowsUp(
+      TestCluster cluster, String whole, String table, String... flags) {
     String[] all = Stream.concat(Stream.of(flags), Stream.of("--region=2")).toArray(String[]::new);
     run(cluster, "scan", table, "/follow-up", all);
-    assertThat(rows(cluster, "/follow-up")).isNotEmpty().isEqualTo(rows(cluster, whole).filter(row -> row.startsWith("2\t")).toList());
+    assertThat(rows(cluster, "/follow-up"))
+        .isNotEmpty()
+        .isEqualTo(rows(cluster, whole).filter(row -> row.startsWith("2\t")).toList());
     cluster.ok("rm", "-r", "/follow-up");
   }
 
