@@ -116,3 +116,13 @@ The figures are in [docs/performance.md](../docs/performance.md#the-full-shape),
 - The bystander's small jobs push a night's timeline out of the last 100 within minutes. Save it at once.
 
 Next, largest first: the false verdicts; the last hundredth of the parts, which costs every night 10 s; and the wait after a later night's last map.
+
+## The third run's questions
+
+Both runs ended before their faults. A refill from 599 sources, and a new leader that hears from 600 workers about 30 million files, have no likeness on one machine.
+
+1. What do the leader's death and a worker's death cost at this size, and are the answers right? These steps come first.
+2. Does a small buffer still collapse?
+3. Are sound workers still taken for cut off?
+
+The set-up is the same. The benchmark now goes on without a machine that vanishes, which I tried with dropped packets in a network namespace.

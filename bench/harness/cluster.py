@@ -37,6 +37,7 @@ class Cluster(ABC):
         # Earlier versions have neither a trash to pass by, nor `du`.
         self.has_trash = "--purge" in self.roost("rm", "--help")
         self.purge = ["rm", "-r", *["--purge"] * self.has_trash]
+        self.no_reuse = ["--no-reuse"] * ("--no-reuse" in self.roost("scan", "--help"))
 
     @abstractmethod
     def start(self, *meta_flags: str) -> None:

@@ -94,7 +94,7 @@ class Cohort:
         if self.cluster.is_driver:
             flags = (self.cluster.folder / "warm-up.flags").read_text().split()
             self.cluster.attempt(*self.cluster.purge, "/warmed")
-            self.cluster.roost("scan", f"--input={WARM_UP}/vcf", f"--pheno={WARM_UP}/pheno.tsv", "--output=/warmed", "--no-reuse", *flags)
+            self.cluster.roost("scan", f"--input={WARM_UP}/vcf", f"--pheno={WARM_UP}/pheno.tsv", "--output=/warmed", *self.cluster.no_reuse, *flags)
 
     def deliver_next(self) -> None:
         """Stores the next night's files and table beside the input, unless they are there."""

@@ -24,7 +24,7 @@ def rescan(cluster: Cluster) -> list[Result]:
     if not cluster.is_driver:
         return []
     size = cohort.size(INPUT)
-    return [size | {"seconds": cluster.timed(*cohort.scan(night, "/rescan"), "--no-reuse")} | cohort.check(night, "/rescan")
+    return [size | {"seconds": cluster.timed(*cohort.scan(night, "/rescan"), *cluster.no_reuse)} | cohort.check(night, "/rescan")
             for _ in range(RESCANS)]
 
 
