@@ -81,7 +81,7 @@ Roost keeps the specified T. It is the exact test, and a prediction of zero then
 ## Three workers and twelve
 
 Wall time could not be compared, with no idle cores. The ten diseases of 50,000 samples took 61 s of CPU on three workers, and 125 and then 106 s on twelve, with the same bytes.
-So each worker added about 5 s, mostly outside the arithmetic. If that is a fixed cost, it is under a tenth for a fit of eight core-minutes or more.
+So each worker added about 5 s, mostly outside the arithmetic. If that is a fixed cost, it is under a tenth for a fit of eight core-minutes or more. [fit-and-genes-scaling.md](fit-and-genes-scaling.md) has later runs.
 
 ## What went wrong
 
