@@ -29,8 +29,16 @@ The `loss` scenario cuts the log up to three times, as old folders, a recovery o
 The `cluster` scenario did show that an epoch can rise in the middle of a term without any loss, which the model had not allowed for.
 It has no jobs, removals or clashing eras, and no worker stays away through a resume. `IdsTest`, `RelocationTest`, `IdMemoryTest` and `LostChangesTest` cover those.
 
-## A lead
+## A leader that dies early
 
-A mistake in the model once kept leaders from logging a loss that they had seen. Registrations had by then moved the index on, so the next leader saw no loss, and lost files' bytes were freed.
-In the product that takes a start of all five on old folders, and a leader that dies between the workers' registrations and its next tick. Only a lost era would then show the loss.
-A registration could carry the worker's applied index, and wait as other commands do. That is not built.
+A mistake in the model once kept leaders from logging a loss that they had seen, and the next leader then saw none. That pointed to [a real loss](bugs/loss-hidden-by-a-brief-leader.md).
+Workers are now told of the `Witnessed` index, which stands still at the start of each term.
+
+| Option | Verdict |
+|---|---|
+| A registration carries the worker's index, and waits | Not built. It was my first plan, but other workers' registrations, the reaper and a skip of ids move the log on too |
+| Each index carries a mark of its history | Not built. It would close the gap that is left, but changes a worker's file, three messages and the witnesses' watermark |
+| The index stands still until a save, a move, or the workers' reports | The scenario's failures fell from 25 of 600 seeds to 3 of 1,500. In two, a save came before any report. In the third a resume did, and had to be given twice |
+| **The same, where a save before any report doesn't count, and a resume waits for reports** | Chosen |
+
+**Left.** The only workers that know of the lost changes stay away while others report, and the leader changes before they return. Only a lost era then shows the loss.

@@ -35,14 +35,14 @@ import roost.wire.proto.Upkeep;
  * journal/lost-metadata.md.
  */
 public final class LossWatch {
-  /** Before it, a repeated command left the last index as it was. */
-  static final int FORECAST_SINCE_FORMAT = 5;
-
   private final MetaState state;
   private final long term;
   private final LongSupplier recovery;
   private final IdGuard ids;
   private final long inheritedIndex;
+
+  /** No worker has been told of a later index of this history. */
+  private final long inheritedWitnessed;
 
   /** Later reports only echo this leader. */
   private final Set<String> examined = new HashSet<>();
@@ -62,7 +62,9 @@ public final class LossWatch {
     this.state = state;
     this.term = term;
     this.recovery = recovery;
-    inheritedIndex = state.lastIndex();
+    ClusterRecord inherited = state.cluster();
+    inheritedIndex = inherited.getLastIndex();
+    inheritedWitnessed = Witnessed.index(inherited);
     ids = new IdGuard(state, term, random);
   }
 
@@ -74,7 +76,7 @@ public final class LossWatch {
         && showsLoss(beat)) {
       lossToLog = true;
       // A lost era shows to every leader until the resume, a later index only to the first.
-      sawLaterIndex |= beat.getAppliedIndex() > inheritedIndex;
+      sawLaterIndex |= beat.getAppliedIndex() > inheritedWitnessed;
     }
     return ids.hear(beat).setActiveFormat(state.activeFormat()).setAppliedIndex(ownIndex()).build();
   }
@@ -82,7 +84,7 @@ public final class LossWatch {
   private boolean startedInLostChanges(Heartbeat beat) {
     WorkerRecord known = state.topology().findWorker(beat.getWorker());
     return known != null
-        && beat.getIncarnation() > Math.max(known.getIncarnation(), inheritedIndex);
+        && beat.getIncarnation() > Math.max(known.getIncarnation(), inheritedWitnessed);
   }
 
   private boolean showsLoss(Heartbeat beat) {
@@ -94,7 +96,7 @@ public final class LossWatch {
             && !state.topology().eras().include(era);
     return !cluster.getFrozen()
         && (lostEra
-            || beat.getAppliedIndex() > Math.max(inheritedIndex, cluster.getResumedIndex()));
+            || beat.getAppliedIndex() > Math.max(inheritedWitnessed, cluster.getResumedIndex()));
   }
 
   /** Only for workers that have reported to this leader: in a first report it shows a loss. */
@@ -111,10 +113,10 @@ public final class LossWatch {
    */
   public LongFunction<AppliedIndex> forecast() {
     AppliedIndex now = applied();
-    long offset = state.cluster().getIndexOffset();
-    return state.activeFormat() < FORECAST_SINCE_FORMAT
-        ? _ -> now
-        : index -> now.toBuilder().setIndex(index + offset).build();
+    ClusterRecord cluster = state.cluster();
+    return Witnessed.follows(term, cluster)
+        ? index -> now.toBuilder().setIndex(index + cluster.getIndexOffset()).build()
+        : _ -> now;
   }
 
   /**
@@ -122,11 +124,11 @@ public final class LossWatch {
    * look like a loss to the next.
    */
   private long ownIndex() {
-    long index = state.lastIndex();
+    long index = Witnessed.index(state.cluster());
     if (state.endsIn(term)) {
       return index;
     }
-    return state.endsAfter(term) ? 0 : inheritedIndex;
+    return state.endsAfter(term) ? 0 : inheritedWitnessed;
   }
 
   /** That of a snapshot, less what has shown since, logged or not. */
@@ -140,6 +142,7 @@ public final class LossWatch {
   /** Gives a client's command the least ids that it may use. Returns false if it must wait. */
   public synchronized boolean setFloor(Command.Builder command) {
     command.setFloor(noted(command.hasSubmitJob() ? ids.floorOfJob() : ids.floor()));
+    command.getFloorBuilder().setUnheard(!hasWitness() && state.activeFormat() >= Witnessed.SINCE_FORMAT);
     if (command.hasRelocate()) {
       command.getRelocateBuilder().setBlockHorizon(command.getFloor().getLeast().getBlock());
     }
@@ -158,7 +161,10 @@ public final class LossWatch {
     boolean inheritedSuccess =
         end.getState() == JobState.SUCCEEDED && Runs.jobOf(end.getJob()) <= inheritedIndex;
     // In this order, since the reports that let it pass may have shown a loss.
-    return (inheritedSuccess && !(hasWitness() && haveReported.getAsBoolean())) || isRedoDue();
+    return (inheritedSuccess && !(hasWitness() && haveReported.getAsBoolean()))
+        // Or the next report would show the very loss that it gives up.
+        || (command.hasRelocate() && !haveReported.getAsBoolean())
+        || isRedoDue();
   }
 
   private synchronized boolean hasWitness() {
@@ -168,7 +174,19 @@ public final class LossWatch {
   /** The next command to log, of which {@link #logged} must hear before this is asked again. */
   public Optional<Command.Builder> due(View snapshot, Controller leader) {
     long oldestJob = new JobRecords(snapshot).oldestRunning();
-    return redoOrSkip().or(() -> failureOf(oldestJob)).or(() -> holdForStrays(snapshot, leader));
+    return redoOrSkip().or(() -> failureOf(oldestJob)).or(() -> holdForStrays(snapshot, leader)).or(() -> endOfHearing(leader));
+  }
+
+  /** Lets the {@link Witnessed} index move on. */
+  private synchronized Optional<Command.Builder> endOfHearing(Controller leader) {
+    boolean due =
+        state.cluster().hasWitnessedIndex()
+            && 2 * examined.size() > state.topology().workers().size()
+            && !leader.awaitsReports()
+            && !isRedoDue();
+    return due
+        ? Optional.of(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setWorkersHeard(true)))
+        : Optional.empty();
   }
 
   /** A command that was due has been applied. */

@@ -169,10 +169,10 @@ public final class MetaState implements StateMachine {
 
   /** Its index may have gone to the witnesses already: see {@link LossWatch#forecast}. */
   private void passOver(Command command, long term, long index, Transaction store) {
-    if (command.getFormat() >= LossWatch.FORECAST_SINCE_FORMAT) {
+    if (command.getFormat() >= Witnessed.SINCE_FORMAT) {
       ClusterRecord before = cluster(store);
       lastTerm = term;
-      cluster = before.toBuilder().setLastIndex(index + before.getIndexOffset()).build();
+      cluster = Witnessed.before(command, term, before).setLastIndex(index + before.getIndexOffset()).build();
       store.put(Table.CLUSTER.key(), cluster.toByteArray());
     }
   }
@@ -376,7 +376,7 @@ public final class MetaState implements StateMachine {
     long step =
         Math.clamp(command.getTimeMillis() - cluster.getStampMillis(), 0, LONGEST_STEP_MILLIS);
     ClusterRecord.Builder next =
-        cluster.toBuilder()
+        Witnessed.before(command, term, cluster)
             .setFormat(Math.max(cluster.getFormat(), Formats.of(command, cluster.getFormat())))
             .setIndexOffset(indexOffset)
             .setLastIndex(index + indexOffset)

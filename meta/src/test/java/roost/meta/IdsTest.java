@@ -267,6 +267,29 @@ class IdsTest {
   }
 
   @Test
+  void aLeaderThatDiesBeforeTheWitnessReportsHidesNoLoss() throws RoostException {
+    TestLog log = TestLog.withBlock();
+    long lostSave = log.state.lastIndex() + 1;
+    log.failOver();
+    Leader brief = new Leader(log);
+    for (String worker : WORKERS) {
+      log.register(worker, "rack", worker);
+    }
+    log.upkeep(Upkeep.newBuilder().setTrashMillis(1));
+    brief.submit();
+    brief.hear("b", Heartbeat.newBuilder().setHorizon(Horizon.newBuilder().setIndex(200_000)));
+    brief.run(Command.newBuilder().setUpkeep(Upkeep.getDefaultInstance()));
+    long told = brief.watch.applied().getIndex();
+    log.failOver();
+    Leader next = new Leader(log);
+
+    next.hear("b", Heartbeat.newBuilder().setAppliedIndex(told));
+    assertThat(next.watch.hasLossToLog()).isFalse();
+    next.hear("a", Heartbeat.newBuilder().setAppliedIndex(lostSave));
+    assertThat(next.watch.hasLossToLog()).isTrue();
+  }
+
+  @Test
   void anOrdinaryElectionShowsNoLoss() throws RoostException {
     Leader first = new Leader(TestLog.withBlock());
     first.open("a");
@@ -285,7 +308,7 @@ class IdsTest {
   @Test
   void anIndexThatWasToldEarlyShowsNoLossThoughItsCommandWasARepeat() throws RoostException {
     Leader first = new Leader(TestLog.withBlock());
-    first.hear("a", Horizon.newBuilder().setIndex(5_000_000).build());
+    first.hear("a", Heartbeat.newBuilder().setHorizon(Horizon.newBuilder().setIndex(5_000_000)));
     first.submit();
     Command twice = first.log.stamp(TestLog.remove("/nothing", false));
     first.log.apply(twice);

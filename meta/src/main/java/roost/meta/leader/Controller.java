@@ -172,6 +172,12 @@ public final class Controller {
     return !anyIsAwaited.get() || !roster.awaitsAny(GATHER_MILLIS);
   }
 
+  /** Whether some worker has yet to report, and doesn't count as silent yet. */
+  public boolean awaitsReports() {
+    readClock();
+    return anyIsAwaited.get();
+  }
+
   /**
    * Completes a request for a block, ready to be logged.
    *

@@ -144,13 +144,23 @@ public final class LossRun {
       world.reach(RarePath.SECOND_LOSS_BEFORE_THE_RESUME);
     }
     int kept = meta.logLength() + 1 - (int) world.between(1, meta.logLength() - least + 1);
-    MetaService.Loss loss = world.pick(List.of(MetaService.Loss.values()));
+    if (world.chance(0.3)) {
+      // So few that the next entries make up for them.
+      kept = Math.max(kept, meta.logLength() - 2);
+    }
+    lose(kept, world.pick(List.of(MetaService.Loss.values())));
+  }
+
+  private void lose(int kept, MetaService.Loss loss) {
     world.note(() -> "FAULT " + loss + " keeps " + kept + " entries of " + meta.logLength());
     boolean lostFiles = saved.loseAllBut(kept);
     meta.loseAllBut(kept, loss);
     if (world.chance(0.5)) {
       machines.all().forEach(Machine::crash);
       machines.all().forEach(Machine::start);
+      if (world.chance(0.5)) {
+        deposeAfter(kept + (int) world.between(1, machines.all().size()));
+      }
     }
     world.runFor(15 * SECOND);
     work();
@@ -164,6 +174,14 @@ public final class LossRun {
     if (trust() == Trust.FROZEN) {
       world.reach(RarePath.CLUSTER_FROZEN);
     }
+  }
+
+  /** The leader logs some registrations, and may never hear those workers report. */
+  private void deposeAfter(int entries) {
+    for (long end = world.now() + PATIENCE; meta.logLength() < entries; world.runFor(MILLI)) {
+      require(world.now() < end, "The workers register again");
+    }
+    meta.depose(world.pick(List.of(MetaService.Fate.values())), SECOND);
   }
 
   private void resume() {
