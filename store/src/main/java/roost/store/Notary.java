@@ -33,7 +33,7 @@ final class Notary {
   /** What an earlier process wrote may have got no further than the page cache. */
   private boolean synced;
 
-  Notary(String name, List<Path> folders, Disk disk) {
+  Notary(String name, List<Path> folders, Disk disk) throws RoostException {
     this.name = name;
     this.disk = disk;
     files = folders.stream().map(folder -> new TwinPages(folder.resolve(FILE))).toList();

@@ -13,16 +13,21 @@ import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.folders.Syncs;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 
 /**
  * A file of a few numbers, of which the first only grows. Saves wait for it, so it is written in
  * place, with one sync and no change to the file system's records. Writes take turns between two
- * pages, so a torn one leaves the numbers before it. Not thread-safe.
+ * pages, so a torn one leaves the numbers before it. In every version, a page begins with that
+ * version and ends with the CRC32C of the rest. Not thread-safe.
  */
 final class TwinPages {
   private static final Logger LOG = LoggerFactory.getLogger(TwinPages.class);
   private static final int PAGE_BYTES = 4096;
   private static final int PAGES = 2;
+  private static final int CHECKSUM_AT = PAGE_BYTES - Integer.BYTES;
+  private static final int VERSION = 1;
 
   private final Path file;
 
@@ -33,8 +38,8 @@ final class TwinPages {
     this.file = file;
   }
 
-  /** Zeros if the file is missing or damaged. */
-  long[] read(int count) {
+  /** Zeros if the file is missing or damaged. One of another version is refused. */
+  long[] read(int count) throws RoostException {
     long[] latest = new long[count];
     ByteBuffer pages;
     try {
@@ -45,16 +50,25 @@ final class TwinPages {
       LOG.warn("{} can't be read, and will be written anew: {}", file, e.getMessage());
       return latest;
     }
-    int length = count * Long.BYTES + Integer.BYTES;
-    for (int at = 0; at + length <= pages.limit(); at += PAGE_BYTES) {
-      ByteBuffer stored = pages.slice(at, length);
-      long[] numbers = new long[count];
-      stored.asLongBuffer().get(numbers);
-      if (numbers[0] > latest[0] && stored.equals(ByteBuffer.wrap(withChecksum(numbers)))) {
-        latest = numbers;
+    for (int at = 0; at + PAGE_BYTES <= pages.limit(); at += PAGE_BYTES) {
+      ByteBuffer page = pages.slice(at, PAGE_BYTES);
+      if (page.getInt(CHECKSUM_AT) == checksum(page)) {
+        requireKnown(page.getInt());
+        long[] numbers = new long[count];
+        page.asLongBuffer().get(numbers);
+        latest = numbers[0] > latest[0] ? numbers : latest;
       }
     }
     return latest;
+  }
+
+  private void requireKnown(int version) throws RoostException {
+    if (version != VERSION) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "%s has format %d, and this Roost reads format %d. Run the version of Roost that wrote it"
+              .formatted(file, version, VERSION));
+    }
   }
 
   /** Returns once they are durable. */
@@ -63,15 +77,15 @@ final class TwinPages {
     int page = (last + 1) % PAGES;
     syncedPage = -1;
     if (last >= 0 && Files.exists(file)) {
-      overwrite(page, withChecksum(numbers));
+      overwrite(page, page(VERSION, numbers));
     } else {
-      Syncs.replace(file, Arrays.copyOf(withChecksum(numbers), PAGES * PAGE_BYTES));
+      Syncs.replace(file, Arrays.copyOf(page(VERSION, numbers), PAGES * PAGE_BYTES));
     }
     syncedPage = page;
   }
 
   private void overwrite(int page, byte[] content) throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(content, PAGE_BYTES));
+    ByteBuffer bytes = ByteBuffer.wrap(content);
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
       while (bytes.hasRemaining()) {
         channel.write(bytes, (long) page * PAGE_BYTES + bytes.position());
@@ -80,11 +94,15 @@ final class TwinPages {
     }
   }
 
-  private static byte[] withChecksum(long[] numbers) {
-    ByteBuffer record = ByteBuffer.allocate(numbers.length * Long.BYTES + Integer.BYTES);
-    Arrays.stream(numbers).forEach(record::putLong);
+  static byte[] page(int version, long... numbers) {
+    ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES).putInt(version);
+    Arrays.stream(numbers).forEach(page::putLong);
+    return page.putInt(CHECKSUM_AT, checksum(page)).array();
+  }
+
+  private static int checksum(ByteBuffer page) {
     CRC32C crc = new CRC32C();
-    crc.update(record.array(), 0, record.position());
-    return record.putInt((int) crc.getValue()).array();
+    crc.update(page.slice(0, CHECKSUM_AT));
+    return (int) crc.getValue();
   }
 }

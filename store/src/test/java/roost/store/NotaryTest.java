@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -52,7 +53,18 @@ class NotaryTest {
         .hasMessageContaining("meant for w2");
   }
 
-  private Notary start(Path... folders) {
+  @Test
+  void aFileOfAnotherVersionIsRefusedButADamagedOneIsNot() throws IOException {
+    byte[] page = TwinPages.page(2, 1, 7, 5, 2, 10);
+    Files.write(root.resolve(Notary.FILE), page);
+    assertThatThrownBy(() -> start(root)).hasMessageContaining("attested has format 2");
+
+    page[0] ^= 1;
+    Files.write(root.resolve(Notary.FILE), page);
+    assertThat(start(root).serve(QUESTION).hasPosition()).isFalse();
+  }
+
+  private Notary start(Path... folders) throws IOException {
     return new Notary("w1", List.of(folders), disk);
   }
 
