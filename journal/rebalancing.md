@@ -100,3 +100,7 @@ On 600 workers, with a repair delay of 5 s, 1,139 moves still began near the loa
 the unevenness for old figures. While a quarter of the groups have open blocks, rebalancing now waits ten minutes.
 
 The first form of that rule would also have kept a new worker empty in any small, busy cluster, and so have taken rebalancing out of two faults without failing them. A worker that is half its share off now doesn't wait.
+
+That exception undid the rule in the second run on 600 workers. Their logs show 2,611 moves of only 843 groups, and 2,189 of them in three minutes, from about a minute into the load.
+So early, sizes that are up to two minutes old can leave out most of a worker's bytes. The log's count of blocks is never old, so it must now agree that the worker is half its share off.
+`RebalancingTest` shows both the fault and the fix with stand-in workers. The default repair delay of two minutes would have hidden most of it.

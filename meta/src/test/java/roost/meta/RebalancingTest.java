@@ -29,6 +29,15 @@ class RebalancingTest {
     return cluster;
   }
 
+  private static TestCluster beingLoaded() throws IOException {
+    TestCluster cluster = loaded(4, 3);
+    Set<Long> open = cluster.workers.get("r1w1").open;
+    cluster.log.state.topology().groups().stream()
+        .filter(group -> group.getId() % 2 == 0)
+        .forEach(group -> open.addAll(group.getOpenList()));
+    return cluster;
+  }
+
   private static List<String> add(TestCluster cluster, int rack, int first, int count)
       throws IOException {
     List<String> names =
@@ -140,11 +149,7 @@ class RebalancingTest {
 
   @Test
   void whileManyGroupsAreWrittenToRebalancingWaitsTenMinutes() throws IOException {
-    TestCluster cluster = loaded(4, 3);
-    Set<Long> open = cluster.workers.get("r1w1").open;
-    cluster.log.state.topology().groups().stream()
-        .filter(group -> group.getId() % 2 == 0)
-        .forEach(group -> open.addAll(group.getOpenList()));
+    TestCluster cluster = beingLoaded();
     cluster.workers.get("r2w1").capacityBytes = DISK_BYTES * 7 / 10;
 
     cluster.run(590);
@@ -152,6 +157,18 @@ class RebalancingTest {
 
     cluster.run(20);
     assertThat(cluster.steps).isNotEmpty();
+  }
+
+  @Test
+  void earlyInALoadOnlyANewWorkerStartsMovesAndOldSizesDoNot() throws IOException {
+    TestCluster cluster = beingLoaded();
+    cluster.groupsOf("r2w1").forEach(group -> cluster.unmeasured.add(group.getId()));
+    cluster.run(3 * REPAIR_SECONDS);
+    assertThat(cluster.steps).isEmpty();
+
+    add(cluster, 5, 1, 1);
+    cluster.run(3 * REPAIR_SECONDS);
+    assertThat(cluster.blocksOn("r5w1")).isPositive();
   }
 
   @Test

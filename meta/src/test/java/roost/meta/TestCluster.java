@@ -84,6 +84,10 @@ final class TestCluster {
   Controller leader;
   long nowMillis;
   boolean copying = true;
+
+  /** Groups whose holders last measured them when they were empty. */
+  final Set<Integer> unmeasured = new TreeSet<>();
+
   BiPredicate<String, String> cut = (_, _) -> false;
   private int files;
 
@@ -270,8 +274,10 @@ final class TestCluster {
     return leader.workers(logFacts());
   }
 
-  private static long bytes(GroupRecord group) {
-    return group == null ? 0 : group.getLiveBlocks() * BLOCK_BYTES;
+  private long bytes(GroupRecord group) {
+    return group == null || unmeasured.contains(group.getId())
+        ? 0
+        : group.getLiveBlocks() * BLOCK_BYTES;
   }
 
   void setDraining(boolean draining, String... names) throws RoostException {

@@ -70,8 +70,9 @@ final class Rebalancing {
   }
 
   /**
-   * While a load runs, its groups count with their sizes of up to two minutes ago. That can't
-   * explain a worker that is half its share off, such as a new one.
+   * While a load runs, its groups count with their sizes of up to two minutes ago. Early in it that
+   * is most of their bytes. So only a worker that the log's count of blocks shows to be half its
+   * share off too, such as a new one, doesn't wait.
    */
   private static boolean hasWaited(Round round, Shares shares, long millis) {
     if (millis < round.delayMillis) {
@@ -80,8 +81,26 @@ final class Rebalancing {
     Collection<GroupRecord> groups = round.topology.groups();
     long open = groups.stream().filter(group -> group.getOpenCount() > 0).count();
     return open <= OPEN_IN_A_LOAD * groups.size()
-        || shares.loads().stream().anyMatch(load -> load.offBytes() > load.shareBytes / 2)
+        || isAnyHalfOff(round, shares.loads())
         || millis >= LONGEST_WAIT_FOR_A_LOAD_MILLIS;
+  }
+
+  private static boolean isAnyHalfOff(Round round, List<Load> loads) {
+    double meanBlockBytes =
+        loads.stream().mapToDouble(load -> load.bytes).sum()
+            / loads.stream().mapToLong(load -> blocks(round, load)).sum();
+    return loads.stream()
+        .filter(load -> load.offBytes() > load.shareBytes / 2)
+        .anyMatch(
+            load ->
+                Math.abs(blocks(round, load) * meanBlockBytes - load.shareBytes)
+                    > load.shareBytes / 2);
+  }
+
+  private static long blocks(Round round, Load load) {
+    return round.topology.groupsOf(load.name()).stream()
+        .mapToLong(GroupRecord::getLiveBlocks)
+        .sum();
   }
 
   private boolean isFar(Load load) {
