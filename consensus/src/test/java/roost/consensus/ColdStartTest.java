@@ -19,6 +19,7 @@ import roost.wire.methods.MemberMethods;
 import roost.wire.proto.Attestation;
 import roost.wire.proto.Empty;
 import roost.wire.proto.MemberStatus;
+import roost.wire.proto.RecoverReply;
 
 /** Starts of four members, which may or may not lack what the fifth has. */
 class ColdStartTest {
@@ -119,7 +120,9 @@ class ColdStartTest {
   void anOperatorLetsThreeGoOnWithoutTheirNotaries() throws IOException {
     var _ = proposeWithoutNotaries();
 
-    group.call(leader.getFirst(), MemberMethods.RECOVER, Empty.getDefaultInstance());
+    RecoverReply reply =
+        group.call(leader.getFirst(), MemberMethods.RECOVER, Empty.getDefaultInstance());
+    assertThat(reply.getDismissedList()).contains("w1", "w2", "w3");
 
     group.write(10);
     group.assertAllHoldAcknowledged();

@@ -37,7 +37,9 @@ final class Engine implements AutoCloseable {
   private volatile @Nullable Ratis running;
   private volatile History historyAtClose = History.UNMARKED;
 
-  /** Set only during a restart, when no vote can raise the term. */
+  /**
+   * The term in which a restart under way began. Ratis's own timer may raise it before it closes.
+   */
   private volatile OptionalLong termOfRestart = OptionalLong.empty();
 
   /** Neither method may block. */

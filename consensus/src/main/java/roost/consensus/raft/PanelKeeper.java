@@ -57,8 +57,7 @@ final class PanelKeeper {
 
   /** What this member waits for, if it leads and lacks both a fourth member and its notaries. */
   Optional<String> obstacle() {
-    FourthCopy copy = engine.role().fourthCopy();
-    List<String> awaited = copy == null ? List.of() : copy.awaited();
+    List<String> awaited = awaited();
     return awaited.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -66,12 +65,21 @@ final class PanelKeeper {
                 .formatted(String.join(", ", awaited)));
   }
 
-  /** On an operator's order, goes on without a panel that is such an obstacle. */
-  void dismissIfAwaited() {
+  /**
+   * On an operator's order, goes on without a panel that is such an obstacle. Returns the awaited.
+   */
+  List<String> dismissIfAwaited() {
     long term = engine.role().term();
-    if (obstacle().isPresent()) {
+    List<String> awaited = awaited();
+    if (!awaited.isEmpty()) {
       dismissedInTerm = term;
     }
+    return awaited;
+  }
+
+  private List<String> awaited() {
+    FourthCopy copy = engine.role().fourthCopy();
+    return copy == null ? List.of() : copy.awaited();
   }
 
   /** Does what is due. One thread calls it, again and again. */

@@ -79,7 +79,7 @@ final class Recovery {
   }
 
   private RecoverReply withoutRecovery() throws IOException, InterruptedException {
-    return RecoverReply.newBuilder().setLeader(awaitLeader()).build();
+    return awaitLeader().build();
   }
 
   private RecoverReply standBefore(Set<String> present) throws IOException, InterruptedException {
@@ -97,8 +97,7 @@ final class Recovery {
       LOG.warn("{} goes on without {}, on an operator's order", peers.self(), absent);
       skipTerms();
       driver.excuse(absent);
-      outcome.complete(
-          RecoverReply.newBuilder().setLeader(awaitLeader()).addAllAbsent(absent).build());
+      outcome.complete(awaitLeader().addAllAbsent(absent).build());
     } catch (IOException | InterruptedException | RuntimeException e) {
       outcome.completeExceptionally(unfinished(absent, e));
     } finally {
@@ -136,14 +135,15 @@ final class Recovery {
         cause);
   }
 
-  private String awaitLeader() throws IOException, InterruptedException {
+  private RecoverReply.Builder awaitLeader() throws IOException, InterruptedException {
     long since = System.nanoTime();
     Set<Long> termsLed = new TreeSet<>();
+    Set<String> dismissed = new TreeSet<>();
     while (true) {
-      panel.dismissIfAwaited();
+      dismissed.addAll(panel.dismissIfAwaited());
       MemberStatus status = driver.status();
       if (status.getCaughtUp()) {
-        return status.getFollows();
+        return RecoverReply.newBuilder().setLeader(status.getFollows()).addAllDismissed(dismissed);
       }
       Role role = engine.role();
       // It is filling a quorum, and steps down if it gets no further.

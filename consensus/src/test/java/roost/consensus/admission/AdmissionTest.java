@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import roost.testing.KnownBug;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.RaftAnswer;
@@ -75,6 +76,22 @@ class AdmissionTest {
   @Test
   void norIsARecoveryThatWasCutShort() {
     assertThat(fullStartAfterACut(true)).isInstanceOf(Admission.Restart.class);
+  }
+
+  @Test
+  @KnownBug("A recovery that was cut short passes for a rival history while any member is absent")
+  void norIsItWhenThreeRecoverAgain() {
+    LogPosition parted = member("a", 1, 5).getLastEntry();
+    History cut = History.UNMARKED.then(1, parted, History.Kind.FORCED);
+    History later = History.UNMARKED.then(3, parted, History.Kind.FORCED);
+
+    assertThat(
+            decide(
+                Set.of("d", "e"),
+                member("a", 2, 6).setLineage(cut.toWire()),
+                member("b", 9, 20).setLineage(later.toWire()),
+                member("c", 9, 20).setLineage(later.toWire())))
+        .isInstanceOf(Admission.Restart.class);
   }
 
   @Test
