@@ -90,7 +90,10 @@ class SuccessionTest {
   void aFollowUpWaitsOnlyForTheAnswersOfItsHomes() throws IOException {
     answering = List.of("a1", "a2", "b1");
     staged.add(Inputs.file("table", Inputs.extent(1, 1, 0, 1 << 20)));
-    begin(spec().setReduces(1).addReferences("table").addAllKeyRanges(keys("c", "d")), true);
+    submitAndCheck(
+        spec().setReduces(1).addReferences("table").addAllKeyRanges(keys("c", "d")), true);
+    script.pass(Event.Tick.INTERVAL);
+    log();
     log();
     script.collect();
 
@@ -272,6 +275,11 @@ class SuccessionTest {
 
   /** Up to the logging of its partitions. */
   private void begin(JobSpec.Builder spec, boolean unchanged) throws IOException {
+    submitAndCheck(spec, unchanged);
+    log();
+  }
+
+  private void submitAndCheck(JobSpec.Builder spec, boolean unchanged) throws IOException {
     script.groups.put(2, List.of("a2", "b1", "b2"));
     KeptInput.Builder input =
         KeptInput.newBuilder().setFiles(2 * HALF.getFiles()).setBytes(2 * HALF.getBytes());
@@ -302,8 +310,6 @@ class SuccessionTest {
     }
     checker = script.only(Phase.SAMPLE).worker();
     script.finish(script.only(Phase.SAMPLE));
-    script.pass(Event.Tick.INTERVAL);
-    log();
   }
 
   private Plan plan(@Nullable GenerationSummary summary) throws IOException {
