@@ -109,7 +109,7 @@ The figures are in [docs/performance.md](../docs/performance.md#the-full-shape),
 | 100 phenotypes, 155 s | The tail is gone, and no attempt failed. The first part ended at 36 s |
 
 - **Sound workers were taken for cut off:** two in the first night, and a dozen or more while the night beside the follow-ups fitted its models. With this benchmark's repair delay of 5 s, over 500 repairs began. The first run's logs were not searched for this, so it may be older than the one view of health.
-  My guess is `Trial`: it gives an echo about two seconds after a greeting, and a TLS handshake on full cores can take longer. The leader doesn't log which verdict it was.
+  My guess is `Trial`: it gives an echo about two seconds after a greeting, and a TLS handshake on full cores can take longer. That guess was [mostly wrong](busy-is-not-hung.md).
 - Beside a night, the follow-ups that I saw in the list of jobs took 2.4 to 24 s. Their rows were not checked.
 - About 2,600 groups moved during the load, to relieve workers. I don't know why.
 - **A borrowed machine was lost again, and the benchmark waited for it again,** which I should have mended after the first run. So the death, the leader's death and the small buffer are still not run. Run those first, and let `Team` go on without a machine.

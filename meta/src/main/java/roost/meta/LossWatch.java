@@ -142,7 +142,9 @@ public final class LossWatch {
   /** Gives a client's command the least ids that it may use. Returns false if it must wait. */
   public synchronized boolean setFloor(Command.Builder command) {
     command.setFloor(noted(command.hasSubmitJob() ? ids.floorOfJob() : ids.floor()));
-    command.getFloorBuilder().setUnheard(!hasWitness() && state.activeFormat() >= Witnessed.SINCE_FORMAT);
+    command
+        .getFloorBuilder()
+        .setUnheard(!hasWitness() && state.activeFormat() >= Witnessed.SINCE_FORMAT);
     if (command.hasRelocate()) {
       command.getRelocateBuilder().setBlockHorizon(command.getFloor().getLeast().getBlock());
     }
@@ -174,7 +176,10 @@ public final class LossWatch {
   /** The next command to log, of which {@link #logged} must hear before this is asked again. */
   public Optional<Command.Builder> due(View snapshot, Controller leader) {
     long oldestJob = new JobRecords(snapshot).oldestRunning();
-    return redoOrSkip().or(() -> failureOf(oldestJob)).or(() -> holdForStrays(snapshot, leader)).or(() -> endOfHearing(leader));
+    return redoOrSkip()
+        .or(() -> failureOf(oldestJob))
+        .or(() -> holdForStrays(snapshot, leader))
+        .or(() -> endOfHearing(leader));
   }
 
   /** Lets the {@link Witnessed} index move on. */

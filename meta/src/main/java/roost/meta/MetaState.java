@@ -172,7 +172,10 @@ public final class MetaState implements StateMachine {
     if (command.getFormat() >= Witnessed.SINCE_FORMAT) {
       ClusterRecord before = cluster(store);
       lastTerm = term;
-      cluster = Witnessed.before(command, term, before).setLastIndex(index + before.getIndexOffset()).build();
+      cluster =
+          Witnessed.before(command, term, before)
+              .setLastIndex(index + before.getIndexOffset())
+              .build();
       store.put(Table.CLUSTER.key(), cluster.toByteArray());
     }
   }

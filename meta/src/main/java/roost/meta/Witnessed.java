@@ -39,7 +39,8 @@ final class Witnessed {
 
   private static boolean movesIt(Command command) {
     return switch (command.getKindCase()) {
-      case CREATE_FILES, JOINED, CHANGE_OBJECT, OPEN_BLOCK, SUBMIT_JOB -> !command.getFloor().getUnheard();
+      case CREATE_FILES, JOINED, CHANGE_OBJECT, OPEN_BLOCK, SUBMIT_JOB ->
+          !command.getFloor().getUnheard();
       case REDO_OPEN_WORK, RELOCATE -> true;
       case UPKEEP ->
           command.getUpkeep().getWorkersHeard() || command.getUpkeep().getStepsCount() > 0;

@@ -2,7 +2,9 @@ package roost.store;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +47,7 @@ import roost.wire.rpc.RpcServer;
 public final class BlockStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BlockStore.class);
   private static final Duration CHORE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration LATE_TURN = CHORE_INTERVAL.multipliedBy(3);
   private static final Duration FIRST_SCRUB = Duration.ofSeconds(30);
   private static final Duration BETWEEN_SCRUBS = Duration.ofMinutes(10);
 
@@ -54,9 +57,11 @@ public final class BlockStore implements AutoCloseable {
 
   private final LocalWorker localWorker;
   private final DiskSet disks;
+  private final RpcServer server;
   private final String clusterId;
   private final long incarnation;
   private final IdMemory ids;
+  private final HangCheck hangs;
   private final Heartbeats heartbeats;
   private final Reconciler reconciler;
   private final WriteService writes;
@@ -84,14 +89,26 @@ public final class BlockStore implements AutoCloseable {
   private volatile long virtualThreadRanAt;
 
   private BlockStore(
-      LocalWorker localWorker, DiskSet disks, Registration registration, MetaClient meta)
+      LocalWorker localWorker,
+      DiskSet disks,
+      RpcServer server,
+      Registration registration,
+      MetaClient meta)
       throws IOException {
     this.localWorker = localWorker;
     this.disks = disks;
+    this.server = server;
     clusterId = registration.getClusterId();
     incarnation = registration.getIncarnation();
     ids =
         new IdMemory(localWorker.folder().disks(), localWorker.disk(), registration.getErasList());
+    List<DeviceWrites> devices = new ArrayList<>();
+    for (Path folder : localWorker.folder().disks()) {
+      devices.add(DeviceWrites.under(folder));
+    }
+    hangs =
+        new HangCheck(
+            now -> localWorker.disk().isHung(now) || disks.isHung(now), devices, System.nanoTime());
     HolderReader holders = new HolderReader(meta.rpc(), localWorker.throttle());
     heartbeats = new Heartbeats(meta, this::report, this::obey);
     reconciler =
@@ -131,8 +148,8 @@ public final class BlockStore implements AutoCloseable {
     Registration registration =
         register(disks.registration().setWorker(localWorker.self()).build(), meta);
     disks.join(registration.getClusterId());
-    BlockStore store = new BlockStore(localWorker, disks, registration, meta);
-    store.serveOn(server);
+    BlockStore store = new BlockStore(localWorker, disks, server, registration, meta);
+    store.serve();
     return store;
   }
 
@@ -186,7 +203,7 @@ public final class BlockStore implements AutoCloseable {
     }
   }
 
-  private void serveOn(RpcServer server) {
+  private void serve() {
     server.security().followWithdrawals(() -> guard.revocations().getWithdrawnList());
     writes.serveOn(server);
     reads.serveOn(server, guard);
@@ -242,7 +259,12 @@ public final class BlockStore implements AutoCloseable {
 
   private Heartbeat report() {
     long now = System.nanoTime();
-    boolean hung = localWorker.disk().isHung(now) || disks.isHung(now) || isParalysed(now);
+    long waitForATurn = awake.advance(now) - virtualThreadRanAt;
+    String whyHung =
+        hangs
+            .evidence(now)
+            .orElse(isParalysed(waitForATurn) ? "its connections' threads get no turn" : "");
+    boolean hung = !whyHung.isEmpty();
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setWorker(localWorker.self().getName())
@@ -252,6 +274,8 @@ public final class BlockStore implements AutoCloseable {
             // A hung disk offers no room, so that new blocks go elsewhere.
             .setFreeBytes(hung ? 0 : freeBytes)
             .setHung(hung)
+            .setWhyHung(whyHung)
+            .setOverloaded(waitForATurn > LATE_TURN.toNanos())
             .setRevokedIndex(guard.revocations().getIndex())
             .setKeptInUseBytes(keptInUseBytes)
             .setScatteredBytes(scatteredBytes)
@@ -265,9 +289,13 @@ public final class BlockStore implements AutoCloseable {
     return heartbeat.build();
   }
 
-  /** Connections run on virtual threads, and all of those stop if enough wait for a disk. */
-  private boolean isParalysed(long now) {
-    return awake.advance(now) - virtualThreadRanAt > Disk.HUNG_NANOS;
+  /**
+   * Connections run on virtual threads, and all of those stop if enough wait for a disk. But busy
+   * connections too can keep one thread from its turn for this long.
+   */
+  private boolean isParalysed(long waitForATurn) {
+    return waitForATurn > Disk.HUNG_NANOS
+        && !server.hasReadWithin(Duration.ofNanos(Disk.HUNG_NANOS));
   }
 
   private void obey(HeartbeatReply reply) {

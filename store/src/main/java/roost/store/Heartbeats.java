@@ -69,6 +69,7 @@ final class Heartbeats {
     Heartbeat beat =
         report.get().toBuilder()
             .addAllOutOfReach(lost)
+            .setWhyOutOfReach(lost.isEmpty() ? "" : meta.rpc().obstacle(lost.getFirst()))
             .addAllSmallPacketsOnly(lost.stream().filter(meta.rpc()::hasSmallPacketsOnly).toList())
             .build();
     return meta.rpc().call(member, MetaMethods.HEARTBEAT, beat, TIMEOUT);

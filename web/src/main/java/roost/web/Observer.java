@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import roost.wire.Census;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
+import roost.wire.WorkerStanding;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.methods.WatchMethods;
 import roost.wire.proto.Empty;
@@ -83,6 +84,10 @@ final class Observer {
     census.addresses().forEach((name, address) -> found.addMembers(member(name, address, census)));
     if (census.workerList() != null) {
       found.setWorkers(census.workerList());
+      found
+          .getWorkersBuilder()
+          .getWorkersBuilderList()
+          .forEach(each -> each.setStanding(WorkerStanding.of(each.build()).word()));
       try {
         found.setHealth(ask(WatchMethods.LATEST_HEALTH, NOTHING));
       } catch (RoostException e) {

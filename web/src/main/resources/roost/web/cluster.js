@@ -99,20 +99,17 @@ function memberRow({ name: node, address, url, status, silence }) {
   ];
 }
 
+/** @type {Record<string, State[1]>} */
+const WORKER_TONES = { ready: "good", "catching up": "warn", draining: "busy", drained: "quiet" };
+
 /** @param {Worker} each @returns {State} */
-function stateOf({ worker, caughtUp, drain, lostDisks, hung, unsteady }) {
-  if (drain?.done) return ["drained", "quiet"];
-  if (worker.silent) return ["silent", "bad"];
-  if (hung) return ["hung", "bad"];
-  if (worker.cutOff) return ["cut off", "bad"];
-  if (drain) return ["draining", "busy"];
-  if (unsteady) return ["unsteady", "warn"];
-  if (lostDisks.length > 0) return ["disk lost", "warn"];
-  return caughtUp ? ["ready", "good"] : ["catching up", "warn"];
+function stateOf({ standing, lostDisks, unsteady }) {
+  const tone = WORKER_TONES[standing] ?? "bad";
+  return [standing, tone === "good" && (unsteady || lostDisks.length > 0) ? "warn" : tone];
 }
 
 /** @param {Worker} each */
-const needsAttention = (each) => stateOf(each)[0] !== "ready";
+const needsAttention = (each) => stateOf(each)[1] !== "good";
 
 /** @param {Worker[]} workers */
 const ready = (workers) =>
@@ -148,11 +145,13 @@ function rackRow([rack, workers]) {
 }
 
 /** @param {Worker} each */
-function remark({ drain, losesLargePackets, lostDisks }) {
+function remark({ drain, losesLargePackets, lostDisks, unsteady }) {
   const moving =
     drain && (drain.done ? "It may be switched off." : `${bytes(drain.bytesLeft)} left to move. ${drain.blocker}`);
   const packets = losesLargePackets ? "It loses large packets. Check its MTU." : "";
-  return [moving ?? "", packets, ...lostDisks].filter(Boolean).map((text) => h("div", {}, name(text)));
+  const flapping = unsteady ? "It keeps coming and going." : "";
+  const lost = lostDisks.map((disk) => `Lost ${disk}`);
+  return [moving ?? "", packets, flapping, ...lost].filter(Boolean).map((text) => h("div", {}, name(text)));
 }
 
 /** @param {Worker[]} workers @param {string} ifNone */

@@ -14,7 +14,7 @@ export type Member = {
 
 export type Worker = {
   worker: WorkerInfo;
-  caughtUp: boolean;
+  standing: string;
   usedBytes: Int64;
   freeBytes: Int64;
   lostDisks: string[];

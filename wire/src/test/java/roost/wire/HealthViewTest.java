@@ -84,6 +84,51 @@ class HealthViewTest {
   }
 
   @Test
+  void theFirstOfAMassToLapseIsNotGivenUp() {
+    for (int rack = 1; rack < 8; rack++) {
+      pass(100, () -> {});
+      join(25 * rack);
+    }
+    pass(
+        10_000,
+        () -> {
+          health.weighSessions(now);
+          assertThat(health.isGone(worker, now)).isFalse();
+        });
+  }
+
+  @Test
+  void linksThatSeemLostCountOnlyOnceAnOverloadIsOver() {
+    Vitals other = join(1);
+    for (boolean overloaded : new boolean[] {true, false}) {
+      pass(
+          5000,
+          () -> {
+            worker.hearReport(REPORT.toBuilder().setOverloaded(overloaded).build(), now);
+            other.hearReport(REPORT.toBuilder().addOutOfReach("w0").build(), now);
+          });
+      health.weighReports();
+      assertThat(health.unfitForJobs()).hasSize(overloaded ? 0 : 1);
+    }
+  }
+
+  @Test
+  void eachChangeOfHealthIsWordedOnceWithItsEvidence() {
+    Vitals other = join(1);
+    assertVerdicts();
+    other.hearReport(REPORT.toBuilder().addOutOfReach("w0").setWhyOutOfReach("MTU").build(), now);
+    assertVerdicts(
+        "Worker w0 is cut off: it can't reach 0 nodes, and 1 can't reach it. w1 says of w0: MTU");
+    worker.hearReport(REPORT.toBuilder().setHung(true).setWhyHung("no writes").build(), now);
+    assertVerdicts("Worker w0 is hung: no writes");
+    pass(3000, () -> worker.hearReport(REPORT, now));
+    assertVerdicts(
+        "Worker w0 is ready: it reports, and its disks and links work",
+        "Worker w1 is silent: no report for 3000 ms");
+    assertVerdicts();
+  }
+
+  @Test
   void samplesOfTheLostLinksShowTheSmallerSideOfALargeCut() {
     Random random = new Random(1);
     List<Vitals> all = IntStream.range(1, 2001).mapToObj(this::join).toList();
@@ -120,6 +165,11 @@ class HealthViewTest {
       now = health.advance((now + 100) * 1_000_000);
       atEachTick.run();
     }
+  }
+
+  private void assertVerdicts(String... lines) {
+    health.weighReports();
+    assertThat(health.newVerdicts()).containsExactly(lines);
   }
 
   private void assertStanding(Status status, boolean gone) {

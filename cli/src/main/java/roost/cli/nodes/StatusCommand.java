@@ -20,6 +20,7 @@ import roost.client.ClientConfig;
 import roost.web.WebAddresses;
 import roost.wire.Census;
 import roost.wire.SpaceUses;
+import roost.wire.WorkerStanding;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerList;
@@ -36,13 +37,11 @@ import roost.wire.rpc.Rpc;
     footer = "%nExample:%n  roost status --conf client.conf")
 public final class StatusCommand implements Callable<Integer> {
   private static final String LEADER = "leader";
-  private static final String READY = "ready";
-  private static final String CATCHING_UP = "catching up";
-  private static final String DRAINING = "draining";
-  private static final String DRAINED = "drained";
-  private static final String SILENT = "silent";
-  private static final String HUNG = "hung";
-  private static final String CUT_OFF = "cut off";
+  private static final String READY = WorkerStanding.READY.word();
+  private static final String CATCHING_UP = WorkerStanding.CATCHING_UP.word();
+  private static final String DRAINING = WorkerStanding.DRAINING.word();
+  private static final String DRAINED = WorkerStanding.DRAINED.word();
+  private static final String SILENT = WorkerStanding.SILENT.word();
 
   @Mixin ConfOption conf = new ConfOption();
 
@@ -129,22 +128,10 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   static String stateOf(WorkerState worker) {
-    if (worker.getDrain().getDone()) {
-      return DRAINED;
-    }
-    if (worker.getWorker().getSilent()) {
-      return SILENT;
-    }
-    if (worker.getHung()) {
-      return HUNG;
-    }
-    if (worker.getWorker().getCutOff()) {
-      return CUT_OFF;
-    }
-    return worker.hasDrain() ? DRAINING : worker.getCaughtUp() ? READY : CATCHING_UP;
+    return WorkerStanding.of(worker).word();
   }
 
-  private static String remarkOn(WorkerState worker) {
+  static String remarkOn(WorkerState worker) {
     WorkerInfo info = worker.getWorker();
     if (worker.hasDrain()) {
       return DrainCommand.describe(worker.getDrain());
@@ -157,6 +144,9 @@ public final class StatusCommand implements Callable<Integer> {
     }
     if (worker.getHung()) {
       return "a disk does not answer";
+    }
+    if (worker.getAwaited()) {
+      return "it has yet to report to this leader";
     }
     return "%,d MiB free".formatted(worker.getFreeBytes() >> 20)
         + (SpaceUses.total(worker.getSpace()) > 0 ? "; " + SpaceText.of(worker.getSpace()) : "")

@@ -27,6 +27,12 @@ class SickWorkersTest {
   }
 
   @Test
+  void oneThatHasYetToReportShowsNoFreeSpace() {
+    assertThat(StatusCommand.remarkOn(WorkerState.newBuilder().setAwaited(true).build()))
+        .isEqualTo("it has yet to report to this leader");
+  }
+
+  @Test
   void aClosedPortIsAnObjectionUnlessTheWorkerIsNotNeeded() throws IOException {
     try (Socket closed = new Socket();
         Rpc rpc = new Rpc("secret")) {

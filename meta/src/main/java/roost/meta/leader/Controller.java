@@ -316,6 +316,7 @@ public final class Controller {
               .setWorker(roster.withHints(worker))
               .setCaughtUp(roster.seemsWell(name))
               .setHung(roster.isLive(name) && roster.isHung(name))
+              .setAwaited(roster.status(name) == Status.AWAITED)
               .setUnsteady(roster.isUnsteady(name))
               .setLosesLargePackets(healthView.links().losingLargePackets().contains(name))
               .addAllLostDisks(roster.lostDisks(name))

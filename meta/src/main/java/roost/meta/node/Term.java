@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -109,10 +108,6 @@ final class Term implements AutoCloseable {
         .daemon()
         .name("meta-pings")
         .start(() -> repeat(this::ping, HealthView.PING_INTERVAL));
-  }
-
-  private Set<String> cutOff() {
-    return controller.cutOff();
   }
 
   HealthView healthView() {
@@ -241,11 +236,8 @@ final class Term implements AutoCloseable {
   private boolean upkeep() throws RoostException, InterruptedException {
     logLosses();
     onTick.run();
-    Set<String> before = cutOff();
     Optional<Upkeep> work = callWithLog(Controller::upkeep);
-    if (!cutOff().equals(before)) {
-      LOG.info("Workers that have lost their links to others: {}", new TreeSet<>(cutOff()));
-    }
+    call(leader -> leader.healthView().newVerdicts()).forEach(LOG::info);
     if (work.isPresent()) {
       work.get().getStepsList().forEach(Term::log);
       work.get().getForgetWorkersMap().keySet().forEach(name -> LOG.info("Forgetting {}", name));

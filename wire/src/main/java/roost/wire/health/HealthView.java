@@ -31,6 +31,7 @@ public final class HealthView {
   private static final int FEWEST_IN_A_MASS = 8;
   private static final int FEWEST_RACKS_IN_A_MASS = 3;
   private static final int DEATHS_BESIDE_A_RACK = 2;
+  private static final long SPREAD_OF_A_MASS_MILLIS = 1000;
 
   /** The leader looks at the time several times a second, so a longer gap was a pause. */
   private static final Duration LONGEST_GAP = Duration.ofMillis(500);
@@ -39,6 +40,7 @@ public final class HealthView {
   private final AwakeClock clock;
   private final Map<String, Vitals> workers = new ConcurrentSkipListMap<>();
   private final Links links = new Links();
+  private final Verdicts verdicts = new Verdicts();
   private volatile Set<String> unfitForJobs = Set.of();
   private volatile boolean strained;
 
@@ -81,6 +83,14 @@ public final class HealthView {
     unfitForJobs = Set.copyOf(unfit);
   }
 
+  /**
+   * A line for each worker whose health has changed since the last call. Only whoever takes the
+   * reports may ask.
+   */
+  public List<String> newVerdicts() {
+    return verdicts.changes(workers.values(), links, now());
+  }
+
   public Links links() {
     return links;
   }
@@ -94,8 +104,17 @@ public final class HealthView {
   public void weighSessions(long nowMillis) {
     strained =
         isMass(
-            those(each -> each.sinceLapseMillis(nowMillis) < MASS_PATIENCE_MILLIS)
+            those(
+                    each ->
+                        each.sinceLapseMillis(nowMillis) < MASS_PATIENCE_MILLIS
+                            || isAboutToLapse(each, nowMillis))
                 .map(Vitals::info));
+  }
+
+  /** Workers that fall silent together were last heard at slightly different times. */
+  private static boolean isAboutToLapse(Vitals worker, long nowMillis) {
+    long left = -worker.lapseMillis(nowMillis);
+    return left > 0 && left <= SPREAD_OF_A_MASS_MILLIS;
   }
 
   /** Whether so many sessions have lately lapsed that the cluster seems overloaded. */

@@ -1,5 +1,6 @@
 package roost.wire.health;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +26,7 @@ public final class Links {
   private List<Vitals> live = List.of();
   private volatile Set<String> cutOff = Set.of();
   private Set<String> losingLargePackets = Set.of();
+  private final Map<String, List<Vitals>> accusers = new HashMap<>();
   private long round;
 
   Links() {}
@@ -43,10 +45,13 @@ public final class Links {
     }
     Map<String, List<String>> lost = new HashMap<>();
     Set<String> narrow = new HashSet<>();
+    accusers.clear();
     for (Vitals worker : live) {
       if (settled.contains(worker.name()) && worker.report().getOutOfReachCount() > 0) {
         List<String> others = named(worker.report().getOutOfReachList(), names);
         lost.put(worker.name(), others.stream().filter(settled::contains).toList());
+        others.forEach(
+            other -> accusers.computeIfAbsent(other, unused -> new ArrayList<>()).add(worker));
         for (String other : named(worker.report().getSmallPacketsOnlyList(), names)) {
           narrow.addAll(List.of(worker.name(), other));
         }
@@ -64,6 +69,11 @@ public final class Links {
   /** The live workers that the others should do without. */
   public Set<String> cutOff() {
     return cutOff;
+  }
+
+  /** The live workers that can't reach this one. */
+  List<Vitals> accusersOf(String worker) {
+    return accusers.getOrDefault(worker, List.of());
   }
 
   /** Those that are cut off or silent for this reason. */

@@ -34,7 +34,7 @@ public final class Vitals {
   private volatile WorkerInfo info;
   private boolean expected;
   private boolean restarted;
-  private long backSinceMillis = LONG_AGO;
+  private long unsettledMillis = LONG_AGO;
 
   private volatile boolean reported;
   private volatile Heartbeat report = Heartbeat.getDefaultInstance();
@@ -74,8 +74,8 @@ public final class Vitals {
   public synchronized boolean hearReport(Heartbeat beat, long nowMillis) {
     boolean wasSilent = status(nowMillis) == Status.SILENT;
     boolean back = wasSilent || (restarted && !reported);
-    if (back) {
-      backSinceMillis = nowMillis;
+    if (back || beat.getOverloaded()) {
+      unsettledMillis = nowMillis;
     }
     if (beat.getHung() || (reported && wasSilent)) {
       absence.interrupt();
@@ -182,9 +182,9 @@ public final class Vitals {
     return nowMillis - lastLapseMillis;
   }
 
-  /** Whether what others say of its links is newer than its last return. */
+  /** Whether what others say of its links is newer than its last return or overload. */
   synchronized boolean hasSettled(long nowMillis) {
-    return nowMillis - backSinceMillis >= SETTLING_MILLIS;
+    return nowMillis - unsettledMillis >= SETTLING_MILLIS;
   }
 
   WorkerInfo info() {

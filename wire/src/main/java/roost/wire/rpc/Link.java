@@ -291,6 +291,11 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     return bytesReceived.get();
   }
 
+  /** By the {@link Watchdog}'s clock. */
+  long readAt() {
+    return readAt;
+  }
+
   Duration waitForBytes() {
     long since = readingSince;
     return since == NEVER ? Duration.ZERO : Duration.ofNanos(Watchdog.now() - since);

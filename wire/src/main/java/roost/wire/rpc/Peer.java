@@ -154,10 +154,13 @@ final class Peer {
     return false;
   }
 
-  /** Why it {@link #holdsUp} work. */
+  /** Why it {@link #isOutOfReach}. */
   String obstacle() {
-    return smallPacketsOnly
-        ? "only small packets get through. Check the MTU on the way to it"
+    if (smallPacketsOnly) {
+      return "only small packets get through. Check the MTU on the way to it";
+    }
+    return shutAt == LONG_AGO
+        ? "it refused a connection, or fell silent"
         : "it answers pings, but no connection. Check the firewalls on the way to it";
   }
 

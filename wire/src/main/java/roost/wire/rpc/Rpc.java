@@ -144,6 +144,11 @@ public final class Rpc implements AutoCloseable {
     return peer(address).hasSmallPacketsOnly();
   }
 
+  /** Why an address is {@link #outOfReach}, in words. */
+  public String obstacle(String address) {
+    return peer(address).obstacle();
+  }
+
   /** Finds out in the background whether an address belongs in {@link #outOfReach}. */
   public void check(String address) {
     peer(address).trySoon();

@@ -114,6 +114,12 @@ public final class RpcServer implements AutoCloseable {
     return address;
   }
 
+  /** Whether any open connection has got to read within this time. */
+  public boolean hasReadWithin(Duration time) {
+    long since = Math.max(0, Watchdog.now() - time.toNanos());
+    return links.stream().anyMatch(link -> link.readAt() > since);
+  }
+
   /** Each request of a task is put to this check. Without one, tasks are refused. */
   public void admitTasksBy(JobCheck jobs) {
     tasks.checkBy(jobs);

@@ -6,6 +6,7 @@ import static roost.wire.rpc.EchoServer.SECRET;
 import static roost.wire.rpc.EchoServer.echo;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import roost.testing.KnownBug;
 import roost.wire.access.Credential;
 import roost.wire.access.Security;
 import roost.wire.access.Tls;
@@ -71,6 +73,25 @@ class TrialTest {
 
       assertThat(new Trial(node, PLAIN.credential()).run()).isEqualTo(Trial.Verdict.SOUND);
       Watchdog.forget(pings);
+    }
+  }
+
+  @Test
+  @KnownBug("A path that takes connections and returns nothing looks like a busy node")
+  void aBrokenProxyCostsLittleMoreThanASilence() throws Exception {
+    Duration silence = Duration.ofMillis(300);
+    try (Wiretap broken = new Wiretap(server.address(), (_, _, value) -> onceMended(value))) {
+      Peer node = new Peer(broken.address(), PLAIN.credential());
+      Watchdog.Watched pings = _ -> node.heard();
+      Watchdog.watch(pings);
+      long start = Watchdog.now();
+      try (Link link = Link.connect(node, silence)) {
+        assertThatThrownBy(() -> Greeting.read(link)).hasMessageContaining("no answer in time");
+      } finally {
+        Watchdog.forget(pings);
+      }
+
+      assertThat(Duration.ofNanos(Watchdog.now() - start)).isLessThan(silence.multipliedBy(8));
     }
   }
 

@@ -61,7 +61,7 @@ class StrainTest {
     }
     script.pass(Duration.ofSeconds(10));
 
-    assertThat(script.dropped).hasSize(7);
+    assertThat(script.dropped).hasSize(5);
   }
 
   @Test
