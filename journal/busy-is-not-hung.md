@@ -34,6 +34,8 @@ In JDK 25 a carrier stays with one queue for as long as that has work. Busy conn
 - A worker whose threads wait seconds for a turn says so. The leader then ignores its lost links, as after a restart.
 - The leader logs each verdict with its evidence.
 
+Under the same four `dd`, the worker stayed `ready`, and no repair began. The second and third changes have only unit tests.
+
 ## Left
 
 New connections to such a worker still wait. Four writes in that run failed on handshakes with one machine, perhaps so. A job's `Crew` can still do without a source that its homes can't reach.
