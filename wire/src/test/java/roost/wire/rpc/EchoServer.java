@@ -41,6 +41,10 @@ final class EchoServer implements AutoCloseable {
     return server.address();
   }
 
+  boolean hasReadLately() {
+    return server.hasReadWithin(TIMEOUT);
+  }
+
   static Counter echo(Rpc rpc, String address) throws RoostException {
     return rpc.call(address, ECHO, WORDS, TIMEOUT);
   }

@@ -57,6 +57,17 @@ class TrialTest {
   }
 
   @Test
+  void aServerKnowsThatItsConnectionsGetTheirTurns() throws Exception {
+    assertThat(server.hasReadLately()).isFalse();
+    try (Rpc rpc = new Rpc(PLAIN)) {
+      // A read before the clock's first tick doesn't count.
+      while (!server.hasReadLately()) {
+        echo(rpc, server.address());
+      }
+    }
+  }
+
+  @Test
   void anEchoNeedsTheKey() throws Exception {
     assertThat(verdictOn(server.address(), PLAIN.credential())).isEqualTo(Trial.Verdict.SOUND);
     assertThat(verdictOn(server.address(), Credential.parse("guess")))
