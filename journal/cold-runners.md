@@ -31,6 +31,7 @@ Not inlining also guards the speed. Once, `Tiles.Walk.visit` took a quarter of a
 
 Runners that had decoded genotypes first then compiled `Floats.dotFour` with an object for each step, and ran 2.5 times slower for good. The compiler did not know the class of a sum that was stored after its loop.
 Adding the sum to a zero vector first cures that. Other loops have the same form. None of them showed it, in runners or after vectors of three lengths had been used on purpose, but the sign to look for is gigabytes of allocation a second.
+`SampleSquares.addPatch` [showed it later](merged-files.md#in-real-runners).
 
 ## Left
 
