@@ -14,11 +14,13 @@ import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
 import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.files.ShuffleFolder;
-import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Puller;
+import roost.shuffle.home.RunWriter;
 import roost.shuffle.kept.KeptShuffles;
 import roost.shuffle.kept.Mirrors;
 import roost.shuffle.kept.Sweeper;
+import roost.shuffle.memory.MemoryPool;
+import roost.shuffle.memory.Use;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
 import roost.shuffle.source.PullAnswer;
@@ -48,9 +50,6 @@ import roost.wire.rpc.RpcServer;
 
 /** A worker's shuffle service: takes output from maps, and serves it to homes and reducers. */
 public final class Shuffle implements Closeable {
-  /** Of the memory, for the batches that homes have yet to pull. The rest is the homes'. */
-  private static final int SOURCE_SHARE = 4;
-
   /** One less fits, as a batch ends just past its size. See journal/sort-on-full-links.md. */
   private static final int BATCHES_IN_MEMORY = 6;
 
@@ -92,15 +91,16 @@ public final class Shuffle implements Closeable {
       MetaClient meta,
       Throttle throttle)
       throws IOException {
-    long sourceBytes = memoryBytes / SOURCE_SHARE;
+    MemoryPool pool = new MemoryPool(memoryBytes);
     int batchBytes =
-        Math.clamp(sourceBytes / BATCHES_IN_MEMORY, LEAST_BATCH_BYTES, MOST_BATCH_BYTES);
+        Math.clamp(
+            pool.limit(Use.BATCHES) / BATCHES_IN_MEMORY, LEAST_BATCH_BYTES, MOST_BATCH_BYTES);
     Disks disks = new Disks(ledger, throttle);
-    Outputs outputs = new Outputs(sourceBytes);
-    HomeMemory memory = new HomeMemory(memoryBytes - sourceBytes, slots);
+    Outputs outputs = new Outputs(pool);
+    RunWriter writer = new RunWriter(pool, slots);
     KeptShuffles kept =
-        new KeptShuffles(disks, outputs, memory, LEAST_FOR_KEPT_LISTS + memoryBytes / 8);
-    Puller puller = new Puller(meta.rpc(), self.getRack(), memory);
+        new KeptShuffles(disks, outputs, writer, LEAST_FOR_KEPT_LISTS + memoryBytes / 8);
+    Puller puller = new Puller(meta.rpc(), self.getRack(), pool);
     services =
         new Services(
             self,
@@ -108,7 +108,7 @@ public final class Shuffle implements Closeable {
             throttle,
             disks,
             outputs,
-            memory,
+            writer,
             puller,
             kept,
             batchBytes,
@@ -231,7 +231,7 @@ public final class Shuffle implements Closeable {
     sweeper.close();
     services.kept().close();
     Runtime.getRuntime().removeShutdownHook(finishSaving);
-    services.memory().close();
+    services.writer().close();
     services.disks().close();
   }
 }

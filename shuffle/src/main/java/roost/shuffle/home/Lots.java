@@ -12,16 +12,16 @@ import roost.wire.proto.SavedLot;
 /** A shuffle's lots on this worker. Thread-safe. */
 public final class Lots {
   private final ShuffleFolder folder;
-  private final HomeMemory memory;
+  private final RunWriter writer;
   private final List<Lot> lots = new ArrayList<>();
 
-  public Lots(ShuffleFolder folder, HomeMemory memory) {
+  public Lots(ShuffleFolder folder, RunWriter writer) {
     this.folder = folder;
-    this.memory = memory;
+    this.writer = writer;
   }
 
   public void load(SavedLot saved) throws IOException {
-    Optional<Lot> lot = Lot.load(saved, folder, memory);
+    Optional<Lot> lot = Lot.load(saved, folder, writer);
     synchronized (this) {
       lot.ifPresent(lots::add);
     }
@@ -48,7 +48,7 @@ public final class Lots {
       }
     }
     if (!left.isEmpty()) {
-      lots.add(new Lot(List.copyOf(left), folder, memory));
+      lots.add(new Lot(List.copyOf(left), folder, writer));
       covering.add(lots.getLast());
     }
     return covering;

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import roost.shuffle.home.HomeMemory;
 import roost.shuffle.records.Batch;
 import roost.shuffle.source.LogReader;
 import roost.shuffle.source.Output;
@@ -178,7 +177,7 @@ public final class Mirrors {
       KeptShuffle shuffle = shuffles.acquire(offer.getForm(), offer.getLayout());
       try {
         for (; part.hasEnd(); part = source.receive(MirrorPart.parser())) {
-          try (HomeMemory.Lease _ = shuffle.memory.leaseLargeBuffers(part.getLargestBatchBytes())) {
+          try (var _ = shuffle.writer.pool().leaseForBatches(part.getLargestBatchBytes())) {
             receive(part, Set.copyOf(offer.getPartitionsList()), shuffle, source);
           }
         }

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.shuffle.home.Compaction;
-import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Lot;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
@@ -312,7 +311,7 @@ public final class Sweeper implements AutoCloseable {
   }
 
   private static void run(Rewrite rewrite, KeptShuffle shuffle) throws IOException {
-    try (HomeMemory.Lease _ = shuffle.memory.leaseLargeBuffers(rewrite.memoryBytes())) {
+    try (var _ = shuffle.writer.pool().leaseForBatches(rewrite.memoryBytes())) {
       rewrite.run();
     }
   }

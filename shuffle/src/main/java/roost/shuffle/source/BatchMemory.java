@@ -11,13 +11,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.shuffle.files.PlatformThreads;
+import roost.shuffle.memory.MemoryPool;
+import roost.shuffle.memory.MemoryPool.Lease;
+import roost.shuffle.memory.Use;
 import roost.wire.proto.Traffic;
 
 /**
- * The memory for the latest batches of all jobs at a source.
+ * The latest batches of all jobs at a source, which are in memory.
  *
  * <p>Batches leave it a segment at a time when it gets short, and not while a home that keeps up
  * has yet to pull them. So maps go at the pace of the links, and a segment is read only for a home
@@ -30,15 +34,16 @@ final class BatchMemory {
   /** The rest takes the other maps' batches while a segment is written. */
   private static final double SPILL_AT = 0.75;
 
-  private record Resident(HeldBatch batch, long bytes, Followers homes) {}
+  private record Resident(HeldBatch batch, long bytes, Lease room, Followers homes) {}
 
+  private final MemoryPool pool;
   private final long capacity;
   private final Map<Shelf, List<Resident>> residents = new HashMap<>();
   private final Set<Resident> leaving = new HashSet<>();
-  private long used;
 
-  BatchMemory(long capacity) {
-    this.capacity = capacity;
+  BatchMemory(MemoryPool pool) {
+    this.pool = pool;
+    capacity = pool.limit(Use.BATCHES);
   }
 
   /** No segment that is written from memory is larger, unless one batch is. */
@@ -52,41 +57,37 @@ final class BatchMemory {
   }
 
   /** Waits for room, and takes it. One batch is let in however large it is. */
-  void take(long bytes) throws IOException, InterruptedException {
-    for (List<Resident> next = takeOrChoose(bytes); !next.isEmpty(); next = takeOrChoose(bytes)) {
-      write(next);
-    }
-  }
-
-  private synchronized List<Resident> takeOrChoose(long bytes) throws InterruptedException {
-    if (!fits(bytes)) {
-      forgetGone();
-    }
-    for (; !fits(bytes); forgetGone()) {
-      List<Resident> segment = chooseUnawaited(leaving.isEmpty());
-      if (!segment.isEmpty()) {
-        return segment;
+  Lease take(long bytes) throws IOException, InterruptedException {
+    while (true) {
+      List<Resident> segment;
+      synchronized (this) {
+        Lease room = tryTake(bytes);
+        if (room != null) {
+          return room;
+        }
+        segment = chooseUnawaited(leaving.isEmpty());
+        if (segment.isEmpty()) {
+          wait(RECHECK_MILLIS);
+        }
       }
-      wait(RECHECK_MILLIS);
+      write(segment);
     }
-    used += bytes;
-    return List.of();
   }
 
-  private boolean fits(long bytes) {
-    return used == 0 || used + bytes <= capacity;
+  private @Nullable Lease tryTake(long bytes) {
+    Lease room = pool.tryLease(Use.BATCHES, bytes);
+    if (room != null) {
+      return room;
+    }
+    forgetGone();
+    return pool.tryLease(Use.BATCHES, bytes);
   }
 
   /** Hands the room that was taken for a batch over to it. */
-  synchronized void settle(HeldBatch batch, long bytes, Followers homes) {
+  synchronized void settle(HeldBatch batch, Lease room, Followers homes) {
     residents
         .computeIfAbsent(batch.shelf, _ -> new ArrayList<>())
-        .add(new Resident(batch, bytes, homes));
-  }
-
-  synchronized void giveBack(long bytes) {
-    used -= bytes;
-    notifyAll();
+        .add(new Resident(batch, room.bytes(), room, homes));
   }
 
   /** A home has pulled something, so a batch may no longer be awaited. Any one waiter can tell. */
@@ -104,7 +105,9 @@ final class BatchMemory {
   }
 
   private synchronized List<Resident> chooseAhead() {
-    return used - bytesOf(leaving) > capacity * SPILL_AT ? chooseUnawaited(false) : List.of();
+    return pool.held(Use.BATCHES) - bytesOf(leaving) > capacity * SPILL_AT
+        ? chooseUnawaited(false)
+        : List.of();
   }
 
   /** Writes all that these outputs have in memory for a shelf, whoever awaits it. */
@@ -206,7 +209,8 @@ final class BatchMemory {
           resident -> {
             boolean gone = !resident.batch.inMemory() && !leaving.contains(resident);
             if (gone) {
-              giveBack(resident.bytes);
+              resident.room.close();
+              notifyAll();
             }
             return gone;
           });

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import roost.shuffle.files.ShuffleFolder;
+import roost.shuffle.memory.MemoryPool;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.Slice;
 import roost.shuffle.streams.Payloads;
@@ -57,7 +58,7 @@ public final class JobSource implements AutoCloseable {
     this.lastPartition = lastPartition;
     this.keeper = keeper;
     mappedBytes = new AtomicLongArray(lastPartition + 1);
-    log = new JobLog(shelf, outputs.passMemory);
+    log = new JobLog(shelf, outputs.pool);
   }
 
   public JobLog log() {
@@ -128,8 +129,8 @@ public final class JobSource implements AutoCloseable {
       throws IOException, InterruptedException {
     check(output);
     requireAtMost(MOST_BATCH_BYTES, part);
-    long room = part.getBytes() + (long) SliceHeader.BYTES * part.getBatch().getPartitionsCount();
-    outputs.memory.take(room);
+    long bytes = part.getBytes() + (long) SliceHeader.BYTES * part.getBatch().getPartitionsCount();
+    MemoryPool.Lease room = outputs.memory.take(bytes);
     Batch batch;
     try {
       batch = new Batch(output.id(), output.batches(), part.getBatch(), receive(part, runner));
@@ -138,7 +139,7 @@ public final class JobSource implements AutoCloseable {
         throw new RoostException(ErrorCode.INVALID, "A map handed over an unknown partition");
       }
     } catch (IOException | RuntimeException e) {
-      outputs.memory.giveBack(room);
+      room.close();
       throw e;
     }
     append(output, batch, room);
@@ -146,7 +147,7 @@ public final class JobSource implements AutoCloseable {
   }
 
   /** As one step, so that the log is in the order of serials. */
-  private synchronized void append(Output output, Batch batch, long room) {
+  private synchronized void append(Output output, Batch batch, MemoryPool.Lease room) {
     HeldBatch held = output.add(batch, outputs.nextSerial());
     log.add(held);
     outputs.memory.settle(held, room, log.followers);

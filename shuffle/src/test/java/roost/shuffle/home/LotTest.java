@@ -19,6 +19,8 @@ import roost.api.Bytes;
 import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
+import roost.shuffle.memory.MemoryPool;
+import roost.shuffle.memory.Use;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.Origin;
 import roost.shuffle.records.Slice;
@@ -30,7 +32,8 @@ import roost.wire.proto.SavedLot;
 /** A home's lots on one disk, in 1 MiB of memory. */
 class LotTest {
   @TempDir Path root;
-  private final HomeMemory memory = new HomeMemory(1 << 20, 1);
+  private final MemoryPool pool = new MemoryPool((4 << 20) / 3);
+  private final RunWriter writer = new RunWriter(pool, 1);
   private volatile long freeBytes = 1L << 40;
   private Disks disks;
   private Lot lot;
@@ -43,12 +46,12 @@ class LotTest {
         new Disks(
             new SpaceLedger(List.of(root), _ -> new SpaceLedger.Gauge(1L << 40, freeBytes)),
             Throttle.NONE);
-    lot = new Lot(List.of(0), disks.folder(disk -> disk.resolve("runs")), memory);
+    lot = new Lot(List.of(0), disks.folder(disk -> disk.resolve("runs")), writer);
   }
 
   @AfterEach
   void end() {
-    memory.close();
+    writer.close();
     disks.close();
   }
 
@@ -104,12 +107,30 @@ class LotTest {
     Compaction.purge(lot, lot.receipts(), Map.of(1L, ByteString.EMPTY));
     disks.settle();
 
-    assertThat(Lot.load(saved, lot.folder, memory)).isPresent();
+    assertThat(Lot.load(saved, lot.folder, writer)).isPresent();
 
     lot.saved(lot.save());
     disks.settle();
 
-    assertThat(Lot.load(saved, lot.folder, memory)).isEmpty();
+    assertThat(Lot.load(saved, lot.folder, writer)).isEmpty();
+  }
+
+  @Test
+  void writtenArrivalsAreGivenBackOnceTheirOwnReadersEnd() throws IOException {
+    arrive(100);
+    lot.acceptEnd("source", outputs, OutputEnd.newBuilder().setBatches(1).build());
+    Selection all = new Selection();
+    all.add(outputs, List.of());
+    Lot.Snapshot early = lot.snapshot(all, 0).orElseThrow();
+    lot.flush();
+    lot.snapshot(all, 0).orElseThrow().close();
+    assertThat(pool.held(Use.ARRIVALS)).isZero();
+    assertThat(pool.held(Use.STILL_READ)).isGreaterThan(100 << 10);
+
+    try (var _ = lot.snapshot(all, 0).orElseThrow()) {
+      early.close();
+      assertThat(pool.held(Use.STILL_READ)).isZero();
+    }
   }
 
   @Test
@@ -117,17 +138,13 @@ class LotTest {
     freeBytes = 0;
     arrive(1100);
 
-    assertTimeoutPreemptively(Duration.ofSeconds(30), memory::awaitRuns);
-    assertThat(new Lot(List.of(1), lot.folder, memory).outOfSpace()).isTrue();
-  }
-
-  @Test
-  void largeBatchesAreLetInOneAtATime() throws InterruptedException {
-    try (HomeMemory.Lease first = memory.admit(64 << 20, Duration.ZERO)) {
-      assertThat(first).isNotNull();
-      assertThat(memory.admit(64 << 20, Duration.ZERO)).isNull();
-      assertThat(memory.admit(1 << 20, Duration.ZERO)).isNotNull();
-    }
-    assertThat(memory.admit(64 << 20, Duration.ZERO)).isNotNull();
+    writer.writeLastRun(lot);
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(30),
+        () -> {
+          writer.awaitRun(lot);
+          writer.merges.forReducer(lot.runs(), 1 << 20).close();
+        });
+    assertThat(new Lot(List.of(1), lot.folder, writer).outOfSpace()).isTrue();
   }
 }
