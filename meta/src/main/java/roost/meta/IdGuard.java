@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import roost.meta.blocks.Eras;
-import roost.meta.blocks.Groups;
+import roost.wire.Frames;
 import roost.wire.Horizons;
 import roost.wire.proto.Era;
 import roost.wire.proto.Heartbeat;
@@ -75,7 +75,7 @@ final class IdGuard {
   /** For this leader's commands. It is only as good as the reports that have come so far. */
   IdFloor.Builder floor() {
     Horizon.Builder least = spent.toBuilder().setIndex(leastIndex());
-    if (unheard.size() >= Groups.COPIES) {
+    if (unheard.size() >= Frames.COPIES) {
       least.setBlock(spent.getBlock() + blockGap);
     }
     return IdFloor.newBuilder().setLeader(leader).setLeast(least);

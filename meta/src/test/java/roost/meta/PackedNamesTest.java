@@ -20,8 +20,6 @@ import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FileScan;
 import roost.meta.namespace.Tree;
 import roost.meta.tables.Table;
-import roost.scheduler.plan.FileSink;
-import roost.wire.FileRuns;
 import roost.wire.proto.Command;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.NamedFile;
@@ -147,25 +145,7 @@ class PackedNamesTest {
 
   private static List<NamedFile> scanned(Tree tree) throws IOException {
     List<NamedFile> all = new ArrayList<>();
-    FileScan.run(
-        tree, FilePath.parse("/in"), Runnable::run, () -> new Listed(new ArrayList<>(), all));
+    FileScan.run(tree, FilePath.parse("/in"), Runnable::run, () -> TestLog.collectorInto(all));
     return all;
-  }
-
-  private record Listed(List<NamedFile> files, List<NamedFile> all) implements FileSink.Collector {
-    @Override
-    public void add(NamedFile file) {
-      files.add(file);
-    }
-
-    @Override
-    public void add(byte[] path, long block, long offset, long length) {
-      add(FileRuns.file(path, block, offset, length));
-    }
-
-    @Override
-    public Runnable finish() {
-      return () -> all.addAll(files);
-    }
   }
 }

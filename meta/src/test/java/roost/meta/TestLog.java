@@ -302,7 +302,7 @@ final class TestLog {
     return base;
   }
 
-  private static FileSink.Collector collectorInto(List<NamedFile> all) {
+  static FileSink.Collector collectorInto(List<NamedFile> all) {
     List<NamedFile> stretch = new ArrayList<>();
     return new FileSink.Collector() {
       @Override

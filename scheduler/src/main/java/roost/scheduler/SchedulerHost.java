@@ -25,8 +25,8 @@ public final class SchedulerHost implements AutoCloseable {
   private final JobLedger ledger;
   private final PlanMaker planner;
   private final JobQueries queries;
-  private volatile @Nullable Term term;
-  private @Nullable Term lastTerm;
+  private volatile @Nullable SchedulerTerm term;
+  private @Nullable SchedulerTerm lastTerm;
 
   /** Registers the scheduler's methods. Plans left in {@code scratch} are removed. */
   public SchedulerHost(JobLedger ledger, RpcServer server, Path scratch) {
@@ -72,10 +72,10 @@ public final class SchedulerHost implements AutoCloseable {
 
   /** This member leads from now on, in the given term. Does not block. */
   public synchronized void lead(long epoch) {
-    Term current = term;
+    SchedulerTerm current = term;
     if (current == null || current.epoch != epoch) {
       follow();
-      Term next = new Term(ledger, planner, epoch);
+      SchedulerTerm next = new SchedulerTerm(ledger, planner, epoch);
       term = next;
       lastTerm = next;
       next.start();
@@ -84,7 +84,7 @@ public final class SchedulerHost implements AutoCloseable {
 
   /** This member no longer leads. Does not block. */
   public synchronized void follow() {
-    Term current = term;
+    SchedulerTerm current = term;
     term = null;
     if (current != null) {
       current.end();
@@ -97,22 +97,22 @@ public final class SchedulerHost implements AutoCloseable {
     if (job.getState() != JobState.RUNNING) {
       queries.ended(job);
     }
-    Term current = term;
+    SchedulerTerm current = term;
     if (current != null) {
       Runs.changedBy(job).forEach(current.loop()::jobChanged);
     }
   }
 
   private void attach(Attach attach, Exchange exchange) throws IOException, InterruptedException {
-    Term current = leading();
+    SchedulerTerm current = leading();
     if (attach.getEpoch() > current.epoch) {
       throw ledger.notLeader();
     }
     current.loop().serve(attach, exchange);
   }
 
-  private Term leading() throws RoostException {
-    Term current = term;
+  private SchedulerTerm leading() throws RoostException {
+    SchedulerTerm current = term;
     if (current == null) {
       throw ledger.notLeader();
     }

@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.commons.io.function.IOPredicate;
 import roost.store.disk.Disk;
-import roost.store.write.EraWitness;
+import roost.store.write.KnownEras;
 import roost.wire.RoostException;
 import roost.wire.proto.Era;
 import roost.wire.proto.ErrorCode;
@@ -25,7 +25,7 @@ import roost.wire.proto.SpentIds;
  * Keeps a worker's {@link KnownIds} on each disk. That binds all that the worker stores, caches and
  * keeps to the eras in which it came. Thread-safe. See journal/ids.md.
  */
-final class IdMemory implements EraWitness {
+final class IdMemory implements KnownEras {
   static final String FILE = SpentIdsFile.NAME;
   static final String INDEX_FILE = "applied-index";
 

@@ -23,7 +23,7 @@ final class CommandCombiner implements Combiner<Bytes, Bytes>, AutoCloseable {
   CommandCombiner(StreamSpec spec, TaskContext context) throws IOException {
     this.context = context;
     combiner = spec.combiner();
-    stages = new ArrayList<>(Stages.of(combiner));
+    stages = new ArrayList<>(PipeStages.of(combiner));
     stages.add(SORT);
     shell = new Shell(spec, context, "combiner");
   }

@@ -26,7 +26,7 @@ final class CommandMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable 
   CommandMapper(StreamSpec spec, TaskContext context) throws IOException {
     this.spec = spec;
     this.context = context;
-    stages = Stages.of(spec.mapper());
+    stages = PipeStages.of(spec.mapper());
     shell = new Shell(spec, context, "mapper");
   }
 

@@ -22,7 +22,7 @@ final class CommandReducer implements Reducer<Bytes, Bytes>, AutoCloseable {
   public void reduce(Bytes key, Iterable<Bytes> values) throws IOException {
     if (command == null) {
       Shell shell = new Shell(spec, context, "reducer");
-      ProcessBuilder process = shell.prepare(Stages.of(spec.reducer()), List.of(), null);
+      ProcessBuilder process = shell.prepare(PipeStages.of(spec.reducer()), List.of(), null);
       String input = "partition " + context.task() + " of the maps' output";
       command = shell.start(process, spec.reducer(), input, in -> Lines.copy(in, context.output()));
     }

@@ -58,7 +58,7 @@ final class HiddenCode {
     if (UNKNOWN_TEXT.matcher(code).matches()) {
       throw new Uncheckable("an inner shell that runs a variable's text" + OWN_PIPEFAIL);
     }
-    if (!Stages.setsPipefailFirst(code)) {
+    if (!PipeStages.setsPipefailFirst(code)) {
       PipelineSplitter.rejectPipeline(code, "a pipeline in an inner shell" + OWN_PIPEFAIL);
     }
   }

@@ -48,7 +48,7 @@ final class Shell {
   }
 
   /**
-   * Describes the process that runs a command's {@link Stages}.
+   * Describes the process that runs a command's {@link PipeStages}.
    *
    * @param inputPath the one file in Roost that it reads, if there is just one
    */

@@ -34,7 +34,7 @@ public record StreamSpec(
       throw new IllegalArgumentException("The mapper is empty. Use `cat` to pass lines on.");
     }
     // A command that can't be checked is refused now, before a job exists.
-    (mapOnly ? List.of(mapper) : List.of(mapper, combiner, reducer)).forEach(Stages::of);
+    (mapOnly ? List.of(mapper) : List.of(mapper, combiner, reducer)).forEach(PipeStages::of);
     for (String setting : environment) {
       if (setting.indexOf('=') < 1) {
         throw new IllegalArgumentException("Write --cmdenv as NAME=VALUE, not " + setting);

@@ -65,7 +65,7 @@ class PlainBashTest {
   void aStageGivesTheSameOutputAloneAndInAPipeline(String stage) throws Exception {
     aCommandGivesTheSameOutput(stage);
     aCommandGivesTheSameOutput("cat|" + stage + "|cat -n");
-    assertThat(Stages.of(stage + "|" + stage)).containsExactly(stage, stage);
+    assertThat(PipeStages.of(stage + "|" + stage)).containsExactly(stage, stage);
   }
 
   @ParameterizedTest
@@ -179,7 +179,7 @@ class PlainBashTest {
   @Test
   void aLongProgramInQuotesIsOneStage() {
     String stage = "perl -e $'" + "a\\'|".repeat(25_000) + "'";
-    assertThat(Stages.of(stage + "|sort")).containsExactly(stage, "sort");
+    assertThat(PipeStages.of(stage + "|sort")).containsExactly(stage, "sort");
   }
 
   private String run(String command) throws IOException {

@@ -29,12 +29,12 @@ final class Budget {
   private static final int REPAIR_TOTALS = 80;
   private static final int SEEKS = 96;
 
-  private final Slots slots;
+  private final SharedNumbers numbers;
   private volatile double nanosPerByte;
   private volatile long seekNanos;
 
   Budget(ByteBuffer memory) {
-    slots = new Slots(memory);
+    numbers = new SharedNumbers(memory);
   }
 
   /** Sets the limits, where 0 is none. */
@@ -44,22 +44,23 @@ final class Budget {
   }
 
   void dropBookings(long now) {
-    slots.set(FREE_AT, now);
+    numbers.set(FREE_AT, now);
   }
 
   /** Books an access to a file, with a seek unless it continues the last one. */
   Booking bookAccess(Traffic traffic, long fileId, long offset, long bytes, long now) {
     long seek = seekNanos;
-    if (seek != 0 && slots.getAndSet(ARM, place(fileId, offset + bytes)) == place(fileId, offset)) {
+    if (seek != 0
+        && numbers.getAndSet(ARM, place(fileId, offset + bytes)) == place(fileId, offset)) {
       seek = 0;
     }
-    slots.add(SEEKS, seek == 0 ? 0 : 1);
+    numbers.add(SEEKS, seek == 0 ? 0 : 1);
     return book(traffic, seek + count(traffic, bytes), now);
   }
 
   /** Adds bytes to the totals, and returns how long they take. */
   long count(Traffic traffic, long bytes) {
-    slots.add(totals(traffic), bytes);
+    numbers.add(totals(traffic), bytes);
     return (long) (bytes * nanosPerByte());
   }
 
@@ -69,8 +70,8 @@ final class Budget {
 
   /** Takes the device for a time that may have passed already. Returns its end. */
   long occupy(Traffic traffic, long notBefore, long nanos) {
-    slots.add(totals(traffic) + Long.BYTES, nanos);
-    return slots.advance(FREE_AT, notBefore, nanos, Long.MAX_VALUE);
+    numbers.add(totals(traffic) + Long.BYTES, nanos);
+    return numbers.advance(FREE_AT, notBefore, nanos, Long.MAX_VALUE);
   }
 
   boolean isLimited() {
@@ -82,11 +83,11 @@ final class Budget {
   }
 
   long bytes() {
-    return slots.get(FOREGROUND_TOTALS) + slots.get(REPAIR_TOTALS);
+    return numbers.get(FOREGROUND_TOTALS) + numbers.get(REPAIR_TOTALS);
   }
 
   long foregroundBytes() {
-    return slots.get(FOREGROUND_TOTALS);
+    return numbers.get(FOREGROUND_TOTALS);
   }
 
   private static int totals(Traffic traffic) {

@@ -17,22 +17,22 @@ final class CacheAllowance {
   private static final int USED = 8;
   private static final int LAST_READ = 16;
 
-  private final Slots slots;
+  private final SharedNumbers numbers;
 
   CacheAllowance(ByteBuffer memory) {
-    slots = new Slots(memory);
+    numbers = new SharedNumbers(memory);
   }
 
   void reset(long allowedBytes) {
-    slots.set(ALLOWED, allowedBytes);
-    slots.set(USED, 0);
+    numbers.set(ALLOWED, allowedBytes);
+    numbers.set(USED, 0);
   }
 
   /** Counts bytes that came from the disk, and returns whether they may stay. */
   boolean admits(long bytes, long now) {
-    if (now - slots.getAndSet(LAST_READ, now) > PAUSE_NANOS) {
-      slots.set(USED, 0);
+    if (now - numbers.getAndSet(LAST_READ, now) > PAUSE_NANOS) {
+      numbers.set(USED, 0);
     }
-    return slots.add(USED, bytes) <= slots.get(ALLOWED);
+    return numbers.add(USED, bytes) <= numbers.get(ALLOWED);
   }
 }

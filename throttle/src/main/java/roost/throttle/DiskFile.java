@@ -11,8 +11,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import roost.wire.proto.Traffic;
 
@@ -35,9 +33,6 @@ public final class DiskFile {
 
   /** The JDK copies through a buffer of this size, which each thread then keeps. */
   private static final int COPY_BYTES = 128 << 10;
-
-  private static final Executor THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("disk-file").factory());
 
   private final Throttle throttle;
   private final long id;
@@ -184,6 +179,6 @@ public final class DiskFile {
 
   /** Ignores interrupts, so that no array is reused while the work still holds it. */
   private static void run(FileWork work) throws IOException {
-    FileWork.await(work.startOn(THREADS));
+    FileWork.await(work.startOn(PlatformThreads.POOL));
   }
 }

@@ -72,13 +72,13 @@ final class DiskTurns {
   private static final int URGENT_DUE = 16;
   private static final int NANOS_PER_BYTE = 24;
 
-  private final Slots lane;
-  private final Slots shares;
+  private final SharedNumbers lane;
+  private final SharedNumbers shares;
 
   /** A disk's lanes each have a turn of their own, and have its speed and shares in common. */
   DiskTurns(ByteBuffer laneMemory, ByteBuffer sharesMemory) {
-    lane = new Slots(laneMemory);
-    shares = new Slots(sharesMemory);
+    lane = new SharedNumbers(laneMemory);
+    shares = new SharedNumbers(sharesMemory);
   }
 
   /** Forgets an earlier start's times. The speed is 0 if it is unknown. */

@@ -17,7 +17,7 @@ final class Shares {
   }
 
   /** Moves on the time until which a device is wanted, for a foreground access. */
-  static void noteDemand(Slots slots, int wantedUntil, long end, long nanos) {
-    slots.advance(wantedUntil, end - nanos, DEMAND_FACTOR * nanos, end + LONGEST_DEMAND_NANOS);
+  static void noteDemand(SharedNumbers numbers, int wantedUntil, long end, long nanos) {
+    numbers.advance(wantedUntil, end - nanos, DEMAND_FACTOR * nanos, end + LONGEST_DEMAND_NANOS);
   }
 }

@@ -16,13 +16,13 @@ import roost.wire.proto.Traffic;
 final class Uplink {
   static final int BYTES = Budget.BYTES;
 
-  // In the gaps between the budget's slots.
+  // In the gaps between the budget's numbers.
   private static final int LAST_USED = 16;
   private static final int WANTED_UNTIL = 32;
   private static final int REPAIR_TURN = 40;
   private static final int URGENT_TURN = 48;
 
-  private final Slots slots;
+  private final SharedNumbers numbers;
   private final Budget budget;
   private final LongSupplier wallMillis;
 
@@ -30,18 +30,18 @@ final class Uplink {
   private final RepairPace pace = new RepairPace();
 
   Uplink(ByteBuffer memory, LongSupplier wallMillis) {
-    slots = new Slots(memory);
+    numbers = new SharedNumbers(memory);
     budget = new Budget(memory);
     this.wallMillis = wallMillis;
   }
 
   /** Sets the limit, where 0 is none, and drops bookings from before a restart of the clock. */
   void configure(double mibPerSecond, long now) {
-    long lastUsed = slots.get(LAST_USED);
+    long lastUsed = numbers.get(LAST_USED);
     if (lastUsed == 0 || lastUsed - now > Shares.LONGEST_DEMAND_NANOS) {
       budget.dropBookings(now);
       for (int slot : new int[] {LAST_USED, WANTED_UNTIL, REPAIR_TURN, URGENT_TURN}) {
-        slots.set(slot, now);
+        numbers.set(slot, now);
       }
     }
     limit(mibPerSecond);
@@ -58,7 +58,7 @@ final class Uplink {
     long cost = budget.count(traffic, bytes);
     if (traffic == Traffic.FOREGROUND) {
       long end = budget.book(traffic, cost, now).end();
-      Shares.noteDemand(slots, WANTED_UNTIL, end, cost);
+      Shares.noteDemand(numbers, WANTED_UNTIL, end, cost);
       return end;
     }
     boolean urgent = traffic == Traffic.URGENT_REPAIR;
@@ -66,22 +66,23 @@ final class Uplink {
       long wallNanos = MILLISECONDS.toNanos(wallMillis.getAsLong());
       return pace.book(bytes, urgent, budget.foregroundBytes(), now, wallNanos);
     }
-    if (slots.get(WANTED_UNTIL) <= now) {
+    if (numbers.get(WANTED_UNTIL) <= now) {
       return budget.book(traffic, cost, now).end();
     }
     long spacing = (long) (cost / Shares.of(traffic));
-    long nextTurn = slots.advance(urgent ? URGENT_TURN : REPAIR_TURN, now, spacing, Long.MAX_VALUE);
+    long nextTurn =
+        numbers.advance(urgent ? URGENT_TURN : REPAIR_TURN, now, spacing, Long.MAX_VALUE);
     return nextTurn - spacing + cost;
   }
 
   /** Repair's turns take the link as they pass. Charged when booked, they would come as a burst. */
   private void chargeTurnsUpTo(long now) {
-    long since = slots.get(LAST_USED);
-    if (now - since > 0 && slots.compareAndSet(LAST_USED, since, now)) {
+    long since = numbers.get(LAST_USED);
+    if (now - since > 0 && numbers.compareAndSet(LAST_USED, since, now)) {
       double nanos =
-          Shares.of(Traffic.REPAIR) * Math.clamp(slots.get(REPAIR_TURN) - since, 0, now - since)
+          Shares.of(Traffic.REPAIR) * Math.clamp(numbers.get(REPAIR_TURN) - since, 0, now - since)
               + Shares.of(Traffic.URGENT_REPAIR)
-                  * Math.clamp(slots.get(URGENT_TURN) - since, 0, now - since);
+                  * Math.clamp(numbers.get(URGENT_TURN) - since, 0, now - since);
       if (nanos > 0) {
         budget.occupy(Traffic.REPAIR, since, (long) nanos);
       }

@@ -20,6 +20,9 @@ public final class Frames {
   public static final int DATA_BYTES = 64 << 10;
   public static final int FULL_BYTES = HEADER_BYTES + DATA_BYTES;
 
+  /** How many workers hold each block. */
+  public static final int COPIES = 3;
+
   /** Group ids and block numbers lie below this. */
   public static final int ID_LIMIT = 2_000_000_000;
 

@@ -22,6 +22,7 @@ import roost.shuffle.Shuffle;
 import roost.store.BlockStore;
 import roost.store.DiskSet;
 import roost.throttle.Handover;
+import roost.throttle.PlatformThreads;
 import roost.throttle.SharedMemory;
 import roost.throttle.Throttle;
 import roost.wire.CodeDigest;
@@ -41,7 +42,6 @@ import roost.worker.agent.JobAccess;
 import roost.worker.agent.SchedulerLink;
 import roost.worker.agent.TaskAgent;
 import roost.worker.runners.RunnerProcesses;
-import roost.worker.staging.FileThreads;
 import roost.worker.staging.StagingCache;
 
 /** A worker: the block store, the shuffle and the task agent behind one port and one throttle. */
@@ -155,11 +155,12 @@ public final class WorkerNode implements AutoCloseable {
     repeat("keep room on the disks", DISK_WATCH, ledger::watch);
     eachSecond("keep uncommitted output", () -> keep(agent.blocksToKeep(), meta));
     eachSecond("use idle time", () -> countIdleSecond(agent.hasJobs()));
-    var _ = store.fenced().thenAcceptAsync(this::stop, FileThreads::start);
+    var _ = store.fenced().thenAcceptAsync(this::stop, PlatformThreads::startOwn);
     var _ =
         disks
             .loss()
-            .thenAcceptAsync(lost -> startAgain(config, meta.members(), lost), FileThreads::start);
+            .thenAcceptAsync(
+                lost -> startAgain(config, meta.members(), lost), PlatformThreads::startOwn);
   }
 
   /**
@@ -176,7 +177,7 @@ public final class WorkerNode implements AutoCloseable {
       while (!parts.isEmpty()) {
         Closeable part = parts.pop();
         // A part may wait for a hung disk for ever.
-        FileThreads.start(() -> IOUtils.closeQuietly(part)).join(PATIENCE_WITH_A_PART);
+        PlatformThreads.startOwn(() -> IOUtils.closeQuietly(part)).join(PATIENCE_WITH_A_PART);
       }
       assemble(config, members, lostDisks);
     } catch (RoostException e) {
@@ -245,7 +246,7 @@ public final class WorkerNode implements AutoCloseable {
             Throttle.awaitTime(System.nanoTime() + pause.toNanos());
           }
         };
-    parts.push(FileThreads.start(loop)::interrupt);
+    parts.push(PlatformThreads.startOwn(loop)::interrupt);
   }
 
   private void stop(RoostException cause) {

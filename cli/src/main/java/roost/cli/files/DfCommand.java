@@ -9,6 +9,7 @@ import picocli.CommandLine.Option;
 import roost.cli.Connection;
 import roost.cli.ProgressLine;
 import roost.client.RoostClient;
+import roost.wire.Frames;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Empty;
 import roost.wire.proto.Totals;
@@ -21,7 +22,6 @@ import roost.wire.proto.WorkerState;
     description = {"Show how much is stored, and how much more fits. The trash counts as free."},
     footer = {"%nExample:", "  roost df --json"})
 public final class DfCommand implements Callable<Integer> {
-  private static final int COPIES = 3;
 
   @Mixin Connection connection = new Connection();
 
@@ -45,7 +45,7 @@ public final class DfCommand implements Callable<Integer> {
             .mapToLong(WorkerState::getFreeBytes)
             .sum();
     Totals trash = workers.getRemoved();
-    long free = onDisks / COPIES + trash.getBytes();
+    long free = onDisks / Frames.COPIES + trash.getBytes();
     if (json) {
       JsonWriter line = out.jsonLine().beginObject();
       DuCommand.addTo(line.name("stored").beginObject(), stored).endObject();

@@ -40,7 +40,6 @@ final class HedgedRead {
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
   private static final int WAITS_FOR_THE_LIVING = 10;
-  private static final int COPIES = 3;
 
   /** A worker that fetches shows life even when it is cut off from every holder. */
   private static final int WAITS_FOR_A_FETCH = 5;
@@ -102,7 +101,7 @@ final class HedgedRead {
               "No live worker has a good copy of block %s at byte %d (%s). `roost fsck` says more."
                   .formatted(
                       Frames.blockName(request.getBlock()), next, String.join("; ", reasons));
-          throw spoiled.size() < COPIES
+          throw spoiled.size() < Frames.COPIES
               ? new RoostException(ErrorCode.UNAVAILABLE, message)
               : new RoostException(ErrorCode.UNAVAILABLE, message, new UnreadableFrame());
         }

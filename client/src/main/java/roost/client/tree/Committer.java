@@ -49,8 +49,8 @@ final class Committer implements AutoCloseable {
   private final Naming naming;
   private final Progress progress;
 
-  /** Twice the size, since a thread is still in the crew for a moment after its last look. */
-  private final Crew crew = new Crew("put-commit", 2 * CommitWindow.MOST_COMMITS);
+  /** Twice the size, since a thread is still counted for a moment after its last look. */
+  private final BoundedWork work = new BoundedWork("put-commit", 2 * CommitWindow.MOST_COMMITS);
 
   private final Deque<Synced> waiting = new ArrayDeque<>();
   private final CommitWindow window = new CommitWindow();
@@ -94,7 +94,7 @@ final class Committer implements AutoCloseable {
       spacingNanos = 0;
     }
     commitIfDue();
-    crew.finish();
+    work.finish();
   }
 
   /** Whether anything was committed, or may have been. */
@@ -106,7 +106,7 @@ final class Committer implements AutoCloseable {
   @Override
   public void close() {
     stop();
-    crew.drain();
+    work.drain();
   }
 
   private void commitIfDue() throws IOException {
@@ -117,9 +117,9 @@ final class Committer implements AutoCloseable {
       committing += needsThread ? 1 : 0;
     }
     if (needsThread) {
-      crew.start(this::commitWaiting);
+      work.start(this::commitWaiting);
     } else if (isStopped()) {
-      crew.finish();
+      work.finish();
     }
   }
 

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 import roost.client.Progress;
 import roost.client.cluster.Pause;
-import roost.folders.Links;
+import roost.folders.SymbolicLinks;
 
 /**
  * What an import keeps out, under any name. A path that leads into an excluded one is passed over.
@@ -86,7 +86,7 @@ final class Exclusions {
       if (Files.isSymbolicLink(step)) {
         Path link = placeOf(step);
         if (links.add(link)) {
-          addLinksFollowed(Links.targetOf(link), links);
+          addLinksFollowed(SymbolicLinks.targetOf(link), links);
         }
       }
     }

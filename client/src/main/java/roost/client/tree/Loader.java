@@ -98,11 +98,11 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
   }
 
   /** One job for each piece. The one that ends last joins them up. */
-  List<Crew.Job> jobsFor(Spread.Cut cut, Batch batch) {
+  List<BoundedWork.Job> jobsFor(Spread.Cut cut, Batch batch) {
     FileData[] written = new FileData[cut.pieces().size()];
     AtomicInteger left = new AtomicInteger(written.length);
     AtomicBoolean skipped = new AtomicBoolean();
-    List<Crew.Job> jobs = new ArrayList<>();
+    List<BoundedWork.Job> jobs = new ArrayList<>();
     for (Spread.Piece piece : cut.pieces()) {
       int index = jobs.size();
       jobs.add(

@@ -40,8 +40,8 @@ final class LocalWalk implements AutoCloseable {
   private final Exclusions excluded;
   private final Skips skips;
   private final Progress progress;
-  private final Crew walkers;
-  private final Crew lead = new Crew("put-walk", 1);
+  private final BoundedWork walkers;
+  private final BoundedWork lead = new BoundedWork("put-walk", 1);
 
   /** An empty slice marks the end. */
   private final BlockingQueue<List<LocalFile>> slices = new ArrayBlockingQueue<>(SLICES_AHEAD);
@@ -51,7 +51,7 @@ final class LocalWalk implements AutoCloseable {
   LocalWalk(
       Path root, Exclusions excluded, String target, int threads, Skips skips, Progress progress)
       throws IOException {
-    walkers = new Crew("put-walk", threads);
+    walkers = new BoundedWork("put-walk", threads);
     this.excluded = excluded;
     this.skips = skips;
     this.progress = progress;
@@ -77,7 +77,9 @@ final class LocalWalk implements AutoCloseable {
     Map<String, LocalFile> files = new LinkedHashMap<>();
     long pathChars = 0;
     try {
-      while (!ended && files.size() < Intake.WAVE_FILES && pathChars < Intake.WAVE_PATH_CHARS) {
+      while (!ended
+          && files.size() < WaveDriver.WAVE_FILES
+          && pathChars < WaveDriver.WAVE_PATH_CHARS) {
         List<LocalFile> slice = slices.take();
         ended = slice.isEmpty();
         for (LocalFile file : slice) {
@@ -188,7 +190,7 @@ final class LocalWalk implements AutoCloseable {
     }
   }
 
-  private void share(Crew.Job job) throws IOException {
+  private void share(BoundedWork.Job job) throws IOException {
     Pause.failIfInterrupted();
     if (!walkers.tryStart(job)) {
       job.run();

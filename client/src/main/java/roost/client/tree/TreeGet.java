@@ -166,7 +166,7 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
   private void copyTree(InputStream listing, String path, Path local, ReadScope scope)
       throws IOException {
     Files.createDirectories(local);
-    try (Crew crew = new Crew("get", THREADS)) {
+    try (BoundedWork work = new BoundedWork("get", THREADS)) {
       List<Wanted> wave = new ArrayList<>();
       for (Entry entry; (entry = Entry.parseDelimitedFrom(listing)) != null; ) {
         Path target = target(local, path, entry);
@@ -176,16 +176,16 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
           wave.add(new Wanted(target, entry.getData()));
         }
         if (wave.size() == WAVE_FILES) {
-          start(wave, scope, crew);
+          start(wave, scope, work);
           wave = new ArrayList<>();
         }
       }
-      start(wave, scope, crew);
-      crew.finish();
+      start(wave, scope, work);
+      work.finish();
     }
   }
 
-  private void start(List<Wanted> wave, ReadScope scope, Crew crew) throws IOException {
+  private void start(List<Wanted> wave, ReadScope scope, BoundedWork work) throws IOException {
     wave.sort(
         Comparator.comparing(
             Wanted::start,
@@ -202,7 +202,7 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
     // Neighbouring runs are on the same disks.
     Collections.shuffle(runs);
     for (List<Wanted> run : runs) {
-      crew.start(() -> copy(run, scope));
+      work.start(() -> copy(run, scope));
     }
   }
 

@@ -126,7 +126,7 @@ public final class TreeImport {
     Committer.Naming naming = (batch, files, folders) -> nameUnstored(job, batch, files, folders);
     try (Batch all = writer.batch();
         Committer committer = new Committer(writer, progress, COMMIT_EVERY, naming)) {
-      new Intake(
+      new WaveDriver(
               Spread.ofWholeFiles(1),
               new Loader(unused -> heads.next(liveHeads()), committer, skips, progress),
               LANES)

@@ -108,13 +108,13 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     FileData[] written = new FileData[pieces];
     try (Batch batch = writer.batch()) {
       List<Lane> lanes = Stream.generate(() -> batch.lane(null)).limit(pieces).toList();
-      try (Crew crew = new Crew("put-lane", pieces)) {
+      try (BoundedWork work = new BoundedWork("put-lane", pieces)) {
         Lane.startTogether(lanes);
         for (int i = 0; i < pieces; i++) {
           int piece = i;
           long start = file.size() * piece / pieces;
           long end = file.size() * (piece + 1) / pieces;
-          crew.start(
+          work.start(
               () -> {
                 try {
                   written[piece] = Loader.writePiece(file, start, end, lanes.get(piece), progress);
@@ -123,7 +123,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
                 }
               });
         }
-        crew.finish();
+        work.finish();
       } finally {
         lanes.forEach(Lane::close);
       }
@@ -174,8 +174,8 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     List<LocalFile> wave = new ArrayList<>();
     long bytes = 0;
     long pathChars = 0;
-    while (wave.size() < Intake.WAVE_FILES
-        && pathChars < Intake.WAVE_PATH_CHARS
+    while (wave.size() < WaveDriver.WAVE_FILES
+        && pathChars < WaveDriver.WAVE_PATH_CHARS
         && bytes < MEMORY_WAVE_BYTES
         && files.hasNext()) {
       MemoryFile file = files.next();
@@ -205,7 +205,8 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     }
   }
 
-  private void putWaves(Intake.Waves waves, Skips skips, String path, Predicate<WorkerInfo> wanted)
+  private void putWaves(
+      WaveDriver.Waves waves, Skips skips, String path, Predicate<WorkerInfo> wanted)
       throws IOException {
     Committer committer = new Committer(writer, progress, Duration.ZERO, Committer::nameAll);
     Batch all = writer.batch();
@@ -214,7 +215,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       List<WorkerInfo> heads = heads(wanted);
       long lanes = Math.min(2L * heads.size(), Runtime.getRuntime().maxMemory() / MEMORY_PER_LANE);
       lanes = Math.min(lanes, LANES_PER_CORE * Runtime.getRuntime().availableProcessors());
-      new Intake(
+      new WaveDriver(
               new Spread(heads.size(), workers.blockSize()),
               new Loader(heads::get, committer, skips, progress),
               Numbers.clamp(lanes, FEWEST_LANES, MOST_LANES))

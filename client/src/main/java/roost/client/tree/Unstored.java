@@ -55,11 +55,11 @@ final class Unstored {
 
   <T> List<T> among(List<T> all, Function<T, ImportEntry> describe) throws IOException {
     Open<T> open = lookUp(all, describe);
-    try (Crew crew = new Crew("compare", COMPARING_THREADS)) {
+    try (BoundedWork work = new BoundedWork("compare", COMPARING_THREADS)) {
       for (T file : open.undated()) {
-        crew.start(() -> compare(describe.apply(file)));
+        work.start(() -> compare(describe.apply(file)));
       }
-      crew.finish();
+      work.finish();
     }
     return open.free();
   }

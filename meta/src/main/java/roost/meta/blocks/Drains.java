@@ -3,6 +3,7 @@ package roost.meta.blocks;
 import java.util.List;
 import roost.meta.stored.GroupRecord;
 import roost.meta.stored.WorkerRecord;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupStep;
@@ -53,14 +54,14 @@ public final class Drains {
             .map(WorkerInfo::getMachine)
             .distinct()
             .count();
-    if (machines < Groups.COPIES) {
+    if (machines < Frames.COPIES) {
       throw new RoostException(
           ErrorCode.UNAVAILABLE,
           """
           Cannot drain %s: data needs %d machines, and %d would stay. Nothing was changed. Add \
           workers first\
           """
-              .formatted(String.join(", ", leaving), Groups.COPIES, machines));
+              .formatted(String.join(", ", leaving), Frames.COPIES, machines));
     }
   }
 }

@@ -31,7 +31,6 @@ import roost.wire.proto.IdFloor;
  * copy, the group's open blocks are sealed in the same entry.
  */
 public final class Groups {
-  public static final int COPIES = 3;
 
   private final Topology topology;
   private final long index;

@@ -2,6 +2,7 @@ package roost.meta.blocks;
 
 import java.util.List;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
@@ -21,7 +22,7 @@ public final class Openings {
       throw changed(request);
     }
     List<WorkerInfo> pipeline = request.getMembersList().stream().map(topology::info).toList();
-    if (pipeline.stream().map(WorkerInfo::getMachine).distinct().count() != Groups.COPIES) {
+    if (pipeline.stream().map(WorkerInfo::getMachine).distinct().count() != Frames.COPIES) {
       throw changed(request);
     }
     if (command.hasFloor()) {

@@ -122,7 +122,7 @@ public final class Relocation {
     ranked.sort(
         Comparator.comparingInt((String worker) -> -copyOn(worker, found).getMerit())
             .thenComparingLong(worker -> -copyOn(worker, found).getBytes()));
-    candidates.retainAll(ranked.subList(0, Groups.COPIES));
+    candidates.retainAll(ranked.subList(0, Frames.COPIES));
     return List.copyOf(candidates);
   }
 

@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Roster;
+import roost.wire.Frames;
 import roost.wire.health.Status;
 import roost.wire.health.Vitals;
 import roost.wire.proto.WorkerInfo;
@@ -36,14 +36,14 @@ public record Shortage(long bytes, boolean movesNeedRoom, Duration timeToFree) {
     boolean mostAreLow = 2 * soon.size() > staying.size();
     boolean onlySpaceHelps =
         refused
-            && new Copies(topology, roster).machines(working) >= Groups.COPIES
+            && new Copies(topology, roster).machines(working) >= Frames.COPIES
             && (2 * now.size() > staying.size()
                 || staying.stream().noneMatch(roster::mayBeBackSoon));
     List<Long> lacking = onlySpaceHelps ? now : mostAreLow ? soon : List.of();
     boolean moves =
         staying.size() < all.size()
             || (mostAreLow && all.stream().anyMatch(name -> roster.status(name) == Status.SILENT));
-    long bytes = lacking.stream().mapToLong(Long::longValue).sum() / Groups.COPIES;
+    long bytes = lacking.stream().mapToLong(Long::longValue).sum() / Frames.COPIES;
     return new Shortage(
         roster.awaitsAny(Vitals.FIRST_CONTACT_MILLIS) ? 0 : bytes, moves, timeToFree);
   }
@@ -60,7 +60,7 @@ public record Shortage(long bytes, boolean movesNeedRoom, Duration timeToFree) {
     }
     long tenth =
         staying.stream().filter(roster::isWorking).mapToLong(roster::capacityBytes).sum() / 10;
-    long wanted = Math.max(heldBytes, tenth) / Groups.COPIES;
+    long wanted = Math.max(heldBytes, tenth) / Frames.COPIES;
     return new Shortage(Math.max(bytes, wanted), movesNeedRoom, timeToFree);
   }
 

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
@@ -47,7 +46,7 @@ public final class CommitCheck {
     }
     List<String> holders = group.getHoldersList();
     return holders.stream().anyMatch(this::isLost)
-        || copies.machines(holders) < Groups.COPIES
+        || copies.machines(holders) < Frames.COPIES
         || (copies.racks(holders) == 1 && spanRacks);
   }
 

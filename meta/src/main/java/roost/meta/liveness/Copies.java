@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
@@ -99,7 +98,7 @@ public final class Copies {
       List<String> holders =
           serving(group).stream().filter(name -> !roster.cutOff().contains(name)).toList();
       long others = group.getLiveBlocks();
-      long most = hasUnsteady(holders) ? Groups.COPIES - 1 : Groups.COPIES;
+      long most = hasUnsteady(holders) ? Frames.COPIES - 1 : Frames.COPIES;
       for (long block : damaged(holders, group)) {
         if (others > 0 && hasLiveBytes.test(block)) {
           long copies = of(block, holders, group);
@@ -132,7 +131,7 @@ public final class Copies {
 
   private int distinct(List<String> workers, Function<WorkerInfo, String> label) {
     // Nearly always three workers, for which a list is quicker than a set.
-    List<String> labels = new ArrayList<>(Groups.COPIES);
+    List<String> labels = new ArrayList<>(Frames.COPIES);
     for (String worker : workers) {
       String next = label.apply(topology.info(worker));
       if (!labels.contains(next)) {
@@ -146,7 +145,7 @@ public final class Copies {
     health.setBlocks(health.getBlocks() + blocks);
     if (copies == 0) {
       health.setMissing(health.getMissing() + blocks);
-    } else if (copies < Groups.COPIES) {
+    } else if (copies < Frames.COPIES) {
       health.setUnderReplicated(health.getUnderReplicated() + blocks);
     }
   }

@@ -1,7 +1,7 @@
 package roost.meta.liveness;
 
 import java.util.Map;
-import roost.meta.blocks.Groups;
+import roost.wire.Frames;
 
 /**
  * On how many machines each block of one group had a good copy at some moment.
@@ -33,6 +33,6 @@ public record CopyCounts(long formed, int usual, Map<Long, Integer> damaged) {
 
   /** A worker that missed a resume may be a real holder, and then its copy is no spare one. */
   private int enough(long resumedIndex) {
-    return formed < resumedIndex ? Groups.COPIES : 1;
+    return formed < resumedIndex ? Frames.COPIES : 1;
   }
 }

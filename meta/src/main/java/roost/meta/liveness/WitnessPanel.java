@@ -7,8 +7,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
+import roost.wire.Frames;
 import roost.wire.proto.WorkerInfo;
 
 /**
@@ -35,7 +35,7 @@ public final class WitnessPanel {
 
   /** The members' addresses. Those at {@code slow} ones give way if there are others. */
   public List<String> addresses(Set<String> slow) {
-    if (members.size() < Groups.COPIES
+    if (members.size() < Frames.COPIES
         || !members.stream().allMatch(roster::isWorking)
         || !slow.equals(slowAtReview)
         || roster.nowMillis() - reviewedMillis >= REVIEW_MILLIS) {
@@ -60,7 +60,7 @@ public final class WitnessPanel {
             .thenComparing(worker -> racks.contains(worker.getRack()))
             .thenComparing(worker -> !members.contains(worker.getName()));
     List<String> chosen = new ArrayList<>();
-    while (chosen.size() < Groups.COPIES && !left.isEmpty()) {
+    while (chosen.size() < Frames.COPIES && !left.isEmpty()) {
       WorkerInfo next = Collections.min(left, bestFirst);
       left.remove(next);
       machines.add(next.getMachine());

@@ -15,12 +15,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Derived;
 import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.health.Status;
 import roost.wire.proto.ErrorCode;
@@ -45,7 +45,7 @@ public final class Placement {
   /** A trio gives way once this many percent more workers take data than it was chosen among. */
   private static final int OUTGROWN_PERCENT = 5;
 
-  private static final String MACHINES = "it needs " + Groups.COPIES + " machines";
+  private static final String MACHINES = "it needs " + Frames.COPIES + " machines";
   private static final String SECOND_RACK = "it needs a machine in a second rack";
 
   /** Three workers in pipeline order. */
@@ -200,7 +200,7 @@ public final class Placement {
         comparingInt((WorkerInfo worker) -> shared.getOrDefault(worker.getName(), 0))
             .thenComparingInt(worker -> triosFollowed.getOrDefault(worker.getName(), 0));
     List<WorkerInfo> chosen = new ArrayList<>(List.of(topology.info(head)));
-    while (chosen.size() < Groups.COPIES) {
+    while (chosen.size() < Frames.COPIES) {
       Candidates left =
           pool.candidates
               .onOtherMachinesThan(chosen)
@@ -224,7 +224,7 @@ public final class Placement {
 
   private boolean isUsable(Trio trio, Pool pool) {
     return trio.members.stream().allMatch(roster::takesData)
-        && copies.machines(trio.members) == Groups.COPIES
+        && copies.machines(trio.members) == Frames.COPIES
         && (!pool.spanRacks || copies.racks(trio.members) > 1);
   }
 
@@ -275,9 +275,9 @@ public final class Placement {
     return pool.candidates.workers().stream()
             .map(WorkerInfo::getMachine)
             .distinct()
-            .limit(Groups.COPIES)
+            .limit(Frames.COPIES)
             .count()
-        < Groups.COPIES;
+        < Frames.COPIES;
   }
 
   private RoostException refusal(String head, Pool pool) {
@@ -296,7 +296,7 @@ public final class Placement {
             .toList();
     List<String> full = live.stream().filter(worker -> !roster.hasRoom(worker)).toList();
     return switch (need) {
-      case MACHINES -> copies.machines(live) >= Groups.COPIES && !full.isEmpty();
+      case MACHINES -> copies.machines(live) >= Frames.COPIES && !full.isEmpty();
       case SECOND_RACK -> full.stream().anyMatch(each -> copies.racks(List.of(head, each)) > 1);
       default -> full.contains(head);
     };

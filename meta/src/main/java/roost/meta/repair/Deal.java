@@ -6,12 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
-import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.CopyCounts;
 import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 
 /**
  * Which members of a group are to fetch each block that has too few copies. Members without room
@@ -32,7 +32,7 @@ public final class Deal {
     String joiner = group.getJoining();
     if (!joiner.isEmpty() && roster.isWorking(joiner) && !roster.serves(joiner, group)) {
       // It reports what it has got only after it has tried every block.
-      return new Deal(block -> counts.of(block) < Groups.COPIES ? List.of(joiner) : List.of());
+      return new Deal(block -> counts.of(block) < Frames.COPIES ? List.of(joiner) : List.of());
     }
     List<Hand> hands =
         Topology.members(group).stream()
@@ -48,7 +48,7 @@ public final class Deal {
             .sorted(Comparator.comparingInt(counts::of).thenComparing(Comparator.naturalOrder()))
             .toList();
     Map<Long, List<String>> dealt = new HashMap<>();
-    for (int copy = 2; copy <= Groups.COPIES; copy++) {
+    for (int copy = 2; copy <= Frames.COPIES; copy++) {
       for (long block : fewestFirst) {
         List<String> takers = dealt.computeIfAbsent(block, _ -> new ArrayList<>());
         for (Hand hand : hands) {

@@ -9,9 +9,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import roost.meta.blocks.Groups;
 import roost.meta.repair.Shares.Load;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 
 /**
  * Picks a move that brings a worker nearer its share. It looks at the groups of a few workers only,
@@ -98,7 +98,7 @@ final class Levelling {
     if (bytes > 0
         && target.fillWith(bytes / 2.0) < donor.fillWith(-bytes / 2.0)
         && isSafe(move, target)) {
-      boolean wantsLone = target.loneBytes + bytes / 2 < (target.bytes + bytes) / Groups.COPIES;
+      boolean wantsLone = target.loneBytes + bytes / 2 < (target.bytes + bytes) / Frames.COPIES;
       boolean wrongRole = shares.isLone(target.worker, move.outcome()) != wantsLone;
       long gapSteps = Math.round((donor.fill() - target.fill()) / FILL_STEP);
       options.add(new Option(move, wrongRole, gapSteps, target));
@@ -115,7 +115,7 @@ final class Levelling {
     return (racks == 2 || racks == round.copies.racks(holders))
         && move.group().getOpenCount() == 0
         && !holders.contains(target.name())
-        && round.copies.machines(move.outcome()) == Groups.COPIES
+        && round.copies.machines(move.outcome()) == Frames.COPIES
         && round.copies.areWhole(holders, move.group())
         && round.hasSlot(target.worker)
         && shares.fits(move.group(), target.name());

@@ -2,9 +2,9 @@ package roost.meta.repair;
 
 import java.util.ArrayList;
 import java.util.List;
-import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 import roost.wire.health.Status;
 
 /**
@@ -36,7 +36,7 @@ record Relief(GroupRecord group, String leaver, String joiner) {
   }
 
   void follow(Round round) {
-    if (group.getLiveBlocks() == 0 || round.copies.machines(outcome()) < Groups.COPIES) {
+    if (group.getLiveBlocks() == 0 || round.copies.machines(outcome()) < Frames.COPIES) {
       round.cancel(group);
     } else if (round.copies.areWhole(without(leaver, group), group)
         && round.swapIfJoined(group, () -> leaver)) {

@@ -13,12 +13,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Roster;
 import roost.meta.placement.Candidates;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 import roost.wire.health.Status;
 import roost.wire.proto.WorkerInfo;
 
@@ -177,7 +177,7 @@ public final class Repair {
   }
 
   private boolean isBunched(List<String> holders) {
-    return copies.machines(holders) < Groups.COPIES
+    return copies.machines(holders) < Frames.COPIES
         || (copies.racks(holders) == 1 && hasRackBeside(holders.getFirst()));
   }
 
@@ -311,7 +311,7 @@ public final class Repair {
     }
     if (inOneRack
         && areSound(List.of(leaving), group)
-        && copies.machines(holders) == Groups.COPIES) {
+        && copies.machines(holders) == Frames.COPIES) {
       // The move is only for the sake of a second rack.
       choice = choice.require(wellPlaced);
     }

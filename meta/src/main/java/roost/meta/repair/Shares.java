@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import roost.meta.blocks.Groups;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 import roost.wire.proto.WorkerInfo;
 
 /**
@@ -76,7 +76,7 @@ final class Shares {
   private void divide() {
     double bytes = loads.stream().mapToLong(load -> load.bytes).sum();
     double capacity = loads.stream().mapToDouble(load -> load.capacityBytes).sum();
-    double oneCopy = bytes / Groups.COPIES;
+    double oneCopy = bytes / Frames.COPIES;
     for (Load load : loads.stream().sorted(comparingLong(load -> -load.capacityBytes)).toList()) {
       load.shareBytes = bytes * (load.capacityBytes / Math.max(1, capacity));
       if (load.shareBytes > oneCopy) {

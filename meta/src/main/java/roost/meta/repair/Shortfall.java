@@ -5,9 +5,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
-import roost.meta.blocks.Groups;
 import roost.meta.liveness.CopyCounts;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 
 /**
  * Blocks of one group that need another copy, and that some source can give.
@@ -27,10 +27,10 @@ public record Shortfall(int group, LongPredicate blocks, int copies, long bytes,
         .forEach(name -> sizes.putAll(round.roster.damagedSizes(name, group)));
     long others = group.getLiveBlocks() - sizes.size();
     long othersBytes = round.roster.bytes(group) - sum(sizes);
-    int usual = others > 0 && counts.usual() > 0 ? counts.usual() : Groups.COPIES;
+    int usual = others > 0 && counts.usual() > 0 ? counts.usual() : Frames.COPIES;
     int fewest =
         sizes.keySet().stream().map(counts::of).filter(n -> n > 0).reduce(usual, Math::min);
-    if (fewest >= Groups.COPIES) {
+    if (fewest >= Frames.COPIES) {
       return Optional.empty();
     }
     sizes.keySet().removeIf(block -> counts.of(block) != fewest);
@@ -47,7 +47,7 @@ public record Shortfall(int group, LongPredicate blocks, int copies, long bytes,
   static Optional<Shortfall> at(String source, GroupRecord group, Round round) {
     CopyCounts counts = round.copies.counts(group);
     Map<Long, Long> sizes = new HashMap<>(round.roster.damagedSizes(source, group));
-    sizes.keySet().removeIf(block -> counts.of(block) == 0 || counts.of(block) >= Groups.COPIES);
+    sizes.keySet().removeIf(block -> counts.of(block) == 0 || counts.of(block) >= Frames.COPIES);
     return of(group, sizes, counts);
   }
 

@@ -33,7 +33,11 @@ final class Section implements AutoCloseable {
     InputStream all = new SectionInput(worker, progress);
     rest = all;
     head = new FutureTask<>(() -> bytesAhead == 0 ? new byte[0] : all.readNBytes(bytesAhead));
-    Thread.startVirtualThread(head);
+    if (bytesAhead == 0) {
+      head.run();
+    } else {
+      Thread.startVirtualThread(head);
+    }
   }
 
   /** Call it once. */

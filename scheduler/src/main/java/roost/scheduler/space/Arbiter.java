@@ -53,7 +53,7 @@ public final class Arbiter {
   }
 
   private final Ledgers ledgers;
-  private final Map<Tenant, Standing> standings = new HashMap<>();
+  private final Map<Tenant, Prospects> prospectsByJob = new HashMap<>();
   private long newestJob;
 
   /** A refusal from before this says nothing of the room that there is now. */
@@ -70,11 +70,11 @@ public final class Arbiter {
 
   /** Call it each second. */
   public void decide(List<? extends Tenant> jobs, Outlook.Trash trash, long now) {
-    standings.keySet().retainAll(Set.copyOf(jobs));
+    prospectsByJob.keySet().retainAll(Set.copyOf(jobs));
     trashGaveAt = trash == Outlook.Trash.GIVING ? now : trashGaveAt;
     long room = jobs.isEmpty() ? 0 : ledgers.roomBytes();
     for (Tenant job : jobs) {
-      standings.computeIfAbsent(job, _ -> new Standing(now)).noteRoom(room, now);
+      prospectsByJob.computeIfAbsent(job, _ -> new Prospects(now)).noteRoom(room, now);
       newestJob = Math.max(newestJob, Runs.jobOf(job.run()));
     }
     if (jobs.stream().anyMatch(job -> job.refusals().isStuck())) {
@@ -128,17 +128,17 @@ public final class Arbiter {
 
     private void judge(Holding stuck, List<Holding> after) {
       Tenant job = stuck.job;
-      Standing standing = Objects.requireNonNull(standings.get(job));
+      Prospects prospects = Objects.requireNonNull(prospectsByJob.get(job));
       boolean roomIsDue = Runs.jobOf(job.run()) <= newestThatWaits;
       boolean excused =
           stuck.share < SMALL_SHARE
               || (roomIsDue && now < nobodyFailsUntil)
-              || standing.mostRoom() - room > OUTWEIGHED * sum(ranked, Holding::bytes)
+              || prospects.mostRoom() - room > OUTWEIGHED * sum(ranked, Holding::bytes)
               || matters(
                   sum(ranked, each -> each.getsOn() ? each.localBytes : each.bytes) - stuck.bytes,
                   stuck);
-      boolean excuseEnded = standing.setExcused(excused);
-      if (standing.awaitsWorker(job, now) || excuseEnded) {
+      boolean excuseEnded = prospects.setExcused(excused);
+      if (prospects.awaitsWorker(job, now) || excuseEnded) {
         job.refusals().startAgain();
       }
       long patience =

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
+import roost.throttle.PlatformThreads;
 import roost.wire.Priorities;
 
 /**

@@ -13,14 +13,14 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.records.KeyRange;
 import roost.shuffle.records.MergeCursor;
 import roost.shuffle.records.Origin;
+import roost.throttle.PlatformThreads;
 import roost.wire.RoostException;
+import roost.wire.proto.Bookmark;
 import roost.wire.proto.ErrorCode;
-import roost.wire.proto.Receipt;
 import roost.wire.proto.Traffic;
 
 /** Merges a lot's runs into fewer, and takes the records of withdrawn files out of them. */
@@ -128,25 +128,25 @@ public final class Compaction {
    * Removes whole outputs, and cells of others, from the runs that have any. Returns whether there
    * was anything to remove.
    *
-   * @param asked the receipts when the sources were asked
+   * @param asked the bookmarks when the sources were asked
    * @param purged for each output that is still live, the cells that its source has removed
    */
-  public static boolean purge(Lot lot, Map<Long, Receipt> asked, Map<Long, ByteString> purged)
+  public static boolean purge(Lot lot, Map<Long, Bookmark> asked, Map<Long, ByteString> purged)
       throws IOException {
-    Map<Long, Receipt> after = new HashMap<>();
+    Map<Long, Bookmark> after = new HashMap<>();
     Map<Long, BitSet> cells = new HashMap<>();
     asked.forEach(
-        (output, receipt) -> {
+        (output, bookmark) -> {
           ByteString dead = purged.get(output);
           if (dead == null) {
-            after.put(output, Receipt.getDefaultInstance());
-          } else if (!BitSets.union(receipt.getCleared(), dead).equals(receipt.getCleared())) {
+            after.put(output, Bookmark.getDefaultInstance());
+          } else if (!BitSets.union(bookmark.getCleared(), dead).equals(bookmark.getCleared())) {
             cells.put(output, BitSets.of(dead));
             after.put(
                 output,
-                receipt.toBuilder()
-                    .setCleared(BitSets.union(receipt.getCleared(), dead))
-                    .setPurged(BitSets.union(receipt.getPurged(), dead))
+                bookmark.toBuilder()
+                    .setCleared(BitSets.union(bookmark.getCleared(), dead))
+                    .setPurged(BitSets.union(bookmark.getPurged(), dead))
                     .build());
           }
         });

@@ -161,7 +161,7 @@ public final class JobHome implements AutoCloseable {
         (lot, claims) -> {
           PullPlan plan =
               plans.computeIfAbsent(
-                  lot, _ -> new PullPlan(lot::receipt, claims, lot.partitions().getFirst()));
+                  lot, _ -> new PullPlan(lot::bookmark, claims, lot.partitions().getFirst()));
           plan.mappers(mappers.keySet(), now);
           if (named != null && !named.getRecalled()) {
             plan.name(named, now);

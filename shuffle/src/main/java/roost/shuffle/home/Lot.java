@@ -28,8 +28,8 @@ import roost.shuffle.records.RecordCursor;
 import roost.shuffle.records.SortedRecords;
 import roost.shuffle.records.Stretch;
 import roost.wire.proto.BatchIndex;
+import roost.wire.proto.Bookmark;
 import roost.wire.proto.OutputEnd;
-import roost.wire.proto.Receipt;
 import roost.wire.proto.RunIndex;
 import roost.wire.proto.SavedLot;
 import roost.wire.proto.SavedSelection;
@@ -37,7 +37,7 @@ import roost.wire.proto.Traffic;
 
 /**
  * Partitions that came to a home together, and so are pulled together: what has arrived for them,
- * the runs that earlier arrivals became, and a receipt for each output.
+ * the runs that earlier arrivals became, and a bookmark for each output.
  *
  * <p>An output's batches are taken in order and once, and runs stay in the order of arrival. That
  * is what keeps a key's values in the order of their emission. A lot with a damaged run is
@@ -45,7 +45,7 @@ import roost.wire.proto.Traffic;
  */
 public final class Lot {
   private static final int BYTES_PER_BATCH = 256;
-  private static final long BYTES_PER_RECEIPT = 150;
+  private static final long BYTES_PER_BOOKMARK = 150;
 
   /** Jobs on a few different inputs may share a kept shuffle. */
   private static final int MOST_SELECTIONS = 4;
@@ -59,7 +59,7 @@ public final class Lot {
   /** Held through a whole compaction, so that the runs that it merges stay where they are. */
   final ReentrantLock compacting = new ReentrantLock();
 
-  private final Map<Long, Receipt> receipts = new HashMap<>();
+  private final Map<Long, Bookmark> bookmarks = new HashMap<>();
   private final List<Batch> arrivals = new ArrayList<>();
   private final List<Run> runs = new ArrayList<>();
 
@@ -111,7 +111,7 @@ public final class Lot {
   static Optional<Lot> load(SavedLot saved, ShuffleFolder folder, RunWriter writer)
       throws IOException {
     Lot lot = new Lot(saved.getPartitionsList(), folder, writer);
-    lot.receipts.putAll(saved.getReceiptsMap());
+    lot.bookmarks.putAll(saved.getBookmarksMap());
     saved.getSelectionsList().forEach(each -> lot.selections.put(each.getDigest(), each));
     for (RunIndex index : saved.getRunsList()) {
       folder.find(index.getFile()).ifPresent(file -> lot.runs.add(new Run(index, file)));
@@ -140,16 +140,16 @@ public final class Lot {
     }
   }
 
-  public synchronized Receipt receipt(long output) {
-    return receipts.getOrDefault(output, Receipt.getDefaultInstance());
+  public synchronized Bookmark bookmark(long output) {
+    return bookmarks.getOrDefault(output, Bookmark.getDefaultInstance());
   }
 
-  public synchronized Map<Long, Receipt> receipts() {
-    return new HashMap<>(receipts);
+  public synchronized Map<Long, Bookmark> bookmarks() {
+    return new HashMap<>(bookmarks);
   }
 
   public synchronized boolean isEmpty() {
-    return receipts.isEmpty();
+    return bookmarks.isEmpty();
   }
 
   public synchronized boolean hasRuns() {
@@ -173,16 +173,16 @@ public final class Lot {
   void accept(String source, Batch batch) {
     boolean empty = batch.bytes().length == 0;
     synchronized (this) {
-      Receipt receipt = receipt(batch.output());
-      if (discarded || receipt.getNextBatch() != batch.number()) {
+      Bookmark bookmark = bookmark(batch.output());
+      if (discarded || bookmark.getNextBatch() != batch.number()) {
         return;
       }
-      receipts.put(
+      bookmarks.put(
           batch.output(),
-          receipt.toBuilder()
+          bookmark.toBuilder()
               .setSource(source)
               .setNextBatch(batch.number() + 1)
-              .setHasRecords(receipt.getHasRecords() || !empty)
+              .setHasRecords(bookmark.getHasRecords() || !empty)
               // A source goes on sending purged cells until it has rewritten their segments.
               .clearCleared()
               .build());
@@ -196,14 +196,14 @@ public final class Lot {
   }
 
   synchronized void acceptEnd(String source, long output, OutputEnd end) {
-    Receipt receipt = receipt(output);
-    if (!discarded && !receipt.getWhole() && receipt.getNextBatch() == end.getBatches()) {
-      receipts.put(
+    Bookmark bookmark = bookmark(output);
+    if (!discarded && !bookmark.getWhole() && bookmark.getNextBatch() == end.getBatches()) {
+      bookmarks.put(
           output,
-          receipt.toBuilder()
+          bookmark.toBuilder()
               .setSource(source)
               .setWhole(true)
-              .setPurged(BitSets.union(receipt.getPurged(), end.getPurged()))
+              .setPurged(BitSets.union(bookmark.getPurged(), end.getPurged()))
               .build());
     }
   }
@@ -217,9 +217,9 @@ public final class Lot {
     return BYTES_PER_BATCH + Batch.bytesOf(slices) + records * SortedRecords.BYTES_PER_RECORD;
   }
 
-  /** About what its receipts and indexes take of the heap. */
+  /** About what its bookmarks and indexes take of the heap. */
   public synchronized long indexBytes() {
-    return BYTES_PER_RECEIPT * receipts.size()
+    return BYTES_PER_BOOKMARK * bookmarks.size()
         + 3 * selections.values().stream().mapToLong(SavedSelection::getSerializedSize).sum()
         + 3 * runs.stream().mapToLong(run -> run.index().getSerializedSize()).sum();
   }
@@ -228,7 +228,7 @@ public final class Lot {
   synchronized void remember(long digest, Selection selection) {
     // An output that has no records here need not outlive its job.
     LongPredicate matters =
-        output -> !receipt(output).getWhole() || receipt(output).getHasRecords();
+        output -> !bookmark(output).getWhole() || bookmark(output).getHasRecords();
     selections.putLast(digest, selection.save(matters).setDigest(digest).build());
     if (selections.size() > MOST_SELECTIONS) {
       selections.pollFirstEntry();
@@ -239,14 +239,14 @@ public final class Lot {
   synchronized Optional<Selection> recall(long digest) {
     Optional<SavedSelection> saved = Optional.ofNullable(selections.get(digest));
     saved.ifPresent(used -> selections.putLast(digest, used));
-    return saved.map(Selection::of).filter(selection -> selection.isCoveredBy(this::receipt));
+    return saved.map(Selection::of).filter(selection -> selection.isCoveredBy(this::bookmark));
   }
 
   /** Empty unless the lot has all of the selection, which must be complete. */
   synchronized Optional<Snapshot> snapshot(Selection selection, int partition) {
     if (discarded
         || !partitions.contains(partition)
-        || !(covered.contains(selection) || selection.isCoveredBy(this::receipt))) {
+        || !(covered.contains(selection) || selection.isCoveredBy(this::bookmark))) {
       return Optional.empty();
     }
     covered.add(selection);
@@ -301,7 +301,7 @@ public final class Lot {
       synchronized (this) {
         batches = List.copyOf(arrivals);
         saved
-            .putAllReceipts(receipts)
+            .putAllBookmarks(bookmarks)
             .addAllPartitions(partitions)
             .addAllSelections(selections.values());
       }
@@ -313,7 +313,7 @@ public final class Lot {
       synchronized (this) {
         runs.forEach(run -> inState.add(run.file()));
       }
-      // Either may have taken records away that the receipts count.
+      // Either may have taken records away that the bookmarks count.
       return discarded || saved.getPartitionsCount() != partitions.size()
           ? SavedLot.getDefaultInstance()
           : saved.build();
@@ -374,7 +374,7 @@ public final class Lot {
   }
 
   /**
-   * Puts merged runs in the place of some neighbours, and changes the receipts of the outputs that
+   * Puts merged runs in the place of some neighbours, and changes the bookmarks of the outputs that
    * they lack records of. A run may be in both lists. Does nothing if more of those outputs has
    * arrived meanwhile.
    *
@@ -384,22 +384,22 @@ public final class Lot {
   void replace(
       List<Run> old,
       List<Run> merged,
-      Map<Long, Receipt> before,
-      Map<Long, Receipt> after,
+      Map<Long, Bookmark> before,
+      Map<Long, Bookmark> after,
       boolean keepsState) {
     synchronized (writing) {
       change(
           () -> {
             boolean valid =
                 !discarded
-                    && after.keySet().stream().allMatch(id -> receipt(id).equals(before.get(id)));
+                    && after.keySet().stream().allMatch(id -> bookmark(id).equals(before.get(id)));
             if (valid) {
               int at = old.isEmpty() ? 0 : runs.indexOf(old.getFirst());
               runs.subList(at, at + old.size()).clear();
               runs.addAll(at, merged);
-              receipts.putAll(after);
+              bookmarks.putAll(after);
               covered.clear();
-              receipts.values().removeIf(Receipt.getDefaultInstance()::equals);
+              bookmarks.values().removeIf(Bookmark.getDefaultInstance()::equals);
             }
             List<Run> unused = new ArrayList<>(valid ? old : merged);
             unused.removeAll(valid ? merged : old);
@@ -419,7 +419,7 @@ public final class Lot {
     change(
         () -> {
           discarded = true;
-          receipts.clear();
+          bookmarks.clear();
           retire(arrivals);
           runs.forEach(run -> afterReaders(run.file()::delete));
           runs.clear();

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.records.BitSets;
 import roost.wire.MapDigests;
+import roost.wire.proto.Bookmark;
 import roost.wire.proto.Claim;
 import roost.wire.proto.LogCursor;
 import roost.wire.proto.MapOutputs;
@@ -26,7 +27,6 @@ import roost.wire.proto.Outline;
 import roost.wire.proto.OutputEnd;
 import roost.wire.proto.OutputsMissing;
 import roost.wire.proto.Pulled;
-import roost.wire.proto.Receipt;
 import roost.wire.proto.WantedOutput;
 
 /**
@@ -83,7 +83,7 @@ public final class PullPlan {
     long reportDue;
   }
 
-  private final LongFunction<Receipt> receipts;
+  private final LongFunction<Bookmark> bookmarks;
   private final boolean takesClaims;
   private final Rounds rounds;
   private final Map<String, Source> sources = new HashMap<>();
@@ -115,8 +115,8 @@ public final class PullPlan {
    * @param takesClaims false for the notices, which each map posts afresh
    * @param seed differs between homes, so that they don't all turn to one source at once
    */
-  public PullPlan(LongFunction<Receipt> receipts, boolean takesClaims, int seed) {
-    this.receipts = receipts;
+  public PullPlan(LongFunction<Bookmark> bookmarks, boolean takesClaims, int seed) {
+    this.bookmarks = bookmarks;
     this.takesClaims = takesClaims;
     rounds = new Rounds(seed);
   }
@@ -222,7 +222,7 @@ public final class PullPlan {
   private WantedOutput rest(long output) {
     return WantedOutput.newBuilder()
         .setOutput(output)
-        .setFromBatch(receipts.apply(output).getNextBatch())
+        .setFromBatch(bookmarks.apply(output).getNextBatch())
         .build();
   }
 
@@ -331,7 +331,7 @@ public final class PullPlan {
     for (long output : outputsByMap.getOrDefault(map, List.of())) {
       OutputEnd end = endOf(output);
       if (end.getDigest() == digest
-          && receipts.apply(output).getWhole()
+          && bookmarks.apply(output).getWhole()
           && claims(end).stream().allMatch(this::has)) {
         selection.add(output, claims(end));
         return true;
@@ -354,11 +354,11 @@ public final class PullPlan {
 
   private boolean has(Claim claim) {
     return Selection.covers(
-        receipts.apply(claim.getOutput()), BitSets.ofRanges(claim.getCellsList()));
+        bookmarks.apply(claim.getOutput()), BitSets.ofRanges(claim.getCellsList()));
   }
 
   private void addNeeds(int map, String source, long output, long now) {
-    if (!ends.containsKey(output) || !receipts.apply(output).getWhole()) {
+    if (!ends.containsKey(output) || !bookmarks.apply(output).getWhole()) {
       need(source, output, map, now);
       return;
     }
@@ -368,7 +368,7 @@ public final class PullPlan {
         if (claim.getMirror()) {
           mirrors.add(claim.getOutput());
         }
-        if (receipts.apply(claim.getOutput()).getWhole()) {
+        if (bookmarks.apply(claim.getOutput()).getWhole()) {
           // The cells were purged here, so asking again would not bring them back.
           source(claim.getSource(), now).lacking.add(claim.getOutput());
         }

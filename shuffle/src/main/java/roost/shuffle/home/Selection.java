@@ -11,8 +11,8 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.records.Origin;
+import roost.wire.proto.Bookmark;
 import roost.wire.proto.Claim;
-import roost.wire.proto.Receipt;
 import roost.wire.proto.SavedSelection;
 
 /** The records that a job's reducers read: some outputs whole, and some cells of others. */
@@ -71,15 +71,15 @@ public final class Selection implements Predicate<Origin> {
             || (origin.cell() != Origin.NO_CELL && claimed.get(origin.cell()));
   }
 
-  boolean isCoveredBy(LongFunction<Receipt> receipts) {
+  boolean isCoveredBy(LongFunction<Bookmark> bookmarks) {
     return whole.stream()
-            .map(receipts::apply)
+            .map(bookmarks::apply)
             .allMatch(each -> each.getWhole() && each.getPurged().isEmpty())
         && cells.entrySet().stream()
-            .allMatch(claim -> covers(receipts.apply(claim.getKey()), claim.getValue()));
+            .allMatch(claim -> covers(bookmarks.apply(claim.getKey()), claim.getValue()));
   }
 
-  static boolean covers(Receipt receipt, BitSet claimed) {
-    return receipt.getWhole() && !BitSets.of(receipt.getPurged()).intersects(claimed);
+  static boolean covers(Bookmark bookmark, BitSet claimed) {
+    return bookmark.getWhole() && !BitSets.of(bookmark.getPurged()).intersects(claimed);
   }
 }

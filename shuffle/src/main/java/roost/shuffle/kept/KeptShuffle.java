@@ -29,6 +29,7 @@ import roost.shuffle.source.Outputs;
 import roost.shuffle.source.Shelf;
 import roost.wire.Layout;
 import roost.wire.RoostException;
+import roost.wire.proto.Bookmark;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileStart;
 import roost.wire.proto.FindKept;
@@ -39,7 +40,6 @@ import roost.wire.proto.KeptHolding;
 import roost.wire.proto.KeptInput;
 import roost.wire.proto.KeptLayout;
 import roost.wire.proto.MapInventory;
-import roost.wire.proto.Receipt;
 import roost.wire.proto.SavedLot;
 import roost.wire.proto.SavedOutput;
 import roost.wire.proto.SavedShuffle;
@@ -306,7 +306,7 @@ public final class KeptShuffle {
             .setProbes(BitSets.bytes(own))
             .setMirroredProbes(BitSets.bytes(mirrored));
     for (Lot lot : lots.all()) {
-      int whole = (int) lot.receipts().values().stream().filter(Receipt::getWhole).count();
+      int whole = (int) lot.bookmarks().values().stream().filter(Bookmark::getWhole).count();
       lot.partitions().forEach(partition -> holding.putOutputsByPartition(partition, whole));
     }
     return holding.build();

@@ -27,11 +27,11 @@ import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.AskOutputs;
+import roost.wire.proto.Bookmark;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.KeptCells;
 import roost.wire.proto.LiveOutputs;
 import roost.wire.proto.MapInventory;
-import roost.wire.proto.Receipt;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerState;
 import roost.wire.rpc.Rpc;
@@ -333,7 +333,7 @@ public final class Sweeper implements AutoCloseable {
   }
 
   private IOSupplier<Boolean> purgeOf(Lot lot) throws IOException {
-    Map<Long, Receipt> asked = lot.receipts();
+    Map<Long, Bookmark> asked = lot.bookmarks();
     Map<String, List<Long>> bySource =
         asked.keySet().stream()
             .collect(

@@ -14,10 +14,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.memory.MemoryPool;
 import roost.shuffle.memory.MemoryPool.Lease;
 import roost.shuffle.memory.Use;
+import roost.throttle.PlatformThreads;
 import roost.wire.proto.Traffic;
 
 /**

@@ -14,9 +14,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
-import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.records.Batch;
 import roost.shuffle.streams.Payloads;
+import roost.throttle.PlatformThreads;
 import roost.wire.Priorities;
 import roost.wire.RoostException;
 import roost.wire.proto.BatchIndex;
@@ -116,7 +116,7 @@ public final class LogReader implements AutoCloseable {
         break;
       }
       retained.add(read.segment);
-      Ranges source =
+      SeekableBytes source =
           pass != null && shared ? pass.open(read.segment) : read.segment.onDisk(traffic);
       if (source == null) {
         return false;
@@ -149,7 +149,7 @@ public final class LogReader implements AutoCloseable {
         .toList();
   }
 
-  private static Map<Long, Slices> gather(SegmentRead read, Ranges source, long mostBytes)
+  private static Map<Long, Slices> gather(SegmentRead read, SeekableBytes source, long mostBytes)
       throws RoostException {
     try {
       return read.gather(source, mostBytes);

@@ -71,7 +71,7 @@ final class Segment {
     return pages;
   }
 
-  Ranges onDisk(Traffic traffic) {
+  SeekableBytes onDisk(Traffic traffic) {
     return (position, length) -> {
       byte[] into = new byte[length];
       file.read(position, into, 0, length, traffic);

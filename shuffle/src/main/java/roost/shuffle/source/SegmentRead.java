@@ -22,7 +22,7 @@ final class SegmentRead {
   SegmentRead(Segment segment, List<HeldBatch> batches, BitSet partitions, Traffic traffic) {
     this.segment = segment;
     this.partitions = partitions;
-    Ranges disk = segment.onDisk(traffic);
+    SeekableBytes disk = segment.onDisk(traffic);
     batches.forEach(batch -> bySerial.put(batch.serial, new Slices(batch, disk)));
   }
 
@@ -62,7 +62,7 @@ final class SegmentRead {
    * Returns the slices by serial. It leaves out later batches to hold no more than this. Of a first
    * batch that is larger still, the rest stays on the disk until it is sent.
    */
-  Map<Long, Slices> gather(Ranges source, long mostBytes) throws RoostException {
+  Map<Long, Slices> gather(SeekableBytes source, long mostBytes) throws RoostException {
     long held = 0;
     for (var cursor = new SliceCursor(segment, pages(), source, MOST_BYTES); cursor.next(); ) {
       SliceHeader slice = cursor.header();

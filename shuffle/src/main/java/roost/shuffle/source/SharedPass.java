@@ -5,9 +5,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.memory.MemoryPool;
 import roost.shuffle.memory.Use;
+import roost.throttle.PlatformThreads;
 import roost.wire.RoostException;
 import roost.wire.proto.Traffic;
 
@@ -67,9 +67,9 @@ final class SharedPass implements AutoCloseable {
   }
 
   /** Where to read a segment that the caller has retained. Null if it should ask again soon. */
-  synchronized @Nullable Ranges open(Segment segment) {
+  synchronized @Nullable SeekableBytes open(Segment segment) {
     if (segment.equals(current) || isLoading()) {
-      return content == null ? null : Ranges.of(content);
+      return content == null ? null : SeekableBytes.of(content);
     }
     if (!covers(segment)) {
       return segment.onDisk(Traffic.FOREGROUND);

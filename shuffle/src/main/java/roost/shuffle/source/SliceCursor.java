@@ -15,7 +15,7 @@ final class SliceCursor {
   final Segment segment;
 
   private final BitSet pages;
-  private final Ranges source;
+  private final SeekableBytes source;
   private final int bufferBytes;
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowStart;
@@ -23,7 +23,7 @@ final class SliceCursor {
   private SliceHeader header = new SliceHeader(0, 0, 0, 0);
   private long position;
 
-  SliceCursor(Segment segment, BitSet pages, Ranges source, int bufferBytes) {
+  SliceCursor(Segment segment, BitSet pages, SeekableBytes source, int bufferBytes) {
     this.segment = segment;
     this.pages = pages;
     this.source = source;

@@ -17,7 +17,7 @@ final class Slices {
   static final int WINDOW_BYTES = 2 << 20;
 
   private final HeldBatch batch;
-  private final Ranges source;
+  private final SeekableBytes source;
   private final BatchIndex.Builder index = BatchIndex.newBuilder();
   private final List<Long> positions = new ArrayList<>();
 
@@ -25,17 +25,17 @@ final class Slices {
   private final List<byte[]> copies = new ArrayList<>();
 
   /** Starts with none. */
-  Slices(HeldBatch batch, Ranges source) {
+  Slices(HeldBatch batch, SeekableBytes source) {
     this.batch = batch;
     this.source = source;
   }
 
   static Slices none(HeldBatch batch) {
-    return new Slices(batch, Ranges.of(new byte[0]));
+    return new Slices(batch, SeekableBytes.of(new byte[0]));
   }
 
   static Slices inMemory(HeldBatch batch, Batch content, BitSet partitions) {
-    Slices slices = new Slices(batch, Ranges.of(content.bytes()));
+    Slices slices = new Slices(batch, SeekableBytes.of(content.bytes()));
     BatchIndex all = content.index();
     partitions.stream()
         .map(partition -> Collections.binarySearch(all.getPartitionsList(), partition))

@@ -88,7 +88,7 @@ class LotTest {
     lot.snapshot(all, 0).orElseThrow().close();
     List<Run> before = lot.runs();
 
-    Compaction.purge(lot, lot.receipts(), Map.of(1L, ByteString.EMPTY, 3L, ByteString.EMPTY));
+    Compaction.purge(lot, lot.bookmarks(), Map.of(1L, ByteString.EMPTY, 3L, ByteString.EMPTY));
 
     disks.settle();
     assertThat(lot.runs()).containsExactly(before.getFirst(), before.getLast());
@@ -104,7 +104,7 @@ class LotTest {
     arrive(10);
     SavedLot saved = lot.save();
 
-    Compaction.purge(lot, lot.receipts(), Map.of(1L, ByteString.EMPTY));
+    Compaction.purge(lot, lot.bookmarks(), Map.of(1L, ByteString.EMPTY));
     disks.settle();
 
     assertThat(Lot.load(saved, lot.folder, writer)).isPresent();

@@ -22,11 +22,11 @@ import roost.api.FileId;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.records.Origin;
 import roost.wire.MapDigests;
+import roost.wire.proto.Bookmark;
 import roost.wire.proto.Claim;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.OutputEnd;
 import roost.wire.proto.Pulled;
-import roost.wire.proto.Receipt;
 import roost.wire.proto.WantedOutput;
 import roost.wire.proto.WorkerInfo;
 
@@ -34,9 +34,10 @@ class PullPlanTest {
   private static final long SECOND = 1_000_000_000;
   private static final long DIGEST = 9;
 
-  private final Map<Long, Receipt> receipts = new HashMap<>();
+  private final Map<Long, Bookmark> bookmarks = new HashMap<>();
   private final PullPlan plan =
-      new PullPlan(output -> receipts.getOrDefault(output, Receipt.getDefaultInstance()), true, 0);
+      new PullPlan(
+          output -> bookmarks.getOrDefault(output, Bookmark.getDefaultInstance()), true, 0);
 
   /** One map, whose output 10 is on worker a. */
   private void name() {
@@ -52,7 +53,7 @@ class PullPlanTest {
   }
 
   private void deliver(PullPlan.Order order, long output, OutputEnd.Builder end) {
-    receipts.put(output, Receipt.newBuilder().setWhole(true).build());
+    bookmarks.put(output, Bookmark.newBuilder().setWhole(true).build());
     plan.received(order, Pulled.newBuilder().setOutput(output).setEnd(end).build(), 0);
     plan.ended(order, true, 0, 0);
   }
@@ -120,7 +121,7 @@ class PullPlanTest {
     PullPlan.Order order = plan.next(0);
     assertThat(plan.next(3600 * SECOND)).isNull();
     assertThat(plan.missing(3600 * SECOND)).isEmpty();
-    receipts.put(10L, Receipt.newBuilder().setNextBatch(4).build());
+    bookmarks.put(10L, Bookmark.newBuilder().setNextBatch(4).build());
     plan.ended(order, true, 1, 3600 * SECOND);
     assertThat(plan.next(3600 * SECOND).wanted())
         .containsExactly(WantedOutput.newBuilder().setOutput(10).setFromBatch(4).build());
@@ -173,9 +174,9 @@ class PullPlanTest {
   void adoptedCellsThatWerePurgedHereAreMissing() {
     plan.mappers(Set.of("a", "b"), 0);
     name();
-    receipts.put(
+    bookmarks.put(
         20L,
-        Receipt.newBuilder()
+        Bookmark.newBuilder()
             .setWhole(true)
             .setPurged(BitSets.bytes(BitSets.ofRanges(List.of(2, 3))))
             .build());
@@ -199,7 +200,7 @@ class PullPlanTest {
   private void followLog(long output, int map, long digest) {
     PullPlan.Order order = plan.next(0);
     assertThat(order.wanted()).isEmpty();
-    receipts.put(output, Receipt.newBuilder().setWhole(true).build());
+    bookmarks.put(output, Bookmark.newBuilder().setWhole(true).build());
     OutputEnd.Builder end = OutputEnd.newBuilder().setMap(map).setDigest(digest);
     plan.received(order, Pulled.newBuilder().setOutput(output).setEnd(end).build(), 0);
     plan.received(order, Pulled.newBuilder().setLast(false).build(), 0);

@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -199,11 +198,11 @@ class FullDiskTest {
     return kept.all().stream().map(shuffle -> shuffle.layout.getId()).sorted().toList();
   }
 
+  /** A file that is deleted meanwhile has a length of 0. */
   private static long bytesBelow(File file) {
-    return file.isFile()
+    File[] children = file.listFiles();
+    return children == null
         ? file.length()
-        : Stream.of(Objects.requireNonNull(file.listFiles()))
-            .mapToLong(FullDiskTest::bytesBelow)
-            .sum();
+        : Stream.of(children).mapToLong(FullDiskTest::bytesBelow).sum();
   }
 }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.shuffle.home.PullPlan;
-import roost.wire.proto.Receipt;
+import roost.wire.proto.Bookmark;
 
 /** For which homes a batch stays in memory, and which of them a shared pass expects. */
 class FollowersTest {
@@ -113,7 +113,7 @@ class FollowersTest {
   void aHealthyHomeIsNeverLateHoweverManySourcesItGoesRound(int sources) {
     record Open(long end, PullPlan.Order order) {}
     homes.expect(1, sources);
-    PullPlan plan = new PullPlan(_ -> Receipt.getDefaultInstance(), true, 0);
+    PullPlan plan = new PullPlan(_ -> Bookmark.getDefaultInstance(), true, 0);
     plan.mappers(IntStream.range(0, sources).mapToObj(i -> "w" + i).collect(Collectors.toSet()), 0);
     Queue<Open> open = new PriorityQueue<>(Comparator.comparingLong(Open::end));
     SequencedSet<String> asked = new LinkedHashSet<>();

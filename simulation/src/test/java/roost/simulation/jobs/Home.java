@@ -72,7 +72,7 @@ final class Home {
     for (Lot lot : lots) {
       boolean takesClaims = !lot.partitions.contains(notices);
       int seed = Collections.min(lot.partitions);
-      plans.computeIfAbsent(lot, _ -> new PullPlan(lot::receipt, takesClaims, seed));
+      plans.computeIfAbsent(lot, _ -> new PullPlan(lot::bookmark, takesClaims, seed));
       plans.get(lot).mappers(mappers, now());
     }
     name(named);

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import roost.shuffle.home.Selection;
 import roost.shuffle.records.Origin;
-import roost.wire.proto.Receipt;
+import roost.wire.proto.Bookmark;
 
 /** Partitions that a home pulls together, and what has arrived for them. */
 final class Lot {
@@ -17,23 +17,23 @@ final class Lot {
   /** What jobs have read, by their digests. */
   final Map<Long, Selection> remembered = new HashMap<>();
 
-  private final Map<Long, Receipt> receipts = new HashMap<>();
+  private final Map<Long, Bookmark> bookmarks = new HashMap<>();
   private final Map<Long, List<Output.Entry>> arrived = new LinkedHashMap<>();
 
   Lot(Set<Integer> partitions) {
     this.partitions = partitions;
   }
 
-  Receipt receipt(long output) {
-    return receipts.getOrDefault(output, Receipt.getDefaultInstance());
+  Bookmark bookmark(long output) {
+    return bookmarks.getOrDefault(output, Bookmark.getDefaultInstance());
   }
 
   int outputs() {
-    return receipts.size();
+    return bookmarks.size();
   }
 
   void accept(Output output) {
-    receipts.put(output.id(), Receipt.newBuilder().setNextBatch(1).setWhole(true).build());
+    bookmarks.put(output.id(), Bookmark.newBuilder().setNextBatch(1).setWhole(true).build());
     arrived.put(
         output.id(),
         output.entries().stream().filter(each -> partitions.contains(each.partition())).toList());

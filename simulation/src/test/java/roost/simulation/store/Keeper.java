@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.SortedMap;
 import roost.simulation.world.RarePath;
 import roost.simulation.world.World;
+import roost.store.reconcile.FolderPlan;
+import roost.store.reconcile.FolderPlan.Mend;
+import roost.store.reconcile.FolderPlan.Punch;
 import roost.store.reconcile.GroupPlanner.Copy;
 import roost.store.reconcile.GroupState;
-import roost.store.reconcile.Plan;
-import roost.store.reconcile.Plan.Mend;
-import roost.store.reconcile.Plan.Punch;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Manifest;
@@ -81,11 +81,11 @@ final class Keeper {
 
   private final class Round {
     private final Manifest manifest;
-    private final Plan plan;
+    private final FolderPlan plan;
     private final Iterator<Mend> mends;
     private final long term = store.machines.meta.term();
 
-    Round(Manifest manifest, Plan plan) {
+    Round(Manifest manifest, FolderPlan plan) {
       this.manifest = manifest;
       this.plan = plan;
       mends = plan.mends().iterator();

@@ -111,8 +111,8 @@ final class ChunkCache {
     disk = new Tier(diskBytes, IDLE_ON_DISK);
   }
 
-  synchronized long bytesOn(Path root) {
-    return disk.chunks.stream()
+  long bytesOn(Path root) {
+    return onDisk().stream()
         .filter(entry -> entry.file().startsWith(root))
         .mapToLong(entry -> entry.chunk().size())
         .sum();

@@ -26,7 +26,7 @@ import roost.wire.proto.WorkerState;
  */
 final class Routes {
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
-  private static final Duration TOPOLOGY_LIFETIME = Duration.ofSeconds(10);
+  private static final Duration OWNERS_LIFETIME = Duration.ofSeconds(10);
 
   /** A cache shows life twice a second while it loads. */
   private static final Duration HEDGE_AFTER = Duration.ofMillis(1500);
@@ -37,7 +37,7 @@ final class Routes {
   private final MetaClient meta;
   private final HolderReader holders;
   private final CountDownLatch firstAnswer = new CountDownLatch(1);
-  private volatile Topology topology = new Topology(List.of());
+  private volatile CacheOwners cacheOwners = new CacheOwners(List.of());
   private boolean refreshing;
   private long staleAt = System.nanoTime();
 
@@ -68,7 +68,7 @@ final class Routes {
         nearestUnlessHot(whole).forEach(sources::add);
       }
       for (String rack :
-          topology().ancestors(chunk, localWorker.self().getRack(), whole.getLocation())) {
+          cacheOwners().ancestors(chunk, localWorker.self().getRack(), whole.getLocation())) {
         caches(chunk, rack).limit(1).forEach(sources::add);
       }
     }
@@ -87,11 +87,11 @@ final class Routes {
   }
 
   boolean isAloneInRack() throws InterruptedException {
-    return topology().workersIn(localWorker.self().getRack()) == 1;
+    return cacheOwners().workersIn(localWorker.self().getRack()) == 1;
   }
 
   Stream<Source> caches(Chunk chunk, String rack) throws InterruptedException {
-    return topology()
+    return cacheOwners()
         .owners(chunk, rack)
         .filter(this::isTrusted)
         .map(owner -> new Source(owner, StoreMethods.READ_CACHED, HEDGE_AFTER));
@@ -108,14 +108,14 @@ final class Routes {
   }
 
   /** Refreshed in the background, so that reads go on while the metadata service is away. */
-  private Topology topology() throws InterruptedException {
+  private CacheOwners cacheOwners() throws InterruptedException {
     if (startsRefresh()) {
       Thread.startVirtualThread(this::refresh);
     }
     if (!firstAnswer.await(1, SECONDS)) {
       firstAnswer.countDown();
     }
-    return topology;
+    return cacheOwners;
   }
 
   private synchronized boolean startsRefresh() {
@@ -127,14 +127,14 @@ final class Routes {
   private void refresh() {
     try {
       List<WorkerState> workers = meta.peers().getWorkersList();
-      topology = new Topology(workers.stream().map(WorkerState::getWorker).toList());
+      cacheOwners = new CacheOwners(workers.stream().map(WorkerState::getWorker).toList());
     } catch (IOException e) {
       LOG.info("The rack cache keeps its old list of workers: {}", e.getMessage());
     } finally {
       firstAnswer.countDown();
       synchronized (this) {
         refreshing = false;
-        staleAt = System.nanoTime() + TOPOLOGY_LIFETIME.toNanos();
+        staleAt = System.nanoTime() + OWNERS_LIFETIME.toNanos();
       }
     }
   }

@@ -129,7 +129,7 @@ public final class GroupFolder {
     }
   }
 
-  void punch(Plan.Punch punch) throws IOException {
+  void punch(FolderPlan.Punch punch) throws IOException {
     for (Path file : files(punch.block())) {
       if (localWorker.disk().call(() -> Files.exists(file))) {
         localWorker.disk().run(() -> Holes.punch(file, punch.holes()));

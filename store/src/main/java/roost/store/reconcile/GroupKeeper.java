@@ -16,9 +16,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.store.reconcile.FolderPlan.Mend;
+import roost.store.reconcile.FolderPlan.Punch;
 import roost.store.reconcile.GroupPlanner.Copy;
-import roost.store.reconcile.Plan.Mend;
-import roost.store.reconcile.Plan.Punch;
 import roost.throttle.FileWork;
 import roost.wire.Frames;
 import roost.wire.proto.Assignment;
@@ -94,7 +94,7 @@ final class GroupKeeper {
     long askedAt = System.nanoTime();
     Manifest manifest = context.manifest(group);
     SortedMap<Long, Copy> copies = list();
-    Plan plan = state.plan(manifest, copies, askedAt, System.nanoTime());
+    FolderPlan plan = state.plan(manifest, copies, askedAt, System.nanoTime());
     tellNews();
     returnSpace(plan, copies);
     if (!mendAll(withoutSurplus(plan.mends(), copies, manifest), manifest)) {
@@ -185,7 +185,7 @@ final class GroupKeeper {
     }
   }
 
-  private void returnSpace(Plan plan, Map<Long, Copy> copies) {
+  private void returnSpace(FolderPlan plan, Map<Long, Copy> copies) {
     for (long block : plan.deletes()) {
       returnSpace(block, () -> folder.delete(block));
     }

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
-import roost.store.reconcile.Plan.Mend;
-import roost.store.reconcile.Plan.Punch;
+import roost.store.reconcile.FolderPlan.Mend;
+import roost.store.reconcile.FolderPlan.Punch;
 import roost.wire.RoostException;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.ErrorCode;
@@ -82,22 +82,23 @@ public final class GroupPlanner {
    * @param suspects for each block, offsets at which a read failed
    * @param askedAt when the manifest was asked for
    */
-  Plan plan(
+  FolderPlan plan(
       Manifest manifest,
       SortedMap<Long, Copy> copies,
       Map<Long, Set<Long>> suspects,
       long askedAt,
       long now)
       throws RoostException {
-    Plan space = planSpace(manifest, copies, askedAt, now);
+    FolderPlan space = planSpace(manifest, copies, askedAt, now);
     // Another will leave on this worker's word, and a copy left from earlier may have gone bad.
     proving = manifest.getJoining().equals(self) || (measured && hasStandbys(manifest));
     List<Mend> mends = space.member() ? mends(manifest, copies, suspects) : List.of();
-    return new Plan(space.member(), space.deletes(), space.punches(), mends, space.lookAgainAt());
+    return new FolderPlan(
+        space.member(), space.deletes(), space.punches(), mends, space.lookAgainAt());
   }
 
   /** As {@link #plan}, without mends. */
-  Plan planSpace(Manifest manifest, SortedMap<Long, Copy> copies, long askedAt, long now)
+  FolderPlan planSpace(Manifest manifest, SortedMap<Long, Copy> copies, long askedAt, long now)
       throws RoostException {
     if (!manifest.getClusterId().equals(clusterId)) {
       throw new RoostException(
@@ -145,7 +146,7 @@ public final class GroupPlanner {
         lookAgainAt = Math.min(lookAgainAt, sighting.since() + delay);
       }
     }
-    return new Plan(member, deletes, punches, List.of(), lookAgainAt);
+    return new FolderPlan(member, deletes, punches, List.of(), lookAgainAt);
   }
 
   void punched(Punch punch) {

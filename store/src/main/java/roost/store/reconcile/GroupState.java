@@ -11,9 +11,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import roost.store.reconcile.FolderPlan.Mend;
+import roost.store.reconcile.FolderPlan.Punch;
 import roost.store.reconcile.GroupPlanner.Copy;
-import roost.store.reconcile.Plan.Mend;
-import roost.store.reconcile.Plan.Punch;
 import roost.wire.RoostException;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.GroupCopy;
@@ -134,16 +134,17 @@ public final class GroupState {
   }
 
   /** Takes the arguments of {@link GroupPlanner#plan}, outside the lock that heartbeats need. */
-  public Plan plan(Manifest manifest, SortedMap<Long, Copy> copies, long askedAt, long now)
+  public FolderPlan plan(Manifest manifest, SortedMap<Long, Copy> copies, long askedAt, long now)
       throws RoostException {
-    Plan plan = planner.plan(manifest, copies, unsettled, askedAt, now);
+    FolderPlan plan = planner.plan(manifest, copies, unsettled, askedAt, now);
     Map<Long, Long> sizes = new HashMap<>();
     Range.liveByBlock(manifest).forEach((block, live) -> sizes.put(block, Range.bytes(live)));
     adopt(plan, copies, sizes);
     return plan;
   }
 
-  private synchronized void adopt(Plan plan, SortedMap<Long, Copy> copies, Map<Long, Long> sizes) {
+  private synchronized void adopt(
+      FolderPlan plan, SortedMap<Long, Copy> copies, Map<Long, Long> sizes) {
     liveBytesByBlock = sizes;
     lookAgainAt = plan.lookAgainAt();
     keptForOthers = planner.keptForOthers();
@@ -174,9 +175,9 @@ public final class GroupState {
   }
 
   /** A plan without mends, for a manifest of the round's epoch. */
-  Plan planMidway(Manifest manifest, SortedMap<Long, Copy> copies, long askedAt, long now)
+  FolderPlan planMidway(Manifest manifest, SortedMap<Long, Copy> copies, long askedAt, long now)
       throws RoostException {
-    Plan plan = planner.planSpace(manifest, copies, askedAt, now);
+    FolderPlan plan = planner.planSpace(manifest, copies, askedAt, now);
     synchronized (this) {
       lookAgainAt = plan.lookAgainAt();
     }
@@ -231,7 +232,7 @@ public final class GroupState {
 
   /** Ends a round in which each mend was tried. {@code left} is the folder as it is now. */
   public synchronized void finish(
-      Manifest manifest, Plan plan, SortedMap<Long, Copy> left, long now) {
+      Manifest manifest, FolderPlan plan, SortedMap<Long, Copy> left, long now) {
     usedBytes = left.values().stream().mapToLong(Copy::length).sum() - planner.bytesPunched();
     liveBytes = liveBytesByBlock.values().stream().mapToLong(Long::longValue).sum();
     boolean conclusive = planner.finish(manifest);

@@ -23,7 +23,7 @@ import roost.store.disk.BlockFile;
 import roost.store.disk.Disk;
 import roost.store.disk.LocalWorker;
 import roost.store.disk.WritePacer;
-import roost.store.reconcile.Plan.Mend;
+import roost.store.reconcile.FolderPlan.Mend;
 import roost.throttle.FileWork;
 import roost.throttle.QueuedFile;
 import roost.wire.Frames;

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.store.disk.LocalWorker;
-import roost.store.reconcile.Plan.Mend;
+import roost.store.reconcile.FolderPlan.Mend;
 
 /**
  * Chooses the disk on which a block is repaired, and keeps repairs from filling it: the shuffle or

@@ -27,10 +27,10 @@ final class Replicas {
   private record Resting(long end, long since) {}
 
   private final LocalWorker localWorker;
-  private final EraWitness eras;
+  private final KnownEras eras;
   private final Map<Long, Resting> resting = new HashMap<>();
 
-  Replicas(LocalWorker localWorker, EraWitness eras) {
+  Replicas(LocalWorker localWorker, KnownEras eras) {
     this.eras = eras;
     this.localWorker = localWorker;
   }

@@ -44,7 +44,7 @@ public final class WriteService {
   private final LocalWorker localWorker;
   private final MetaClient meta;
   private final long incarnation;
-  private final EraWitness eras;
+  private final KnownEras eras;
   private final Receipts receipts;
   private final LongConsumer onWritten;
   private final OpenBlocks openBlocks = new OpenBlocks();
@@ -62,7 +62,7 @@ public final class WriteService {
       LocalWorker localWorker,
       MetaClient meta,
       long incarnation,
-      EraWitness eras,
+      KnownEras eras,
       LongConsumer onWritten) {
     this.eras = eras;
     this.onWritten = onWritten;

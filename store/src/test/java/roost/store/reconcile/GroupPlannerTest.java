@@ -10,9 +10,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import roost.store.reconcile.FolderPlan.Mend;
+import roost.store.reconcile.FolderPlan.Punch;
 import roost.store.reconcile.GroupPlanner.Copy;
-import roost.store.reconcile.Plan.Mend;
-import roost.store.reconcile.Plan.Punch;
 import roost.wire.RoostException;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.GroupLocation;
@@ -47,7 +47,7 @@ class GroupPlannerTest {
     manifest.addBlocks(BlockState.newBuilder().setBlock(BLOCK).setSealed(true));
     copies.put(BLOCK + 1, new Copy(10, false));
     plan(0);
-    Plan later = plan(5 * DELAY);
+    FolderPlan later = plan(5 * DELAY);
     assertThat(later.deletes()).isEmpty();
     assertThat(later.punches()).isEmpty();
   }
@@ -57,10 +57,11 @@ class GroupPlannerTest {
     manifest.addBlocks(BlockState.newBuilder().setBlock(BLOCK).addFreed(0).addFreed(100));
     assertThat(plan(0).punches()).isEmpty();
 
-    Plan later = plan(DELAY);
+    FolderPlan later = plan(DELAY);
 
     assertThat(later.deletes()).isEmpty();
-    assertThat(later.punches()).containsExactly(new Plan.Punch(BLOCK, List.of(new Range(0, 100))));
+    assertThat(later.punches())
+        .containsExactly(new FolderPlan.Punch(BLOCK, List.of(new Range(0, 100))));
   }
 
   @Test
@@ -86,7 +87,7 @@ class GroupPlannerTest {
     live(100, 200, 500, 1000);
     plan(0);
     live(100, 200);
-    Plan first = plan(DELAY);
+    FolderPlan first = plan(DELAY);
     assertThat(first.punches())
         .containsExactly(new Punch(BLOCK, List.of(new Range(0, 100), new Range(200, 500))));
     planner.punched(first.punches().getFirst());
@@ -119,7 +120,7 @@ class GroupPlannerTest {
   void aHoldOutlastsTheDelay() throws RoostException {
     manifest.setDeletionHeld(true);
     plan(0);
-    Plan held = plan(2 * DELAY);
+    FolderPlan held = plan(2 * DELAY);
     assertThat(held.deletes()).isEmpty();
     assertThat(held.lookAgainAt()).isGreaterThan(2 * DELAY);
 
@@ -141,7 +142,7 @@ class GroupPlannerTest {
     manifest.setLocation(heldBy("other"));
     plan(0);
     manifest.setJoining("me");
-    Plan plan = plan(DELAY);
+    FolderPlan plan = plan(DELAY);
     assertThat(plan.member()).isTrue();
     assertThat(plan.deletes()).isEmpty();
     assertThat(plan.mends()).as("to verify").hasSize(1);
@@ -173,7 +174,7 @@ class GroupPlannerTest {
     manifest.clearBlocks().addBlocks(state);
   }
 
-  private Plan plan(long now) throws RoostException {
+  private FolderPlan plan(long now) throws RoostException {
     return planner.plan(manifest.build(), copies, suspects, now, now);
   }
 

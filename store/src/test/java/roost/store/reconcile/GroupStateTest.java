@@ -65,7 +65,7 @@ class GroupStateTest {
     Manifest manifest = smallFiles(2);
     state.suspect(7, 0);
     state.begin();
-    Plan plan = state.plan(manifest, ONE_BLOCK, 0, 0);
+    FolderPlan plan = state.plan(manifest, ONE_BLOCK, 0, 0);
     state.markDamaged(7);
     state.suspect(7, 20);
     state.mended(7);
@@ -98,8 +98,8 @@ class GroupStateTest {
     assertThat(state.isDue(0)).isTrue();
 
     state.begin();
-    Plan plan = state.plan(manifest, ONE_BLOCK, 0, 0);
-    assertThat(plan.mends()).extracting(Plan.Mend::block).containsExactly(7L);
+    FolderPlan plan = state.plan(manifest, ONE_BLOCK, 0, 0);
+    assertThat(plan.mends()).extracting(FolderPlan.Mend::block).containsExactly(7L);
     state.mended(7);
     state.finish(manifest, plan, ONE_BLOCK, 0);
     assertThat(report().getComplete(0).getEpoch()).isEqualTo(1);
@@ -115,7 +115,7 @@ class GroupStateTest {
     Manifest manifest = withStandby.build();
     TreeMap<Long, Copy> cutShort = new TreeMap<>(Map.of(7L, new Copy(10, false)));
     state.begin();
-    Plan first = state.plan(manifest, cutShort, 0, 0);
+    FolderPlan first = state.plan(manifest, cutShort, 0, 0);
     assertThat(first.mends().getFirst().ranges()).containsExactly(new Range(20, 30));
     state.mended(7);
     state.finish(manifest, first, ONE_BLOCK, 0);
@@ -123,7 +123,7 @@ class GroupStateTest {
     state.begin();
 
     assertThat(state.plan(manifest, ONE_BLOCK, 0, 0).mends())
-        .flatExtracting(Plan.Mend::ranges)
+        .flatExtracting(FolderPlan.Mend::ranges)
         .contains(new Range(0, 10));
   }
 

@@ -18,6 +18,7 @@ import roost.folders.SpaceLedger;
 import roost.folders.Trees;
 import roost.folders.WorkerFolder;
 import roost.shuffle.Shuffle;
+import roost.throttle.PlatformThreads;
 import roost.wire.access.Role;
 import roost.wire.access.TaskIdentity;
 import roost.wire.proto.Attach;
@@ -36,7 +37,6 @@ import roost.worker.runners.Outbox;
 import roost.worker.runners.RunnableJob;
 import roost.worker.runners.Runner;
 import roost.worker.runners.Supervisor;
-import roost.worker.staging.FileThreads;
 import roost.worker.staging.StagingCache;
 import roost.worker.staging.StagingRefusal;
 
@@ -122,7 +122,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       case KEEP -> job(order.getKeep().getJob()).shuffle.keep(order.getKeep().getOutputsList());
       case FORGET_JOB -> forget(order.getForgetJob());
       case KEPT -> Thread.startVirtualThread(() -> answer(order.getKept()));
-      case SIZE_PARTITIONS -> FileThreads.start(() -> sendSizes(order.getSizePartitions()));
+      case SIZE_PARTITIONS -> PlatformThreads.startOwn(() -> sendSizes(order.getSizePartitions()));
       case HOMES_CHANGED, SOURCES_CHANGED, KIND_NOT_SET -> {}
     }
   }
@@ -217,7 +217,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       job.staging = true;
       boolean codeFirst = job.stagedCode == null && job.startsOnCodeAlone();
       stagings.removeIf(thread -> !thread.isAlive());
-      stagings.add(FileThreads.start(() -> stage(job, codeFirst)));
+      stagings.add(PlatformThreads.startOwn(() -> stage(job, codeFirst)));
     }
   }
 
@@ -270,7 +270,8 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     if (event.hasProgress()) {
       onProgress(runner, event);
     } else if (event.hasEnded()) {
-      CompletableFuture.runAsync(() -> checkAndEnd(runner, event.getEnded()), FileThreads::start)
+      CompletableFuture.runAsync(
+              () -> checkAndEnd(runner, event.getEnded()), PlatformThreads::startOwn)
           .join();
     }
   }

@@ -18,8 +18,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
-import roost.folders.Links;
 import roost.folders.Room;
+import roost.folders.SymbolicLinks;
 import roost.folders.WorkerFolder;
 import roost.throttle.Handover;
 
@@ -164,7 +164,7 @@ public record Confinement(
         if (covered.stream().anyMatch(reached::startsWith)) {
           rules.put(next, "link=" + real(next));
         } else {
-          restoreCoveredLinks(rules, covered, Links.targetOf(next));
+          restoreCoveredLinks(rules, covered, SymbolicLinks.targetOf(next));
         }
       }
       reached = real(next);

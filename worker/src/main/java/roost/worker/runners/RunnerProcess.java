@@ -17,6 +17,7 @@ import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.throttle.PlatformThreads;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
 import roost.wire.access.Credential;
@@ -25,7 +26,6 @@ import roost.wire.proto.RunnerConfig;
 import roost.wire.proto.RunnerOrder;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.rpc.Exchange;
-import roost.worker.staging.FileThreads;
 
 /**
  * A runner JVM, in a process group of its own.
@@ -56,8 +56,8 @@ final class RunnerProcess implements Runner {
   private final CompletableFuture<Boolean> attached = new CompletableFuture<>();
   private final MountTable mounts = MountTable.now();
   private final AtomicLong runsOrdered = new AtomicLong();
-  private volatile Footprint footprint = Footprint.NONE;
-  private volatile Footprint programs = Footprint.NONE;
+  private volatile ProcessMemory footprint = ProcessMemory.NONE;
+  private volatile ProcessMemory programs = ProcessMemory.NONE;
   private volatile boolean measured;
   private volatile boolean heard;
   private volatile boolean missesADisk;
@@ -146,7 +146,7 @@ final class RunnerProcess implements Runner {
     Thread drainer =
         Thread.ofPlatform().daemon().name("runner-output").start(() -> keepTail(process));
     var _ = process.onExit().thenRun(() -> ending.complete(exitCause(process)));
-    var _ = attached.thenRunAsync(() -> follow(process.toHandle()), FileThreads::start);
+    var _ = attached.thenRunAsync(() -> follow(process.toHandle()), PlatformThreads::startOwn);
     String cause;
     List<ProcessHandle> family;
     try (var input = process.getOutputStream()) {
@@ -189,14 +189,14 @@ final class RunnerProcess implements Runner {
   }
 
   private void follow(ProcessHandle runner) {
-    footprint = Footprint.of(runner);
+    footprint = ProcessMemory.of(runner);
     for (LockSupport.parkNanos(FIND_PROGRAMS_EVERY.toNanos());
         !ending.isDone();
         LockSupport.parkNanos(FIND_PROGRAMS_EVERY.toNanos())) {
       missesADisk = folders.canMakeMore();
       if (measured) {
         measured = false;
-        programs = Footprint.of(runner).without(footprint);
+        programs = ProcessMemory.of(runner).without(footprint);
       }
     }
   }

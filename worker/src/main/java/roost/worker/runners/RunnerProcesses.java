@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import roost.folders.WorkerFolder;
+import roost.throttle.PlatformThreads;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
 import roost.wire.methods.RunnerMethods;
@@ -19,7 +20,6 @@ import roost.wire.proto.RunnerAttach;
 import roost.wire.proto.RunnerConfig;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.RpcServer;
-import roost.worker.staging.FileThreads;
 
 /** Starts runner JVMs, and joins each to the session that it opens. */
 public final class RunnerProcesses implements AutoCloseable {
@@ -33,7 +33,7 @@ public final class RunnerProcesses implements AutoCloseable {
   private final long memoryBytes;
   private final Supplier<RunnerConfig> templates;
   private final Map<Long, RunnerProcess> live = new ConcurrentHashMap<>();
-  private final ExecutorService lives = Executors.newThreadPerTaskExecutor(FileThreads.FACTORY);
+  private final ExecutorService lives = Executors.newThreadPerTaskExecutor(PlatformThreads.FACTORY);
 
   /** Starts from the clock, so that a dying runner of an earlier start matches no id. */
   private final AtomicLong ids = new AtomicLong(System.currentTimeMillis());

@@ -7,6 +7,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import roost.throttle.PlatformThreads;
 
 /** Runs I/O steps side by side. */
 final class InParallel {
@@ -23,7 +24,7 @@ final class InParallel {
   static <T> void forEach(List<T> items, Semaphore permits, Step<T> step)
       throws IOException, InterruptedException {
     AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
-    try (ExecutorService threads = Executors.newThreadPerTaskExecutor(FileThreads.FACTORY)) {
+    try (ExecutorService threads = Executors.newThreadPerTaskExecutor(PlatformThreads.FACTORY)) {
       for (int i = 0; i < items.size() && failure.get() == null; i++) {
         T item = items.get(i);
         permits.acquire();

@@ -153,8 +153,8 @@ class RunnerPoolTest {
 
   @Test
   void aFootprintCountsAProcessAndForgetsOneThatIsGone() {
-    assertThat(Footprint.of(ProcessHandle.current()).bytes()).isGreaterThan(8 << 20);
-    assertThat(new Footprint(List.of(Long.MAX_VALUE)).bytes()).isZero();
+    assertThat(ProcessMemory.of(ProcessHandle.current()).bytes()).isGreaterThan(8 << 20);
+    assertThat(new ProcessMemory(List.of(Long.MAX_VALUE)).bytes()).isZero();
   }
 
   private void tickAWhile() {

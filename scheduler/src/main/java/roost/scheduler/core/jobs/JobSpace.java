@@ -15,6 +15,7 @@ import roost.scheduler.space.FullHomes;
 import roost.scheduler.space.Litter;
 import roost.scheduler.space.Refusals;
 import roost.scheduler.space.Tenant;
+import roost.wire.Frames;
 import roost.wire.Runs;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.ErrorCode;
@@ -24,7 +25,6 @@ import roost.wire.proto.TaskResult;
 
 /** Shows one job to {@code roost.scheduler.space}, and carries out what that decides. */
 final class JobSpace implements Tenant {
-  private static final int COPIES = 3;
 
   final FullHomes fullHomes;
 
@@ -145,7 +145,7 @@ final class JobSpace implements Tenant {
 
   SpaceUse use() {
     return context.ledgers.useOf(job.id).toBuilder()
-        .setOutputBytes(COPIES * (temporaryBytes + outputBytes()))
+        .setOutputBytes(Frames.COPIES * (temporaryBytes + outputBytes()))
         .build();
   }
 
@@ -166,7 +166,7 @@ final class JobSpace implements Tenant {
 
   @Override
   public long storedBytes() {
-    return COPIES * (temporaryBytes + outputBytes() + refusals.abandonedBytes());
+    return Frames.COPIES * (temporaryBytes + outputBytes() + refusals.abandonedBytes());
   }
 
   @Override

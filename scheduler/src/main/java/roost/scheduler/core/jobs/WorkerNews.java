@@ -17,7 +17,7 @@ public final class WorkerNews {
   private final Workloads workloads;
   private final Jobs jobs;
   private final Intake intake;
-  private final Reconciler reconciler;
+  private final Reattachment reattachment;
 
   public WorkerNews(Context context, Roster roster, Workloads workloads, Jobs jobs, Intake intake) {
     this.context = context;
@@ -25,7 +25,7 @@ public final class WorkerNews {
     this.workloads = workloads;
     this.jobs = jobs;
     this.intake = intake;
-    reconciler = new Reconciler(context);
+    reattachment = new Reattachment(context);
   }
 
   public void attached(long session, Attach attach) {
@@ -41,7 +41,7 @@ public final class WorkerNews {
       }
     }
     for (long id : running) {
-      jobs.updateOncePlanned(id, worker, job -> reconciler.reconcile(job, worker, attach));
+      jobs.updateOncePlanned(id, worker, job -> reattachment.reconcile(job, worker, attach));
     }
   }
 

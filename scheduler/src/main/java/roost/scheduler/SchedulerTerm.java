@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
  * One spell of leadership. If its core fails, another takes over as after a failover: all that a
  * core knows can be had again from the log and the workers.
  */
-final class Term {
-  private static final Logger LOG = LoggerFactory.getLogger(Term.class);
+final class SchedulerTerm {
+  private static final Logger LOG = LoggerFactory.getLogger(SchedulerTerm.class);
   private static final Duration RESTART_PAUSE = Duration.ofSeconds(1);
 
   final long epoch;
@@ -22,7 +22,7 @@ final class Term {
   private final Thread thread = Thread.ofPlatform().daemon().name("scheduler").unstarted(this::run);
   private volatile CoreLoop loop;
 
-  Term(JobLedger ledger, PlanMaker planner, long epoch) {
+  SchedulerTerm(JobLedger ledger, PlanMaker planner, long epoch) {
     this.ledger = ledger;
     this.planner = planner;
     this.epoch = epoch;

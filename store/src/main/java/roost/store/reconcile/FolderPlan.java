@@ -8,7 +8,7 @@ import java.util.List;
  * @param member whether this worker holds the group or is joining it
  * @param lookAgainAt when to plan again, unless something changes sooner
  */
-public record Plan(
+public record FolderPlan(
     boolean member, List<Long> deletes, List<Punch> punches, List<Mend> mends, long lookAgainAt) {
 
   /** Gives back the space of these ranges. */

@@ -5,7 +5,7 @@ import java.util.List;
 import roost.client.write.Batch;
 
 /** Drives waves of files through a {@link Spread}, a {@link Loader} and its {@link Committer}. */
-record Intake(Spread spread, Loader loader, int lanes) {
+record WaveDriver(Spread spread, Loader loader, int lanes) {
   static final int WAVE_FILES = 32 << 10;
   static final int WAVE_PATH_CHARS = 16 << 20;
 
@@ -16,20 +16,20 @@ record Intake(Spread spread, Loader loader, int lanes) {
 
   /** Returns once all is committed. Uncommitted bytes are kept until {@code all} is closed. */
   void load(Waves waves, Batch all) throws IOException {
-    try (Crew crew = new Crew("put-lane", lanes)) {
+    try (BoundedWork work = new BoundedWork("put-lane", lanes)) {
       for (var wave = waves.next(); !wave.isEmpty(); wave = waves.next()) {
         for (Spread.Load load : spread.plan(wave)) {
           Batch batch = all.part();
           if (load instanceof Spread.Run run) {
-            crew.start(() -> loader.write(run, batch));
+            work.start(() -> loader.write(run, batch));
           } else {
-            for (Crew.Job piece : loader.jobsFor((Spread.Cut) load, batch)) {
-              crew.start(piece);
+            for (BoundedWork.Job piece : loader.jobsFor((Spread.Cut) load, batch)) {
+              work.start(piece);
             }
           }
         }
       }
-      crew.finish();
+      work.finish();
     }
     loader.committer().finish();
   }

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** What the {@link Arbiter} remembers of a job, to tell whether waiting can still help it. */
-final class Standing {
+final class Prospects {
   /** Statements from just after a job's start may have been measured before it. */
   private static final long STATEMENT_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -24,7 +24,7 @@ final class Standing {
   private long mostRoom;
   private int excusedSeconds;
 
-  Standing(long now) {
+  Prospects(long now) {
     began = now;
   }
 

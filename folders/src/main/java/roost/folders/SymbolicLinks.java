@@ -6,8 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Reads symbolic links. */
-public final class Links {
-  private Links() {}
+public final class SymbolicLinks {
+  private SymbolicLinks() {}
 
   /**
    * The absolute path that a link names. Java keeps a target's spare slashes, and behind one a

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** Decides how a command is run: whole, stage by stage, or not at all. */
-final class Stages {
+final class PipeStages {
   private static final String GAP = "(?:[ \t]|\\\\\n)++";
   private static final String OPTION_NAME = GAP + "['\"]?%s['\"]?";
   private static final String LONG_OPTION = GAP + "[-+][a-zA-Z]*o[a-zA-Z]*" + OPTION_NAME;
@@ -16,7 +16,7 @@ final class Stages {
   private static final Pattern SETS_PIPEFAIL_FIRST =
       Pattern.compile("(?:\\s|#[^\n]*+)*+(?:" + SET + "|" + SHOPT + ")[ \t]*(?:[;\n]|&&|[ \t]#)");
 
-  private Stages() {}
+  private PipeStages() {}
 
   /**
    * Returns the texts to run, each in a bash of its own and reading the output of the one before.

@@ -1,4 +1,4 @@
-package roost.shuffle.files;
+package roost.throttle;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -7,8 +7,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import org.apache.commons.io.function.IORunnable;
-import org.apache.commons.io.function.IOSupplier;
+import java.util.concurrent.ThreadFactory;
 import roost.wire.Priorities;
 
 /**
@@ -16,12 +15,19 @@ import roost.wire.Priorities;
  * worker's connections. Otherwise a busy worker would look dead.
  */
 public final class PlatformThreads {
-  private static final ExecutorService POOL =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shuffle-", 0).factory());
+  public static final ThreadFactory FACTORY =
+      Thread.ofPlatform().daemon().name("files-", 0).factory();
+
+  static final ExecutorService POOL = Executors.newCachedThreadPool(FACTORY);
+
+  /** {@link FileWork} with a result. */
+  public interface Computation<T> {
+    T get() throws IOException;
+  }
 
   private PlatformThreads() {}
 
-  public static <T> T call(IOSupplier<T> work) throws IOException {
+  public static <T> T call(Computation<T> work) throws IOException {
     if (!Thread.currentThread().isVirtual()) {
       return work.get();
     }
@@ -41,7 +47,7 @@ public final class PlatformThreads {
     }
   }
 
-  public static void run(IORunnable work) throws IOException {
+  public static void run(FileWork work) throws IOException {
     call(
         () -> {
           work.run();
@@ -52,5 +58,12 @@ public final class PlatformThreads {
   /** Doesn't wait for it. */
   public static void start(Runnable work) {
     Priorities.carriedTo(POOL).execute(work);
+  }
+
+  /** On a thread of its own, which the caller can interrupt or join. */
+  public static Thread startOwn(Runnable work) {
+    Thread thread = FACTORY.newThread(work);
+    thread.start();
+    return thread;
   }
 }

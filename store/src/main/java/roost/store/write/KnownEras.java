@@ -5,7 +5,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.Era;
 
 /** Remembers the eras of the blocks that a worker stores, so that no leader uses them again. */
-public interface EraWitness {
+public interface KnownEras {
   /** Fails with FENCED if the worker knows these ids from another history. */
   void note(Era era) throws RoostException;
 

@@ -9,21 +9,21 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The memory of some processes that Linux can't take back from them. */
-record Footprint(List<Long> pids) {
-  static final Footprint NONE = new Footprint(List.of());
+record ProcessMemory(List<Long> pids) {
+  static final ProcessMemory NONE = new ProcessMemory(List.of());
 
   /** Finding descendants reads the whole table of processes, so only today's are counted. */
-  static Footprint of(ProcessHandle root) {
-    return new Footprint(
+  static ProcessMemory of(ProcessHandle root) {
+    return new ProcessMemory(
         Stream.concat(Stream.of(root), root.descendants()).map(ProcessHandle::pid).toList());
   }
 
-  Footprint without(Footprint others) {
-    return new Footprint(pids.stream().filter(pid -> !others.pids.contains(pid)).toList());
+  ProcessMemory without(ProcessMemory others) {
+    return new ProcessMemory(pids.stream().filter(pid -> !others.pids.contains(pid)).toList());
   }
 
   long bytes() {
-    return pids.stream().mapToLong(Footprint::bytesOf).sum();
+    return pids.stream().mapToLong(ProcessMemory::bytesOf).sum();
   }
 
   private static long bytesOf(long pid) {

@@ -16,12 +16,12 @@ import roost.wire.proto.WorkerInfo;
  * <p>In a rack, the owner is chosen by rendezvous hash. Across racks, each chunk spreads down its
  * own binary tree from the racks that hold a copy, so that every uplink sends about what it takes.
  */
-final class Topology {
+final class CacheOwners {
   private static final int FAN_OUT = 2;
 
   private final Map<String, List<WorkerInfo>> workersByRack;
 
-  Topology(List<WorkerInfo> workers) {
+  CacheOwners(List<WorkerInfo> workers) {
     workersByRack =
         workers.stream()
             .filter(worker -> !worker.getSilent())

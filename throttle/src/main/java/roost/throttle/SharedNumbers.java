@@ -6,13 +6,13 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** Atomic numbers in memory that processes share, by their byte offsets. */
-final class Slots {
+final class SharedNumbers {
   private static final VarHandle SLOT =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final ByteBuffer memory;
 
-  Slots(ByteBuffer memory) {
+  SharedNumbers(ByteBuffer memory) {
     this.memory = memory;
   }
 

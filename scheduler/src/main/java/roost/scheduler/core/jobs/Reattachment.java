@@ -23,13 +23,13 @@ import roost.wire.proto.TaskResult;
  * Squares a job with what an attaching worker says that it has. The same steps serve a broken
  * connection, a restarted worker, one that was given up too soon, and a new scheduler.
  */
-final class Reconciler {
+final class Reattachment {
   private static final Comparator<AttemptId> LAUNCH_ORDER =
       Comparator.comparingLong(AttemptId::getEpoch).thenComparingInt(AttemptId::getNumber);
 
   private final Context context;
 
-  Reconciler(Context context) {
+  Reattachment(Context context) {
     this.context = context;
   }
 

@@ -9,7 +9,7 @@ import roost.client.cluster.Pause;
 import roost.wire.Threads;
 
 /** Runs a bounded number of jobs at once. The first failure is thrown by every later call. */
-final class Crew implements AutoCloseable {
+final class BoundedWork implements AutoCloseable {
   interface Job {
     void run() throws IOException;
   }
@@ -20,7 +20,7 @@ final class Crew implements AutoCloseable {
   private @Nullable Throwable failure;
 
   /** Uses platform threads, since the jobs block on files. */
-  Crew(String name, int size) {
+  BoundedWork(String name, int size) {
     this.size = size;
     threads = Executors.newCachedThreadPool(Threads.daemons(name));
   }

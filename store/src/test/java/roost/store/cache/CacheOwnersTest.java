@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.WorkerInfo;
 
-class TopologyTest {
+class CacheOwnersTest {
   private static final List<WorkerInfo> WORKERS =
       IntStream.range(0, 600)
           .mapToObj(i -> WorkerInfo.newBuilder().setName("w" + i).setRack("r" + i / 30).build())
@@ -24,14 +24,14 @@ class TopologyTest {
           .mapToObj(i -> new Chunk(7, (long) i * Chunk.FULL_BYTES, (i + 1L) * Chunk.FULL_BYTES))
           .toList();
 
-  private final Topology topology = new Topology(WORKERS);
+  private final CacheOwners cacheOwners = new CacheOwners(WORKERS);
 
   @Test
   void noRackSendsMuchMoreThanItReceives() {
     Map<String, Integer> sent = new HashMap<>();
     for (Chunk chunk : CHUNKS) {
       for (int rack = 2; rack < 20; rack++) {
-        List<String> ancestors = topology.ancestors(chunk, "r" + rack, LOCATION);
+        List<String> ancestors = cacheOwners.ancestors(chunk, "r" + rack, LOCATION);
         assertThat(ancestors).hasSizeBetween(1, 4).last().isIn("r0", "r1");
         sent.merge(ancestors.getFirst(), 1, Integer::sum);
       }
@@ -41,15 +41,15 @@ class TopologyTest {
 
   @Test
   void aRackWithACopyAsksNoOtherRack() {
-    assertThat(topology.ancestors(CHUNKS.getFirst(), "r1", LOCATION)).isEmpty();
+    assertThat(cacheOwners.ancestors(CHUNKS.getFirst(), "r1", LOCATION)).isEmpty();
   }
 
   @Test
   void ownershipIsEvenAndALossMovesOnlyTheLostWorkersChunks() {
-    Topology smaller = new Topology(WORKERS.subList(1, 600));
+    CacheOwners smaller = new CacheOwners(WORKERS.subList(1, 600));
     Map<WorkerInfo, Integer> owned = new HashMap<>();
     for (Chunk chunk : CHUNKS) {
-      List<WorkerInfo> owners = topology.owners(chunk, "r0").toList();
+      List<WorkerInfo> owners = cacheOwners.owners(chunk, "r0").toList();
       owned.merge(owners.getFirst(), 1, Integer::sum);
       assertThat(smaller.owners(chunk, "r0").findFirst())
           .contains(owners.get(owners.getFirst().equals(WORKERS.getFirst()) ? 1 : 0));
