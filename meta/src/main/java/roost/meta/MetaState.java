@@ -20,11 +20,13 @@ import roost.meta.blocks.Registrations;
 import roost.meta.blocks.Relocation;
 import roost.meta.blocks.Topology;
 import roost.meta.jobs.Accounts;
+import roost.meta.jobs.EntryMoves;
 import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.JobRights;
 import roost.meta.jobs.Jobs;
-import roost.meta.jobs.Pins;
 import roost.meta.jobs.QuotaCheck;
+import roost.meta.jobs.Removals;
+import roost.meta.jobs.SnapshotUpkeep;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderShares;
@@ -132,7 +134,7 @@ public final class MetaState implements StateMachine {
   public static boolean hasGarbage(View view) {
     JobRecords jobs = new JobRecords(view);
     return jobs.hasLeftovers()
-        || Pins.snapshotsNeedTidying(view)
+        || SnapshotUpkeep.hasWork(view)
         || Reaper.hasWork(view, jobs.pinning());
   }
 
@@ -220,22 +222,22 @@ public final class MetaState implements StateMachine {
       case CREATE_FILES ->
           blocks.commit(name(command.getCreateFiles(), store, index, actor, blocks));
       case JOINED -> blocks.commit(nameAll(command, store, index, actor.format(), blocks));
-      case REMOVE -> new Pins(store, index, actor).remove(command.getRemove());
+      case REMOVE -> new Removals(store, index, actor).remove(command.getRemove());
       case PURGE -> {
-        Pins pins = new Pins(store, index, actor);
+        Removals removals = new Removals(store, index, actor);
         if (command.getPurge().getPath().isEmpty()) {
-          pins.purgeParts(command.getPurge());
+          removals.purgeParts(command.getPurge());
         } else {
-          reply.setPurged(pins.purgePath(command.getPurge()));
+          reply.setPurged(removals.purgePath(command.getPurge()));
         }
       }
-      case RESTORE -> new Pins(store, index, actor).restore(command.getRestore());
+      case RESTORE -> new EntryMoves(store, index, actor).restore(command.getRestore());
       case CHOWN ->
           new Namespace(store, index, Tree.ROOT, actor)
               .chown(FilePath.parse(command.getChown().getPath()), command.getChown().getOwner());
       case TAKE_SNAPSHOT ->
           reply.setSnapshot(Snapshots.take(store, index, actor, command.getTakeSnapshot()));
-      case MOVE -> new Pins(store, index, actor).move(command.getMove());
+      case MOVE -> new EntryMoves(store, index, actor).move(command.getMove());
       case CHANGE_OBJECT ->
           new ObjectChanges(store, index, actor, blocks).apply(command.getChangeObject(), reply);
       case OPEN_BLOCK -> reply.setOpenedBlock(Openings.apply(command, topology, groups));
@@ -285,8 +287,8 @@ public final class MetaState implements StateMachine {
             .forEach(
                 (name, incarnation) ->
                     groups.forgetWorker(name, incarnation, upkeep.getKeepMounts()));
-        if (upkeep.getReap() > 0 && Pins.snapshotsNeedTidying(store)) {
-          new Pins(store, index, actor).tidySnapshots(upkeep.getReap());
+        if (upkeep.getReap() > 0 && SnapshotUpkeep.hasWork(store)) {
+          SnapshotUpkeep.run(store, index, actor, upkeep.getReap());
         }
         new Reaper(store, blocks::free, upkeep.getReap()).reap(new JobRecords(store).pinning());
         TrashClock.advance(store, upkeep.getTrashMillis());
@@ -362,7 +364,7 @@ public final class MetaState implements StateMachine {
     }
     List<NamedFile> whole =
         new Uploads(store, index, sender, blocks).takeParts(request.getFilesList());
-    Pins.removeReplaced(store, index, sender, whole);
+    Removals.removeReplaced(store, index, sender, whole);
     new Namespace(store, index, Tree.ROOT, actor).create(request.getFoldersList(), whole);
     return request.getFilesList();
   }

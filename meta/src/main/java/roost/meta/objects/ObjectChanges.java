@@ -2,7 +2,7 @@ package roost.meta.objects;
 
 import roost.consensus.Transaction;
 import roost.meta.blocks.Blocks;
-import roost.meta.jobs.Pins;
+import roost.meta.jobs.Removals;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderQuotas;
@@ -43,7 +43,7 @@ public final class ObjectChanges {
       Rights.of(store, actor).requireWritable(path);
     }
     if (change.hasOnlyIf()) {
-      Pins.requireStill(store, actor, path, change.getOnlyIf());
+      Removals.requireStill(store, actor, path, change.getOnlyIf());
     }
     switch (change.getKindCase()) {
       case MARK_FOLDER -> names.markFolder(path);
@@ -82,7 +82,7 @@ public final class ObjectChanges {
       top = top.parent();
     }
     Remove.Builder remove = Remove.newBuilder().setPath(top.toString()).setRecursive(true);
-    new Pins(store, index, actor)
+    new Removals(store, index, actor)
         .remove(remove.setToTrash(true).setUnlistedIfNoFiles(true).build());
   }
 

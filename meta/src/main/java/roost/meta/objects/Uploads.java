@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import roost.consensus.Transaction;
 import roost.meta.blocks.Blocks;
-import roost.meta.jobs.Pins;
+import roost.meta.jobs.Removals;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderQuotas;
@@ -114,7 +114,7 @@ public final class Uploads {
     NamedFile.Builder file = NamedFile.newBuilder().setPath(path.toString()).setData(joined);
     List<NamedFile> files =
         List.of(file.setReplaces(request.getReplaces()).setImpliesFolders(true).build());
-    Pins.removeReplaced(store, index, actor, files);
+    Removals.removeReplaced(store, index, actor, files);
     new Namespace(store, index, Tree.ROOT, actor).create(List.of(), files);
   }
 

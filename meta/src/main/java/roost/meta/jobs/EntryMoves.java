@@ -1,0 +1,59 @@
+package roost.meta.jobs;
+
+import java.util.function.Predicate;
+import roost.consensus.Transaction;
+import roost.meta.namespace.Actor;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Namespace;
+import roost.meta.namespace.Trash;
+import roost.meta.namespace.TrashListing;
+import roost.meta.namespace.Tree;
+import roost.meta.stored.JobIndex;
+import roost.meta.stored.RunningJob;
+import roost.meta.tables.Table;
+import roost.wire.RoostException;
+import roost.wire.proto.Move;
+import roost.wire.proto.RemovedPart;
+import roost.wire.proto.Restore;
+
+/**
+ * Moves entries, and restores them from the trash. Once something is moved away from what a job
+ * {@link Pins pins}, what the job reads may lie anywhere, and it holds back everything.
+ */
+public final class EntryMoves {
+  private final Transaction store;
+  private final long index;
+  private final Actor actor;
+  private final JobIndex jobs;
+
+  public EntryMoves(Transaction store, long index, Actor actor) {
+    this.store = store;
+    this.index = index;
+    this.actor = actor;
+    this.jobs = new JobRecords(store).index();
+  }
+
+  public void restore(Restore request) throws RoostException {
+    RemovedPart part =
+        request.getOrLater() ? TrashListing.latest(store, request.getPart()) : request.getPart();
+    FilePath from = FilePath.parse(part.getPath());
+    new Trash(store, index, actor).restore(part, FilePath.parseNew(request.getTo()));
+    widen(job -> Pins.maySee(job, from, part.getId()));
+  }
+
+  public void move(Move request) throws RoostException {
+    FilePath from = actor.parse(request.getFrom());
+    new Namespace(store, index, Tree.ROOT, actor).move(from, FilePath.parseNew(request.getTo()));
+    widen(job -> Pins.maySee(job, from));
+  }
+
+  private void widen(Predicate<RunningJob> affected) {
+    JobIndex.Builder widened = jobs.toBuilder();
+    widened.getRunningBuilderList().stream()
+        .filter(job -> affected.test(job.build()))
+        .forEach(RunningJob.Builder::clearPaths);
+    if (!widened.build().equals(jobs)) {
+      store.put(Table.JOB_INDEX.key(), widened.build().toByteArray());
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package roost.meta.jobs;
+
+import java.util.List;
+import java.util.Set;
+import roost.consensus.Transaction;
+import roost.consensus.View;
+import roost.meta.namespace.Actor;
+import roost.meta.namespace.Erasures;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Namespace;
+import roost.meta.namespace.Rights;
+import roost.meta.namespace.Trash;
+import roost.meta.namespace.TrashSearch;
+import roost.meta.namespace.Tree;
+import roost.meta.stored.JobIndex;
+import roost.meta.stored.Link;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.Purge;
+import roost.wire.proto.Purged;
+import roost.wire.proto.Remove;
+import roost.wire.proto.RemovedPart;
+import roost.wire.proto.Replaces;
+
+/** Removes and purges entries, less what running jobs {@link Pins pin}. */
+public final class Removals {
+  /**
+   * A purge's own entry does this much of its erasure, which covers some hundreds of moved files.
+   */
+  private static final int ERASED_AT_ONCE = 8000;
+
+  /** As a purge's next id: the trash is done, and only snapshots are left. */
+  private static final long PAST_THE_TRASH = Long.MAX_VALUE;
+
+  private final Transaction store;
+  private final long index;
+  private final Actor actor;
+  private final Namespace names;
+  private final Trash trash;
+  private final JobIndex jobs;
+
+  public Removals(Transaction store, long index, Actor actor) {
+    this.store = store;
+    this.index = index;
+    this.actor = actor;
+    this.names = new Namespace(store, index, Tree.ROOT, actor);
+    this.trash = new Trash(store, index, actor);
+    this.jobs = new JobRecords(store).index();
+  }
+
+  public void remove(Remove request) throws RoostException {
+    FilePath path = actor.parse(request.getPath());
+    if (request.getToTrash()) {
+      names.requireRemovable(path, path, request.getRecursive());
+      trash.add(path, request.getUnlistedIfNoFiles());
+    } else {
+      names.requirePurgeable(path, path, request.getRecursive());
+      if (actor.format() == 1) {
+        names.purgeThroughHistory(path);
+      } else {
+        names.erase(path, Pins.readers(jobs, path, Long.MAX_VALUE));
+        var _ = erase(ERASED_AT_ONCE);
+      }
+    }
+  }
+
+  /** Removes the files whose places these may take. Any other stays, and refuses its successor. */
+  public static void removeReplaced(
+      Transaction store, long index, Actor actor, List<NamedFile> files) throws RoostException {
+    boolean trashed = false;
+    for (NamedFile file : files) {
+      if (file.hasOnlyIf()) {
+        requireStill(store, actor, FilePath.parseNew(file.getPath()), file.getOnlyIf());
+      }
+      if (file.getReplaces() == Replaces.NO_FILE) {
+        continue;
+      }
+      if (actor.isTask()) {
+        throw new RoostException(ErrorCode.DENIED, "A task replaces no file. Nothing was changed");
+      }
+      FilePath path = FilePath.parseNew(file.getPath());
+      Rights.of(store, actor).requireWritable(path);
+      Link old = Tree.current(store).find(path);
+      if (old == null || !old.hasFile()) {
+        continue;
+      }
+      Removals removals = new Removals(store, index, actor);
+      if (old.getFile().getSize() == 0) {
+        // Nothing is lost if both are empty, as when a second analyst's Spark job marks a table.
+        if (file.getData().getSize() == 0) {
+          Rights.of(store, actor).requireReadable(path);
+        } else {
+          removals.names.requireRemovable(path, path, false);
+        }
+        removals.names.purge(path, Pins.readers(removals.jobs, path, Long.MAX_VALUE));
+      } else if (file.getReplaces() == Replaces.ANY_FILE) {
+        // The trash knows a removal by the index of its log entry.
+        if (trashed) {
+          throw new RoostException(
+              ErrorCode.INVALID, "One command can move only one file to the trash");
+        }
+        removals.remove(Remove.newBuilder().setPath(file.getPath()).setToTrash(true).build());
+        trashed = true;
+      }
+    }
+  }
+
+  /** Fails with ALREADY_EXISTS unless the path has the file that starts with this extent. */
+  public static void requireStill(View view, Actor actor, FilePath path, Extent first)
+      throws RoostException {
+    Rights.of(view, actor).requireReadable(path);
+    Link link = Tree.current(view).find(path);
+    if (link == null || !link.hasFile() || !Frames.firstExtent(link.getFile()).equals(first)) {
+      throw new RoostException(ErrorCode.ALREADY_EXISTS, path + " has changed meanwhile");
+    }
+  }
+
+  /** The leader's own is an expiry, which leaves snapshots as they are. */
+  public void purgeParts(Purge request) throws RoostException {
+    for (RemovedPart part : request.getPartsList()) {
+      trash.requirePurgeable(part, request.getRecursive());
+      if (actor.owner().isEmpty()) {
+        trash.expire(part, Pins.readers(jobs, part));
+      } else {
+        trash.purge(part, Pins.readers(jobs, part));
+      }
+    }
+    var _ = erase(ERASED_AT_ONCE);
+  }
+
+  private Set<Long> erase(int budget) throws RoostException {
+    return Erasures.run(store, index, actor.millis(), jobs, budget);
+  }
+
+  /** The path itself goes last, so that nothing that is restored meanwhile can outlast it. */
+  public Purged purgePath(Purge request) throws RoostException {
+    if (request.getFromId() == PAST_THE_TRASH) {
+      // The path went in an earlier round, so whatever is there now was saved since.
+      return eraseFromSnapshots(Purged.newBuilder());
+    }
+    FilePath path = FilePath.parse(request.getPath());
+    boolean recursive = request.getRecursive();
+    boolean exists = Tree.current(store).find(path) != null;
+    if (exists) {
+      names.requirePurgeable(path, path, recursive);
+    } else {
+      var _ = names.owns(path, "remove", path);
+    }
+    TrashSearch found = TrashSearch.of(store, actor, path, request);
+    Purged.Builder purged = Purged.newBuilder().setDoubtful(found.doubtful());
+    try {
+      for (RemovedPart part : found.parts()) {
+        trash.requirePurgeable(part, recursive);
+      }
+      purged.setNextId(found.nextId());
+    } catch (RoostException refusal) {
+      // An admin's repeat finds what went under another name only while the folder is there.
+      if (!exists
+          || found.nextId() != 0
+          || !allHadThePath(found.parts(), path)
+          || (recursive && request.getRefuseIfBelow() && found.needsFolder(store, path))) {
+        throw refusal;
+      }
+      purged.setRefusal(refusal.failure().getMessage().replace(" Nothing was changed.", ""));
+    }
+    if (purged.getRefusal().isEmpty()) {
+      for (RemovedPart part : found.parts()) {
+        trash.purge(part, Pins.readers(jobs, part));
+      }
+    }
+    if (exists && purged.getNextId() == 0) {
+      names.erase(path, Pins.readers(jobs, path, Long.MAX_VALUE));
+    }
+    purged.setAny(!found.parts().isEmpty() || (exists && purged.getNextId() == 0));
+    return eraseFromSnapshots(purged);
+  }
+
+  private Purged eraseFromSnapshots(Purged.Builder purged) throws RoostException {
+    purged.addAllSnapshots(erase(ERASED_AT_ONCE));
+    if (purged.getNextId() == 0 && Erasures.hasWork(store)) {
+      purged.setNextId(PAST_THE_TRASH);
+    }
+    return purged.build();
+  }
+
+  private static boolean allHadThePath(List<RemovedPart> parts, FilePath path) {
+    return parts.stream().allMatch(part -> (part.getPath() + "/").startsWith(Pins.withSlash(path)));
+  }
+}
