@@ -24,6 +24,7 @@ import roost.shuffle.streams.Pulse;
 import roost.shuffle.streams.Uplink;
 import roost.throttle.PlatformThreads;
 import roost.wire.JobTrust;
+import roost.wire.KeyRanges;
 import roost.wire.Layout;
 import roost.wire.RoostException;
 import roost.wire.Runs;
@@ -237,7 +238,7 @@ public final class JobShuffle implements AutoCloseable {
   }
 
   boolean hasKeyRanges() {
-    return setup.getJob().getSpec().getKeyRangesCount() > 0;
+    return KeyRanges.isFollowUp(setup.getJob().getSpec());
   }
 
   @Nullable JobLog log() {
