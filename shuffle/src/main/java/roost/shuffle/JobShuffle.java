@@ -110,8 +110,8 @@ public final class JobShuffle implements AutoCloseable {
   }
 
   private Parts open(JobRecord job, Layout layout) {
-    Lots records = new Lots(scratch, services.writer());
-    Lots notices = new Lots(scratch, services.writer());
+    Lots records = new Lots(scratch, services.memory());
+    Lots notices = new Lots(scratch, services.memory());
     KeptShuffle kept =
         layout.isKept()
             ? services.kept().acquire(JobTrust.keptForm(job), job.getBoundaries().getKept())

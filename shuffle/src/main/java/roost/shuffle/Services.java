@@ -1,8 +1,8 @@
 package roost.shuffle;
 
 import roost.shuffle.files.Disks;
+import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Puller;
-import roost.shuffle.home.RunWriter;
 import roost.shuffle.kept.KeptShuffles;
 import roost.shuffle.source.Outputs;
 import roost.throttle.Throttle;
@@ -16,7 +16,7 @@ record Services(
     Throttle throttle,
     Disks disks,
     Outputs outputs,
-    RunWriter writer,
+    HomeMemory memory,
     Puller puller,
     KeptShuffles kept,
     int batchBytes,

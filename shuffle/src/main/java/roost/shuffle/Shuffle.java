@@ -13,13 +13,11 @@ import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
 import roost.shuffle.files.ShuffleFolder;
+import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Puller;
-import roost.shuffle.home.RunWriter;
 import roost.shuffle.kept.KeptShuffles;
 import roost.shuffle.kept.Mirrors;
 import roost.shuffle.kept.Sweeper;
-import roost.shuffle.memory.MemoryPool;
-import roost.shuffle.memory.Use;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
 import roost.shuffle.source.PullAnswer;
@@ -50,6 +48,9 @@ import roost.wire.rpc.RpcServer;
 
 /** A worker's shuffle service: takes output from maps, and serves it to homes and reducers. */
 public final class Shuffle implements Closeable {
+  /** Of the memory, for the batches that homes have yet to pull. The rest is the homes'. */
+  private static final int SOURCE_SHARE = 4;
+
   /** One less fits, as a batch ends just past its size. See journal/sort-on-full-links.md. */
   private static final int BATCHES_IN_MEMORY = 6;
 
@@ -91,16 +92,15 @@ public final class Shuffle implements Closeable {
       MetaClient meta,
       Throttle throttle)
       throws IOException {
-    MemoryPool pool = new MemoryPool(memoryBytes);
+    long sourceBytes = memoryBytes / SOURCE_SHARE;
     int batchBytes =
-        Math.clamp(
-            pool.limit(Use.BATCHES) / BATCHES_IN_MEMORY, LEAST_BATCH_BYTES, MOST_BATCH_BYTES);
+        Math.clamp(sourceBytes / BATCHES_IN_MEMORY, LEAST_BATCH_BYTES, MOST_BATCH_BYTES);
     Disks disks = new Disks(ledger, throttle);
-    Outputs outputs = new Outputs(pool);
-    RunWriter writer = new RunWriter(pool, slots);
+    Outputs outputs = new Outputs(sourceBytes);
+    HomeMemory memory = new HomeMemory(memoryBytes - sourceBytes, slots);
     KeptShuffles kept =
-        new KeptShuffles(disks, outputs, writer, LEAST_FOR_KEPT_LISTS + memoryBytes / 8);
-    Puller puller = new Puller(meta.rpc(), self.getRack(), pool);
+        new KeptShuffles(disks, outputs, memory, LEAST_FOR_KEPT_LISTS + memoryBytes / 8);
+    Puller puller = new Puller(meta.rpc(), self.getRack(), memory);
     services =
         new Services(
             self,
@@ -108,7 +108,7 @@ public final class Shuffle implements Closeable {
             throttle,
             disks,
             outputs,
-            writer,
+            memory,
             puller,
             kept,
             batchBytes,
@@ -231,7 +231,7 @@ public final class Shuffle implements Closeable {
     sweeper.close();
     services.kept().close();
     Runtime.getRuntime().removeShutdownHook(finishSaving);
-    services.writer().close();
+    services.memory().close();
     services.disks().close();
   }
 }

@@ -84,8 +84,8 @@ public final class Compaction {
     long ways =
         Math.max(
             longest > LARGE_BLOCK_BYTES ? 2 : FEWEST_WAYS,
-            lot.writer.merges.share() / Math.max(LEAST_REQUEST_BYTES, 2 * longest));
-    return Math.clamp(lot.writer.merges.mostBlockBytes() / Math.max(1, longest), 2, times * ways);
+            lot.memory.mergeShare() / Math.max(LEAST_REQUEST_BYTES, 2 * longest));
+    return Math.clamp(lot.memory.largeBufferCapacity() / Math.max(1, longest), 2, times * ways);
   }
 
   /**
@@ -197,22 +197,27 @@ public final class Compaction {
 
   private static Run merge(Lot lot, List<Run> runs, Predicate<Origin> stays, Traffic traffic)
       throws IOException {
-    try (MergeMemory.Grant memory = lot.writer.merges.forCompaction(runs, bytes(runs))) {
+    long share = Math.min(lot.memory.mergeShare(), bytes(runs));
+    HomeMemory.Lease blocks = lot.memory.leaseLargeBuffers(Run.blockMemory(runs));
+    lot.memory.beginMerge(share);
+    try (blocks) {
       return Run.write(
           lot.folder,
           lot.partitions(),
           partition ->
               new MergeCursor(
-                  Run.open(Run.spans(runs, partition, KeyRange.ALL), memory.bufferBytes(), traffic),
+                  Run.open(Run.spans(runs, partition, KeyRange.ALL), share, traffic),
                   stays,
                   KeyRange.ALL),
-          lot.writer.requestBytes(),
+          lot.memory.writeRequestBytes(),
           traffic);
     } catch (RoostException e) {
       if (e.code() == ErrorCode.CORRUPT) {
         lot.discard();
       }
       throw e;
+    } finally {
+      lot.memory.endMerge(share);
     }
   }
 }

@@ -12,14 +12,12 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import roost.shuffle.files.ShuffleFile;
 import roost.shuffle.files.ShuffleFolder;
-import roost.shuffle.memory.MemoryPool;
-import roost.shuffle.memory.Use;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.records.KeyRange;
@@ -51,7 +49,7 @@ public final class Lot {
   private static final int MOST_SELECTIONS = 4;
 
   final ShuffleFolder folder;
-  final RunWriter writer;
+  final HomeMemory memory;
 
   /** Held while runs are added or replaced, and taken before the lot's own lock. */
   private final Object writing = new Object();
@@ -71,10 +69,8 @@ public final class Lot {
   /** By digest, what the latest jobs read. The least recently used is first. */
   private final SequencedMap<Long, SavedSelection> selections = new LinkedHashMap<>();
 
-  /** The open snapshots, by number. */
-  private final Map<Long, Snapshot> readers = new HashMap<>();
-
-  private final List<Retired> retired = new ArrayList<>();
+  /** What to let go of once nobody reads the lot. */
+  private final List<Runnable> retired = new ArrayList<>();
 
   /** The files of the runs that the last saved state names. */
   private final Set<ShuffleFile> inState = new HashSet<>();
@@ -83,34 +79,29 @@ public final class Lot {
   private final List<ShuffleFile> replaced = new ArrayList<>();
 
   private volatile List<Integer> partitions;
-  private final MemoryPool.Lease arrived;
+  private final AtomicLong arrivedBytes = new AtomicLong();
   private volatile boolean discarded;
   private volatile boolean outOfSpace;
-  private long snapshots;
-
-  /** What to let go of once these snapshots are closed. */
-  private record Retired(List<Long> heldBy, Runnable release) {}
+  private int readers;
 
   /** What the lot held at one moment. It stays readable until it is closed. */
-  record Snapshot(Lot lot, long number, List<Run> runs, List<Batch> arrivals)
-      implements AutoCloseable {
+  record Snapshot(Lot lot, List<Run> runs, List<Batch> arrivals) implements AutoCloseable {
     @Override
     public void close() {
-      lot.change(() -> lot.readers.remove(number));
+      lot.change(() -> lot.readers--);
     }
   }
 
-  Lot(List<Integer> partitions, ShuffleFolder folder, RunWriter writer) {
+  Lot(List<Integer> partitions, ShuffleFolder folder, HomeMemory memory) {
     this.partitions = List.copyOf(partitions);
     this.folder = folder;
-    this.writer = writer;
-    arrived = writer.pool().empty(Use.ARRIVALS);
+    this.memory = memory;
   }
 
   /** As it was saved, unless a run is gone. */
-  static Optional<Lot> load(SavedLot saved, ShuffleFolder folder, RunWriter writer)
+  static Optional<Lot> load(SavedLot saved, ShuffleFolder folder, HomeMemory memory)
       throws IOException {
-    Lot lot = new Lot(saved.getPartitionsList(), folder, writer);
+    Lot lot = new Lot(saved.getPartitionsList(), folder, memory);
     lot.bookmarks.putAll(saved.getBookmarksMap());
     saved.getSelectionsList().forEach(each -> lot.selections.put(each.getDigest(), each));
     for (RunIndex index : saved.getRunsList()) {
@@ -162,11 +153,11 @@ public final class Lot {
 
   /** Also if another lot, which can't be written, has all the memory. */
   boolean outOfSpace() {
-    return outOfSpace || writer.isBlocked();
+    return outOfSpace || memory.isBlocked();
   }
 
   long arrivedBytes() {
-    return arrived.bytes();
+    return arrivedBytes.get();
   }
 
   /** Ignores a batch that is not the next of its output. */
@@ -190,9 +181,9 @@ public final class Lot {
         return;
       }
       arrivals.add(batch);
-      arrived.grow(weight(batch));
+      arrivedBytes.addAndGet(weight(batch));
     }
-    writer.arrivedAt(this);
+    memory.arrived(this, weight(batch));
   }
 
   synchronized void acceptEnd(String source, long output, OutputEnd end) {
@@ -250,9 +241,8 @@ public final class Lot {
       return Optional.empty();
     }
     covered.add(selection);
-    Snapshot snapshot = new Snapshot(this, ++snapshots, List.copyOf(runs), List.copyOf(arrivals));
-    readers.put(snapshot.number, snapshot);
-    return Optional.of(snapshot);
+    readers++;
+    return Optional.of(new Snapshot(this, List.copyOf(runs), List.copyOf(arrivals)));
   }
 
   synchronized List<Run> runs() {
@@ -278,7 +268,7 @@ public final class Lot {
   /** All has arrived. What fits in memory stays there, and never meets the disk. */
   void expectReaders() {
     if (!runs().isEmpty()) {
-      writer.writeLastRun(this);
+      memory.expectMerges(this);
     }
   }
 
@@ -329,7 +319,7 @@ public final class Lot {
           inState.removeIf(file -> !named.contains(file.id()));
           replaced.stream()
               .filter(file -> !inState.contains(file))
-              .forEach(file -> afterReaders(file::delete));
+              .forEach(file -> retired.add(file::delete));
           replaced.retainAll(inState);
         });
   }
@@ -345,7 +335,7 @@ public final class Lot {
               folder,
               partitions,
               partition -> MergeCursor.ofAll(sort(batches, partition, KeyRange.ALL)),
-              writer.requestBytes(),
+              memory.writeRequestBytes(),
               Traffic.FOREGROUND);
       outOfSpace = false;
     } catch (IOException e) {
@@ -365,12 +355,9 @@ public final class Lot {
 
   private void retire(List<Batch> batches) {
     long bytes = batches.stream().mapToLong(Lot::weight).sum();
-    // These are the oldest, so a snapshot that has any of them has the first.
-    afterReaders(
-        reader -> !batches.isEmpty() && reader.arrivals.contains(batches.getFirst()),
-        arrived.split(bytes, Use.STILL_READ)::close);
     batches.clear();
-    writer.arrivalsLeft();
+    arrivedBytes.addAndGet(-bytes);
+    retired.add(() -> memory.freed(bytes));
   }
 
   /**
@@ -407,7 +394,7 @@ public final class Lot {
               if (keepsState && inState.contains(run.file())) {
                 replaced.add(run.file());
               } else {
-                afterReaders(run.file()::delete);
+                retired.add(run.file()::delete);
               }
             }
           });
@@ -421,34 +408,23 @@ public final class Lot {
           discarded = true;
           bookmarks.clear();
           retire(arrivals);
-          runs.forEach(run -> afterReaders(run.file()::delete));
+          runs.forEach(run -> retired.add(run.file()::delete));
           runs.clear();
-          replaced.forEach(file -> afterReaders(file::delete));
+          replaced.forEach(file -> retired.add(file::delete));
           replaced.clear();
         });
   }
 
-  private void afterReaders(Runnable release) {
-    afterReaders(_ -> true, release);
-  }
-
-  private void afterReaders(Predicate<Snapshot> holdsIt, Runnable release) {
-    List<Long> heldBy = readers.values().stream().filter(holdsIt).map(Snapshot::number).toList();
-    retired.add(new Retired(heldBy, release));
-  }
-
   /** Makes a change under the lock, and then lets go of what nobody reads any more. */
   private void change(Runnable change) {
-    List<Retired> due;
+    List<Runnable> due = new ArrayList<>();
     synchronized (this) {
       change.run();
-      due = retired.stream().filter(this::isUnread).toList();
-      retired.removeIf(this::isUnread);
+      if (readers == 0) {
+        due.addAll(retired);
+        retired.clear();
+      }
     }
-    due.forEach(each -> each.release.run());
-  }
-
-  private boolean isUnread(Retired thing) {
-    return thing.heldBy.stream().noneMatch(readers::containsKey);
+    due.forEach(Runnable::run);
   }
 }

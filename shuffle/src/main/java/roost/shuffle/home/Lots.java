@@ -12,16 +12,16 @@ import roost.wire.proto.SavedLot;
 /** A shuffle's lots on this worker. Thread-safe. */
 public final class Lots {
   private final ShuffleFolder folder;
-  private final RunWriter writer;
+  private final HomeMemory memory;
   private final List<Lot> lots = new ArrayList<>();
 
-  public Lots(ShuffleFolder folder, RunWriter writer) {
+  public Lots(ShuffleFolder folder, HomeMemory memory) {
     this.folder = folder;
-    this.writer = writer;
+    this.memory = memory;
   }
 
   public void load(SavedLot saved) throws IOException {
-    Optional<Lot> lot = Lot.load(saved, folder, writer);
+    Optional<Lot> lot = Lot.load(saved, folder, memory);
     synchronized (this) {
       lot.ifPresent(lots::add);
     }
@@ -48,7 +48,7 @@ public final class Lots {
       }
     }
     if (!left.isEmpty()) {
-      lots.add(new Lot(List.copyOf(left), folder, writer));
+      lots.add(new Lot(List.copyOf(left), folder, memory));
       covering.add(lots.getLast());
     }
     return covering;

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.shuffle.memory.MemoryPool;
 import roost.shuffle.records.KeyRange;
 import roost.shuffle.records.MergeCursor;
 import roost.shuffle.records.RecordCursor;
@@ -58,25 +57,24 @@ public final class PartitionReader {
   private boolean tryToSend(Sink sink) throws IOException, InterruptedException {
     // Each run takes a block at least, so merging ahead must not have fallen far behind.
     PlatformThreads.run(() -> Compaction.limitRuns(lot, 2));
-    List<Run> runs = lot.runs();
-    if (!lot.writer.merges.allFitBeside(lot.arrivedBytes(), usefulMemory(runs))) {
-      lot.writer.awaitRun(lot);
-      runs = lot.runs();
-    }
-    long blocks = Run.blockMemory(runs);
-    try (MergeMemory.Grant memory = lot.writer.merges.forReducer(runs, usefulMemory(runs))) {
-      return PlatformThreads.call(() -> merge(sink, memory.bufferBytes(), blocks));
+    HomeMemory memory = lot.memory;
+    long blocks = Run.blockMemory(lot.runs());
+    long useful = PIECE_BYTES + Run.usefulMemory(Run.spans(lot.runs(), partition, range));
+    long share = 0;
+    try (HomeMemory.Lease _ = memory.leaseLargeBuffers(blocks)) {
+      share = memory.awaitMerge(Math.min(memory.mergeShare(), useful));
+      memory.awaitRuns();
+      long buffers = share;
+      return PlatformThreads.call(() -> merge(sink, buffers, blocks));
     } catch (RoostException e) {
       if (e.code() == ErrorCode.CORRUPT) {
         LOG.warn("Pulling partitions {} again: {}", lot.partitions(), e.getMessage());
         lot.discard();
       }
       throw e;
+    } finally {
+      memory.endMerge(share);
     }
-  }
-
-  private long usefulMemory(List<Run> runs) {
-    return PIECE_BYTES + Run.usefulMemory(Run.spans(runs, partition, range));
   }
 
   private boolean merge(Sink sink, long share, long blocks) throws IOException {
@@ -87,7 +85,7 @@ public final class PartitionReader {
                     new RoostException(
                         ErrorCode.UNAVAILABLE,
                         "The home has lost some of partition " + partition))) {
-      if (Run.blockMemory(held.runs()) > blocks + MemoryPool.SPARE_BYTES) {
+      if (Run.blockMemory(held.runs()) > blocks + HomeMemory.LARGE_BYTES) {
         return false;
       }
       List<Run.Span> spans = Run.spans(held.runs(), partition, range);

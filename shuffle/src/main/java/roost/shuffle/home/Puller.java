@@ -3,11 +3,8 @@ package roost.shuffle.home;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.shuffle.memory.MemoryPool;
-import roost.shuffle.memory.Use;
 import roost.shuffle.records.Batch;
 import roost.shuffle.streams.Payloads;
 import roost.shuffle.streams.Uplink;
@@ -33,17 +30,15 @@ public final class Puller {
   /** Well within what a source allows a home that has stopped reading. */
   private static final Duration PATIENCE_FOR_ROOM = Duration.ofSeconds(10);
 
-  private static final double PULL_SHARE = 3 / 256.0;
-
   /** What came of a pull. */
   record Outcome(boolean answered, long bytes) {}
 
   private final Rpc rpc;
   private final String rack;
-  private final MemoryPool memory;
+  private final HomeMemory memory;
   private final Semaphore lanes = new Semaphore(PullPlan.LANES * PullPlan.NARROW_PER_LANE, true);
 
-  public Puller(Rpc rpc, String rack, MemoryPool memory) {
+  public Puller(Rpc rpc, String rack, HomeMemory memory) {
     this.rpc = rpc;
     this.rack = rack;
     this.memory = memory;
@@ -58,7 +53,7 @@ public final class Puller {
       Uplink uplink,
       Consumer<Pulled> messages)
       throws InterruptedException {
-    if (memory.tryLease(Use.ARRIVALS, 0, RECHECK) == null) {
+    if (!memory.awaitRoom(RECHECK)) {
       return new Outcome(true, 0);
     }
     int width = order.narrow() ? 1 : PullPlan.NARROW_PER_LANE;
@@ -70,7 +65,7 @@ public final class Puller {
             .setJob(job)
             .setRack(rack)
             .addAllPartitions(lot.partitions())
-            .setLimit(pullBytes() / PullPlan.NARROW_PER_LANE * width)
+            .setLimit(memory.pullBytes() / PullPlan.NARROW_PER_LANE * width)
             .addAllWanted(order.wanted())
             .setCursor(order.cursor())
             .build();
@@ -83,7 +78,8 @@ public final class Puller {
         message = exchange.receive(Pulled.parser());
         acceptEmptyBatches(lot, source, message);
         if (message.hasSlices()) {
-          try (MemoryPool.Lease room = admit(Lot.weight(message.getSlices()))) {
+          try (HomeMemory.Lease room =
+              memory.admit(Lot.weight(message.getSlices()), PATIENCE_FOR_ROOM)) {
             if (room == null) {
               return new Outcome(true, request.getLimit());
             }
@@ -111,17 +107,6 @@ public final class Puller {
         lanes.release(width);
       }
     }
-  }
-
-  private int pullBytes() {
-    return Math.clamp(memory.share(PULL_SHARE), 64 << 10, 4 << 20);
-  }
-
-  /** Holds room for a large batch while it comes in. Null if there is none. */
-  private MemoryPool.@Nullable Lease admit(long weight) throws InterruptedException {
-    return weight <= MemoryPool.SPARE_BYTES
-        ? memory.empty(Use.ARRIVALS)
-        : memory.tryLease(Use.ARRIVALS, weight, PATIENCE_FOR_ROOM);
   }
 
   private static void acceptEmptyBatches(Lot lot, WorkerInfo source, Pulled message) {

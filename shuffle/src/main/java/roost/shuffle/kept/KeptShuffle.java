@@ -20,9 +20,9 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import roost.shuffle.files.ShuffleFolder;
+import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Lot;
 import roost.shuffle.home.Lots;
-import roost.shuffle.home.RunWriter;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
@@ -49,7 +49,7 @@ public final class KeptShuffle {
   final String form;
   final KeptLayout layout;
   final Map<Long, KeptOutput> kept = new ConcurrentHashMap<>();
-  final RunWriter writer;
+  final HomeMemory memory;
   final int notes;
   private final Shelf shelf;
   private final long mostHeapBytes;
@@ -80,20 +80,20 @@ public final class KeptShuffle {
       KeptLayout layout,
       ShuffleFolder folder,
       Outputs outputs,
-      RunWriter writer,
+      HomeMemory memory,
       long mostHeapBytes) {
     JobRecord.Builder job = JobRecord.newBuilder();
     job.getBoundariesBuilder().setKept(layout);
     Layout partitions = new Layout(job.build(), 1);
     notes = partitions.notes();
     shelf = new Shelf(folder, partitions.notices());
-    this.writer = writer;
+    this.memory = memory;
     this.mostHeapBytes = mostHeapBytes;
     this.form = form;
     this.layout = layout;
     this.folder = folder;
     this.outputs = outputs;
-    lots = new Lots(folder, writer);
+    lots = new Lots(folder, memory);
   }
 
   /** Leaves out what lacks a file, and removes the files that nothing names. */
@@ -101,11 +101,11 @@ public final class KeptShuffle {
       SavedShuffle saved,
       ShuffleFolder folder,
       Outputs outputs,
-      RunWriter writer,
+      HomeMemory memory,
       long mostHeapBytes)
       throws IOException {
     KeptShuffle shuffle =
-        new KeptShuffle(saved.getForm(), saved.getLayout(), folder, outputs, writer, mostHeapBytes);
+        new KeptShuffle(saved.getForm(), saved.getLayout(), folder, outputs, memory, mostHeapBytes);
     shuffle.usedMillis = saved.getUsedMillis();
     shuffle.savedUseMillis = saved.getUsedMillis();
     Set<Long> files = new HashSet<>();

@@ -23,7 +23,7 @@ import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
 import roost.shuffle.files.ShuffleFolder;
-import roost.shuffle.home.RunWriter;
+import roost.shuffle.home.HomeMemory;
 import roost.shuffle.source.Outputs;
 import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundKept;
@@ -50,7 +50,7 @@ public final class KeptShuffles {
 
   private final Disks disks;
   private final Outputs outputs;
-  private final RunWriter writer;
+  private final HomeMemory memory;
   private final long mostHeapBytes;
   private final Map<Long, KeptShuffle> shuffles = new ConcurrentHashMap<>();
   private final ExecutorService saver =
@@ -62,12 +62,12 @@ public final class KeptShuffles {
    *
    * @param mostHeapBytes for the lists of all shuffles' cells, outputs and runs
    */
-  public KeptShuffles(Disks disks, Outputs outputs, RunWriter writer, long mostHeapBytes)
+  public KeptShuffles(Disks disks, Outputs outputs, HomeMemory memory, long mostHeapBytes)
       throws IOException {
     this.mostHeapBytes = mostHeapBytes;
     this.disks = disks;
     this.outputs = outputs;
-    this.writer = writer;
+    this.memory = memory;
     Set<String> names = new TreeSet<>();
     for (Path disk : disks.roots()) {
       try (Stream<Path> folders = Files.list(Files.createDirectories(WorkerFolder.kept(disk)))) {
@@ -101,7 +101,7 @@ public final class KeptShuffles {
       }
       shuffles.put(
           saved.getLayout().getId(),
-          KeptShuffle.load(saved, folder, outputs, writer, mostHeapBytes / 2));
+          KeptShuffle.load(saved, folder, outputs, memory, mostHeapBytes / 2));
     } catch (IOException e) {
       LOG.info("Removing kept/{}: {}", name, e.toString());
       folder.delete();
@@ -127,7 +127,7 @@ public final class KeptShuffles {
             layout.getId(),
             _ ->
                 new KeptShuffle(
-                    form, layout, folderOf(nameOf(layout)), outputs, writer, mostHeapBytes / 2));
+                    form, layout, folderOf(nameOf(layout)), outputs, memory, mostHeapBytes / 2));
     if (shuffle.jobs.incrementAndGet() == 1) {
       shuffle.inherit();
     }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import roost.shuffle.home.HomeMemory;
 import roost.shuffle.records.Batch;
 import roost.shuffle.source.LogReader;
 import roost.shuffle.source.Output;
@@ -177,7 +178,7 @@ public final class Mirrors {
       KeptShuffle shuffle = shuffles.acquire(offer.getForm(), offer.getLayout());
       try {
         for (; part.hasEnd(); part = source.receive(MirrorPart.parser())) {
-          try (var _ = shuffle.writer.pool().leaseForBatches(part.getLargestBatchBytes())) {
+          try (HomeMemory.Lease _ = shuffle.memory.leaseLargeBuffers(part.getLargestBatchBytes())) {
             receive(part, Set.copyOf(offer.getPartitionsList()), shuffle, source);
           }
         }

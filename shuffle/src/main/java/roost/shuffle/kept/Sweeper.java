@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.shuffle.home.Compaction;
+import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Lot;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
@@ -311,7 +312,7 @@ public final class Sweeper implements AutoCloseable {
   }
 
   private static void run(Rewrite rewrite, KeptShuffle shuffle) throws IOException {
-    try (var _ = shuffle.writer.pool().leaseForBatches(rewrite.memoryBytes())) {
+    try (HomeMemory.Lease _ = shuffle.memory.leaseLargeBuffers(rewrite.memoryBytes())) {
       rewrite.run();
     }
   }

@@ -11,17 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.shuffle.memory.MemoryPool;
-import roost.shuffle.memory.MemoryPool.Lease;
-import roost.shuffle.memory.Use;
 import roost.throttle.PlatformThreads;
 import roost.wire.proto.Traffic;
 
 /**
- * The latest batches of all jobs at a source, which are in memory.
+ * The memory for the latest batches of all jobs at a source.
  *
  * <p>Batches leave it a segment at a time when it gets short, and not while a home that keeps up
  * has yet to pull them. So maps go at the pace of the links, and a segment is read only for a home
@@ -34,16 +30,15 @@ final class BatchMemory {
   /** The rest takes the other maps' batches while a segment is written. */
   private static final double SPILL_AT = 0.75;
 
-  private record Resident(HeldBatch batch, long bytes, Lease room, Followers homes) {}
+  private record Resident(HeldBatch batch, long bytes, Followers homes) {}
 
-  private final MemoryPool pool;
   private final long capacity;
   private final Map<Shelf, List<Resident>> residents = new HashMap<>();
   private final Set<Resident> leaving = new HashSet<>();
+  private long used;
 
-  BatchMemory(MemoryPool pool) {
-    this.pool = pool;
-    capacity = pool.limit(Use.BATCHES);
+  BatchMemory(long capacity) {
+    this.capacity = capacity;
   }
 
   /** No segment that is written from memory is larger, unless one batch is. */
@@ -57,37 +52,41 @@ final class BatchMemory {
   }
 
   /** Waits for room, and takes it. One batch is let in however large it is. */
-  Lease take(long bytes) throws IOException, InterruptedException {
-    while (true) {
-      List<Resident> segment;
-      synchronized (this) {
-        Lease room = tryTake(bytes);
-        if (room != null) {
-          return room;
-        }
-        segment = chooseUnawaited(leaving.isEmpty());
-        if (segment.isEmpty()) {
-          wait(RECHECK_MILLIS);
-        }
-      }
-      write(segment);
+  void take(long bytes) throws IOException, InterruptedException {
+    for (List<Resident> next = takeOrChoose(bytes); !next.isEmpty(); next = takeOrChoose(bytes)) {
+      write(next);
     }
   }
 
-  private @Nullable Lease tryTake(long bytes) {
-    Lease room = pool.tryLease(Use.BATCHES, bytes);
-    if (room != null) {
-      return room;
+  private synchronized List<Resident> takeOrChoose(long bytes) throws InterruptedException {
+    if (!fits(bytes)) {
+      forgetGone();
     }
-    forgetGone();
-    return pool.tryLease(Use.BATCHES, bytes);
+    for (; !fits(bytes); forgetGone()) {
+      List<Resident> segment = chooseUnawaited(leaving.isEmpty());
+      if (!segment.isEmpty()) {
+        return segment;
+      }
+      wait(RECHECK_MILLIS);
+    }
+    used += bytes;
+    return List.of();
+  }
+
+  private boolean fits(long bytes) {
+    return used == 0 || used + bytes <= capacity;
   }
 
   /** Hands the room that was taken for a batch over to it. */
-  synchronized void settle(HeldBatch batch, Lease room, Followers homes) {
+  synchronized void settle(HeldBatch batch, long bytes, Followers homes) {
     residents
         .computeIfAbsent(batch.shelf, _ -> new ArrayList<>())
-        .add(new Resident(batch, room.bytes(), room, homes));
+        .add(new Resident(batch, bytes, homes));
+  }
+
+  synchronized void giveBack(long bytes) {
+    used -= bytes;
+    notifyAll();
   }
 
   /** A home has pulled something, so a batch may no longer be awaited. Any one waiter can tell. */
@@ -105,9 +104,7 @@ final class BatchMemory {
   }
 
   private synchronized List<Resident> chooseAhead() {
-    return pool.held(Use.BATCHES) - bytesOf(leaving) > capacity * SPILL_AT
-        ? chooseUnawaited(false)
-        : List.of();
+    return used - bytesOf(leaving) > capacity * SPILL_AT ? chooseUnawaited(false) : List.of();
   }
 
   /** Writes all that these outputs have in memory for a shelf, whoever awaits it. */
@@ -209,8 +206,7 @@ final class BatchMemory {
           resident -> {
             boolean gone = !resident.batch.inMemory() && !leaving.contains(resident);
             if (gone) {
-              resident.room.close();
-              notifyAll();
+              giveBack(resident.bytes);
             }
             return gone;
           });

@@ -2,9 +2,9 @@ package roost.shuffle.source;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
-import roost.shuffle.memory.MemoryPool;
 import roost.wire.proto.LogCursor;
 
 /** The order in which one job's batches and ends came to this worker. Thread-safe. */
@@ -26,9 +26,9 @@ public final class JobLog {
   private final long id = ThreadLocalRandom.current().nextLong();
   private final List<Entry> entries = new ArrayList<>();
 
-  JobLog(Shelf shelf, MemoryPool pool) {
+  JobLog(Shelf shelf, Semaphore passMemory) {
     followers = new Followers(System::nanoTime);
-    pass = new SharedPass(followers, shelf, pool);
+    pass = new SharedPass(followers, shelf, passMemory);
   }
 
   synchronized void add(HeldBatch batch) {

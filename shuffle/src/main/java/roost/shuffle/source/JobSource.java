@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import roost.shuffle.files.ShuffleFolder;
-import roost.shuffle.memory.MemoryPool;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.Slice;
 import roost.shuffle.streams.Payloads;
@@ -58,7 +57,7 @@ public final class JobSource implements AutoCloseable {
     this.lastPartition = lastPartition;
     this.keeper = keeper;
     mappedBytes = new AtomicLongArray(lastPartition + 1);
-    log = new JobLog(shelf, outputs.pool);
+    log = new JobLog(shelf, outputs.passMemory);
   }
 
   public JobLog log() {
@@ -129,8 +128,8 @@ public final class JobSource implements AutoCloseable {
       throws IOException, InterruptedException {
     check(output);
     requireAtMost(MOST_BATCH_BYTES, part);
-    long bytes = part.getBytes() + (long) SliceHeader.BYTES * part.getBatch().getPartitionsCount();
-    MemoryPool.Lease room = outputs.memory.take(bytes);
+    long room = part.getBytes() + (long) SliceHeader.BYTES * part.getBatch().getPartitionsCount();
+    outputs.memory.take(room);
     Batch batch;
     try {
       batch = new Batch(output.id(), output.batches(), part.getBatch(), receive(part, runner));
@@ -139,7 +138,7 @@ public final class JobSource implements AutoCloseable {
         throw new RoostException(ErrorCode.INVALID, "A map handed over an unknown partition");
       }
     } catch (IOException | RuntimeException e) {
-      room.close();
+      outputs.memory.giveBack(room);
       throw e;
     }
     append(output, batch, room);
@@ -147,7 +146,7 @@ public final class JobSource implements AutoCloseable {
   }
 
   /** As one step, so that the log is in the order of serials. */
-  private synchronized void append(Output output, Batch batch, MemoryPool.Lease room) {
+  private synchronized void append(Output output, Batch batch, long room) {
     HeldBatch held = output.add(batch, outputs.nextSerial());
     log.add(held);
     outputs.memory.settle(held, room, log.followers);

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import roost.shuffle.memory.MemoryPool;
 import roost.shuffle.records.Batch;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -26,15 +26,17 @@ public final class Outputs {
     Batch get(int number) throws IOException;
   }
 
-  final MemoryPool pool;
   final BatchMemory memory;
+
+  /** See {@link SharedPass}. */
+  final Semaphore passMemory;
 
   private final Map<Long, Output> byId = new ConcurrentHashMap<>();
   private final AtomicLong lastSerial = new AtomicLong();
 
-  public Outputs(MemoryPool pool) {
-    this.pool = pool;
-    memory = new BatchMemory(pool);
+  public Outputs(long memoryBytes) {
+    memory = new BatchMemory(memoryBytes);
+    passMemory = new Semaphore(memory.mostSpillBytes());
   }
 
   long nextSerial() {

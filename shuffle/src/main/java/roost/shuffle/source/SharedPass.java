@@ -2,11 +2,10 @@ package roost.shuffle.source;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.shuffle.memory.MemoryPool;
-import roost.shuffle.memory.Use;
 import roost.throttle.PlatformThreads;
 import roost.wire.RoostException;
 import roost.wire.proto.Traffic;
@@ -35,21 +34,20 @@ final class SharedPass implements AutoCloseable {
 
   private final Followers homes;
   private final Shelf shelf;
-  private final MemoryPool memory;
+  private final Semaphore memory;
   private final Map<Long, Integer> loadsByFile = new HashMap<>();
   private @Nullable Segment current;
-  private MemoryPool.Lease room;
 
   /** Null while the current segment is being read. */
   private byte @Nullable [] content;
 
   private boolean closed;
 
-  SharedPass(Followers homes, Shelf shelf, MemoryPool memory) {
+  /** The worker's passes share the memory, which has a permit for each byte. */
+  SharedPass(Followers homes, Shelf shelf, Semaphore memory) {
     this.homes = homes;
     this.shelf = shelf;
     this.memory = memory;
-    room = memory.empty(Use.PASSES);
   }
 
   /** Whether it has the segment, or reading it whole would cost less than each home's seek. */
@@ -58,7 +56,8 @@ final class SharedPass implements AutoCloseable {
         || (!closed
             && loadsByFile.getOrDefault(segment.file.id(), 0) < MOST_LOADS
             && shelf.has(segment)
-            && segment.bytes() <= memory.limit(Use.PASSES) - memory.held(Use.PASSES) + room.bytes()
+            && segment.bytes()
+                <= memory.availablePermits() + (current == null ? 0 : current.bytes())
             && lacking(segment) >= Math.max(CROWD, segment.bytes() / SEEK_BYTES));
   }
 
@@ -78,12 +77,10 @@ final class SharedPass implements AutoCloseable {
       return null;
     }
     unload();
-    MemoryPool.Lease granted = memory.tryLease(Use.PASSES, segment.bytes());
-    if (granted == null) {
+    if (!memory.tryAcquire((int) segment.bytes())) {
       return segment.onDisk(Traffic.FOREGROUND);
     }
     var _ = segment.retain();
-    room = granted;
     current = segment;
     loadsByFile.merge(segment.file.id(), 1, Integer::sum);
     PlatformThreads.start(() -> load(segment));
@@ -131,7 +128,9 @@ final class SharedPass implements AutoCloseable {
   }
 
   private void unload() {
-    room.close();
+    if (current != null) {
+      memory.release((int) current.bytes());
+    }
     current = null;
     content = null;
   }

@@ -19,8 +19,6 @@ import roost.api.Bytes;
 import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
-import roost.shuffle.memory.MemoryPool;
-import roost.shuffle.memory.Use;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.Origin;
 import roost.shuffle.records.Slice;
@@ -32,8 +30,7 @@ import roost.wire.proto.SavedLot;
 /** A home's lots on one disk, in 1 MiB of memory. */
 class LotTest {
   @TempDir Path root;
-  private final MemoryPool pool = new MemoryPool((4 << 20) / 3);
-  private final RunWriter writer = new RunWriter(pool, 1);
+  private final HomeMemory memory = new HomeMemory(1 << 20, 1);
   private volatile long freeBytes = 1L << 40;
   private Disks disks;
   private Lot lot;
@@ -46,12 +43,12 @@ class LotTest {
         new Disks(
             new SpaceLedger(List.of(root), _ -> new SpaceLedger.Gauge(1L << 40, freeBytes)),
             Throttle.NONE);
-    lot = new Lot(List.of(0), disks.folder(disk -> disk.resolve("runs")), writer);
+    lot = new Lot(List.of(0), disks.folder(disk -> disk.resolve("runs")), memory);
   }
 
   @AfterEach
   void end() {
-    writer.close();
+    memory.close();
     disks.close();
   }
 
@@ -107,30 +104,12 @@ class LotTest {
     Compaction.purge(lot, lot.bookmarks(), Map.of(1L, ByteString.EMPTY));
     disks.settle();
 
-    assertThat(Lot.load(saved, lot.folder, writer)).isPresent();
+    assertThat(Lot.load(saved, lot.folder, memory)).isPresent();
 
     lot.saved(lot.save());
     disks.settle();
 
-    assertThat(Lot.load(saved, lot.folder, writer)).isEmpty();
-  }
-
-  @Test
-  void writtenArrivalsAreGivenBackOnceTheirOwnReadersEnd() throws IOException {
-    arrive(100);
-    lot.acceptEnd("source", outputs, OutputEnd.newBuilder().setBatches(1).build());
-    Selection all = new Selection();
-    all.add(outputs, List.of());
-    Lot.Snapshot early = lot.snapshot(all, 0).orElseThrow();
-    lot.flush();
-    lot.snapshot(all, 0).orElseThrow().close();
-    assertThat(pool.held(Use.ARRIVALS)).isZero();
-    assertThat(pool.held(Use.STILL_READ)).isGreaterThan(100 << 10);
-
-    try (var _ = lot.snapshot(all, 0).orElseThrow()) {
-      early.close();
-      assertThat(pool.held(Use.STILL_READ)).isZero();
-    }
+    assertThat(Lot.load(saved, lot.folder, memory)).isEmpty();
   }
 
   @Test
@@ -138,13 +117,17 @@ class LotTest {
     freeBytes = 0;
     arrive(1100);
 
-    writer.writeLastRun(lot);
-    assertTimeoutPreemptively(
-        Duration.ofSeconds(30),
-        () -> {
-          writer.awaitRun(lot);
-          writer.merges.forReducer(lot.runs(), 1 << 20).close();
-        });
-    assertThat(new Lot(List.of(1), lot.folder, writer).outOfSpace()).isTrue();
+    assertTimeoutPreemptively(Duration.ofSeconds(30), memory::awaitRuns);
+    assertThat(new Lot(List.of(1), lot.folder, memory).outOfSpace()).isTrue();
+  }
+
+  @Test
+  void largeBatchesAreLetInOneAtATime() throws InterruptedException {
+    try (HomeMemory.Lease first = memory.admit(64 << 20, Duration.ZERO)) {
+      assertThat(first).isNotNull();
+      assertThat(memory.admit(64 << 20, Duration.ZERO)).isNull();
+      assertThat(memory.admit(1 << 20, Duration.ZERO)).isNotNull();
+    }
+    assertThat(memory.admit(64 << 20, Duration.ZERO)).isNotNull();
   }
 }

@@ -11,8 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
-import roost.shuffle.home.RunWriter;
-import roost.shuffle.memory.MemoryPool;
+import roost.shuffle.home.HomeMemory;
 import roost.shuffle.source.Outputs;
 import roost.throttle.Throttle;
 
@@ -27,9 +26,8 @@ class BadDiskTest {
         new Disks(
             new SpaceLedger(List.of(bad, good), _ -> new SpaceLedger.Gauge(1, 1)), Throttle.NONE);
 
-    MemoryPool pool = new MemoryPool(4 << 20);
-    try (RunWriter writer = new RunWriter(pool, 1)) {
-      KeptShuffles kept = new KeptShuffles(disks, new Outputs(pool), writer, 1 << 20);
+    try (HomeMemory memory = new HomeMemory(1 << 20, 1)) {
+      KeptShuffles kept = new KeptShuffles(disks, new Outputs(1 << 20), memory, 1 << 20);
       kept.close();
       assertThat(kept.all()).isEmpty();
       assertThat(remains).doesNotExist();

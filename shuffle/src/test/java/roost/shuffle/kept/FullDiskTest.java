@@ -21,8 +21,7 @@ import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
 import roost.shuffle.files.ShuffleFile;
-import roost.shuffle.home.RunWriter;
-import roost.shuffle.memory.MemoryPool;
+import roost.shuffle.home.HomeMemory;
 import roost.shuffle.records.Batch;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
@@ -40,9 +39,8 @@ class FullDiskTest {
   private static final int SLICE_HEADER_BYTES = 24;
 
   @TempDir Path root;
-  private final MemoryPool pool = new MemoryPool(4 << 20);
-  private final Outputs outputs = new Outputs(pool);
-  private final RunWriter writer = new RunWriter(pool, 1);
+  private final Outputs outputs = new Outputs(1 << 20);
+  private final HomeMemory memory = new HomeMemory(1 << 20, 1);
   private Disks disks;
   private KeptShuffles kept;
 
@@ -55,7 +53,7 @@ class FullDiskTest {
                 _ -> new SpaceLedger.Gauge(160 * KB, 160 * KB - bytesBelow(root.toFile()))),
             Throttle.NONE);
     Files.createFile(root.resolve(WorkerFolder.IDENTITY));
-    kept = new KeptShuffles(disks, outputs, writer, 1 << 20);
+    kept = new KeptShuffles(disks, outputs, memory, 1 << 20);
     for (int id = 1; id <= 3; id++) {
       KeptShuffle shuffle = keep(id, 30);
       shuffle.jobs.set(id == 1 ? 1 : 0);
@@ -80,7 +78,7 @@ class FullDiskTest {
   @AfterEach
   void stop() {
     kept.close();
-    writer.close();
+    memory.close();
   }
 
   @Test
@@ -173,7 +171,7 @@ class FullDiskTest {
                         160 * KB, disk.endsWith("crowded") ? free.get() : 160 * KB)),
             Throttle.NONE);
     kept.close();
-    kept = new KeptShuffles(two, outputs, writer, 1 << 20);
+    kept = new KeptShuffles(two, outputs, memory, 1 << 20);
     for (int id = 4; id <= 5; id++) {
       KeptShuffle shuffle = keep(id, 1);
       append(shuffle.folder().create(id - 4), 1);

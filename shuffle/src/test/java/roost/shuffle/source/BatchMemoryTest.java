@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
-import roost.shuffle.memory.MemoryPool;
 import roost.shuffle.records.Batch;
 import roost.throttle.Throttle;
 import roost.wire.proto.BatchIndex;
@@ -28,7 +27,7 @@ import roost.wire.proto.Traffic;
 /** Ten batches of 100 bytes fill the memory, and five make a segment. */
 class BatchMemoryTest {
   @TempDir Path root;
-  private final BatchMemory memory = new BatchMemory(new MemoryPool(4000));
+  private final BatchMemory memory = new BatchMemory(1000);
   private final Followers homes = new Followers(() -> 0);
   private final List<HeldBatch> batches = new ArrayList<>();
   private final Queue<Runnable> duringAWrite = new ArrayDeque<>();
@@ -55,9 +54,9 @@ class BatchMemoryTest {
       Output of = serial == 0 ? output : other;
       BatchIndex.Builder index = BatchIndex.newBuilder();
       Batch.describe(index, of.id(), of.batches(), 0, 1, ByteBuffer.allocate(100));
-      MemoryPool.Lease room = memory.take(100);
+      memory.take(100);
       batches.add(of.add(new Batch(of.id(), of.batches(), index.build(), new byte[100]), serial));
-      memory.settle(batches.getLast(), room, homes);
+      memory.settle(batches.getLast(), 100, homes);
     }
   }
 
