@@ -23,7 +23,6 @@ import org.apache.hadoop.fs.PathFilter;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.DataChecksum;
 import org.apache.hadoop.util.Progressable;
 import org.apache.hadoop.util.functional.RemoteIterators;
@@ -320,20 +319,11 @@ public final class RoostFileSystem extends FileSystem {
     }
   }
 
-  /** Gives Roost's errors the types that Hadoop's callers catch. */
   private <T> T call(Path path, Call<T> call) throws IOException {
     try {
       return call.on(pathOf(path));
     } catch (RoostException e) {
-      IOException typed =
-          switch (e.code()) {
-            case NOT_FOUND -> new FileNotFoundException(e.getMessage());
-            case ALREADY_EXISTS -> new FileAlreadyExistsException(e.getMessage());
-            case DENIED -> new AccessControlException(e.getMessage());
-            default -> throw e;
-          };
-      typed.initCause(e);
-      throw typed;
+      throw Errors.typed(e);
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem.Statistics;
 import roost.client.RoostOutputStream;
+import roost.wire.RoostException;
 
 /**
  * A file that is saved by its close. {@code hflush} does nothing, since Parquet always calls it.
@@ -11,6 +12,15 @@ import roost.client.RoostOutputStream;
 final class SavingStream extends FSDataOutputStream {
   SavingStream(RoostOutputStream file, Statistics statistics) {
     super(file, statistics);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      super.close();
+    } catch (RoostException e) {
+      throw Errors.typed(e);
+    }
   }
 
   /** Hadoop's default would return as if the bytes were safe. */

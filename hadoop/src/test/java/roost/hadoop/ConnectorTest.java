@@ -87,7 +87,9 @@ class ConnectorTest {
     FSDataOutputStream late = fs.create(file, true);
     write(fs, file, SMALL);
 
-    assertThatThrownBy(late::close).hasMessageContaining("already exists");
+    assertThatThrownBy(late::close)
+        .isInstanceOf(FileAlreadyExistsException.class)
+        .hasMessageContaining("already exists");
     assertHolds(file, SMALL);
   }
 
