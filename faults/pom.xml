@@ -9,10 +9,20 @@
   <artifactId>roost-faults</artifactId>
   <description>A workload, a nemesis and a checker for clusters of real processes</description>
 
+  <properties>
+    <hadoop>3.5.0</hadoop>
+    <aws>2.59.7</aws>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>roost</groupId>
       <artifactId>roost-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>roost</groupId>
+      <artifactId>roost-s3</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -25,5 +35,54 @@
       <artifactId>gson</artifactId>
       <version>2.15.0</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-api</artifactId>
+      <version>${hadoop}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-runtime</artifactId>
+      <version>${hadoop}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <version>${aws}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>apache5-client</artifactId>
+      <version>${aws}</version>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- Lists for bin/faults the libraries that Roost itself lacks. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeGroupIds>org.apache.hadoop,org.apache.httpcomponents,org.reactivestreams,software.amazon</includeGroupIds>
+              <outputFile>${project.build.directory}/classpath</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -119,7 +119,7 @@ Each of these was reported against another system. Ids resolve at `https://issue
   one reach the hour after which a silent source is dropped, or the 14 days after which unused output goes. `later-nights` looks only in `kept/`.
 - Kept shuffles give way on a full disk only in a test whose free space is made up. No fault checks that.
 - The runner's long writes may fail, since they outlast outages. `LongWriteTest` demands that they succeed.
-- The runner's imports are small, and their source never changes. It makes no backup, and its clients are admins. Only the later nights use the trash,
+- The runner's imports are small, and their source never changes. It makes no backup and sets no quota, and its clients are admins but for one [guest who reads](independent-check.md#in-the-fault-runner). Only the later nights restore from the trash,
   and the runs lose no committed change, so owners, the trash, receipts and ids rest on the tests named above.
 - The runner measures neither locality nor memory. No test overloads a whole cluster to show that its queues and buffers are bounded.
 - `PROGRESS` asks that no write fail under a fault that Roost must work through. Other calls may end in an error meanwhile, if one read and one job succeed.

@@ -55,7 +55,11 @@ public final class Main {
               description = "Times to inflict each.")
           int rounds,
       @Option(names = "--workers-per-rack", defaultValue = "2", paramLabel = "N")
-          int workersPerRack)
+          int workersPerRack,
+      @Option(
+              names = "--all-clients",
+              description = "Also use rights, snapshots, S3, Hadoop, stages and follow-ups.")
+          boolean allClients)
       throws IOException, InterruptedException {
     List<String> faults = chosen == null ? Nemesis.faults() : chosen;
     if (!Nemesis.faults().containsAll(faults) || workersPerRack < 2) {
@@ -70,9 +74,17 @@ public final class Main {
       Nemesis nemesis = new Nemesis(cluster, history, seed);
       if (nemesis.heal("the start")) {
         try (Workload workload = new Workload(cli, history, home.resolve("inputs"), seed)) {
+          if (allClients) {
+            // First, since its failure-free runs are quickest on an idle cluster.
+            workload.startStudy();
+          }
           workload.start();
           workload.startImports(home.resolve("source"));
           workload.startLongWrites(cluster.deaths());
+          if (allClients) {
+            workload.startConnectors(home.resolve("logs"));
+            workload.startSharing();
+          }
           nemesis.run(workload, faults, rounds);
           workload.stopAndAudit();
           workload.removeAll();

@@ -27,7 +27,7 @@ public final class Checker {
     JOB_OUTPUT,
     /** What was refused, abandoned or cancelled leaves no trace. */
     NOTHING_CHANGED,
-    /** Names are linearizable: nothing is lost, doubled, overwritten or stale. */
+    /** Names and rights are linearizable: nothing is lost, doubled, overwritten or stale. */
     ONE_ORDER,
     /** Faults of machines delay a job, and never fail it. */
     JOBS_SURVIVE,
@@ -68,7 +68,7 @@ public final class Checker {
             .collect(
                 groupingBy(
                     Op::kind, TreeMap::new, groupingBy(Op::outcome, TreeMap::new, counting())));
-    totals.forEach((kind, outcomes) -> out.printf("%-10s%s%n", kind, outcomes));
+    totals.forEach((kind, outcomes) -> out.printf("%-11s%s%n", kind, outcomes));
     List<Violation> violations = check(ops);
     violations.forEach(v -> out.println("VIOLATED " + v.promise() + ": " + v.evidence()));
     out.println(violations.isEmpty() ? "PASSED" : "FAILED");
@@ -85,7 +85,7 @@ public final class Checker {
         area.stream().filter(Names::creates).collect(groupingBy(Op::value));
     boolean output = area.stream().anyMatch(op -> op.kind() == Kind.JOB);
     for (Op op : area) {
-      if (op.is(Kind.READ, Outcome.OK) && violations.size() == before) {
+      if (op.reads() && op.outcome() == Outcome.OK && violations.size() == before) {
         List<Op> sources = makers.getOrDefault(op.value(), List.of());
         if (sources.isEmpty()) {
           report(output ? Promise.JOB_OUTPUT : Promise.EXACT_BYTES, "nobody made " + op);

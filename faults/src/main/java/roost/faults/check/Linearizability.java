@@ -44,7 +44,7 @@ final class Linearizability {
 
   private static boolean tells(Op op) {
     return switch (op.outcome()) {
-      case OK, NOT_FOUND, EXISTS -> true;
+      case OK, NOT_FOUND, EXISTS, DENIED -> true;
       case REFUSED, ABANDONED -> false;
       case UNKNOWN, FAILED, HUNG -> op.mutates();
     };

@@ -12,22 +12,31 @@ import roost.faults.history.Op.Kind;
  * The specification: a namespace on which operations happen one at a time. A job's output counts as
  * one file, since it must appear in one step.
  */
-record Names(SortedMap<String, String> contents) {
-  static final Names EMPTY = new Names(new TreeMap<>());
+record Names(SortedMap<String, String> contents, Guest guest) {
+  static final Names EMPTY = new Names(new TreeMap<>(), Guest.SHUT_OUT);
   private static final String FOLDER = "";
+
+  enum Guest {
+    SHUT_OUT,
+    READER,
+    WITHDRAWN
+  }
 
   /** Whether the operation could end as it did here. An uncertain one is taken as a success. */
   boolean allows(Op op) {
     boolean present = contents.containsKey(op.path());
+    boolean hasTarget = op.kind() == Kind.MOVE || op.kind() == Kind.SNAPSHOT;
     return switch (op.outcome()) {
       case NOT_FOUND -> !present && !creates(op);
-      case EXISTS -> op.kind() == Kind.MOVE ? contents.containsKey(op.value()) : present;
+      case EXISTS -> hasTarget ? contents.containsKey(op.value()) : present;
+      case DENIED -> guest != Guest.READER;
       default ->
           switch (op.kind()) {
             case WRITE, JOB -> !present;
-            case READ -> op.value().equals(contents.get(op.path()));
+            case READ -> shows(op);
+            case GUEST_READ -> guest == Guest.READER && shows(op);
             case LIST -> present && op.value().equals(listing(op.path()));
-            case MOVE -> present && !contents.containsKey(op.value());
+            case MOVE, SNAPSHOT -> present && !contents.containsKey(op.value());
             default -> present;
           };
     };
@@ -35,22 +44,60 @@ record Names(SortedMap<String, String> contents) {
 
   /** The namespace after a mutation that succeeds. */
   Names after(Op op) {
-    Names next = new Names(new TreeMap<>(contents));
-    if (creates(op)) {
-      next.put(op.path(), op.value());
-      return next;
-    }
-    SortedMap<String, String> tree = new TreeMap<>(below(op.path()));
-    tree.put(op.path(), contents.get(op.path()));
-    next.contents.keySet().removeAll(tree.keySet());
-    if (op.kind() == Kind.MOVE) {
-      tree.forEach((path, held) -> next.put(op.value() + path.substring(op.path().length()), held));
+    Names next = new Names(new TreeMap<>(contents), guestAfter(op));
+    switch (op.kind()) {
+      case WRITE, JOB -> next.put(op.path(), op.value());
+      case SNAPSHOT -> next.copy(op.path(), op.value());
+      case TRASH -> next.remove(op.path());
+      case MOVE -> {
+        next.copy(op.path(), op.value());
+        next.remove(op.path());
+      }
+      case REMOVE -> {
+        next.removeFromSnapshots(op);
+        next.remove(op.path());
+      }
+      default -> {}
     }
     return next;
   }
 
   static boolean creates(Op op) {
     return op.kind() == Kind.WRITE || op.kind() == Kind.JOB;
+  }
+
+  private boolean shows(Op read) {
+    return read.value().equals(contents.get(read.path()));
+  }
+
+  private Guest guestAfter(Op op) {
+    if (guest == Guest.WITHDRAWN) {
+      return guest;
+    }
+    return switch (op.kind()) {
+      case GRANT -> Guest.READER;
+      case REVOKE -> Guest.SHUT_OUT;
+      case WITHDRAW -> Guest.WITHDRAWN;
+      default -> guest;
+    };
+  }
+
+  private void copy(String from, String to) {
+    SortedMap<String, String> tree = new TreeMap<>(below(from));
+    tree.put(from, contents.get(from));
+    tree.forEach((path, held) -> put(to + path.substring(from.length()), held));
+  }
+
+  private void remove(String path) {
+    contents.remove(path);
+    below(path).clear();
+  }
+
+  private void removeFromSnapshots(Op purge) {
+    String content = contents.getOrDefault(purge.path(), FOLDER);
+    if (!content.equals(FOLDER)) {
+      below(purge.area() + Op.FROZEN).values().removeIf(content::equals);
+    }
   }
 
   private void put(String path, String content) {

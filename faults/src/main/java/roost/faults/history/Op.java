@@ -10,6 +10,9 @@ package roost.faults.history;
 public record Op(
     long start, long end, Kind kind, String path, String value, Outcome outcome, String detail) {
 
+  /** The name of the folder in which an area keeps its snapshots. */
+  public static final String FROZEN = "/frozen";
+
   public enum Kind {
     /** The value is the content, as {@code size:digest}. */
     WRITE,
@@ -19,7 +22,18 @@ public record Op(
     LIST,
     /** The value is the target. */
     MOVE,
+    /** A purge, which also takes a file out of the snapshots. */
     REMOVE,
+    /** A plain removal, which leaves them as they are. */
+    TRASH,
+    /** The path is the source. The value is where it is frozen. */
+    SNAPSHOT,
+    /** Lets the area's guest read it. The value is her name. */
+    GRANT,
+    REVOKE,
+    WITHDRAW,
+    /** A read by that guest. */
+    GUEST_READ,
     /** The path is the output. The value is the summary of a failure-free run's output. */
     JOB,
     /** The value is the source's files, as {@code name=content}. A read gives those it found. */
@@ -36,6 +50,8 @@ public record Op(
     OK,
     NOT_FOUND,
     EXISTS,
+    /** A guest lacked the right. */
+    DENIED,
     /** Exit code 5: nothing changed. */
     REFUSED,
     /** A write that was never closed, or a job that was cancelled. */
@@ -65,8 +81,12 @@ public record Op(
     return byClient() && kind != Kind.JOB && kind != Kind.IMPORT;
   }
 
+  public boolean reads() {
+    return kind == Kind.READ || kind == Kind.GUEST_READ;
+  }
+
   public boolean mutates() {
-    return byClient() && kind != Kind.READ && kind != Kind.LIST;
+    return byClient() && !reads() && kind != Kind.LIST;
   }
 
   /** The first name of the path. No operation spans two areas, so each is checked alone. */

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import roost.faults.workload.Deaths.Death;
@@ -100,6 +101,11 @@ final class Machine {
   /** Whether the node has ended without being killed. */
   boolean exited() {
     return process != null && !process.isAlive();
+  }
+
+  /** A status over 128 names a signal, which leaves nothing in the node's log. */
+  String describeExit() {
+    return name + " exited with status " + Objects.requireNonNull(process).exitValue();
   }
 
   /** Kills the node, and leaves it to Roost to end the node's tasks. */

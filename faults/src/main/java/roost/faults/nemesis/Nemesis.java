@@ -157,9 +157,10 @@ public final class Nemesis {
   }
 
   private void requireNoExits(String after) {
-    List<Machine> exited = cluster.all.stream().filter(Machine::exited).toList();
+    List<String> exited =
+        cluster.all.stream().filter(Machine::exited).map(Machine::describeExit).toList();
     if (!exited.isEmpty()) {
-      Result result = Result.of(Outcome.FAILED, exited + " exited");
+      Result result = Result.of(Outcome.FAILED, String.join(", ", exited));
       history.require("nodes keep running after " + after, Duration.ZERO, () -> result);
     }
   }

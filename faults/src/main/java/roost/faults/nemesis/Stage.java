@@ -28,6 +28,7 @@ import roost.faults.workload.Workload;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
+import roost.wire.proto.StageReport;
 
 /** What one fault works with: it picks victims and a moment, strikes, and holds. */
 record Stage(String fault, Cluster cluster, Workload workload, History history, Random random) {
@@ -246,11 +247,17 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
     for (JobRecord job : jobs()) {
       int reruns = job.getReport().getMapsRerun() - before.getOrDefault(job.getId(), 0);
       // A scan of unchanged input has no maps, unless a fault has made it need them.
-      if (reruns > 0 && job.getReport().getMaps() > 0) {
-        int percent = Math.ceilDiv(100 * reruns, job.getReport().getMaps());
+      int maps = mapsOfAllStages(job.getReport());
+      if (reruns > 0 && maps > 0) {
+        int percent = Math.ceilDiv(100 * reruns, maps);
         history.record(Kind.RERUNS, "job " + job.getId(), "" + percent, () -> Result.OK);
       }
     }
+  }
+
+  private static int mapsOfAllStages(JobReport report) {
+    return report.getMaps()
+        + report.getEndedStagesList().stream().mapToInt(StageReport::getMaps).sum();
   }
 
   void say(Object what) {

@@ -67,6 +67,8 @@ final class Audit {
         Outputs.look(session, area);
       } else if (ImportUser.isTarget(area)) {
         ImportUser.look(session, area);
+      } else if (SharingUser.isShared(area)) {
+        SharingUser.look(session, area);
       } else {
         session.list(area);
         FileUser.FILES.forEach(file -> session.read(area + file));

@@ -27,9 +27,12 @@ public record Cli(Path checkout, Path conf) {
   }
 
   public Process start(List<String> args) throws IOException {
-    ProcessBuilder builder = new ProcessBuilder(command(args)).redirectErrorStream(true);
-    builder.environment().put("ROOST_CONF", conf.toString());
-    return builder.start();
+    return builder(args).start();
+  }
+
+  /** Starts a command that nobody waits for. */
+  Process serve(List<String> args, Path log) throws IOException {
+    return builder(args).redirectOutput(log.toFile()).start();
   }
 
   public Result run(String... args) throws IOException, InterruptedException {
@@ -59,5 +62,11 @@ public record Cli(Path checkout, Path conf) {
 
   String examples() {
     return checkout.resolve("build/roost-examples.jar").toString();
+  }
+
+  private ProcessBuilder builder(List<String> args) {
+    ProcessBuilder builder = new ProcessBuilder(command(args)).redirectErrorStream(true);
+    builder.environment().put("ROOST_CONF", conf.toString());
+    return builder;
   }
 }

@@ -3,6 +3,7 @@ package roost.faults.workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiConsumer;
 
 /**
  * A client that writes, reads, lists, moves and removes.
@@ -29,7 +30,7 @@ final class FileUser {
   }
 
   void step() throws InterruptedException {
-    int generation = (int) ((System.nanoTime() - started) / GENERATION.toNanos());
+    int generation = generation();
     String area = area(generation);
     int draw = random.nextInt(100);
     if (draw < 30) {
@@ -41,14 +42,38 @@ final class FileUser {
     } else if (draw < 77) {
       session.list(area);
     } else if (draw < 89) {
-      List<String> names = random.nextInt(3) == 0 ? FOLDERS : FILES;
-      int from = random.nextInt(names.size());
-      int to = (from + random.nextInt(1, names.size())) % names.size();
-      session.move(area + names.get(from), area + names.get(to));
+      move(area, random.nextInt(3) == 0 ? FOLDERS : FILES, session::move);
     } else {
       session.remove(area + pick(random.nextInt(4) == 0 ? FOLDERS : FILES));
     }
     Thread.sleep(random.nextInt(40));
+  }
+
+  void step(S3Session s3) throws InterruptedException {
+    String path = area(generation()) + pick(FILES);
+    switch (random.nextInt(4)) {
+      case 0 -> s3.put(path, bytes(size()));
+      case 1 -> s3.upload(path, bytes(size()));
+      default -> s3.read(path);
+    }
+    Thread.sleep(random.nextInt(40));
+  }
+
+  /** It renames only files, since Hadoop would move a folder into one that has the name. */
+  void step(HadoopSession hadoop) throws InterruptedException {
+    String area = area(generation());
+    switch (random.nextInt(3)) {
+      case 0 -> hadoop.write(area + pick(FILES), bytes(size()));
+      case 1 -> move(area, FILES, hadoop::rename);
+      default -> hadoop.read(area + pick(FILES));
+    }
+    Thread.sleep(random.nextInt(40));
+  }
+
+  private void move(String area, List<String> names, BiConsumer<String, String> mover) {
+    int from = random.nextInt(names.size());
+    int to = (from + random.nextInt(1, names.size())) % names.size();
+    mover.accept(area + names.get(from), area + names.get(to));
   }
 
   private void write(String path) {
@@ -74,6 +99,10 @@ final class FileUser {
     byte[] bytes = new byte[size];
     random.nextBytes(bytes);
     return bytes;
+  }
+
+  private int generation() {
+    return (int) ((System.nanoTime() - started) / GENERATION.toNanos());
   }
 
   private String area(int generation) {

@@ -99,6 +99,11 @@ record Inputs(String root, String jar, Path localLines, List<String> allLines) {
     return nightsInput() + "/subset";
   }
 
+  /** Beside the root, which is listed while this cohort's files already move. */
+  String study() {
+    return root + "-study";
+  }
+
   String records() {
     return root + "/records";
   }

@@ -27,7 +27,13 @@ public enum JobKind {
   /** Scans the cohort of {@link Nights}. Run only on demand. */
   NIGHT,
   /** Scans about half of it, into other parts. */
-  NIGHT_SUBSET;
+  NIGHT_SUBSET,
+  /** Fits a model to the cohort of {@link StudyUser}, in two stages. */
+  FIT,
+  /** Tests that cohort's genes, in two stages. */
+  GENES,
+  /** Follows up one of its contigs. */
+  REGION;
 
   static final List<JobKind> ROUTINE = List.of(SCAN, SUMS, KEYS, KEYS, COPY, SORT);
 
@@ -83,7 +89,24 @@ public enum JobKind {
       case HASTY -> stream(lines, 0, "cat", "--task-timeout=5");
       case NIGHT -> night(inputs, inputs.nightsInput(), 12);
       case NIGHT_SUBSET -> night(inputs, inputs.nightsSubset(), 7);
+      case FIT -> study(inputs, "fit");
+      case GENES ->
+          study(
+              inputs,
+              "scan",
+              "--sets=" + inputs.study() + "/sets.txt",
+              "--annotations=" + inputs.study() + "/annotations.txt",
+              "--masks=" + inputs.study() + "/masks.txt");
+      case REGION -> study(inputs, "scan", "--region=1");
     };
+  }
+
+  private static List<String> study(Inputs inputs, String verb, String... more) {
+    List<String> command = new ArrayList<>(List.of(verb, "--input=" + inputs.study() + "/vcf"));
+    command.addAll(List.of("--pheno=" + inputs.study() + "/pheno.tsv", "--pheno-name=PHENO1"));
+    command.addAll(List.of("--maps=12", "--reduces=3"));
+    command.addAll(List.of(more));
+    return command;
   }
 
   /** Its option for reading calls gives it kept shuffles that the routine scan doesn't share. */

@@ -21,6 +21,9 @@ import roost.faults.history.Result;
  * @param base the run's own folder, which recorded paths leave out
  */
 record Session(RoostClient client, Cli cli, History history, String base) {
+  interface Change {
+    void make() throws IOException;
+  }
 
   Result write(String path, byte[] bytes, boolean close) {
     return history.record(
@@ -77,12 +80,16 @@ record Session(RoostClient client, Cli cli, History history, String base) {
   }
 
   Result move(String from, String to) {
+    return change(Kind.MOVE, from, to, () -> client.move(base + from, base + to));
+  }
+
+  Result change(Kind kind, String path, String sent, Change change) {
     return history.record(
-        Kind.MOVE,
-        from,
-        to,
+        kind,
+        path,
+        sent,
         () -> {
-          client.move(base + from, base + to);
+          change.make();
           return Result.OK;
         });
   }

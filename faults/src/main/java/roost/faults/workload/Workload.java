@@ -1,5 +1,6 @@
 package roost.faults.workload;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +23,7 @@ public final class Workload implements AutoCloseable {
   private static final int FILE_USERS = 8;
   private static final int JOB_USERS = 2;
   private static final int LONG_WRITERS = 6;
+  private static final int S3_CALLS_BETWEEN_ABORTS = 20;
   private static final Duration LAST_CALLS = Duration.ofMinutes(2);
 
   private interface Step {
@@ -33,12 +35,13 @@ public final class Workload implements AutoCloseable {
   private final Path scratch;
   private final String base;
   private final Random random;
-  private final List<RoostClient> clients = new CopyOnWriteArrayList<>();
+  private final List<Closeable> clients = new CopyOnWriteArrayList<>();
   private final List<Thread> users = new CopyOnWriteArrayList<>();
   private final Map<JobKind, String> expected = new EnumMap<>(JobKind.class);
   private final Session own;
   private final Inputs inputs;
   private @Nullable LongWrites longWrites;
+  private long started;
   private volatile boolean stopping;
 
   /** Loads the jobs' input, and runs each job once. No fault may strike until this returns. */
@@ -74,7 +77,7 @@ public final class Workload implements AutoCloseable {
 
   public void start() throws IOException {
     List<String> workers = workers();
-    long started = System.nanoTime();
+    started = System.nanoTime();
     for (int i = 0; i < FILE_USERS; i++) {
       Session session = connect(i % 4 == 0 ? null : workers.get(random.nextInt(workers.size())));
       repeat(new FileUser(session, new Random(random.nextLong()), started)::step);
@@ -97,6 +100,37 @@ public final class Workload implements AutoCloseable {
       Session session = connect(null);
       repeat(i % 3 == 0 ? () -> writes.pipe(session) : () -> writes.commitAtADeath(session));
     }
+  }
+
+  /** Adds clients that contend for the file users' names through S3 and through Hadoop. */
+  public void startConnectors(Path logs) throws IOException {
+    S3Session s3 = new S3Session(own, logs.resolve("s3.log"));
+    clients.add(s3);
+    HadoopSession hadoop = new HadoopSession(own);
+    clients.add(hadoop);
+    FileUser user = new FileUser(own, new Random(random.nextLong()), started);
+    repeat(
+        () -> {
+          for (int i = 0; i < S3_CALLS_BETWEEN_ABORTS; i++) {
+            user.step(s3);
+          }
+          history.require("unfinished uploads can be aborted", JobUser.OUTAGE, s3::abortUploads);
+        });
+    repeat(() -> user.step(hadoop));
+  }
+
+  /** Adds clients that take snapshots, and change a guest's rights. */
+  public void startSharing() throws IOException {
+    Session owner = connect(null);
+    ClientConfig config = ClientConfig.load(cli.conf());
+    Random draws = new Random(random.nextLong());
+    repeat(() -> SharingUser.step(owner, config, draws));
+  }
+
+  /** Adds a client for jobs in stages and follow-ups. No fault may strike until this returns. */
+  public void startStudy() throws IOException, InterruptedException {
+    repeat(
+        new StudyUser(own, inputs, scratch.resolve("study"), new Random(random.nextLong()))::step);
   }
 
   public void abandonLongWrites() {
@@ -175,9 +209,11 @@ public final class Workload implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     stopping = true;
-    clients.forEach(RoostClient::close);
+    for (Closeable client : clients) {
+      client.close();
+    }
   }
 
   private List<String> workers() throws IOException {
@@ -196,7 +232,7 @@ public final class Workload implements AutoCloseable {
 
   private Session connect(@Nullable String worker) throws IOException {
     RoostClient client = RoostClient.connect(ClientConfig.load(cli.conf()), worker);
-    clients.add(client);
+    clients.add(client::close);
     return new Session(client, cli, history, base);
   }
 

@@ -10,14 +10,21 @@ import static roost.faults.check.Checker.Promise.PROGRESS;
 import static roost.faults.check.Checker.Promise.RECOVERY;
 import static roost.faults.history.Op.Kind.CONDITION;
 import static roost.faults.history.Op.Kind.FAULT;
+import static roost.faults.history.Op.Kind.GRANT;
+import static roost.faults.history.Op.Kind.GUEST_READ;
 import static roost.faults.history.Op.Kind.IMPORT;
 import static roost.faults.history.Op.Kind.JOB;
 import static roost.faults.history.Op.Kind.LIST;
 import static roost.faults.history.Op.Kind.MOVE;
 import static roost.faults.history.Op.Kind.READ;
 import static roost.faults.history.Op.Kind.REMOVE;
+import static roost.faults.history.Op.Kind.REVOKE;
+import static roost.faults.history.Op.Kind.SNAPSHOT;
+import static roost.faults.history.Op.Kind.TRASH;
+import static roost.faults.history.Op.Kind.WITHDRAW;
 import static roost.faults.history.Op.Kind.WRITE;
 import static roost.faults.history.Op.Outcome.ABANDONED;
+import static roost.faults.history.Op.Outcome.DENIED;
 import static roost.faults.history.Op.Outcome.EXISTS;
 import static roost.faults.history.Op.Outcome.FAILED;
 import static roost.faults.history.Op.Outcome.HUNG;
@@ -92,6 +99,41 @@ class CheckerTest {
     assertThat(broken(resumed, removed, op(14, 15, READ, "/i", "", NOT_FOUND))).isEmpty();
     assertThat(broken(resumed, removed, op(14, 15, READ, "/i", "a=1", OK)))
         .containsExactly(NOTHING_CHANGED);
+  }
+
+  @Test
+  void onlyAPurgeChangesASnapshot() {
+    String frozen = "/k" + Op.FROZEN + "/1";
+    Op write = op(0, 1, WRITE, "/k/d/a", ONE, OK);
+    Op take = op(2, 3, SNAPSHOT, "/k/d", frozen, OK);
+    Op trash = op(4, 5, TRASH, "/k/d/a", "", OK);
+    Op purge = op(4, 5, REMOVE, "/k/d/a", "", OK);
+    Op shown = op(6, 7, READ, frozen + "/a", ONE, OK);
+    Op gone = op(6, 7, READ, frozen + "/a", "", NOT_FOUND);
+    assertThat(broken(write, take, trash, shown)).isEmpty();
+    assertThat(broken(write, take, trash, gone)).containsExactly(ONE_ORDER);
+    assertThat(broken(write, take, purge, gone)).isEmpty();
+    assertThat(broken(write, take, purge, shown)).containsExactly(ONE_ORDER);
+    Op later = op(4, 5, WRITE, "/k/d/b", TWO, OK);
+    assertThat(broken(write, take, later, op(6, 7, READ, frozen + "/b", TWO, OK)))
+        .containsExactly(ONE_ORDER);
+  }
+
+  @Test
+  void aGuestReadsExactlyWhileSheHasTheRight() {
+    Op write = op(0, 1, WRITE, A, ONE, OK);
+    Op grant = op(4, 5, GRANT, "/k", "eve", OK);
+    Op revoke = op(6, 7, REVOKE, "/k", "eve", OK);
+    Op read = op(8, 9, GUEST_READ, A, ONE, OK);
+    Op denied = op(8, 9, GUEST_READ, A, "", DENIED);
+    assertThat(broken(write, grant, read)).isEmpty();
+    assertThat(broken(write, grant, revoke, denied)).isEmpty();
+    assertThat(broken(write, read)).containsExactly(ONE_ORDER);
+    assertThat(broken(write, grant, denied)).containsExactly(ONE_ORDER);
+    assertThat(broken(write, grant, revoke, read)).containsExactly(ONE_ORDER);
+    assertThat(broken(write, op(2, 3, WITHDRAW, "/k", "eve", OK), grant, read))
+        .containsExactly(ONE_ORDER);
+    assertThat(broken(write, grant, op(8, 9, GUEST_READ, A, TWO, OK))).containsExactly(EXACT_BYTES);
   }
 
   @Test

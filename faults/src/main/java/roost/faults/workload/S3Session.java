@@ -1,0 +1,149 @@
+package roost.faults.workload;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import roost.client.ClientConfig;
+import roost.faults.history.History;
+import roost.faults.history.Op.Kind;
+import roost.faults.history.Op.Outcome;
+import roost.faults.history.Result;
+import roost.s3.S3Keys;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** A {@code roost s3} endpoint and Amazon's client for it, whose calls go into the record. */
+final class S3Session implements Closeable {
+  private static final String ADDRESS = "127.0.0.1:7300";
+  private static final String BUCKET = "roost";
+  private static final Duration START = Duration.ofMinutes(1);
+
+  private final History history;
+  private final String base;
+  private final Process endpoint;
+  private final S3Client s3;
+
+  S3Session(Session session, Path log) throws IOException {
+    history = session.history();
+    base = session.base().substring(1);
+    endpoint = session.cli().serve(List.of("s3", "--address=" + ADDRESS), log);
+    s3 = connect(S3Keys.of(ClientConfig.load(session.cli().conf()).credential(), true));
+    Inputs.must(History.retry(START, request(() -> s3.listBuckets().toString())));
+  }
+
+  Result put(String path, byte[] bytes) {
+    return write(
+        path,
+        bytes,
+        () ->
+            s3.putObject(
+                    put -> put.bucket(BUCKET).key(base + path).ifNoneMatch("*"),
+                    RequestBody.fromBytes(bytes))
+                .eTag());
+  }
+
+  /** An upload in parts. It has one, since all but the last must have 5 MiB. */
+  Result upload(String path, byte[] bytes) {
+    String key = base + path;
+    return write(
+        path,
+        bytes,
+        () -> {
+          String id = s3.createMultipartUpload(begin -> begin.bucket(BUCKET).key(key)).uploadId();
+          String tag =
+              s3.uploadPart(
+                      part -> part.bucket(BUCKET).key(key).uploadId(id).partNumber(1),
+                      RequestBody.fromBytes(bytes))
+                  .eTag();
+          CompletedPart part = CompletedPart.builder().partNumber(1).eTag(tag).build();
+          return s3.completeMultipartUpload(
+                  end ->
+                      end.bucket(BUCKET)
+                          .key(key)
+                          .uploadId(id)
+                          .ifNoneMatch("*")
+                          .multipartUpload(upload -> upload.parts(part)))
+              .eTag();
+        });
+  }
+
+  Result read(String path) {
+    Supplier<String> content =
+        () ->
+            Content.of(
+                s3.getObjectAsBytes(get -> get.bucket(BUCKET).key(base + path)).asByteArray());
+    return history.record(Kind.READ, path, "", request(content));
+  }
+
+  /** Aborts the uploads that were not completed. */
+  Result abortUploads() {
+    Supplier<String> abortAll =
+        () -> {
+          for (MultipartUpload open :
+              s3.listMultipartUploadsPaginator(all -> all.bucket(BUCKET)).uploads()) {
+            s3.abortMultipartUpload(
+                abort -> abort.bucket(BUCKET).key(open.key()).uploadId(open.uploadId()));
+          }
+          return "";
+        };
+    return History.attempt(request(abortAll));
+  }
+
+  @Override
+  public void close() {
+    s3.close();
+    endpoint.destroy();
+  }
+
+  /** It repeats no request, since a repeat could meet the first try's own object. */
+  private static S3Client connect(S3Keys keys) {
+    ProxyConfiguration direct =
+        ProxyConfiguration.builder().useEnvironmentVariableValues(false).build();
+    return S3Client.builder()
+        .endpointOverride(URI.create("http://" + ADDRESS))
+        .forcePathStyle(true)
+        .region(Region.US_EAST_1)
+        .defaultsMode(DefaultsMode.LEGACY)
+        .credentialsProvider(() -> AwsBasicCredentials.create(keys.id(), keys.secret()))
+        .httpClientBuilder(
+            Apache5HttpClient.builder().proxyConfiguration(direct).socketTimeout(JobUser.OUTAGE))
+        .overrideConfiguration(all -> all.retryStrategy(AwsRetryStrategy.doNotRetry()))
+        .build();
+  }
+
+  private Result write(String path, byte[] bytes, Supplier<String> calls) {
+    return history.record(Kind.WRITE, path, Content.of(bytes), request(calls));
+  }
+
+  private static History.Action request(Supplier<String> calls) {
+    return () -> {
+      try {
+        return Result.ok(calls.get());
+      } catch (S3Exception e) {
+        Outcome outcome =
+            switch (String.valueOf(e.awsErrorDetails().errorCode())) {
+              case "NoSuchKey" -> Outcome.NOT_FOUND;
+              case "PreconditionFailed" -> Outcome.EXISTS;
+              default -> Outcome.UNKNOWN;
+            };
+        return Result.of(outcome, e.toString());
+      } catch (SdkException e) {
+        return Result.of(Outcome.UNKNOWN, e.toString());
+      }
+    };
+  }
+}
