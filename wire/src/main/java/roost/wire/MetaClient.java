@@ -31,7 +31,7 @@ public final class MetaClient {
   private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
 
   /** Far longer than a silent member takes to fail: such a one showed life, and got nowhere. */
-  private static final Duration STALL = DEFAULT_PATIENCE.dividedBy(2);
+  private static final Duration STALL = Duration.ofSeconds(15);
 
   private static final Duration ADVICE_PAUSE = Duration.ofSeconds(20);
   private static final AtomicLong ADVICE_DUE_NANOS = new AtomicLong(System.nanoTime());

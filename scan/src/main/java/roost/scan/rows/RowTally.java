@@ -1,12 +1,18 @@
 package roost.scan.rows;
 
-import com.github.luben.zstd.Zstd;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 import roost.api.Bytes;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.text.ByteReader;
@@ -81,7 +87,7 @@ public final class RowTally {
 
   /**
    * A night may log 100,000 of these. Most kinds of count are alike for most phenotypes, so they
-   * are put side by side and compressed.
+   * are put side by side and compressed. Not with zstd, whose first use would slow a short job.
    */
   public void write(ByteWriter out) {
     ByteWriter plain = new ByteWriter();
@@ -90,16 +96,25 @@ public final class RowTally {
         plain.putVarint(counts[at]);
       }
     }
-    out.putSized(Bytes.of(Zstd.compress(plain.view().copy())));
+    out.putSized(Bytes.of(through(DeflaterInputStream::new, plain.view())));
   }
 
   /** Adds what another one wrote. */
   public void add(ByteReader in) {
-    ByteReader plain = new ByteReader().open(Zstd.decompress(in.getSized(new Bytes()).copy()), 0);
+    ByteReader plain =
+        new ByteReader().open(through(InflaterInputStream::new, in.getSized(new Bytes())), 0);
     for (int kind = 0; kind < EACH; kind++) {
       for (int at = kind; at < counts.length; at += EACH) {
         counts[at] += plain.getVarint();
       }
+    }
+  }
+
+  private static byte[] through(UnaryOperator<InputStream> filter, Bytes bytes) {
+    try (InputStream in = filter.apply(new ByteArrayInputStream(bytes.copy()))) {
+      return in.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
