@@ -51,7 +51,8 @@ public final class RunnerMain {
     if (config.getOwnTemporaryFolders()) {
       runner.reportLeftovers();
     }
-    runner.serve(warmUp);
+    // One for an analyst's code would only keep its compiler from that code.
+    runner.serve(config.getOwnTemporaryFolders() ? () -> {} : warmUp);
   }
 
   private static void haltAfter(InputStream lifeline) {

@@ -2,7 +2,6 @@ package roost.scan;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.math.BigDecimal;
 import java.util.Locale;
 import roost.api.Bytes;
 import roost.api.Finisher;
@@ -65,7 +64,7 @@ final class SummaryText {
   void thousandths(String label, double ratio) {
     long rounded = Math.round(1000 * ratio);
     report(prefix + label.toLowerCase(Locale.ROOT) + " in thousandths", rounded);
-    line(indent + label, BigDecimal.valueOf(rounded, 3).toPlainString());
+    line(indent + label, String.format(Locale.ROOT, "%.3f", rounded / 1000.0));
   }
 
   void line(String label, long count) {

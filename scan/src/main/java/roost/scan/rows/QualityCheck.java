@@ -27,7 +27,7 @@ final class QualityCheck {
    * most such variants are never decoded.
    */
   Verdict judge(Calls calls, @Nullable Haploids haploids, boolean halved, double leastCopies) {
-    if (filters.equals(QualityFilters.NONE)) {
+    if (filters.hwe() == 0 && filters.minInfo() == 0) {
       return Verdict.SOUND;
     }
     Listed carriers = lister.of(calls.carriers());
