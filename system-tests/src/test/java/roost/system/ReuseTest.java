@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import roost.testing.KnownBug;
 
 /** What earlier jobs kept of an input changes no answer, and goes with that input. */
 class ReuseTest {
@@ -256,7 +255,6 @@ class ReuseTest {
   }
 
   @Test
-  @KnownBug("Only a job's first stage starts from the catalogue, so later ones plan every file")
   void aFollowUpWithAConditionRunsNoMap() throws IOException {
     put(vcf(5, "given", "0/1").replace("./1", "0/0"), "/followed/a.vcf");
     put(vcf(6, "asked", "0/0").replace("./1", "0/1"), "/followed/b.vcf");
