@@ -17,6 +17,7 @@ import roost.scan.fit.CallFiles;
 import roost.scan.fit.ModelVariants;
 import roost.scan.fit.NewSamples;
 import roost.scan.fit.PredictionMapper;
+import roost.scan.join.VariantCount;
 import roost.scan.selection.Regions;
 import roost.scan.table.PredictionList;
 import roost.scan.table.Predictions;
@@ -30,8 +31,9 @@ final class ScanPredictions {
   private static final String WITHDRAWN = "samples of the model that have been withdrawn";
 
   private static final String UNCALLED = "variants of the model that no new sample has";
+  private static final String LEFT_OUT = "indels with PR left out at the model's positions";
   static final List<String> COUNTERS =
-      List.of(KNOWN, NEW, WITHDRAWN, UNCALLED, NewSamples.DOUBTFUL_INDELS);
+      List.of(KNOWN, NEW, WITHDRAWN, UNCALLED, LEFT_OUT, NewSamples.DOUBTFUL_INDELS);
 
   /** Past this share of new samples, too many pairs of relatives are both unknown to the model. */
   private static final double REFIT_SHARE = 0.1;
@@ -147,8 +149,10 @@ final class ScanPredictions {
 
   private String collectCalls(TaskContext context, Finisher.Results results) throws IOException {
     List<ByteReader> notes = new ArrayList<>();
-    var _ =
+    InputSummary input =
         new InputSummary(context, options, MatchedTable.of(context, options), results, notes::add);
+    // The scan's own count covers only its regions.
+    context.count(LEFT_OUT, input.counter(VariantCount.DOUBTFUL_INDELS.counter()));
     ScanJob.forgetInput(context, results);
     handOn(CallFiles.of(notes), context, results);
     return "";
@@ -177,6 +181,12 @@ final class ScanPredictions {
       text.counted(NewSamples.DOUBTFUL_INDELS, "", doubtful);
       text.note(
           "Warning: new samples took the mean at those indels. Give PLINK the true REF alleles with --ref-allele, or run roost fit again");
+    }
+    long leftOut = counters.applyAsLong(LEFT_OUT);
+    if (leftOut > 0) {
+      text.counted(LEFT_OUT, "", leftOut);
+      text.note(
+          "Warning: any new samples in those batches took the mean there. Give PLINK the true REF alleles with --ref-allele, and write VCF or .pgen");
     }
     long fresh = counters.applyAsLong(NEW);
     if (fresh > REFIT_SHARE * (fresh + counters.applyAsLong(KNOWN))) {

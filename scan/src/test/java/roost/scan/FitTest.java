@@ -380,6 +380,21 @@ class FitTest {
   }
 
   @Test
+  void aRegionsScanWarnsOfAModelsIndelThatWasLeftOutElsewhere() throws IOException {
+    PredictionList model = model();
+    Path variants = folder.resolve("variants.tsv");
+    Files.write(variants, named("rs1", respelt(Files.readAllBytes(variants), "A C", "A AC")));
+    files.replaceAll(
+        (name, text) ->
+            name.equals("new.vcf")
+                ? named("rs2", respelt(text, "A C . . .", "AC A . . PR"))
+                : named("rs1", respelt(text, "A C", "A AC")));
+    assertThat(scan("--pheno-name Y --region 2" + COVARIATES, model, Plan.SIMPLE).summary())
+        .containsPattern("left out at the model's positions +1\n")
+        .contains("Warning: any new samples in those batches took the mean");
+  }
+
+  @Test
   void aModelTellsAnIidFromAnotherSamplesFidAndIid() throws IOException {
     withFids = true;
     iids.set(100, "1");
