@@ -107,6 +107,11 @@ public final class LossWatch {
         .build();
   }
 
+  /** Whether {@link #applied} covers every save so far, as it doesn't while it stands still. */
+  public boolean coversAllSaves() {
+    return !state.cluster().hasWitnessedIndex();
+  }
+
   /**
    * The least that {@link #applied} will be after a command that is logged from now on, by its
    * index in Raft's log.
@@ -154,11 +159,14 @@ public final class LossWatch {
 
   /**
    * Whether a command must wait, as it may rest on bytes that lost changes have freed. Comes just
-   * before it is logged.
+   * before it is logged, and takes back its floor's {@code unheard} if a worker has reported since.
    *
    * @param haveReported whether the workers have had the time to report to this leader
    */
-  public boolean holdsBack(CommandOrBuilder command, BooleanSupplier haveReported) {
+  public boolean holdsBack(Command.Builder command, BooleanSupplier haveReported) {
+    if (command.getFloor().getUnheard() && hasWitness()) {
+      command.getFloorBuilder().clearUnheard();
+    }
     EndJob end = command.getEndJob();
     boolean inheritedSuccess =
         end.getState() == JobState.SUCCEEDED && Runs.jobOf(end.getJob()) <= inheritedIndex;

@@ -290,6 +290,23 @@ class IdsTest {
   }
 
   @Test
+  void aSaveThatWaitedWhileTheFirstReportsCameIsWitnessed() throws RoostException {
+    TestLog log = TestLog.withBlock();
+    log.failOver();
+    Leader lost = new Leader(log);
+    Command.Builder save = TestLog.createFiles(log.file("/saved", 10));
+    assertThat(lost.watch.setFloor(save)).isTrue();
+    WORKERS.forEach(worker -> lost.hear(worker, Heartbeat.newBuilder()));
+    assertThat(lost.watch.holdsBack(save, () -> true)).isFalse();
+    log.run(save);
+    Leader next = new Leader(TestLog.withBlock());
+
+    next.hear("a", Heartbeat.newBuilder().setAppliedIndex(lost.watch.applied().getIndex()));
+
+    assertThat(next.watch.hasLossToLog()).isTrue();
+  }
+
+  @Test
   void anOrdinaryElectionShowsNoLoss() throws RoostException {
     Leader first = new Leader(TestLog.withBlock());
     first.open("a");

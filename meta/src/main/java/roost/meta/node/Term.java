@@ -179,11 +179,12 @@ final class Term implements AutoCloseable {
 
   /** See {@link Witnesses}. */
   void awaitWitness() throws InterruptedException {
+    boolean covered = losses.coversAllSaves();
     AppliedIndex applied = losses.applied();
     // An index from a later term would look like a loss to that term's leader.
     if (over.getCount() > 0) {
       Set<String> slow = witnesses.slow();
-      witnesses.tell(call(leader -> leader.witnesses(slow)), applied);
+      witnesses.tell(call(leader -> leader.witnesses(slow)), applied, covered);
     }
   }
 

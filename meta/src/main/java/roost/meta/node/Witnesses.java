@@ -94,8 +94,9 @@ final class Witnesses {
   /**
    * Returns once a worker has synced the index, or all these have failed. The save stands anyway.
    */
-  void tell(List<String> addresses, AppliedIndex applied) throws InterruptedException {
-    if (!awaitSync(addresses, applied)) {
+  void tell(List<String> addresses, AppliedIndex applied, boolean coversTheSave)
+      throws InterruptedException {
+    if (!awaitSync(addresses, applied) || !coversTheSave) {
       long count = unwitnessed.incrementAndGet();
       if (Long.bitCount(count) == 1) {
         LOG.warn("No worker could witness a save. That makes {} under this leader", count);

@@ -36,12 +36,16 @@ class WitnessesTest {
 
       for (long index : List.of(10L, 9L, 10L, REFUSED, REFUSED, 14L, REFUSED)) {
         witnesses.tell(
-            List.of(worker.address()), AppliedIndex.newBuilder().setIndex(index).build());
+            List.of(worker.address()), AppliedIndex.newBuilder().setIndex(index).build(), true);
       }
 
       assertThat(calls).containsExactly(10L, REFUSED, 14L);
       assertThat(witnesses.unwitnessed()).isEqualTo(2);
       assertThat(witnesses.slow()).containsExactly(worker.address());
+
+      witnesses.tell(
+          List.of(worker.address()), AppliedIndex.newBuilder().setIndex(14).build(), false);
+      assertThat(witnesses.unwitnessed()).isEqualTo(3);
     }
   }
 }
