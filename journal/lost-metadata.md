@@ -42,3 +42,5 @@ Workers are now told of the `Witnessed` index, which stands still at the start o
 | **The same, where a save before any report doesn't count, and a resume waits for reports** | Chosen |
 
 **Left.** The only workers that know of the lost changes stay away while others report, and the leader changes before they return. Only a lost era then shows the loss.
+A second's delay of theirs is enough, if another worker reports, a save moves the index, and the leader dies (a `@KnownBug` in `IdsTest`). Two cures were weighed and not built.
+If saves didn't move the index until all had reported, those of each term's first seconds would have no witness, which hides a loss more easily. If they waited, every election with a dead worker would stall them for 5 s.

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -286,6 +287,23 @@ class IdsTest {
     next.hear("b", Heartbeat.newBuilder().setAppliedIndex(told));
     assertThat(next.watch.hasLossToLog()).isFalse();
     next.hear("a", Heartbeat.newBuilder().setAppliedIndex(lostSave));
+    assertThat(next.watch.hasLossToLog()).isTrue();
+  }
+
+  @Test
+  @KnownBug("A save after any worker's report moves the index past a loss that only others know")
+  void norDoesOneThatHasSavedSinceAnotherWorkerReported() throws RoostException {
+    TestLog log = TestLog.withBlock();
+    long lostSave = log.state.lastIndex() + 1;
+    log.failOver();
+    Leader brief = new Leader(log);
+    brief.hear("b", Heartbeat.newBuilder());
+    brief.run(TestLog.createFiles(log.file("/later", 0)));
+    log.failOver();
+    Leader next = new Leader(log);
+
+    next.hear("a", Heartbeat.newBuilder().setAppliedIndex(lostSave));
+
     assertThat(next.watch.hasLossToLog()).isTrue();
   }
 
