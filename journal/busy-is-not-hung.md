@@ -31,7 +31,7 @@ In JDK 25 a carrier stays with one queue for as long as that has work. Busy conn
 
 - A disk gets a minute, not 20 s, while the kernel counts finished writes on each of the worker's devices. A file system that names no device, such as Btrfs or FUSE, keeps 20 s.
 - A worker isn't paralysed while any of its connections gets to read.
-- A worker whose threads wait seconds for a turn says so. The leader then ignores its lost links, as after a restart.
+- A worker whose threads wait seconds for a turn says so. The leader then ignores its lost links, as after a restart, but for those that every report of a minute has named. At first there was no such limit, so a worker that stayed busy was never found cut off. A limit on the overload itself would have blamed a busy worker for one slow connection.
 - The leader logs each verdict with its evidence.
 
 Under the same four `dd`, the worker stayed `ready`, and no repair began. The second and third changes have only unit tests.

@@ -113,6 +113,42 @@ class HealthViewTest {
   }
 
   @Test
+  void anOverloadExcusesALostLinkOnlyForAMinute() {
+    Vitals other = join(1);
+    for (boolean busyOneComplains : new boolean[] {true, false}) {
+      Runnable cut =
+          () -> {
+            worker.hearReport(REPORT.toBuilder().setOverloaded(!busyOneComplains).build(), now);
+            other.hearReport(
+                REPORT.toBuilder().setOverloaded(busyOneComplains).addOutOfReach("w0").build(),
+                now);
+            health.weighReports();
+          };
+      other.hearReport(REPORT, now);
+      pass(59_000, cut);
+      assertThat(health.unfitForJobs()).isEmpty();
+      pass(2000, cut);
+      assertThat(health.unfitForJobs()).containsExactly("w0");
+    }
+  }
+
+  @Test
+  void anOverloadedWorkerThatIsReachedNowAndThenIsNeverCutOff() {
+    List<Vitals> others = List.of(join(1), join(2));
+    Heartbeat complaint = REPORT.toBuilder().addOutOfReach("w0").build();
+    pass(
+        300_000,
+        () -> {
+          worker.hearReport(REPORT.toBuilder().setOverloaded(true).build(), now);
+          for (int i = 0; i < 2; i++) {
+            others.get(i).hearReport(now % 40_000 == i * 20_000L ? REPORT : complaint, now);
+          }
+          health.weighReports();
+          assertThat(health.unfitForJobs()).isEmpty();
+        });
+  }
+
+  @Test
   void eachChangeOfHealthIsWordedOnceWithItsEvidence() {
     Vitals other = join(1);
     assertVerdicts();

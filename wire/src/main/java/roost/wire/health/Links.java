@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,28 +34,31 @@ public final class Links {
 
   void weigh(Collection<Vitals> all, List<Vitals> liveNow, long nowMillis) {
     live = liveNow;
-    Map<String, String> names = new HashMap<>();
-    all.forEach(worker -> names.put(worker.info().getAddress(), worker.name()));
-    Set<String> settled = new HashSet<>();
+    Map<String, Vitals> byAddress = new HashMap<>();
+    all.forEach(worker -> byAddress.put(worker.info().getAddress(), worker));
+    Set<String> liveNames = new HashSet<>();
     for (Vitals worker : live) {
       // It may have taken over a silent worker's address.
-      names.put(worker.info().getAddress(), worker.name());
-      if (worker.hasSettled(nowMillis)) {
-        settled.add(worker.name());
-      }
+      byAddress.put(worker.info().getAddress(), worker);
+      liveNames.add(worker.name());
     }
     Map<String, List<String>> lost = new HashMap<>();
     Set<String> narrow = new HashSet<>();
     accusers.clear();
     for (Vitals worker : live) {
-      if (settled.contains(worker.name()) && worker.report().getOutOfReachCount() > 0) {
-        List<String> others = named(worker.report().getOutOfReachList(), names);
-        lost.put(worker.name(), others.stream().filter(settled::contains).toList());
-        others.forEach(
-            other -> accusers.computeIfAbsent(other, unused -> new ArrayList<>()).add(worker));
-        for (String other : named(worker.report().getSmallPacketsOnlyList(), names)) {
-          narrow.addAll(List.of(worker.name(), other));
+      boolean settled = worker.hasSettled(nowMillis);
+      Predicate<Vitals> longLost =
+          other -> worker.hasLongLost(other.info().getAddress(), other.returnMillis(), nowMillis);
+      Predicate<Vitals> believed = other -> settled || longLost.test(other);
+      for (Vitals other : at(worker.report().getOutOfReachList(), byAddress, believed)) {
+        accusers.computeIfAbsent(other.name(), unused -> new ArrayList<>()).add(worker);
+        if (liveNames.contains(other.name())
+            && (other.hasSettled(nowMillis) || longLost.test(other))) {
+          lost.computeIfAbsent(worker.name(), unused -> new ArrayList<>()).add(other.name());
         }
+      }
+      for (Vitals other : at(worker.report().getSmallPacketsOnlyList(), byAddress, believed)) {
+        narrow.addAll(List.of(worker.name(), other.name()));
       }
     }
     cutOff = Cuts.cutOff(lost);
@@ -62,8 +66,11 @@ public final class Links {
     losingLargePackets = narrow;
   }
 
-  private static List<String> named(List<String> addresses, Map<String, String> names) {
-    return addresses.stream().map(names::get).filter(Objects::nonNull).toList();
+  private static List<Vitals> at(
+      List<String> addresses, Map<String, Vitals> byAddress, Predicate<Vitals> wanted) {
+    return addresses.isEmpty()
+        ? List.of()
+        : addresses.stream().map(byAddress::get).filter(Objects::nonNull).filter(wanted).toList();
   }
 
   /** The live workers that the others should do without. */

@@ -1,6 +1,8 @@
 package roost.wire.health;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiFunction;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.WorkerInfo;
@@ -28,13 +30,20 @@ public final class Vitals {
   /** The others find out this soon that a worker which has come back is in reach again. */
   private static final long SETTLING_MILLIS = 5000;
 
+  /** However busy two workers are, something passes between them in this time. */
+  private static final long LONGEST_BUSY_LINK_MILLIS = 60_000;
+
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   private final Absence absence;
   private volatile WorkerInfo info;
   private boolean expected;
   private boolean restarted;
-  private long unsettledMillis = LONG_AGO;
+  private long returnMillis = LONG_AGO;
+  private long overloadMillis = LONG_AGO;
+
+  /** By address, since when each of its reports has named a node as out of reach. */
+  private Map<String, Long> lostSinceMillis = Map.of();
 
   private volatile boolean reported;
   private volatile Heartbeat report = Heartbeat.getDefaultInstance();
@@ -74,9 +83,17 @@ public final class Vitals {
   public synchronized boolean hearReport(Heartbeat beat, long nowMillis) {
     boolean wasSilent = status(nowMillis) == Status.SILENT;
     boolean back = wasSilent || (restarted && !reported);
-    if (back || beat.getOverloaded()) {
-      unsettledMillis = nowMillis;
+    if (back) {
+      returnMillis = nowMillis;
     }
+    if (beat.getOverloaded()) {
+      overloadMillis = nowMillis;
+    }
+    Map<String, Long> lost = new HashMap<>();
+    for (String address : beat.getOutOfReachList()) {
+      lost.put(address, back ? nowMillis : lostSinceMillis.getOrDefault(address, nowMillis));
+    }
+    lostSinceMillis = lost;
     if (beat.getHung() || (reported && wasSilent)) {
       absence.interrupt();
     }
@@ -184,7 +201,18 @@ public final class Vitals {
 
   /** Whether what others say of its links is newer than its last return or overload. */
   synchronized boolean hasSettled(long nowMillis) {
-    return nowMillis - unsettledMillis >= SETTLING_MILLIS;
+    return nowMillis - Math.max(returnMillis, overloadMillis) >= SETTLING_MILLIS;
+  }
+
+  /** Whether it has not reached a node for longer than an overload explains. */
+  synchronized boolean hasLongLost(String address, long notBeforeMillis, long nowMillis) {
+    long since = Math.max(notBeforeMillis, lostSinceMillis.getOrDefault(address, nowMillis));
+    return nowMillis - since >= LONGEST_BUSY_LINK_MILLIS;
+  }
+
+  /** When it last came back, from silence or a restart. */
+  synchronized long returnMillis() {
+    return returnMillis;
   }
 
   WorkerInfo info() {
