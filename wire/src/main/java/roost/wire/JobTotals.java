@@ -59,6 +59,7 @@ public final class JobTotals {
         .addEndedStages(
             StageReport.newBuilder()
                 .setMaps(stage.getMaps())
+                .setMapsRerun(stage.getMapsRerun())
                 .setReduces(stage.getReduces())
                 .setWrittenBytes(stage.getWrittenBytes())
                 .setEndMillis(millis))

@@ -28,7 +28,6 @@ import roost.faults.workload.Workload;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
-import roost.wire.proto.StageReport;
 
 /** What one fault works with: it picks victims and a moment, strikes, and holds. */
 record Stage(String fault, Cluster cluster, Workload workload, History history, Random random) {
@@ -189,11 +188,11 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
         demand.toString(),
         () -> {
           long from = history.now();
-          Map<Long, Integer> rerunsBefore = rerunsByJob();
+          Map<Long, JobReport> reportsBefore = reportsByJob();
           Result held = span.run();
           long until = history.now();
           Result served = History.retry(PROGRESS, () -> served(from, until));
-          recordReruns(rerunsBefore);
+          recordReruns(reportsBefore);
           return held.succeeded() ? served : held;
         });
   }
@@ -239,25 +238,18 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
     return done ? Result.OK : Result.of(Outcome.FAILED, jobsWaiting());
   }
 
-  private Map<Long, Integer> rerunsByJob() throws IOException {
-    return jobs().stream().collect(toMap(JobRecord::getId, job -> job.getReport().getMapsRerun()));
+  private Map<Long, JobReport> reportsByJob() throws IOException {
+    return jobs().stream().collect(toMap(JobRecord::getId, JobRecord::getReport));
   }
 
-  private void recordReruns(Map<Long, Integer> before) throws IOException {
+  private void recordReruns(Map<Long, JobReport> before) throws IOException {
     for (JobRecord job : jobs()) {
-      int reruns = job.getReport().getMapsRerun() - before.getOrDefault(job.getId(), 0);
-      // A scan of unchanged input has no maps, unless a fault has made it need them.
-      int maps = mapsOfAllStages(job.getReport());
-      if (reruns > 0 && maps > 0) {
-        int percent = Math.ceilDiv(100 * reruns, maps);
+      JobReport earlier = before.getOrDefault(job.getId(), JobReport.getDefaultInstance());
+      int percent = Reruns.percentOfWorstStage(earlier, job.getReport());
+      if (percent > 0) {
         history.record(Kind.RERUNS, "job " + job.getId(), "" + percent, () -> Result.OK);
       }
     }
-  }
-
-  private static int mapsOfAllStages(JobReport report) {
-    return report.getMaps()
-        + report.getEndedStagesList().stream().mapToInt(StageReport::getMaps).sum();
   }
 
   void say(Object what) {
