@@ -17,6 +17,7 @@ import roost.meta.jobs.Accounts;
 import roost.meta.namespace.FilePath;
 import roost.meta.objects.OpenUploads;
 import roost.meta.tables.Table;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ChangeObject;
@@ -80,6 +81,17 @@ class UploadsTest {
     }
 
     assertThat(log.liveBytes()).isZero();
+    assertThat(log.rows(Table.UPLOADS) + log.rows(Table.PARTS)).isZero();
+  }
+
+  @Test
+  @KnownBug("A purge leaves the unfinished uploads to its path")
+  void aPurgeEndsTheUploadsToItsPath() throws IOException {
+    log.run(by("ann", createFiles(log.file(PATH, 1))));
+    log.run(by("ann", TestLog.remove(PATH, false)));
+
+    log.run(by("ann", TestLog.purge(PATH)));
+
     assertThat(log.rows(Table.UPLOADS) + log.rows(Table.PARTS)).isZero();
   }
 
