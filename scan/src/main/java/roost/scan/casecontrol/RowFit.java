@@ -24,6 +24,12 @@ final class RowFit {
   /** The share of its spread that the smallest draw needs a row to keep, in every direction. */
   private static final double LEAST_COVER = 0.4;
 
+  /**
+   * Where a direction has less of its information left, rounding may have halted a group on its way
+   * to certainty. An outlier in that group would still hide its covariate from all other samples.
+   */
+  private static final double LEAST_BESIDE_OUTLIER = 1e-4;
+
   /** The information at the present coefficients. */
   final Solver solver;
 
@@ -49,6 +55,7 @@ final class RowFit {
   double weight;
 
   private final int genotype;
+  private final boolean hasOutlier;
   private final RowSums sums;
   private final RowDraw draw;
   private final CalledColumns called;
@@ -68,6 +75,7 @@ final class RowFit {
 
   RowFit(Samples samples, RowSums sums, RowDraw draw, CalledColumns called) {
     genotype = samples.slopes;
+    hasOutlier = samples.hasOutlier;
     this.sums = sums;
     this.draw = draw;
     this.called = called;
@@ -207,6 +215,12 @@ final class RowFit {
     }
     coverage.matrix.add(
         -weight * LEAST_COVER * Draws.SMALLEST / draw.size(), row.model().overall().spread);
+    if (hasOutlier) {
+      for (int i = 0; i < genotype; i++) {
+        double whole = Math.max(sums.diagonals[i], coverage.matrix.diagonal(i));
+        coverage.matrix.addToDiagonal(i, -LEAST_BESIDE_OUTLIER * whole);
+      }
+    }
     coverage.factor(called.free);
     return weight > LEAST_WEIGHT && coverage.keptSlopes() == called.slopes;
   }

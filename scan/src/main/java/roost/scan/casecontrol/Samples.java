@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import roost.scan.stats.RawCovariates;
 import roost.scan.sums.Design;
 import roost.scan.sums.SampleLists;
+import roost.scan.text.Indexes;
 
 /** What all diseases share: each slot's covariates as floats, and its sample lists. Immutable. */
 public final class Samples {
@@ -28,6 +29,9 @@ public final class Samples {
 
   /** Of each slot's covariates, with its 1. */
   final float[] squaredLengths;
+
+  /** Whether one slot has a tenth of all squares in some direction, or may have. */
+  final boolean hasOutlier;
 
   /** A uniform random number for each slot. */
   final float[] luck;
@@ -65,6 +69,7 @@ public final class Samples {
         squaredLengths[slot] += covariates[at] * covariates[at];
       }
     }
+    hasOutlier = holdsMore(squaredLengths, slots / 10f);
     luck = luckOf(names, slots);
     cells = new int[lists.size()][];
     kindOfSlot = new int[slots];
@@ -126,5 +131,9 @@ public final class Samples {
       byKind[kind] = byKind[parentOfKind[kind]] | byList[listOfKind[kind]];
     }
     return byKind;
+  }
+
+  private static boolean holdsMore(float[] values, float limit) {
+    return Indexes.below(values.length, i -> values[i] > limit).length > 0;
   }
 }

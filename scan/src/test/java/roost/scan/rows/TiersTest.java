@@ -98,6 +98,20 @@ class TiersTest {
     assertThat(check.tiers.get(Tier.DRAWN)).isGreaterThanOrEqualTo(VARIANTS / 2);
   }
 
+  @Test
+  void aHugeOutlierInAGroupWithoutCalledCases() throws IOException {
+    Cohort cohort = new Cohort(SAMPLES, 1);
+    double[] load = cohort.covariate("LOAD", i -> i == 0 ? 3e7 : cohort.random.nextGaussian());
+    double[] clinic = cohort.covariate("CLINIC", i -> i >= SAMPLES - 300 ? 1 : 0);
+    cohort.phenotype("CASE", i -> i < 150 ? 0 : cohort.isCase(clinic[i] == 1 ? load[i] : -3));
+    cohort.batches(SAMPLES);
+    for (int variant = 0; variant < 10; variant++) {
+      cohort.variant(
+          i -> i < 150 || clinic[i] == 1 ? cohort.call(load[i] > 0 ? 0.4 : 0.2) : Double.NaN);
+    }
+    check(cohort, folder);
+  }
+
   /** With this seed, one of the 88 sites has no member in the first draw that is large enough. */
   @Test
   void allelesOfASiteWhoseControlsAreMostlyUncalled() throws IOException {
