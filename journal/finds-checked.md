@@ -1,0 +1,52 @@
+# The testers' scripts, run again
+
+Independent model testers left 123 scripts, each of which shows a bug of an earlier release. A tester who wrote none of Roost ran them against `c4e45eb7`, built without the start-up cache.
+**The check is incomplete.** Four ran at a time on an overloaded machine, and time ran out. Most scripts about faults were not run.
+
+| Run | Passed | Failed | No verdict | Not run, or cut off at the end |
+|---|---|---|---|---|
+| 68 | 64 | 0 | 4 | 55 |
+
+All 15 in `open`, which show the bugs of `88ea96df`, passed. So did all in `answers`, `calibration` and `inputs`.
+Six adapted copies were run besides. Four passed, and two failed.
+
+## Scripts that did not simply pass
+
+| Script | What happened |
+|---|---|
+| `jobs/failed-stage-unnoticed`, `jobs/head-drops-the-rest` | No verdict: `stream` refuses their mappers, as documented |
+| `guards/many-phenotypes-fail-late` | No verdict: 1,531 of 2,000 reduces were done at its limit of 900 s. Probably the load |
+| `guards/many-output-files-kill-leaders` | No verdict: stopped by hand, since 74 of 1,000 maps in 250 s could not meet its limit. Probably the load |
+| `nights/wrong-shuffle` | Passed at the second try. In the first, a `put` of about 110 MB in blocks of 128 KiB did not end in 120 s. Probably the load, but the nodes' logs were not kept |
+
+## Adapted copies
+
+| Script | Why, and what was changed | Result |
+|---|---|---|
+| `consensus/vote-during-append` | Its relay knew an older handshake. It now takes identities of 96 bytes, and passes echoes on | Passed: the voter answered the append with NOT_LEADER, and the file stayed |
+| `operator/trash-starves-shuffle.py` | `stream` refuses its mapper, which now begins with `set -eo pipefail;` | Passed at the first job |
+| `operator/replaced-disk-unused.py` | Repair leaves a reserve, so the disk never filled. A file now fills the rest | Passed |
+| `operator/health-while-restarting.py` | A damaged `spent-ids` no longer stops a worker. It is now killed just after each registration | Passed: 15 answers of 503 over six deaths |
+| `jobs/failed-stage-unnoticed` | The mapper begins with `set -eo pipefail;`, as the refusal advises | **Failed** |
+| `jobs/head-drops-the-rest` | The same | **Failed** |
+
+Both failures are bash's own rules, but a user who only follows the refusal's advice gets a wrong answer from a job that succeeds:
+
+- `echo "$(basename "$1") $(zcat "$1" | wc -l)"` counted 99,504 of the 200,000 lines of a file that was cut short. [The manual](../docs/jobs.md#pipelines) warns of this, and its form, with a variable, failed as it should.
+- `if zcat "$1" | grep -q CHROM` took the wrong branch, because `grep` ends early and `pipefail` counts the end of `zcat` as a failure.
+
+`operator/crash-loop.py` and `history/crash-loop-stops-repair` also rely on a damaged `spent-ids`, so a pass of theirs would no longer show anything.
+
+## Not run in their original form
+
+| Folder | Scripts |
+|---|---|
+| `consensus` | `leader-loses-large-packets`, `vote-during-append` |
+| `deletion` | `damage-report-ignored`, `joiner-cannot-write`, `purge-runs-twice`, `repair-circles` |
+| `guards` | `one-commit-poisons-log` |
+| `history` | `bad-inode-never-repaired`, `close-on-dead-holders`, `crash-loop-stops-repair`, `cut-off-joiner`, `damaged-database`, `hung-disk-counts-as-copy`, `leader-with-hung-disk`, `long-paths-in-bulk`, `one-bit-ends-writes`, `purge-misses-restore`, `purged-bytes-stay`, `slow-start-empties-trash` |
+| `jobs` | `background-process-hangs`, `counters-hang`, `interrupt-retried-for-ever`, `large-pairs-kill-workers`, `leader-out-of-memory`, `reader-timed-out`, `spool-fills-disks`, `two-full-homes`, `whole-file-full-disk` |
+| `limits` | `counters-hang.sh`, `kept-descriptors.sh`, `large-records.sh`, `many-phenotypes.sh`, `poison-entry.sh`, `reattach-many-tasks.sh` |
+| `nights` | `full-home-livelock`, `hung-disk-stops-scan`, `kept-not-free`, `notices-kill-workers`, `purged-text-stays`, `replaced-worker`, `scan-empties-trash` |
+| `operator` | `bare-mount-point.py`, `crash-loop.py`, `drain-under-writer.py`, `health-while-restarting.py`, `hung-worker-disk.py`, `kept-on-bare-mount-point.py`, `move-back.py`, `purge-held-by-other-job.py`, `purge-open-block.py`, `replace-all-five.py`, `replaced-disk-unused.py`, `trash-starves-shuffle.py` |
+| `power` | `power-cut-hides-replace`, `slow-disk-stops-restart` |
