@@ -118,3 +118,17 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [Fewer maps, and an outline in place of the list](outlines.md)
 - [Small reads, and reads beside other work](small-reads.md)
 - [Snapshots](snapshots.md)
+- [Busy is not hung](busy-is-not-hung.md)
+- [Figures of earlier versions](earlier-figures.md)
+- [Even homes, and what else ended the nights on 600 workers late](even-homes.md)
+- [How the performance page's figures were taken](final-figures.md)
+- [The testers' scripts, run again](finds-checked.md)
+- [From three workers to twelve: the fit and the gene tests](fit-and-genes-scaling.md)
+- [Follow-ups with predictions](follow-ups-with-predictions.md)
+- [Speeds that were to be held](held-speeds.md)
+- [The independent check](independent-check.md)
+- [Merged files, and a loop that was slow only in runners](merged-files.md)
+- [Which test shows each promise](promises-and-tests.md)
+- [The parts of the scheduler's core](scheduler-packages.md)
+- [One pool for the shuffle's memory](shuffle-pool.md)
+- [Upgrades, restores and recoveries, checked from outside](upgrades-checked.md)

@@ -296,3 +296,16 @@ Models that did not write the changes read them.
 | `SpaceScenario`, the scheduler's `Script` and `Simulation`, and the fault runner's helpers | Not yet read by another |
 | `SecurityTest`, which failed until it counted `take_snapshot` among an analyst's commands; the simulation's `Mapping`, whose made-up digests collided at seed 851 | Both right |
 | `KeptShuffleTest.damagedMissingAndSwappedFilesChangeNoRecord`, changed after it had failed once | The test was wrong, by reading: a chore can find a log's damage between its two nights, and that log's files are then rightly mapped again. It now allows that once for each file of a damaged log, and still demands every record and a night without maps. **Looser than it need be:** it also excuses files that have another sound copy |
+
+## After `cec8ffb0`
+
+Models that did not write the changes read them.
+
+| Test | Verdict |
+|---|---|
+| `ColdStartTest`, `ConnectorTest`, `StrainTest`, `SuccessionTest`, `LossRun`, the system's `FitTest`, `ModuleStructureTest` | Stricter |
+| `IdsTest`, `CatalogueTest`, `RebalancingTest`, `FullDiskTest`, `TierSweepTest`, the fixtures, and the tests that only gained cases, moved or followed a new name | As strict |
+| The scheduler's `Script` and `Simulation`, and the fault runner's helpers, since `8651db88` | As strict. No limit changed |
+| `SpaceScenario` | It has no assertions, but tells the scheduler more than before |
+| `KeptShuffleTest.damagedMissingAndSwappedFilesChangeNoRecord` | **Mixed,** by two readers. A file may be mapped late only if its mirror is harmed too. But any barred mirror waives that, and a harmed `state` or a moved log now also excuses a late map |
+| The fault runner's `Stage.recordReruns` | **Looser** for jobs in stages as first written, since ended stages diluted the share of reruns. Another model then made it judge each stage by its own maps, which nobody else has read |

@@ -12,7 +12,7 @@ for each worker, or two waves of 8 slots. The least input for a reduce, 32 MiB, 
 has a slice. At 600 workers, 10,000 is as many as either should bear. The numbers are a judgement, and no other rule was timed.
 
 **Output files.** 600 workers would give 10,000 phenotypes 9,600 reduces, and so 96 million files: three times the cohort, and a quarter of an hour of the log at its best rate.
-So a scan states its files for each reduce, and the default stops at 20 million, the size that [was run](../docs/performance.md#ten-thousand-phenotypes). That is 2,000 reduces, which
+So a scan states its files for each reduce, and the default stops at 20 million, the size that [was run](earlier-figures.md#ten-thousand-phenotypes). That is 2,000 reduces, which
 leave slots idle on 600 workers. A user may ask for up to 100 million, the size of the simulated namespace.
 
 **Since [pieces](pieces.md)** the cost no longer raises the number. Pieces fill the cores, so parts are only files, and many phenotypes get as many as one does.

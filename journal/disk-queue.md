@@ -121,7 +121,7 @@ Each group now goes round the disks by itself. On three separate machines, with 
 | Four, by group | 66.4, 69.5 | 75 | 56 |
 
 Most of that gain is a quicker reduce, which came at the same time. **Wrong guess:** that the queues were still what kept the gain at 3.0×. The disks are at their cap for 46 s,
-and the other 20 are the night's fixed costs, which four disks don't shorten. So the [final runs](../docs/performance.md#several-disks) are two and a half times as long.
+and the other 20 are the night's fixed costs, which four disks don't shorten. So the [final runs](earlier-figures.md#several-disks) are two and a half times as long.
 
 **They gained no more: 2.9 to 3.0×.** The fixed costs were not all, then. Four disks stay near their cap for 125 s, but read an eighth more than one does, which I didn't trace, and the last maps and the reduces take 35 s.
 

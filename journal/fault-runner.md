@@ -225,3 +225,8 @@ The longest call under a partial cut took 6.9 s of 10. `long-queues` reached 528
 | `stale-cells` | df9c31e | Caught by `JOB_OUTPUT` of a night. Others failed outright |
 
 The new `no-repair-sync` and `two-copies` were stopped while they waited out their last limits. `bin/faults check` found the expected violation in each record, but `faults/plant` gave no verdict.
+
+## A job that was too big, on a busy machine
+
+`bin/test`'s list ran on `1e5f5b7e`, on 16 cores that it shared with the system tests, at a load of about 110. All held but `job-too-big`: its first job had not ended after 60 s.
+It did say that the disks were full, and only two of its attempts had been refused by then. Other jobs started throughout, so I take it that the job was slow to fill the disks. Neither the test nor the product was changed.

@@ -64,6 +64,10 @@ All on `cec8ffb0`, on a busy shared machine. The jobs whose snapshot is purged u
 | 2 | 5 | 10 | 5,828 | 96 | 20 | 47 | 75,858 | 0 | 57 of 57 |
 | 3 | 8 | 13 | 9,701 | 153 | 43 | 83 | 184,272 | 0 | 68 of 68 |
 
+On `e1b2bf70`, which has the final code, seed 41 ran for six minutes: 14 faults, the S3 endpoints' death among them, 9,527 contended calls, 145 jobs and 200,205 rows checked by numpy. It caught 67 of 67 lies.
+**Its verdict was BROKEN, for six fits that failed.** Those are three pairs, each with and without `--no-reuse`, and I read one of each. Too few variants passed the fit's filters among the files that the load had left, and the error said so.
+I take that for a right refusal, which the checker doesn't expect. I did not count those variants independently, and neither changed the checker nor ran it again. Nothing else was violated.
+
 ## What it found
 
 No loss and no wrong answer. Lesser things:

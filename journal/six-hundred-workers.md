@@ -40,7 +40,7 @@ The large run therefore has 5.3 GB a machine, and a cap of 42 MiB/s, which keeps
 
 ## Two hundred machines
 
-`b50b4276`, with [this set-up](../docs/performance.md#the-full-shape) and seed 82.
+`b50b4276`, with [this set-up](earlier-figures.md#the-full-shape) and seed 82.
 
 | In this order | Seconds | Target |
 |---|---|---|
@@ -99,7 +99,7 @@ The expected first night is 190 s less 14 for the plan and 5 for the gap, or 1.4
 
 ## The second run
 
-The figures are in [docs/performance.md](../docs/performance.md#the-full-shape), and the timelines in `bench/results/mixed-200-machines-again.jsonl`.
+The figures are in [earlier-figures.md](earlier-figures.md#the-full-shape), and the timelines in `bench/results/mixed-200-machines-again.jsonl`.
 
 | Night | Where the time went |
 |---|---|
@@ -126,3 +126,17 @@ Both runs ended before their faults. A refill from 599 sources, and a new leader
 3. Are sound workers still taken for cut off?
 
 The set-up is the same. The benchmark now goes on without a machine that vanishes, which I tried with dropped packets in a network namespace.
+
+## The third run
+
+`c4e45eb7`, with seed 84 and `--steps nights,again,leader,late-death,mixed,small-buffer`. The figures are in [docs/performance.md](../docs/performance.md#six-hundred-workers), and the timelines in `bench/results/faults-200-machines.jsonl`.
+Every step ran and was right, and the five scans of the second night's input have one digest.
+
+- **One VM was sick.** A loop of 0.6 core-seconds took 5.8 s there, since its tunnels and its host took the rest. Its workers kept reporting. In the later night, all but eight of 5,709 maps had ended by 15 s, and the last at 84 s.
+  I infer that those were its maps. Why no backup overtook them is unknown, and is the first thing to find out. So this run says nothing on whether [evener homes](even-homes.md) helped.
+- I destroyed that VM about half a minute into the second first night. With that death and the planned one, the night took 163 s, which is 1.33 times one read and the best so far. Its runners and connections were warm: it used 29,000 core-seconds, and the cold one 48,000.
+- **The leader's death** cost 0.5 s of a night with no maps, whose tail may have hidden more. Clients waited up to 5.5 s. It was not tried amid a first night's maps.
+- **False verdicts are fewer, but not gone.** No repair began in the first two nights, and the load moved no group. A few workers still counted as cut off for seconds, and 146 maps ran again in the first night.
+- **A death at 80%** of the 100 phenotypes: 1,997 of 2,000 parts were done at 150 s, against 155 for a whole clean night. Two more VMs were lost at about that time, and the last parts took until 207 s. One of the bystander's calls failed in that step, and I did not find out which.
+- **The small buffer is still slow:** 444 s, or 3.6 times one read, where the release took 6.2. It used twice the cores' time of a cold first night, and 3,715 attempts failed, for reasons that I did not save.
+  Rebalancing ran beside it, and one more VM was lost.

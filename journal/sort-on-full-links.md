@@ -53,4 +53,4 @@ Rounds keep groups equally full, whatever the racks' sizes, and a night's balanc
 
 Striping a part over several groups would fill every link to the end. It was not built: it gives up a file's locality, for a gain that exists only where each pair of racks has a cap of its own.
 A real rack has one uplink, which the last writers would fill by themselves, and 240 writers where these have six.
-[The final runs](../docs/performance.md#the-sort) took 294, 331 and 299 s, each under a new leader. Their shuffles took the same, and the slow one's output fits the model's ninth decile, where one link gets a part more than the others. Its links were not counted one by one.
+[The final runs](earlier-figures.md#the-sort) took 294, 331 and 299 s, each under a new leader. Their shuffles took the same, and the slow one's output fits the model's ninth decile, where one link gets a part more than the others. Its links were not counted one by one.

@@ -62,3 +62,7 @@ The only unreadable files were those purged after the backup, as the manual says
 - A newer build that really stores something else. The stand-in only has higher numbers.
 - Losing unsynced writes, cut links, full disks, TLS, S3 or Hadoop during these procedures.
 - An old release's scan that was killed after some maps had ended, and old clusters large enough that counting their names takes long.
+
+## On the final code
+
+On `e1b2bf70`, one run opened all seven stored clusters, and all passed.

@@ -305,3 +305,9 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A revocation left snapshots of a removed folder open](revocation-missed-removed-source.md)
 - [Two kinds of S3 write ignored their conditions](s3-conditions-ignored.md)
 - [A sound follow-up was refused for lack of evidence on strands](strand-of-a-named-place.md)
+- [A drained worker stayed a notary](drained-notary.md)
+- [A save that came just after an election had no witness](early-save-had-no-witness.md)
+- [A leader that died early hid lost changes from the next](loss-hidden-by-a-brief-leader.md)
+- [A region's scan didn't say that new samples lost the model's indels](model-indel-left-out-unsaid.md)
+- [New samples took the mean at an indel that their batch had turned round](model-indel-turned-round.md)
+- [A huge outlier in a group without called cases hid its covariate](outlier-hid-a-covariate.md)
