@@ -226,7 +226,11 @@ The longest call under a partial cut took 6.9 s of 10. `long-queues` reached 528
 
 The new `no-repair-sync` and `two-copies` were stopped while they waited out their last limits. `bin/faults check` found the expected violation in each record, but `faults/plant` gave no verdict.
 
-## A job that was too big, on a busy machine
+## A job that is too big, and does not fail in time
 
 `bin/test`'s list ran on `1e5f5b7e`, on 16 cores that it shared with the system tests, at a load of about 110. All held but `job-too-big`: its first job had not ended after 60 s.
-It did say that the disks were full, and only two of its attempts had been refused by then. Other jobs started throughout, so I take it that the job was slow to fill the disks. Neither the test nor the product was changed.
+It did say that the disks were full, and only two of its attempts had been refused by then. I blamed the load, and a run of only `map-without-holders,job-too-big` then passed.
+
+**That guess was wrong.** `bin/test` failed in the same way on `dba79c22`, on a quiet machine. Both times 11 attempts were running and 2 had failed. In the second, workers logged about 30 writes a second that ended for lack of space, for the whole minute,
+yet the scheduler did not count the job as stuck at the end. My new guess is that writers keep trying other workers that seem to have room, so that no refusal reaches the scheduler. One worker also logged a new start two seconds into the fault, which is unexplained.
+The bug is open. Neither the test nor the product was changed.

@@ -21,5 +21,6 @@
 - The linear night's read is only 24 s, so fixed costs weigh more than N1 means them to, and the faults' allowances of 10 and 20 s are generous. Its first night is no quicker than the release's by more than the runs differ.
 - The case/control cohort is small, so that the release ends in time. Today's time there is nearly all fixed cost.
 - The release's case/control rows fail today's `roost verify`. BETA and SE were redefined on purpose, and I did not run the release's own check.
-- The first version, `2f0f09db`, took turns with Spark too, but gave no figure: the benchmark finds no leader in its `status`.
+- The first version, `2f0f09db`, has no `roost status`, so `time_job`'s call of `cluster.leader()` was taken out for its runs. They, K6, K7 and F5 used `e1b2bf70` or `dba79c22`.
+- The second run of 100 linear phenotypes was on `dba79c22`, with a new load on another VM. Both runs verify, but their Parquet files have different digests, and I have not found out why.
 - [The guard for outliers](bugs/outlier-hid-a-covariate.md) came after the rows and the nights were timed.

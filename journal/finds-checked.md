@@ -39,7 +39,7 @@ Both failures are bash's own rules, but a user who only follows the refusal's ad
 
 ## Not run in their original form
 
-26 of these ran afterwards, on `e1b2bf70`, and passed: all in `consensus`, `deletion`, `guards`, `history`, `operator` and `power`, but for the four adapted ones, the two crash loops and `purge-misses-restore`.
+27 of these ran afterwards, on `e1b2bf70`, and passed: all in `consensus`, `deletion`, `guards`, `history`, `operator` and `power`, but for the four adapted ones and the two crash loops.
 
 | Folder | Scripts |
 |---|---|
