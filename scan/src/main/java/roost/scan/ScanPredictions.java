@@ -60,7 +60,9 @@ final class ScanPredictions {
                 (_, _) -> {},
                 Codec.BYTES,
                 Codec.BYTES,
-                context -> new PredictionMapper(context, list, lines))
+                context ->
+                    new PredictionMapper(
+                        context, list, lines, options.forWholeGenome().readTable(context)))
             .readReferencesOnce()
             .withoutEmptyParts();
     Stage predictions =
@@ -161,6 +163,7 @@ final class ScanPredictions {
   private void handOn(CallFiles calls, TaskContext context, Finisher.Results results)
       throws IOException {
     NewSamples samples = samples(context);
+    samples.checkCovariates(context, list);
     samples.handOn(calls, results);
     context.count(NEW, samples.count());
     context.count(KNOWN, samples.known());

@@ -17,7 +17,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,6 +27,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.api.BadInputException;
 import roost.scan.MemoryJob.Plan;
 import roost.scan.table.PredictionList;
@@ -52,6 +56,7 @@ class FitTest {
   private final Map<String, double[]> phenotypes = new TreeMap<>();
   private final SortedMap<String, byte[]> files = new TreeMap<>();
   private boolean withFids;
+  private IntPredicate inTable = _ -> true;
 
   private static double[] each(IntToDoubleFunction value) {
     return IntStream.range(0, SAMPLES).mapToDouble(value).toArray();
@@ -123,6 +128,9 @@ class FitTest {
     text.append(String.join(" ", phenotypes.keySet())).append('\n');
     for (int row = 0; row < SAMPLES; row++) {
       int i = backwards ? SAMPLES - 1 - row : row;
+      if (!inTable.test(i)) {
+        continue;
+      }
       String level = (backwards ? "SITE" : "site") + (int) site[i];
       text.append(withFids ? iids.get(i) + " " : "");
       text.append("%s %s %s %s".formatted(iids.get(i), age[i], sex[i], level));
@@ -438,6 +446,87 @@ class FitTest {
     assertRefused(() -> scan(flags, model, SCATTERED), "Y.weights is not as");
     Files.delete(weights);
     assertRefused(() -> scan(flags, model, SCATTERED), "Y.weights is missing");
+  }
+
+  /** As the releases without table.bin stored it, if old. */
+  private PredictionList storedModel(boolean old) throws IOException {
+    PredictionList model = model();
+    if (old) {
+      Files.deleteIfExists(folder.resolve("table.bin"));
+    }
+    return model;
+  }
+
+  private void scanWith(double[] column, DoubleUnaryOperator change, PredictionList model)
+      throws IOException {
+    double[] before = column.clone();
+    Arrays.setAll(
+        column, i -> Double.isNaN(before[i]) ? before[i] : change.applyAsDouble(before[i]));
+    try {
+      var _ = scan("--pheno-name Y,CASE --region 3" + COVARIATES, model, Plan.SIMPLE);
+    } finally {
+      System.arraycopy(before, 0, column, 0, SAMPLES);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAPhenotypeThatChangedItsDirectionOrKind(boolean old) throws IOException {
+    PredictionList model = storedModel(old);
+    double[] y = requireNonNull(phenotypes.get("Y"));
+    double[] ill = requireNonNull(phenotypes.get("CASE"));
+    PredictionList loco =
+        new PredictionList(model.path(), model.phenotypes(), model.files(), false);
+    for (PredictionList list : List.of(model, loco)) {
+      assertRefused(() -> scanWith(ill, v -> 2 - v, list), "CASE does not rise");
+      assertRefused(() -> scanWith(y, v -> 300 - v, list), "Y does not rise");
+      assertRefused(() -> scanWith(y, v -> v > 171 ? 1 : 0, list), "Y was a measurement");
+      assertRefused(
+          () -> scanWith(ill, v -> v + random.nextDouble(), list), "CASE was case/control");
+      scanWith(ill, v -> v + 1, list);
+      scanWith(y, v -> Math.exp(v - 170), list);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesARescaledCovariateOnlyIfNewSamplesNeedIt(boolean old) throws IOException {
+    PredictionList model = storedModel(old);
+    for (DoubleUnaryOperator change :
+        List.<DoubleUnaryOperator>of(v -> v * 365, v -> v - 2000, v -> 2014.5 + (v - 2014.5) / 9)) {
+      assertRefused(() -> scanWith(age, change, model), "AGE has another scale");
+    }
+    assertRefused(() -> scanWith(sex, v -> v + 1, model), "SEX has another scale");
+    assertRefused(() -> scanWith(site, v -> v + 5, model), "SITE has another scale");
+    scanWith(age, v -> v + 1, model);
+    files.remove("new.vcf");
+    scanWith(age, v -> v * 365, model);
+  }
+
+  @Test
+  void refusesColumnsThatChangedButKeptTheirMeanAndSpread() throws IOException {
+    PredictionList model = model();
+    assertRefused(() -> scanWith(age, v -> 4029 - v, model), "AGE has another scale");
+    assertRefused(() -> scanWith(sex, v -> 1 - v, model), "SEX has another scale");
+    double[] y = requireNonNull(phenotypes.get("Y"));
+    assertRefused(() -> scanWith(y, _ -> 170 + random.nextGaussian(), model), "Y does not rise");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aModelFitsATableThatHasLostAnyOfItsRows(boolean old) throws IOException {
+    PredictionList model = storedModel(old);
+    for (IntPredicate rows :
+        List.<IntPredicate>of(
+            i -> sex[i] == 1,
+            i -> age[i] > 2024,
+            i -> Math.abs(age[i] - 2015) < 3,
+            i -> site[i] != 1,
+            i -> site[i] == 1,
+            i -> i > FITTED - 4)) {
+      inTable = rows;
+      scanWith(age, v -> v, model);
+    }
   }
 
   @Test

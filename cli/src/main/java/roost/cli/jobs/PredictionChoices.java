@@ -7,7 +7,6 @@ import static roost.cli.jobs.ScanCommand.refuseIf;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import roost.client.RoostClient;
@@ -62,9 +61,15 @@ final class PredictionChoices {
     if (list == null) {
       return null;
     }
-    PredictionList found =
-        PredictionList.parse(list, read(list, client), Set.copyOf(scanned)::contains);
+    PredictionList found = PredictionList.of(list, read(list, client), scanned);
     found.files().forEach(job::pin);
+    if (list.equals(found.beside(PredictionList.MODELS_LIST))) {
+      for (String name : List.of(PredictionList.MODELS_TABLE, PredictionList.OLD_MODELS_SUMMARY)) {
+        if (client.exists(found.beside(name))) {
+          job.pin(found.beside(name));
+        }
+      }
+    }
     return found;
   }
 

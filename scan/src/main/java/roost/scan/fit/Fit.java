@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import roost.api.Bytes;
@@ -31,7 +34,7 @@ public final class Fit {
 
   /** The samples in the order of their names. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Sorted(List<String> names, int[] places) {}
+  private record Sorted(List<String> names, int[] places, int[] rows) {}
 
   private Fit(TaskContext context, Table whole) throws IOException {
     plan = FitPlan.read(context);
@@ -103,7 +106,8 @@ public final class Fit {
                   .toList();
           return new Sorted(
               order.stream().map(names::get).toList(),
-              order.stream().mapToInt(places::placeOf).toArray());
+              order.stream().mapToInt(places::placeOf).toArray(),
+              order.stream().mapToInt(sample -> places.rows()[sample]).toArray());
         });
   }
 
@@ -111,6 +115,8 @@ public final class Fit {
   public void writeCommonFiles(TaskContext context, Finisher.Results results) throws IOException {
     new Model(table().covariates().names(), recipe, variants(), sorted(context).names())
         .write(results.create(Model.FILE));
+    fittedTable(FitReport.of(results.notes()), sorted(context).rows())
+        .write(results.create(PredictionList.MODELS_TABLE));
     try (OutputStream out = results.create(PredictionList.MODELS_LIST)) {
       for (Phenotype phenotype : table().phenotypes()) {
         Bytes.of(PredictionList.modelsLine(phenotype.name())).writeTo(out);
@@ -122,6 +128,20 @@ public final class Fit {
         out.write(sites);
       }
     }
+  }
+
+  private FittedTable fittedTable(List<FitReport> reports, int[] rows) throws IOException {
+    Map<String, FittedPhenotype> phenotypes = new LinkedHashMap<>();
+    for (FitReport report : reports) {
+      Phenotype phenotype = table().phenotypes().get(report.phenotype());
+      boolean linear = phenotype.kind() == Phenotype.Kind.LINEAR;
+      phenotypes.put(phenotype.name(), new FittedPhenotype(linear, report.agreement(), true));
+    }
+    List<double[]> sketches = new ArrayList<>();
+    for (Recipe.Spread spread : recipe.spreads()) {
+      sketches.add(new CovariateCheck(spread, table().covariates(), rows).sketch());
+    }
+    return new FittedTable(phenotypes, sketches);
   }
 
   private static byte[] sitesOf(String part, TaskContext context) throws IOException {

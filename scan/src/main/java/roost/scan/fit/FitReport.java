@@ -12,13 +12,16 @@ import roost.scan.text.ByteWriter;
  * @param share the h that was best
  * @param gain the share of the held-out squared error or deviance that the predictions remove
  */
-public record FitReport(int phenotype, double share, double gain, int passes, boolean converged) {
+public record FitReport(
+    int phenotype, double share, double gain, int passes, boolean converged, Agreement agreement) {
   void write(ByteWriter note) {
     note.putVarint(phenotype)
         .putLong(Double.doubleToLongBits(share))
         .putLong(Double.doubleToLongBits(gain))
         .putVarint(passes)
-        .put(converged ? 1 : 0);
+        .put(converged ? 1 : 0)
+        .putVarint(agreement.samples())
+        .putLong(Double.doubleToLongBits(agreement.correlation()));
   }
 
   /** All that the reducers noted, in the table's order. */
@@ -32,7 +35,8 @@ public record FitReport(int phenotype, double share, double gain, int passes, bo
                 Double.longBitsToDouble(in.getLong()),
                 Double.longBitsToDouble(in.getLong()),
                 in.getCount(),
-                in.get() != 0));
+                in.get() != 0,
+                new Agreement(in.getCount(), Double.longBitsToDouble(in.getLong()))));
       }
     }
     reports.sort(Comparator.comparingInt(FitReport::phenotype));

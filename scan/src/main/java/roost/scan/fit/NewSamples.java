@@ -24,6 +24,7 @@ public final class NewSamples {
   private final Model model;
   private final Table table;
   private final PlacedLists lists;
+  private final int[] modelsRows;
   private final int known;
   private final int withdrawn;
 
@@ -37,7 +38,8 @@ public final class NewSamples {
     this.table = table;
     model = Model.of(context, list);
     BitSet seen = new BitSet();
-    Arrays.stream(table.rowsOfFullIds(model.samples(), list.beside(Model.FILE)))
+    modelsRows = table.rowsOfPredicted(model.samples(), true, list.beside(Model.FILE));
+    Arrays.stream(modelsRows)
         .filter(row -> row != Table.NO_ROW && inBoth.get(row))
         .forEach(seen::set);
     withdrawn = model.samples().size() - seen.cardinality();
@@ -61,6 +63,18 @@ public final class NewSamples {
               .formatted(list.beside(""), String.join(",", model.covariates())));
     }
     model.recipe().apply(table.covariates(), Places.of(table, new BitSet()));
+  }
+
+  /** Refuses covariates from which the model would predict these samples wrongly. */
+  public void checkCovariates(TaskContext context, PredictionList list) throws IOException {
+    if (count() > 0) {
+      CovariateCheck.refuseChanged(
+          model.recipe(),
+          FittedTable.of(context, list),
+          table.covariates(),
+          modelsRows,
+          list.beside(""));
+    }
   }
 
   public int count() {
@@ -98,7 +112,7 @@ public final class NewSamples {
     return new NewCalls(context, lists, variants);
   }
 
-  /** Leaves the next stage all that it needs to predict them, so that it reads no table. */
+  /** Leaves the next stage all that it needs to predict them. */
   public void handOn(CallFiles calls, Finisher.Results results) throws IOException {
     Places places = lists.places();
     try (DataOutputStream out = Binary.to(results.create(FILE))) {

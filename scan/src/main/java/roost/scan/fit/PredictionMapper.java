@@ -15,8 +15,10 @@ import roost.api.Mapper;
 import roost.api.Split;
 import roost.api.TaskContext;
 import roost.scan.table.LocoText;
+import roost.scan.table.Phenotype;
 import roost.scan.table.PredictionFile;
 import roost.scan.table.PredictionList;
+import roost.scan.table.Table;
 import roost.scan.table.TableFile;
 import roost.scan.text.SplitStream;
 
@@ -49,11 +51,13 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
   private final TaskContext context;
   private final PredictionList list;
   private final BitSet lines;
+  private final Table table;
 
   /**
    * @param lines the numbers of those that the scan needs
    */
-  public PredictionMapper(TaskContext context, PredictionList list, BitSet lines) {
+  public PredictionMapper(TaskContext context, PredictionList list, BitSet lines, Table table) {
+    this.table = table;
     this.context = context;
     this.list = list;
     this.lines = lines;
@@ -106,7 +110,9 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
     if (list.isModel()
         && file.path().endsWith(PredictionList.MODELS_SUFFIX)
         && lines.cardinality() < ContigSums.LINES) {
-      new LocoExcerpt(file).copy(lines, out);
+      BitSet withWhole = (BitSet) lines.clone();
+      withWhole.set(ContigSums.LINES);
+      new LocoExcerpt(file).copy(withWhole, out);
     } else {
       Binary.from(new SplitStream(file)).transferTo(out);
     }
@@ -125,7 +131,13 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
       PredictionFile.Writer out =
           new PredictionFile.Writer(context.create(PredictionFile.nameOf(phenotype)), samples);
       double[] values = new double[samples.size()];
+      int highest = 0;
+      double[] ofHighest = new double[header.size()];
       for (int line = text.readLine(values); line > 0; line = text.readLine(values)) {
+        if (line > highest) {
+          highest = line;
+          System.arraycopy(values, 0, ofHighest, 0, ofHighest.length);
+        }
         if (additions != null) {
           additions.complete(line, values);
         }
@@ -135,7 +147,19 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
         }
       }
       out.finish();
+      checkPhenotype(phenotype, samples.subList(0, header.size()), ofHighest);
     }
     Files.delete(local);
+  }
+
+  private void checkPhenotype(int place, List<String> samples, double[] predictions)
+      throws IOException {
+    String path = list.files().get(place);
+    for (Phenotype phenotype : table.phenotypes()) {
+      if (phenotype.name().equals(list.phenotypes().get(place))) {
+        int[] rows = table.rowsOfPredicted(samples, list.isModel(), path);
+        FittedTable.of(context, list).check(phenotype, rows, predictions, path);
+      }
+    }
   }
 }

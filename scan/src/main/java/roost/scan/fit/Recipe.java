@@ -22,6 +22,9 @@ final class Recipe {
   @SuppressWarnings("ArrayRecordComponent")
   private record Step(Covariates.Name name, double origin, double[] shares, double scale) {}
 
+  /** A covariate's own column among the fit's samples. */
+  record Spread(Covariates.Name name, double mean, double deviation) {}
+
   private final List<Step> steps = new ArrayList<>();
 
   private Recipe() {}
@@ -68,6 +71,19 @@ final class Recipe {
 
   int columns() {
     return 1 + steps.size();
+  }
+
+  /** For each column but the intercept. */
+  List<Spread> spreads() {
+    return steps.stream().map(Recipe::spreadOf).toList();
+  }
+
+  private static Spread spreadOf(Step step) {
+    double shared = Arrays.stream(step.shares()).skip(1).map(share -> share * share).sum();
+    return new Spread(
+        step.name(),
+        step.origin() + step.shares()[0],
+        Math.sqrt(shared + step.scale() * step.scale()));
   }
 
   /** The columns by place, and 0 where there is nobody. */

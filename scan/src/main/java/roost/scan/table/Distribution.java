@@ -6,7 +6,7 @@ import java.util.Optional;
 import org.apache.commons.numbers.gamma.InverseErfc;
 
 /** Judges and mends the shape of a linear phenotype's values. */
-final class Distribution {
+public final class Distribution {
   /** See journal/skewed-phenotypes.md. */
   private static final double MOST_SKEWNESS = 1;
 
@@ -21,7 +21,7 @@ final class Distribution {
   private Distribution() {}
 
   /** The normal quantile of each value's rank. Ties share their mean rank. */
-  static double[] rankNormal(double[] values) {
+  public static double[] rankNormal(double[] values) {
     double[] distinct = values.clone();
     Arrays.sort(distinct);
     double[] quantiles = new double[values.length];

@@ -58,8 +58,7 @@ public final class Phenotype {
           "has exactly the values 0, 1 and 2. Give --linear if it is a score, or --binary if 1 is a control, 2 a case and 0 missing");
     }
     zeroIsMissing = ambiguous && zeroOneTwo == ZeroOneTwo.CASE_CONTROL;
-    boolean caseControl =
-        zeroIsMissing || codes.equals(Set.of(0.0, 1.0)) || codes.equals(Set.of(1.0, 2.0));
+    boolean caseControl = zeroIsMissing || areTwoCodes(codes);
     if (zeroOneTwo == (caseControl ? ZeroOneTwo.SCORE : ZeroOneTwo.CASE_CONTROL)) {
       notes.add(
           "Warning: --linear and --binary apply only to a phenotype with the values 0, 1 and 2");
@@ -166,6 +165,19 @@ public final class Phenotype {
     }
     Set<Double> own = values.firstDistinct(MANY_VALUES, rows);
     return own.size() > 1 && own.size() < MANY_VALUES && !own.equals(codes);
+  }
+
+  /** Whether it can be case/control if only these rows have genotypes. */
+  public boolean isDiseaseAmong(IntPredicate rows) {
+    if (!isRecodedAmong(rows)) {
+      return kind == Kind.CASE_CONTROL;
+    }
+    Set<Double> own = values.firstDistinct(MANY_VALUES, rows);
+    return areTwoCodes(own) || own.equals(AMBIGUOUS);
+  }
+
+  private static boolean areTwoCodes(Set<Double> values) {
+    return values.equals(Set.of(0.0, 1.0)) || values.equals(Set.of(1.0, 2.0));
   }
 
   Column column() {

@@ -24,6 +24,12 @@ public record PredictionList(
   public static final String MODELS_LIST = "pred.list";
   public static final String MODELS_SUFFIX = ".loco";
 
+  /** What a model keeps of its table. */
+  public static final String MODELS_TABLE = "table.bin";
+
+  /** Stands in for that in the models of format 5 and before. */
+  public static final String OLD_MODELS_SUMMARY = "_summary.txt";
+
   /** What can't be in a file's name, or in a word of the list. */
   private static final Pattern UNSAFE = Pattern.compile("[\\p{Cntrl} /%]");
 
@@ -51,11 +57,19 @@ public record PredictionList(
   /** Those of a model's list that are among the scanned names. */
   public static PredictionList ofModel(String path, String text, List<String> scanned)
       throws BadInputException {
+    PredictionList listed = of(path, text, scanned);
+    return new PredictionList(path, listed.phenotypes, listed.files, true);
+  }
+
+  /** The same for any list, which has each name as it is or as a model spells it. */
+  public static PredictionList of(String path, String text, List<String> scanned)
+      throws BadInputException {
     Map<String, String> byName = new HashMap<>();
+    scanned.forEach(phenotype -> byName.put(phenotype, phenotype));
     scanned.forEach(phenotype -> byName.put(modelsName(phenotype), phenotype));
     PredictionList listed = parse(path, text, byName::containsKey);
     return new PredictionList(
-        path, listed.phenotypes.stream().map(byName::get).toList(), listed.files, true);
+        path, listed.phenotypes.stream().map(byName::get).toList(), listed.files, false);
   }
 
   /** The path of a file in the list's folder. */

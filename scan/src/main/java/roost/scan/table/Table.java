@@ -392,9 +392,14 @@ public final class Table {
     return row;
   }
 
-  /** The row of each FID_IID that a file has, or {@link #NO_ROW}. */
-  public int[] rowsOfFullIds(List<String> fullIds, String path) throws BadInputException {
-    return ids.rowsOf(fullIds, true, path);
+  /**
+   * The row of each sample that has predictions, or {@link #NO_ROW}.
+   *
+   * @param areFull whether each name is known to be a FID_IID
+   */
+  public int[] rowsOfPredicted(List<String> names, boolean areFull, String path)
+      throws BadInputException {
+    return ids.rowsOf(names, areFull, path);
   }
 
   public String iid(int row) {
