@@ -4,8 +4,10 @@ import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -127,12 +129,18 @@ public final class MetaClient {
     String address = choose();
     int stalls = 0;
     RoostException advice = null;
+    Set<String> refusers = new HashSet<>();
     for (int tries = 0; ; tries++) {
       long tried = System.nanoTime();
       try {
         return attempt.against(address);
       } catch (RoostException e) {
-        switch (e.code()) {
+        if (e.isRefusedConnection()) {
+          refusers.add(address);
+        }
+        // A minority may have slept through an upgrade or a change of keys.
+        boolean outvoted = e.isRefusedConnection() && refusers.size() <= members().size() / 2;
+        switch (outvoted ? ErrorCode.UNREACHABLE : e.code()) {
           case NOT_LEADER, UNREACHABLE -> {}
           case CONNECTION_LOST, OUTCOME_UNKNOWN -> verdict = afterLostReply;
           // A refusal now says nothing of an earlier try that may still be in a log.

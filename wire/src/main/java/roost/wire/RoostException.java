@@ -9,6 +9,7 @@ public final class RoostException extends IOException {
   private static final long serialVersionUID = 1;
 
   private final Failure failure;
+  private boolean refusedConnection;
 
   public RoostException(Failure failure) {
     super(failure.getMessage());
@@ -22,6 +23,18 @@ public final class RoostException extends IOException {
   public RoostException(ErrorCode code, String message, Throwable cause) {
     this(code, message);
     initCause(cause);
+  }
+
+  /** The same denial, as one of the connection itself. Unlike the code, that crosses no call. */
+  public RoostException asRefusedConnection() {
+    RoostException refusal = new RoostException(failure);
+    refusal.refusedConnection = true;
+    return refusal;
+  }
+
+  /** Whether the two ends' keys, versions or settings disagree, so that no request was sent. */
+  public boolean isRefusedConnection() {
+    return refusedConnection;
   }
 
   public ErrorCode code() {

@@ -55,6 +55,23 @@ class MetaClientTest {
   }
 
   @Test
+  void aMemberWithOtherKeysDoesNoMoreHarmThanADeadOne() throws IOException {
+    String leader = member(_ -> Reply.getDefaultInstance());
+    String follower = failing(ErrorCode.NOT_LEADER, "");
+
+    new MetaClient(rpc, List.of(withOtherKeys(), follower, leader)).mutate(Command.newBuilder());
+
+    assertThat(outcome(withOtherKeys(), follower)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aCredentialThatMostMembersRefuseIsDenied() throws IOException {
+    String outdated = failing(ErrorCode.NOT_LEADER, "");
+
+    assertThat(outcome(withOtherKeys(), outdated, withOtherKeys())).isEqualTo(ErrorCode.DENIED);
+  }
+
+  @Test
   void nothingChangedIsSaidOnlyWhenNoMemberTookTheCommand() throws IOException {
     String follower = failing(ErrorCode.NOT_LEADER, "");
     String deposed = failing(ErrorCode.OUTCOME_UNKNOWN, "");
@@ -179,6 +196,13 @@ class MetaClientTest {
     MetaClient client = new MetaClient(rpc, List.of(members), Duration.ofMillis(500));
     return catchThrowableOfType(RoostException.class, () -> client.mutate(Command.newBuilder()))
         .code();
+  }
+
+  private String withOtherKeys() throws IOException {
+    RpcServer server = new RpcServer("127.0.0.1:0", "other secret");
+    servers.add(server);
+    server.start();
+    return server.address();
   }
 
   private String failing(ErrorCode code, String hint) throws IOException {

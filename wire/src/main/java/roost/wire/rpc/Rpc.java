@@ -188,7 +188,7 @@ public final class Rpc implements AutoCloseable {
         peer.detour(null);
       }
       throw e instanceof RoostException refusal && refusal.code() == ErrorCode.DENIED
-          ? refusal
+          ? refusal.asRefusedConnection()
           : new RoostException(ErrorCode.UNREACHABLE, "Cannot reach " + e.getMessage(), e);
     }
   }
