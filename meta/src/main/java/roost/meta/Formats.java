@@ -56,6 +56,9 @@ final class Formats {
   static int raised(RaiseFormat raise, int active, Topology topology) throws RoostException {
     List<String> behind =
         topology.workers().stream()
+            // Format 5 can't forget a drained worker. The leader has seen to those that still run.
+            .filter(
+                worker -> !worker.getDraining() || !topology.groupsOf(worker.getName()).isEmpty())
             .map(WorkerInfo::getName)
             .filter(name -> topology.worker(name).getSoftware().getFormat() < raise.getFormat())
             .toList();

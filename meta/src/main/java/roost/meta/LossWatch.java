@@ -40,6 +40,7 @@ public final class LossWatch {
   private final LongSupplier recovery;
   private final IdGuard ids;
   private final long inheritedIndex;
+  private final long inheritedReign;
 
   /** No worker has been told of a later index of this history. */
   private final long inheritedWitnessed;
@@ -48,7 +49,9 @@ public final class LossWatch {
   private final Set<String> examined = new HashSet<>();
 
   private boolean lossToLog;
-  private boolean sawLaterIndex;
+
+  /** The highest index that a worker knows and this history lacks, or 0. */
+  private long lostIndex;
 
   /** Whatever shows later in this term is of the same loss. */
   private boolean redone;
@@ -64,6 +67,7 @@ public final class LossWatch {
     this.recovery = recovery;
     ClusterRecord inherited = state.cluster();
     inheritedIndex = inherited.getLastIndex();
+    inheritedReign = inherited.getReign();
     inheritedWitnessed = Witnessed.index(inherited);
     ids = new IdGuard(state, term, random);
   }
@@ -75,10 +79,22 @@ public final class LossWatch {
     if ((isCurrent ? examined.add(beat.getWorker()) : startedInLostChanges(beat))
         && showsLoss(beat)) {
       lossToLog = true;
-      // A lost era shows to every leader until the resume, a later index only to the first.
-      sawLaterIndex |= beat.getAppliedIndex() > inheritedWitnessed;
+      if (knowsLostEntry(beat)) {
+        lostIndex = Math.max(lostIndex, beat.getAppliedIndex());
+      }
     }
-    return ids.hear(beat).setActiveFormat(state.activeFormat()).setAppliedIndex(ownIndex()).build();
+    AppliedIndex applied = applied();
+    return ids.hear(beat)
+        .setActiveFormat(state.activeFormat())
+        .setAppliedIndex(applied.getIndex())
+        .setReign(applied.getReign())
+        .build();
+  }
+
+  private boolean knowsLostEntry(Heartbeat beat) {
+    long reign = beat.getReign();
+    long last = reign == inheritedReign ? inheritedWitnessed : state.reigns().lastIndexOf(reign);
+    return beat.getAppliedIndex() > last;
   }
 
   private boolean startedInLostChanges(Heartbeat beat) {
@@ -96,20 +112,26 @@ public final class LossWatch {
             && !state.topology().eras().include(era);
     return !cluster.getFrozen()
         && (lostEra
-            || beat.getAppliedIndex() > Math.max(inheritedWitnessed, cluster.getResumedIndex()));
+            || (knowsLostEntry(beat) && beat.getAppliedIndex() > cluster.getResumedIndex()));
   }
 
-  /** Only for workers that have reported to this leader: in a first report it shows a loss. */
+  /** Only for workers that had reported to this leader: in a first report it shows a loss. */
   public AppliedIndex applied() {
-    return AppliedIndex.newBuilder()
-        .setClusterId(state.cluster().getId())
-        .setIndex(ownIndex())
-        .build();
+    ClusterRecord cluster = state.cluster();
+    AppliedIndex.Builder applied = AppliedIndex.newBuilder().setClusterId(cluster.getId());
+    // A worker must keep its evidence until the loss is logged. And a deposed leader's state moves
+    // on, perhaps before this watch is made, and such an index would look like a loss to the next.
+    if (isRedoDue() || state.endsAfter(term)) {
+      return applied.build();
+    }
+    return state.endsIn(term)
+        ? applied.setIndex(Witnessed.index(cluster)).setReign(cluster.getReign()).build()
+        : applied.setIndex(inheritedWitnessed).setReign(inheritedReign).build();
   }
 
-  /** Whether {@link #applied} covers every save so far, as it doesn't while it stands still. */
-  public boolean coversAllSaves() {
-    return !state.cluster().hasWitnessedIndex();
+  /** Whether all workers can witness on full disks, and where the leader can't call them. */
+  public boolean mayInsistOnWitnesses() {
+    return state.activeFormat() >= Reigns.SINCE_FORMAT && !state.topology().workers().isEmpty();
   }
 
   /**
@@ -117,23 +139,12 @@ public final class LossWatch {
    * index in Raft's log.
    */
   public LongFunction<AppliedIndex> forecast() {
-    AppliedIndex now = applied();
+    // In this order, so that the reign is this term's.
     ClusterRecord cluster = state.cluster();
-    return Witnessed.follows(term, cluster)
+    AppliedIndex now = applied();
+    return Witnessed.follows(term, cluster) && now.getIndex() > 0
         ? index -> now.toBuilder().setIndex(index + cluster.getIndexOffset()).build()
         : _ -> now;
-  }
-
-  /**
-   * A deposed leader's state moves on, perhaps before this watch is made, and such an index would
-   * look like a loss to the next.
-   */
-  private long ownIndex() {
-    long index = Witnessed.index(state.cluster());
-    if (state.endsIn(term)) {
-      return index;
-    }
-    return state.endsAfter(term) ? 0 : inheritedWitnessed;
   }
 
   /** That of a snapshot, less what has shown since, logged or not. */
@@ -231,7 +242,7 @@ public final class LossWatch {
     ClusterRecord cluster = state.cluster();
     long mark = recovery.getAsLong();
     boolean recovered = Trust.isUnresumed(mark, cluster) && mark != cluster.getRedoneRecovery();
-    return !cluster.getFrozen() && (recovered || hasLossToLog() || (sawLaterIndex && !redone));
+    return !cluster.getFrozen() && (recovered || hasLossToLog() || (lostIndex > 0 && !redone));
   }
 
   /** The command for that. Its floor starts a new scheduler, which knows of no result. */
@@ -251,7 +262,7 @@ public final class LossWatch {
   }
 
   private long lastJobBeforeLoss() {
-    return sawLaterIndex ? inheritedIndex : 0;
+    return Math.min(inheritedIndex, lostIndex);
   }
 
   /**

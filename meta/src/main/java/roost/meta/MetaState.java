@@ -67,6 +67,7 @@ public final class MetaState implements StateMachine {
 
   private final Consumer<JobRecord> jobChanged;
   private volatile Topology topology = new Topology();
+  private volatile Reigns reigns = new Reigns();
   private volatile ClusterRecord cluster = ClusterRecord.getDefaultInstance();
 
   /** Raft's term of the last command, or 0 after a reload. It changes before {@link #cluster}. */
@@ -104,6 +105,14 @@ public final class MetaState implements StateMachine {
   /** The stored format in use. Nothing of a newer one may be written anywhere in the cluster. */
   public int activeFormat() {
     return Formats.active(cluster.getFormat());
+  }
+
+  public static int activeFormat(View view) {
+    return Formats.active(cluster(view).getFormat());
+  }
+
+  Reigns reigns() {
+    return reigns;
   }
 
   public Revocations revocations() {
@@ -147,8 +156,9 @@ public final class MetaState implements StateMachine {
       passOver(command, term, index, store);
       return reply != null ? reply : Reply.newBuilder().setOutdated(true).build().toByteArray();
     }
+    ClusterRecord before = cluster(store);
     lastTerm = term;
-    cluster = advance(cluster(store), command, term, index);
+    cluster = advance(before, command, term, index);
     Reply outcome;
     try {
       Trust.of(cluster, command.getRecovery()).admit(command);
@@ -162,7 +172,7 @@ public final class MetaState implements StateMachine {
       AuditTrail.append(store, lastIndex(), Deeds.of(command, outcome), AuditTrail.MOST_BYTES);
     }
     reply = outcome.toByteArray();
-    store.put(Table.CLUSTER.key(), cluster.toByteArray());
+    saveCluster(before, store);
     if (repeatable) {
       Replies.remember(store, command.getId(), reply, cluster.getLogMillis());
     }
@@ -178,8 +188,13 @@ public final class MetaState implements StateMachine {
           Witnessed.before(command, term, before)
               .setLastIndex(index + before.getIndexOffset())
               .build();
-      store.put(Table.CLUSTER.key(), cluster.toByteArray());
+      saveCluster(before, store);
     }
+  }
+
+  private void saveCluster(ClusterRecord before, Transaction store) {
+    reigns.noteEnd(before, cluster, store);
+    store.put(Table.CLUSTER.key(), cluster.toByteArray());
   }
 
   @Override
@@ -207,6 +222,7 @@ public final class MetaState implements StateMachine {
     lastTerm = 0;
     cluster = cluster(state);
     topology = Topology.load(state);
+    reigns = Reigns.load(state);
     revocations = Withdrawals.read(state);
   }
 
@@ -261,7 +277,8 @@ public final class MetaState implements StateMachine {
           reply.setJob(
               jobs.end(
                   JobRights.checked(store, actor, command.getEndJob()), command.getTimeMillis()));
-      case SET_DRAINING -> Drains.apply(command.getSetDraining(), topology, groups, index);
+      case SET_DRAINING ->
+          Drains.apply(command.getSetDraining(), topology, groups, index, actor.format());
       case RELOCATE -> {
         new Relocation(topology, groups)
             .apply(command.getRelocate(), cluster.getFrozen(), command.getTimeMillis());
@@ -286,7 +303,7 @@ public final class MetaState implements StateMachine {
             .getForgetWorkersMap()
             .forEach(
                 (name, incarnation) ->
-                    groups.forgetWorker(name, incarnation, upkeep.getKeepMounts()));
+                    groups.forgetWorker(name, incarnation, upkeep.getKeepMounts(), actor.format()));
         if (upkeep.getReap() > 0 && SnapshotUpkeep.hasWork(store)) {
           SnapshotUpkeep.run(store, index, actor, upkeep.getReap());
         }

@@ -6,9 +6,10 @@ import roost.wire.proto.Command;
 /**
  * The index that workers are told of. A worker that knows a later one shows that changes were lost.
  *
- * <p>It stands still at the start of each term, until the workers have reported or something is
- * logged that they must witness. Otherwise a leader that died early would leave a log that had
- * grown past the loss. See journal/bugs/loss-hidden-by-a-brief-leader.md.
+ * <p>Format 5 has no {@link Reigns}. There it stands still at the start of each term, until the
+ * workers have reported or something is logged that they must witness. Otherwise a leader that died
+ * early would leave a log that had grown past the loss. See
+ * journal/bugs/loss-hidden-by-a-brief-leader.md.
  */
 final class Witnessed {
   /** Before it, a repeated command also left the last index as it was. */
@@ -30,6 +31,12 @@ final class Witnessed {
     ClusterRecord.Builder next = cluster.toBuilder();
     if (command.getFormat() < SINCE_FORMAT) {
       return next;
+    }
+    if (Formats.of(command, cluster.getFormat()) >= Reigns.SINCE_FORMAT) {
+      if (term != cluster.getLastTerm()) {
+        next.setLastTerm(term).setReign(Reigns.begunBy(command, term, cluster));
+      }
+      return next.clearWitnessedIndex();
     }
     if (term != cluster.getLastTerm()) {
       next.setLastTerm(term).setWitnessedIndex(index(cluster));

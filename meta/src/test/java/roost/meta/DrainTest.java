@@ -14,10 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.liveness.Forgetting;
 import roost.meta.stored.GroupRecord;
+import roost.wire.proto.Command;
 import roost.wire.proto.Drain;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.OpenBlock;
+import roost.wire.proto.RaiseFormat;
 import roost.wire.proto.Upkeep;
 import roost.wire.proto.WorkerState;
 
@@ -154,8 +156,54 @@ class DrainTest {
     assertThat(names(cluster)).hasSize(11).doesNotContain("r1w1");
     assertRefused(FENCED, "forgotten", () -> cluster.leader.heartbeat(late));
     cluster.writeEverywhere(8);
+    cluster.setDraining(false, "r1w1");
     cluster.start("r1w1");
     assertThat(cluster.write("r1w1").getHolders(0)).isEqualTo("r1w1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aDrainOutlastsASlowReboot(int format) throws IOException {
+    TestCluster cluster = withDepartedWorker(format);
+    cluster.failOver();
+
+    cluster.start("r1w1");
+
+    assertThat(cluster.log.state.topology().draining()).containsExactly("r1w1");
+  }
+
+  @Test
+  void aDrainedWorkerThatIsGoneHoldsUpNoUpgradeAndStaysDrained() throws IOException {
+    TestCluster cluster = withDepartedWorker(5);
+    for (String name : names(cluster)) {
+      Command.Builder upgraded = Command.newBuilder();
+      upgraded
+          .getRegisterWorkerBuilder()
+          .setWorker(cluster.log.state.topology().info(name))
+          .getSoftwareBuilder()
+          .setFormat(6);
+      cluster.log.run(upgraded);
+    }
+
+    cluster.log.run(Command.newBuilder().setRaiseFormat(RaiseFormat.newBuilder().setFormat(6)));
+    cluster.run(2);
+    assertThat(cluster.log.state.topology().findWorker("r1w1")).isNull();
+    cluster.start("r1w1");
+
+    assertThat(cluster.log.state.topology().draining()).containsExactly("r1w1");
+  }
+
+  private static TestCluster withDepartedWorker(int format) throws IOException {
+    TestCluster cluster = new TestCluster(0, 0, 1);
+    cluster.log.format = format;
+    for (String name : List.of("r1w1", "r1w2", "r2w1", "r2w2")) {
+      cluster.start(name);
+    }
+    cluster.setDraining(true, "r1w1");
+    cluster.stop("r1w1");
+    cluster.run(2 * REPAIR_SECONDS);
+    assertThat(names(cluster)).doesNotContain("r1w1");
+    return cluster;
   }
 
   @Test

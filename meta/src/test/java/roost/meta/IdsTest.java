@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import roost.testing.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Command;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.Era;
@@ -149,7 +151,7 @@ class IdsTest {
     next.submit();
     assertThat(next.watch.hasLossToLog()).isFalse();
 
-    next.hear("b", Heartbeat.newBuilder().setAppliedIndex(lost.log.state.lastIndex()));
+    next.hear("b", lost.watch.applied());
 
     assertThat(next.watch.hasLossToLog()).isTrue();
   }
@@ -267,10 +269,11 @@ class IdsTest {
     assertThat(next.watch.isSkipDue()).isFalse();
   }
 
-  @Test
-  void aLeaderThatDiesBeforeTheWitnessReportsHidesNoLoss() throws RoostException {
-    TestLog log = TestLog.withBlock();
-    long lostSave = log.state.lastIndex() + 1;
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aLeaderThatDiesBeforeTheWitnessReportsHidesNoLoss(int format) throws RoostException {
+    TestLog log = withBlock(format);
+    AppliedIndex lostSave = new Leader(log).nextSave();
     log.failOver();
     Leader brief = new Leader(log);
     for (String worker : WORKERS) {
@@ -280,21 +283,20 @@ class IdsTest {
     brief.submit();
     brief.hear("b", Heartbeat.newBuilder().setHorizon(Horizon.newBuilder().setIndex(200_000)));
     brief.run(Command.newBuilder().setUpkeep(Upkeep.getDefaultInstance()));
-    long told = brief.watch.applied().getIndex();
+    AppliedIndex told = brief.watch.applied();
     log.failOver();
     Leader next = new Leader(log);
 
-    next.hear("b", Heartbeat.newBuilder().setAppliedIndex(told));
+    next.hear("b", told);
     assertThat(next.watch.hasLossToLog()).isFalse();
-    next.hear("a", Heartbeat.newBuilder().setAppliedIndex(lostSave));
+    next.hear("a", lostSave);
     assertThat(next.watch.hasLossToLog()).isTrue();
   }
 
   @Test
-  @KnownBug("A save after any worker's report moves the index past a loss that only others know")
   void norDoesOneThatHasSavedSinceAnotherWorkerReported() throws RoostException {
     TestLog log = TestLog.withBlock();
-    long lostSave = log.state.lastIndex() + 1;
+    AppliedIndex lostSave = new Leader(log).nextSave();
     log.failOver();
     Leader brief = new Leader(log);
     brief.hear("b", Heartbeat.newBuilder());
@@ -302,14 +304,39 @@ class IdsTest {
     log.failOver();
     Leader next = new Leader(log);
 
-    next.hear("a", Heartbeat.newBuilder().setAppliedIndex(lostSave));
+    next.hear("a", lostSave);
 
     assertThat(next.watch.hasLossToLog()).isTrue();
   }
 
   @Test
-  void aSaveThatWaitedWhileTheFirstReportsCameIsWitnessed() throws RoostException {
+  void aLostTermShowsThoughTheLogHasOutgrownItUnderTheSameNumber() throws RoostException {
+    TestLog lost = TestLog.withBlock();
+    lost.failOver();
+    lost.put("/lost");
     TestLog log = TestLog.withBlock();
+    log.timeMillis++;
+    List<AppliedIndex> kept = new ArrayList<>();
+    for (int term = 0; term < 3; term++) {
+      log.failOver();
+      log.put("/" + term);
+      kept.add(new Leader(log).watch.applied());
+    }
+    log.failOver();
+    Leader next = new Leader(log);
+
+    next.hear("a", kept.getFirst());
+    next.hear("b", kept.getLast());
+    assertThat(next.watch.hasLossToLog()).isFalse();
+    next.hear("c", new Leader(lost).watch.applied());
+    assertThat(next.watch.hasLossToLog()).isTrue();
+    assertThat(next.watch.applied().getIndex()).as("until the loss is logged").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aSaveThatWaitedWhileTheFirstReportsCameIsWitnessed(int format) throws RoostException {
+    TestLog log = withBlock(format);
     log.failOver();
     Leader lost = new Leader(log);
     Command.Builder save = TestLog.createFiles(log.file("/saved", 10));
@@ -317,9 +344,8 @@ class IdsTest {
     WORKERS.forEach(worker -> lost.hear(worker, Heartbeat.newBuilder()));
     assertThat(lost.watch.holdsBack(save, () -> true)).isFalse();
     log.run(save);
-    Leader next = new Leader(TestLog.withBlock());
-
-    next.hear("a", Heartbeat.newBuilder().setAppliedIndex(lost.watch.applied().getIndex()));
+    Leader next = new Leader(withBlock(format));
+    next.hear("a", lost.watch.applied());
 
     assertThat(next.watch.hasLossToLog()).isTrue();
   }
@@ -347,14 +373,14 @@ class IdsTest {
     first.submit();
     Command twice = first.log.stamp(TestLog.remove("/nothing", false));
     first.log.apply(twice);
-    long told = first.watch.forecast().apply(first.log.index + 1).getIndex();
+    AppliedIndex told = first.nextSave();
     first.log.apply(twice);
     first.log.failOver();
     Leader next = new Leader(first.log);
 
-    next.hear("a", Heartbeat.newBuilder().setAppliedIndex(told));
+    next.hear("a", told);
     assertThat(next.watch.hasLossToLog()).isFalse();
-    next.hear("b", Heartbeat.newBuilder().setAppliedIndex(told + 1));
+    next.hear("b", told.toBuilder().setIndex(told.getIndex() + 1).build());
     assertThat(next.watch.hasLossToLog()).isTrue();
   }
 
@@ -425,6 +451,16 @@ class IdsTest {
     assertThat(jobs).doesNotHaveDuplicates();
   }
 
+  private static TestLog withBlock(int format) throws RoostException {
+    TestLog log = new TestLog();
+    log.format = format;
+    for (String name : WORKERS) {
+      log.register(name, "rack", name);
+    }
+    log.openBlock();
+    return log;
+  }
+
   private final class Leader {
     final TestLog log;
     final LossWatch watch;
@@ -444,6 +480,12 @@ class IdsTest {
       watch.hear(Heartbeat.newBuilder().setWorker(worker).setHorizon(known).build());
     }
 
+    void hear(String worker, AppliedIndex known) {
+      hear(
+          worker,
+          Heartbeat.newBuilder().setAppliedIndex(known.getIndex()).setReign(known.getReign()));
+    }
+
     void hear(String worker, Heartbeat.Builder known) {
       watch.hear(known.setWorker(worker).setIncarnation(log.incarnation(worker)).build());
     }
@@ -454,7 +496,13 @@ class IdsTest {
       return Heartbeat.newBuilder()
           .setHorizon(reply.getHorizon())
           .setAppliedIndex(reply.getAppliedIndex())
+          .setReign(reply.getReign())
           .setHighestEra(reply.getErasList().getLast());
+    }
+
+    /** What a witness of the next command would know. */
+    AppliedIndex nextSave() {
+      return watch.forecast().apply(log.index + 1);
     }
 
     Horizon told() {

@@ -13,10 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
 import roost.wire.proto.Heartbeat;
+import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.ListPage;
 import roost.wire.proto.ListRequest;
 import roost.wire.proto.Manifest;
@@ -68,6 +73,7 @@ class MetaNodeTest {
   private MetaConfig config;
   private MetaNode node;
   private MetaClient meta;
+  private RpcServer witness;
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
@@ -85,6 +91,9 @@ class MetaNodeTest {
             8 << 20,
             Duration.ofMinutes(1),
             Duration.ofSeconds(7));
+    witness = new RpcServer("127.0.0.1:0", SECRET);
+    witness.handle(StoreMethods.WITNESS, _ -> Empty.getDefaultInstance());
+    witness.start();
     node = MetaNode.start(config);
     meta = new MetaClient(rpc, List.of(address));
   }
@@ -92,6 +101,7 @@ class MetaNodeTest {
   @AfterEach
   void stop() throws IOException {
     rpc.close();
+    witness.close();
     node.close();
   }
 
@@ -116,6 +126,7 @@ class MetaNodeTest {
         .isEqualTo(block.getPipelineList());
     assertThat(manifest(block).getDeleteDelayMillis()).isEqualTo(7000);
 
+    report("a");
     meta.mutate(TestLog.remove("/in", true));
     assertRefused(ErrorCode.NOT_FOUND, "/in/00007", () -> stat("/in/00007"));
     while (manifest(block).getBlocks(0).getLiveCount() > 0) {
@@ -245,6 +256,49 @@ class MetaNodeTest {
     }
   }
 
+  @Test
+  void noChangeIsAcknowledgedWithoutAWitness() throws Exception {
+    meta.mutate(TestLog.makeFolder("/old"));
+    register("late", witness.address());
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Reply>> changes =
+          Stream.of(TestLog.makeFolder("/new"), TestLog.move("/old", "/moved"))
+              .map(change -> clients.submit(() -> meta.mutate(change)))
+              .toList();
+
+      assertThat(changes)
+          .allSatisfy(change -> assertThat(change).failsWithin(Duration.ofSeconds(1)));
+      while (!changes.stream().allMatch(Future::isDone)) {
+        report("late");
+        Thread.sleep(20);
+      }
+
+      assertThat(changes).extracting(Future::state).containsOnly(Future.State.SUCCESS);
+    }
+  }
+
+  @Test
+  void aWorkerThatTheLeaderCannotCallWitnessesThroughItsHeartbeats() throws Exception {
+    witness.close();
+    register("cut", witness.address());
+    Heartbeat.Builder beat =
+        Heartbeat.newBuilder().setWorker("cut").setIncarnation(incarnations.get("cut"));
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<Reply> change = clients.submit(() -> meta.mutate(TestLog.makeFolder("/new")));
+
+      while (!change.isDone()) {
+        HeartbeatReply reply = meta.call(MetaMethods.HEARTBEAT, beat.build());
+        if (reply.getWantsWitness()) {
+          beat.setReign(reply.getReign()).setSyncedIndex(reply.getAppliedIndex());
+        }
+        Thread.sleep(20);
+      }
+
+      assertThat(change.state()).isEqualTo(Future.State.SUCCESS);
+      assertThat(beat.getSyncedIndex()).isPositive();
+    }
+  }
+
   private void register(String name, String address) throws IOException {
     WorkerInfo.Builder worker =
         WorkerInfo.newBuilder().setName(name).setRack("r").setMachine(name).setAddress(address);
@@ -265,7 +319,7 @@ class MetaNodeTest {
 
   private OpenedBlock openBlock(String... workers) throws IOException {
     for (String name : workers) {
-      register(name, name);
+      register(name, name.equals(workers[0]) ? witness.address() : name);
     }
     for (String name : workers) {
       report(name);

@@ -80,6 +80,13 @@ public interface JobLedger {
    */
   CompletableFuture<Reply> propose(Command.Builder command);
 
+  /**
+   * Has a worker record all changes so far, so that their loss would show.
+   *
+   * @param insist whether to fail if none does
+   */
+  void awaitWitness(boolean insist) throws IOException, InterruptedException;
+
   /** The error that sends a caller on to the leader. */
   RoostException notLeader();
 }

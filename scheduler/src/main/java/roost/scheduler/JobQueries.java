@@ -50,7 +50,17 @@ final class JobQueries {
     this.ledger = ledger;
   }
 
-  JobRecord status(JobStatusRequest request, CoreLoop loop) throws IOException {
+  JobRecord status(JobStatusRequest request, CoreLoop loop)
+      throws IOException, InterruptedException {
+    JobRecord job = latest(request, loop);
+    if (job.getState() == JobState.SUCCEEDED) {
+      // A look at an old job must work with no worker up.
+      ledger.awaitWitness(request.getWaitMillis() > 0);
+    }
+    return job;
+  }
+
+  private JobRecord latest(JobStatusRequest request, CoreLoop loop) throws IOException {
     Waiter waiter = new Waiter(request.getJob(), new CompletableFuture<>());
     // Before the read, so that an end can't slip between the two.
     waiters.add(waiter);

@@ -386,6 +386,9 @@ class SchedulerHostTest {
     }
 
     @Override
+    public void awaitWitness(boolean insist) {}
+
+    @Override
     public RoostException notLeader() {
       return new RoostException(ErrorCode.NOT_LEADER, "not the leader");
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +76,7 @@ public final class BlockStore implements AutoCloseable {
   /** A platform thread, so that busy connections can't make this worker look dead. */
   private final Thread heartbeatThread;
 
+  private final AtomicBoolean isWitnessing = new AtomicBoolean();
   private volatile SpaceUse use = SpaceUse.getDefaultInstance();
   private volatile long keptInUseBytes;
   private volatile long freeBytes;
@@ -216,7 +218,7 @@ public final class BlockStore implements AutoCloseable {
     if (!applied.getClusterId().equals(clusterId)) {
       throw new RoostException(ErrorCode.DENIED, "This worker belongs to another cluster");
     }
-    ids.witness(applied.getIndex());
+    ids.witness(applied.getIndex(), applied.getReign());
     return Empty.getDefaultInstance();
   }
 
@@ -285,7 +287,7 @@ public final class BlockStore implements AutoCloseable {
             .addAllOpenBlocks(writes.openBlocks());
     garbageBytes.ifPresent(heartbeat::setGarbageBytes);
     reconciler.report(heartbeat);
-    ids.known().report(heartbeat);
+    ids.report(heartbeat);
     return heartbeat.build();
   }
 
@@ -301,7 +303,7 @@ public final class BlockStore implements AutoCloseable {
   private void obey(HeartbeatReply reply) {
     try {
       ids.known().learn(reply.getHorizon(), reply.getErasList());
-      ids.known().learnApplied(reply.getAppliedIndex());
+      ids.known().learnApplied(reply.getAppliedIndex(), reply.getReign());
     } catch (RoostException clash) {
       LOG.error("{}", clash.getMessage());
       fenced().complete(clash);
@@ -311,6 +313,20 @@ public final class BlockStore implements AutoCloseable {
     guard.hear(reply);
     reconciler.assign(reply.getAssignmentsList(), reply.getRepairReserveBytes());
     writes.retireSealed(reply.getSealedBlocksList());
+    if (reply.getWantsWitness() && !isWitnessing.getAndSet(true)) {
+      loops.newThread(() -> witnessAndReport(reply)).start();
+    }
+  }
+
+  private void witnessAndReport(HeartbeatReply reply) {
+    try {
+      ids.witness(reply.getAppliedIndex(), reply.getReign());
+      heartbeats.hurry();
+    } catch (IOException e) {
+      LOG.warn("This worker can't witness the metadata's changes: {}", e.getMessage());
+    } finally {
+      isWitnessing.set(false);
+    }
   }
 
   /** Without that loop the worker would live on, and seem to look after its copies. */

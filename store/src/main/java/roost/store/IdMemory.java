@@ -16,8 +16,10 @@ import org.apache.commons.io.function.IOPredicate;
 import roost.store.disk.Disk;
 import roost.store.write.KnownEras;
 import roost.wire.RoostException;
+import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Era;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Heartbeat;
 import roost.wire.proto.Horizon;
 import roost.wire.proto.SpentIds;
 
@@ -37,7 +39,7 @@ final class IdMemory implements KnownEras {
   private final IOPredicate<Path> isFull;
   private final ReentrantLock saving = new ReentrantLock();
 
-  /** Callers queue here, and not on the disk's threads. It guards {@link #witnessedIndex}. */
+  /** Callers queue here, and not on the disk's threads. It guards changes to {@link #witnessed}. */
   private final ReentrantLock witnessing = new ReentrantLock();
 
   private final KnownIds known;
@@ -49,7 +51,7 @@ final class IdMemory implements KnownEras {
   private final Map<Path, TwinPages> indexFiles = new HashMap<>();
 
   private long savedIndex;
-  private long witnessedIndex;
+  private volatile AppliedIndex witnessed = AppliedIndex.getDefaultInstance();
   private long indexSavedNanos = System.nanoTime() - INDEX_SAVE_NANOS;
 
   /**
@@ -73,7 +75,9 @@ final class IdMemory implements KnownEras {
     for (Path folder : folders) {
       SpentIds stored = SpentIdsFile.read(folder);
       known.reach(stored.getHorizon());
-      known.learnApplied(Math.max(stored.getAppliedIndex(), indexFile(folder).read(1)[0]));
+      known.learnApplied(stored.getAppliedIndex(), stored.getReign());
+      long[] indexAndReign = indexFile(folder).read(2);
+      known.learnApplied(indexAndReign[0], indexAndReign[1]);
       for (Era era : stored.getErasList()) {
         if (known.clashOf(era) == null) {
           note(era);
@@ -102,27 +106,37 @@ final class IdMemory implements KnownEras {
   }
 
   /** Returns once a disk has this index or a later one. Callers that wait share the next write. */
-  void witness(long index) throws IOException {
-    known.learnApplied(index);
+  void witness(long index, long reign) throws IOException {
+    known.learnApplied(index, reign);
     witnessing.lock();
     try {
-      if (index > witnessedIndex) {
-        long latest = known.appliedIndex();
+      if (index > witnessed.getIndex()) {
+        AppliedIndex latest = known.applied();
         disk.run(this::saveOnOneDisk);
-        witnessedIndex = latest;
+        witnessed = latest;
       }
     } finally {
       witnessing.unlock();
     }
   }
 
+  void report(Heartbeat.Builder heartbeat) {
+    known.report(heartbeat);
+    AppliedIndex synced = witnessed;
+    heartbeat.setSyncedIndex(synced.getReign() == heartbeat.getReign() ? synced.getIndex() : 0);
+  }
+
+  /** The index needs no room, and the removal that would free some waits for it. */
   private void saveOnOneDisk() throws IOException {
     saving.lock();
     try {
       List<IOException> failures = new ArrayList<>();
       for (Path folder : folders) {
-        if ((!behind().contains(folder) || trySave(folder, failures))
-            && trySaveIndex(folder, failures)) {
+        int before = failures.size();
+        if (behind().contains(folder)) {
+          trySave(folder, failures);
+        }
+        if (failures.size() == before && trySaveIndex(folder, failures)) {
           return;
         }
       }
@@ -143,7 +157,8 @@ final class IdMemory implements KnownEras {
 
   private boolean trySaveIndex(Path folder, List<IOException> failures) {
     try {
-      indexFile(folder).write(known.appliedIndex());
+      AppliedIndex applied = known.applied();
+      indexFile(folder).write(applied.getIndex(), applied.getReign());
       return true;
     } catch (IOException e) {
       failures.add(e);
@@ -199,7 +214,7 @@ final class IdMemory implements KnownEras {
   }
 
   private synchronized boolean takeIndexIfDue() {
-    long appliedIndex = known.appliedIndex();
+    long appliedIndex = known.applied().getIndex();
     if (appliedIndex == savedIndex || System.nanoTime() - indexSavedNanos < INDEX_SAVE_NANOS) {
       return false;
     }

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import roost.wire.Horizons;
 import roost.wire.RoostException;
+import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Era;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
@@ -25,7 +26,7 @@ public final class KnownIds {
   private final String place;
   private Horizon horizon = Horizon.getDefaultInstance();
   private Era lastListed = Era.getDefaultInstance();
-  private long appliedIndex;
+  private AppliedIndex applied = AppliedIndex.getDefaultInstance();
   private long changes = 1;
 
   /** Messages name {@code place} as where the worker's bytes are. */
@@ -47,12 +48,15 @@ public final class KnownIds {
     lastListed = listed.isEmpty() ? lastListed : listed.getLast();
   }
 
-  public synchronized void learnApplied(long index) {
-    appliedIndex = Math.max(appliedIndex, index);
+  /** A leader tells a later entry only once its log has the earlier one, or records its loss. */
+  public synchronized void learnApplied(long index, long reign) {
+    if (index > applied.getIndex()) {
+      applied = AppliedIndex.newBuilder().setIndex(index).setReign(reign).build();
+    }
   }
 
-  synchronized long appliedIndex() {
-    return appliedIndex;
+  synchronized AppliedIndex applied() {
+    return applied;
   }
 
   /** Rises with all but the applied index. */
@@ -64,7 +68,8 @@ public final class KnownIds {
     return SpentIds.newBuilder()
         .setHorizon(horizon)
         .addAllEras(eras.values())
-        .setAppliedIndex(appliedIndex)
+        .setAppliedIndex(applied.getIndex())
+        .setReign(applied.getReign())
         .build();
   }
 
@@ -88,7 +93,11 @@ public final class KnownIds {
   }
 
   public synchronized void report(Heartbeat.Builder heartbeat) {
-    heartbeat.setHorizon(horizon).setLastEra(lastListed).setAppliedIndex(appliedIndex);
+    heartbeat
+        .setHorizon(horizon)
+        .setLastEra(lastListed)
+        .setAppliedIndex(applied.getIndex())
+        .setReign(applied.getReign());
     if (!eras.isEmpty()) {
       heartbeat.setHighestEra(eras.lastEntry().getValue());
     }

@@ -31,8 +31,11 @@ final class TwinPages {
 
   private final Path file;
 
-  /** The page that is known to be on the disk, or -1 at a start and after a failure. */
-  private int syncedPage = -1;
+  /** The page with the latest numbers, or -1 if there is none, and after a failure. */
+  private int latestPage = -1;
+
+  /** An earlier process may have died before it synced that page. */
+  private boolean isSynced;
 
   TwinPages(Path file) {
     this.file = file;
@@ -56,7 +59,10 @@ final class TwinPages {
         requireKnown(page.getInt());
         long[] numbers = new long[count];
         page.asLongBuffer().get(numbers);
-        latest = numbers[0] > latest[0] ? numbers : latest;
+        if (numbers[0] > latest[0]) {
+          latest = numbers;
+          latestPage = at / PAGE_BYTES;
+        }
       }
     }
     return latest;
@@ -73,20 +79,24 @@ final class TwinPages {
 
   /** Returns once they are durable. */
   void write(long... numbers) throws IOException {
-    int last = syncedPage;
+    int last = latestPage;
     int page = (last + 1) % PAGES;
-    syncedPage = -1;
+    latestPage = -1;
     if (last >= 0 && Files.exists(file)) {
       overwrite(page, page(VERSION, numbers));
     } else {
       Syncs.replace(file, Arrays.copyOf(page(VERSION, numbers), PAGES * PAGE_BYTES));
     }
-    syncedPage = page;
+    latestPage = page;
+    isSynced = true;
   }
 
   private void overwrite(int page, byte[] content) throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(content);
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      if (!isSynced) {
+        channel.force(false);
+      }
       while (bytes.hasRemaining()) {
         channel.write(bytes, (long) page * PAGE_BYTES + bytes.position());
       }

@@ -23,6 +23,7 @@ import roost.wire.proto.Horizon;
 import roost.wire.proto.SpentIds;
 
 class IdMemoryTest {
+  private static final long REIGN = -5;
   private static final Era LOST = era(11, 1, 300);
 
   @TempDir Path root;
@@ -142,7 +143,7 @@ class IdMemoryTest {
   @Test
   void theAppliedIndexOutlastsARestart() throws IOException {
     IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of());
-    ids.known().learnApplied(77);
+    ids.known().learnApplied(77, REIGN);
     ids.refresh();
 
     assertThat(reportOf(root).getAppliedIndex()).isEqualTo(77);
@@ -153,20 +154,32 @@ class IdMemoryTest {
     IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of());
 
     for (long index : List.of(77L, 78L)) {
-      ids.witness(index);
+      ids.witness(index, REIGN);
       assertThat(reportOf(root).getAppliedIndex()).isEqualTo(index);
     }
+  }
+
+  @Test
+  void aWitnessNeedsNoRoomEvenAfterARestart() throws IOException {
+    new IdMemory(List.of(root), new Disk(), List.of()).witness(76, REIGN);
+    Files.createDirectory(root.resolve(IdMemory.INDEX_FILE + ".new"));
+    IdMemory full = new IdMemory(List.of(root), new Disk(), List.of(LOST), _ -> true);
+
+    full.witness(77, REIGN + 1);
+
+    assertThat(reportOf(root).getAppliedIndex()).isEqualTo(77);
+    assertThat(reportOf(root).getReign()).isEqualTo(REIGN + 1);
   }
 
   @Test
   void aTornWriteOfTheIndexLeavesTheOneBefore() throws IOException {
     IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of());
     Path file = root.resolve(IdMemory.INDEX_FILE);
-    ids.witness(76);
+    ids.witness(76, REIGN);
     Object inode = Files.getAttribute(file, "fileKey");
     for (long index = 77; index < 80; index++) {
       byte[] before = Files.readAllBytes(file);
-      ids.witness(index);
+      ids.witness(index, REIGN);
       byte[] after = Files.readAllBytes(file);
       byte[] torn = after.clone();
       torn[Arrays.mismatch(before, after)] ^= (byte) 0x80;
@@ -205,13 +218,13 @@ class IdMemoryTest {
     Path obstacle = Files.createDirectories(stuck.resolve(IdMemory.FILE + ".new"));
     IdMemory alone = new IdMemory(List.of(stuck), new Disk(), List.of(LOST));
     assertThatThrownBy(() -> Disk.await(alone.startSave())).isInstanceOf(IOException.class);
-    assertThatThrownBy(() -> alone.witness(7)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> alone.witness(7, REIGN)).isInstanceOf(IOException.class);
     IdMemory ids = new IdMemory(List.of(stuck, sound), new Disk(), List.of(LOST));
 
     Disk.await(ids.startSave());
     assertThat(reportOf(sound).getHighestEra()).isEqualTo(LOST);
     Disk.await(ids.startSave());
-    ids.witness(7);
+    ids.witness(7, REIGN);
     assertThat(reportOf(sound).getAppliedIndex()).isEqualTo(7);
 
     Files.delete(obstacle);

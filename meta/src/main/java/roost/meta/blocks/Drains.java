@@ -1,6 +1,7 @@
 package roost.meta.blocks;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import roost.meta.stored.GroupRecord;
 import roost.meta.stored.WorkerRecord;
 import roost.wire.Frames;
@@ -15,13 +16,18 @@ import roost.wire.proto.WorkerInfo;
  * a draining worker has no open block and joins no group, so what it holds can only shrink.
  */
 public final class Drains {
+  /** From this format on, a drain outlasts the forgetting of its worker. */
+  public static final int LASTING_SINCE_FORMAT = 6;
+
   private Drains() {}
 
-  public static void apply(SetDraining order, Topology topology, Groups groups, long index)
+  public static void apply(
+      SetDraining order, Topology topology, Groups groups, long index, int format)
       throws RoostException {
     boolean draining = order.getDraining();
     for (String name : order.getWorkersList()) {
-      WorkerRecord worker = topology.require(name);
+      WorkerRecord gone = draining ? null : departed(name, topology, format);
+      WorkerRecord worker = gone != null ? gone : topology.require(name);
       if (worker.getInfo().getDraining() != draining) {
         groups.update(
             worker.toBuilder()
@@ -34,6 +40,14 @@ public final class Drains {
     if (draining) {
       requireEnoughLeft(order.getWorkersList(), topology);
     }
+  }
+
+  /** The record with which a worker returns that was drained and then forgotten. */
+  static @Nullable WorkerRecord departed(String name, Topology topology, int format) {
+    WorkerRecord gone = format >= LASTING_SINCE_FORMAT ? topology.findForgotten(name) : null;
+    return gone != null && gone.getInfo().getDraining()
+        ? gone.toBuilder().clearForgotten().build()
+        : null;
   }
 
   private static void adjust(GroupRecord group, String worker, boolean draining, Groups groups) {

@@ -156,15 +156,16 @@ public final class Groups {
   }
 
   /** Forgets a worker, unless it has started again or joined a group since the leader looked. */
-  public void forgetWorker(String name, long incarnation, boolean keepMounts) {
+  public void forgetWorker(String name, long incarnation, boolean keepMounts, int format) {
     if (topology.isCurrent(name, incarnation)
         && topology.groupsOf(name).isEmpty()
         && edited.values().stream().noneMatch(group -> group.getJoining().equals(name))) {
       WorkerRecord worker = topology.worker(name);
-      boolean kept =
+      boolean forDrain = format >= Drains.LASTING_SINCE_FORMAT && worker.getInfo().getDraining();
+      boolean forMounts =
           keepMounts
               && worker.getMountsMap().values().stream().anyMatch(mount -> !mount.equals("/"));
-      forgottenWorkers.put(name, worker.toBuilder().setForgotten(kept).build());
+      forgottenWorkers.put(name, worker.toBuilder().setForgotten(forDrain || forMounts).build());
     }
   }
 

@@ -2,7 +2,7 @@ package roost.meta.blocks;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import roost.meta.stored.ClusterRecord;
@@ -41,8 +41,12 @@ public final class Registrations {
               .formatted(worker.getName(), request.getClusterId(), clusterId));
     }
     WorkerRecord before =
-        Objects.requireNonNullElse(
-            topology.findWorker(worker.getName()), WorkerRecord.getDefaultInstance());
+        Optional.ofNullable(topology.findWorker(worker.getName()))
+            .or(
+                () ->
+                    Optional.ofNullable(
+                        Drains.departed(worker.getName(), topology, cluster.getFormat())))
+            .orElse(WorkerRecord.getDefaultInstance());
     requireMounted(request, topology.mountsOf(worker.getName()));
     WorkerRecord.Builder after = before.toBuilder();
     Registration.Builder registration = Registration.newBuilder();

@@ -106,8 +106,14 @@ public final class Topology {
     if (worker != null) {
       return worker.getMountsMap();
     }
-    WorkerRecord gone = forgotten.get(name);
-    return gone != null && gone.getForgotten() ? gone.getMountsMap() : Map.of();
+    WorkerRecord gone = findForgotten(name);
+    return gone != null ? gone.getMountsMap() : Map.of();
+  }
+
+  /** The record that the state still has of a forgotten worker, if any. */
+  @Nullable WorkerRecord findForgotten(String name) {
+    WorkerRecord gone = workers.containsKey(name) ? null : forgotten.get(name);
+    return gone != null && gone.getForgotten() ? gone : null;
   }
 
   /** Fails with NOT_FOUND, for a name that a user gave. */

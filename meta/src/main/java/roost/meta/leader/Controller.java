@@ -219,7 +219,7 @@ public final class Controller {
     Upkeep.Builder upkeep = Upkeep.newBuilder();
     leases.expire(roster.nowMillis(), upkeep);
     moves.plan().stream().filter(step -> !writes.holdUp(step)).forEach(upkeep::addSteps);
-    Forgetting.plan(topology, roster, departures(log), settings.repairDelay, upkeep);
+    Forgetting.plan(topology, roster, departures(log), settings.repairDelay, log.format(), upkeep);
     return Optional.of(upkeep.build()).filter(work -> work.getSerializedSize() > 0);
   }
 
@@ -310,6 +310,9 @@ public final class Controller {
       placement.obstacle().ifPresent(list::setWriteObstacle);
     }
     for (WorkerInfo worker : topology.workers()) {
+      if (Forgetting.isGone(worker, topology, roster, departures, settings.repairDelay)) {
+        continue;
+      }
       String name = worker.getName();
       WorkerState.Builder state =
           WorkerState.newBuilder()

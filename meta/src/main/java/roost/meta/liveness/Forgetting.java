@@ -1,6 +1,7 @@
 package roost.meta.liveness;
 
 import java.time.Duration;
+import roost.meta.blocks.Drains;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.health.Status;
@@ -21,6 +22,7 @@ public final class Forgetting {
       Roster roster,
       Departures departures,
       Duration repairDelay,
+      int format,
       Upkeep.Builder upkeep) {
     topology.groups(Topology.Attention.EMPTY).stream()
         .limit(MOST_GROUPS_PER_ENTRY)
@@ -30,13 +32,25 @@ public final class Forgetting {
       String name = worker.getName();
       // Read first, so that a restart in between voids the order.
       long incarnation = roster.incarnation(name);
-      int delays = worker.getDraining() ? 1 : DELAYS_FOR_THE_DEAD;
-      if (roster.status(name) == Status.SILENT
-          && roster.quietMillis(name) >= delays * repairDelay.toMillis()
-          && topology.groupsOf(name).isEmpty()
-          && departures.whyNeeded(name).isEmpty()) {
+      boolean wouldEndDrain = worker.getDraining() && format < Drains.LASTING_SINCE_FORMAT;
+      if (!wouldEndDrain && isGone(worker, topology, roster, departures, repairDelay)) {
         upkeep.putForgetWorkers(name, incarnation).setKeepMounts(true);
       }
     }
+  }
+
+  /** Whether nothing needs a worker, and it has been silent for long enough to leave the list. */
+  public static boolean isGone(
+      WorkerInfo worker,
+      Topology topology,
+      Roster roster,
+      Departures departures,
+      Duration repairDelay) {
+    String name = worker.getName();
+    int delays = worker.getDraining() ? 1 : DELAYS_FOR_THE_DEAD;
+    return roster.status(name) == Status.SILENT
+        && roster.quietMillis(name) >= delays * repairDelay.toMillis()
+        && topology.groupsOf(name).isEmpty()
+        && departures.whyNeeded(name).isEmpty();
   }
 }

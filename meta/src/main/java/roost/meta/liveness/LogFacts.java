@@ -1,6 +1,7 @@
 package roost.meta.liveness;
 
 import roost.consensus.View;
+import roost.meta.MetaState;
 import roost.meta.Trust;
 import roost.meta.jobs.JobRecords;
 
@@ -10,8 +11,12 @@ import roost.meta.jobs.JobRecords;
  * @param resumedIndex the log's index at the last resume, or 0
  * @param oldestJob the id of the oldest running job, or the greatest value
  */
-public record LogFacts(Trust trust, long resumedIndex, long oldestJob) {
+public record LogFacts(Trust trust, long resumedIndex, long oldestJob, int format) {
   public static LogFacts of(View view, Trust trust) {
-    return new LogFacts(trust, Trust.resumedIndex(view), new JobRecords(view).oldestRunning());
+    return new LogFacts(
+        trust,
+        Trust.resumedIndex(view),
+        new JobRecords(view).oldestRunning(),
+        MetaState.activeFormat(view));
   }
 }

@@ -122,14 +122,18 @@ final class LeaderService {
       return current.saves().save(complete);
     }
     Reply reply = inTurn(current, complete, bulkOf(command));
-    boolean saves =
-        command.hasCreateFiles()
-            || command.hasSubmitJob()
-            || command.getChangeObject().hasCompleteUpload();
-    if (saves && !reply.hasFailure()) {
+    if (needsWitness(command) && !reply.hasFailure()) {
       current.awaitWitness();
     }
     return reply;
+  }
+
+  /** All but those whose loss breaks no promise, so that a new kind of command has one too. */
+  private static boolean needsWitness(Command command) {
+    return switch (command.getKindCase()) {
+      case REGISTER_WORKER, OPEN_BLOCK, RECORD_AUDIT, RELOCATE -> false;
+      default -> true;
+    };
   }
 
   /** Tells a writer that lacks space why none returns. */
@@ -192,6 +196,7 @@ final class LeaderService {
     HeartbeatReply ids = current.losses().hear(beat);
     HeartbeatReply.Builder reply =
         current.call(leader -> leader.heartbeat(beat)).toBuilder().mergeFrom(ids);
+    reply.setWantsWitness(current.hearWitness(beat, ids));
     Revocations revocations = state.revocations();
     return (revocations.getIndex() == beat.getRevokedIndex()
             ? reply

@@ -156,6 +156,15 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership) impleme
   }
 
   @Override
+  public void awaitWitness(boolean insist) throws IOException, InterruptedException {
+    if (insist) {
+      leadership.term().awaitWitness();
+    } else {
+      leadership.term().tryWitnesses(state.lastIndex());
+    }
+  }
+
+  @Override
   public RoostException notLeader() {
     return proposer.log().notLeader();
   }

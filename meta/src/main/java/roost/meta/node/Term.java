@@ -35,6 +35,8 @@ import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupStep;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.RemovedPart;
 import roost.wire.proto.RoomReply;
 import roost.wire.proto.RoomRequest;
@@ -53,6 +55,8 @@ final class Term implements AutoCloseable {
 
   /** Less than a caller waits for one member, so that it hears why. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private static final Duration WITNESS_PATIENCE = Duration.ofSeconds(10);
 
   /** A call into the controller. */
   interface Call<R, E extends Exception> {
@@ -177,15 +181,39 @@ final class Term implements AutoCloseable {
     return command;
   }
 
-  /** See {@link Witnesses}. */
-  void awaitWitness() throws InterruptedException {
-    boolean covered = losses.coversAllSaves();
-    AppliedIndex applied = losses.applied();
-    // An index from a later term would look like a loss to that term's leader.
-    if (over.getCount() > 0) {
-      Set<String> slow = witnesses.slow();
-      witnesses.tell(call(leader -> leader.witnesses(slow)), applied, covered);
+  /** Comes before a change is acknowledged. See {@link Witnesses}. */
+  void awaitWitness() throws RoostException, InterruptedException {
+    long index = proposer.state().lastIndex();
+    long start = System.nanoTime();
+    while (!tryWitnesses(index)) {
+      if (!losses.mayInsistOnWitnesses()) {
+        witnesses.countUnwitnessed();
+        return;
+      }
+      if (System.nanoTime() - start > WITNESS_PATIENCE.toNanos() || !rest(LOOK_AGAIN)) {
+        witnesses.countUnwitnessed();
+        throw new RoostException(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "A change counts only once a worker has recorded it, and none has. Start a worker");
+      }
     }
+  }
+
+  /** Asks one panel of witnesses. Returns whether any worker has synced this index. */
+  boolean tryWitnesses(long index) throws InterruptedException {
+    Set<String> slow = witnesses.slow();
+    // The panel comes first, since a member's report may have shown a loss.
+    List<String> panel = call(leader -> leader.witnesses(slow));
+    AppliedIndex applied = losses.applied();
+    return witnesses.awaitSync(panel, applied, Math.min(index, applied.getIndex()))
+        && applied.getIndex() >= index;
+  }
+
+  /** Returns whether the sender should witness the index in the reply. */
+  boolean hearWitness(Heartbeat beat, HeartbeatReply told) {
+    boolean isOurs =
+        beat.getReign() == told.getReign() && beat.getSyncedIndex() <= told.getAppliedIndex();
+    return witnesses.hear(isOurs ? beat.getSyncedIndex() : 0);
   }
 
   /** Given a save's place in Raft's log, calls the witnesses while its fourth copy is awaited. */

@@ -2,6 +2,7 @@ package roost.meta.node;
 
 import java.util.Map;
 import roost.meta.blocks.Topology;
+import roost.meta.leader.Controller;
 import roost.wire.Census;
 import roost.wire.Rollout;
 import roost.wire.RoostException;
@@ -11,7 +12,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.RaiseFormat;
 import roost.wire.proto.Reply;
 import roost.wire.proto.UpgradeState;
-import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WorkerState;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
 
@@ -31,8 +32,9 @@ record UpgradeService(
     Topology topology = proposer.state().topology();
     UpgradeState.Builder state =
         UpgradeState.newBuilder().setActiveFormat(proposer.state().activeFormat());
-    for (WorkerInfo worker : topology.workers()) {
-      state.putWorkers(worker.getName(), topology.worker(worker.getName()).getSoftware());
+    for (WorkerState listed : leadership.term().callWithLog(Controller::workers).getWorkersList()) {
+      String name = listed.getWorker().getName();
+      state.putWorkers(name, topology.worker(name).getSoftware());
     }
     return state.build();
   }

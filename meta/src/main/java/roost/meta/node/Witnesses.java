@@ -39,6 +39,9 @@ final class Witnesses {
 
   private static final Duration REST = Duration.ofSeconds(30);
 
+  /** After so long without an answer, every worker is asked, in the reply to its heartbeat. */
+  private static final Duration STUCK = Duration.ofMillis(500);
+
   /** The calls to one worker. */
   private static final class Line {
     AppliedIndex wanted = AppliedIndex.getDefaultInstance();
@@ -65,13 +68,16 @@ final class Witnesses {
   /** The highest index that some worker has synced. */
   private long watermark;
 
+  private long highestWanted;
+  private long waitingSinceNanos;
+
   private final AtomicLong unwitnessed = new AtomicLong();
 
   Witnesses(Rpc rpc) {
     this.rpc = rpc;
   }
 
-  /** The saves that were acknowledged though no worker had synced their index. */
+  /** The changes that were answered though no worker had synced their index. */
   long unwitnessed() {
     return unwitnessed.get();
   }
@@ -91,20 +97,33 @@ final class Witnesses {
     }
   }
 
-  /**
-   * Returns once a worker has synced the index, or all these have failed. The save stands anyway.
-   */
-  void tell(List<String> addresses, AppliedIndex applied, boolean coversTheSave)
-      throws InterruptedException {
-    if (!awaitSync(addresses, applied) || !coversTheSave) {
-      long count = unwitnessed.incrementAndGet();
-      if (Long.bitCount(count) == 1) {
-        LOG.warn("No worker could witness a save. That makes {} under this leader", count);
-      }
+  void countUnwitnessed() {
+    long count = unwitnessed.incrementAndGet();
+    if (Long.bitCount(count) == 1) {
+      LOG.warn("No worker could witness a change. That makes {} under this leader", count);
     }
   }
 
-  /** Starts the calls that a later {@link #tell} would make. */
+  /** Takes an index that a heartbeat calls synced. Returns whether its sender should sync again. */
+  boolean hear(long syncedIndex) {
+    lock.lock();
+    try {
+      raiseWatermark(syncedIndex);
+      return highestWanted > watermark && System.nanoTime() - waitingSinceNanos > STUCK.toNanos();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void raiseWatermark(long index) {
+    if (index > watermark) {
+      watermark = index;
+      waitingSinceNanos = System.nanoTime();
+      answered.signalAll();
+    }
+  }
+
+  /** Starts the calls that a later {@link #awaitSync} would make. */
   void foretell(List<String> addresses, AppliedIndex coming) {
     lock.lock();
     try {
@@ -116,14 +135,21 @@ final class Witnesses {
     }
   }
 
-  private boolean awaitSync(List<String> addresses, AppliedIndex applied)
+  /**
+   * Tells these workers of {@code applied}. Returns true once any worker has synced the index,
+   * which is no later, and false once all these have failed.
+   */
+  boolean awaitSync(List<String> addresses, AppliedIndex applied, long index)
       throws InterruptedException {
-    long index = applied.getIndex();
     lock.lock();
     try {
       if (watermark >= index) {
         return true;
       }
+      if (highestWanted <= watermark) {
+        waitingSinceNanos = System.nanoTime();
+      }
+      highestWanted = Math.max(highestWanted, index);
       List<Line> asked = addresses.stream().map(address -> ask(address, applied)).toList();
       long left = STALL.toNanos();
       while (watermark < index
@@ -163,8 +189,9 @@ final class Witnesses {
       if (!synced || now - line.calledNanos > SLOW.toNanos()) {
         line.restsUntilNanos = now + REST.toNanos();
       }
-      if (!synced || index > watermark) {
-        watermark = synced ? index : watermark;
+      if (synced) {
+        raiseWatermark(index);
+      } else {
         answered.signalAll();
       }
       line.answeredIndex = index;

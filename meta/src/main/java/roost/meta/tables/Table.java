@@ -86,6 +86,8 @@ public enum Table {
   GROUP_IDS('N'),
   /** The one EraList. */
   ERAS('S'),
+  /** The mark of a term that is over, to its last index. */
+  REIGNS('V'),
   /** Block id to BlockRecord, for blocks with live bytes. */
   BLOCKS('B'),
   /** Block id and the end of a live range, to its start. The last ranges share one key. */

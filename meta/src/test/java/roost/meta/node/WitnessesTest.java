@@ -2,6 +2,7 @@ package roost.meta.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ class WitnessesTest {
   private static final long REFUSED = 13;
 
   @Test
-  void onlyASyncedIndexCoversEarlierSavesAndTheOthersAreCounted() throws Exception {
+  void onlyASyncedIndexCoversEarlierSaves() throws Exception {
     List<Long> calls = new CopyOnWriteArrayList<>();
     try (RpcServer worker = new RpcServer("127.0.0.1:0", SECRET);
         Rpc rpc = new Rpc(SECRET)) {
@@ -34,18 +35,18 @@ class WitnessesTest {
       worker.start();
       Witnesses witnesses = new Witnesses(rpc);
 
+      List<Boolean> synced = new ArrayList<>();
       for (long index : List.of(10L, 9L, 10L, REFUSED, REFUSED, 14L, REFUSED)) {
-        witnesses.tell(
-            List.of(worker.address()), AppliedIndex.newBuilder().setIndex(index).build(), true);
+        synced.add(
+            witnesses.awaitSync(
+                List.of(worker.address()),
+                AppliedIndex.newBuilder().setIndex(index).build(),
+                index));
       }
 
       assertThat(calls).containsExactly(10L, REFUSED, 14L);
-      assertThat(witnesses.unwitnessed()).isEqualTo(2);
+      assertThat(synced).containsExactly(true, true, true, false, false, true, true);
       assertThat(witnesses.slow()).containsExactly(worker.address());
-
-      witnesses.tell(
-          List.of(worker.address()), AppliedIndex.newBuilder().setIndex(14).build(), false);
-      assertThat(witnesses.unwitnessed()).isEqualTo(3);
     }
   }
 }

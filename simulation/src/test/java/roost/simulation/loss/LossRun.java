@@ -28,6 +28,7 @@ import roost.simulation.world.Node;
 import roost.simulation.world.RarePath;
 import roost.simulation.world.World;
 import roost.wire.Frames;
+import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.FileData;
@@ -91,9 +92,9 @@ public final class LossRun {
     run.await("The files that are left have three copies, and all else goes", run::isTidy);
   }
 
-  private void witness(String worker, long index) {
+  private void witness(String worker, AppliedIndex applied) {
     if (machines.get(worker).isRegistered()) {
-      machines.get(worker).disk.ids().learnApplied(index);
+      machines.get(worker).disk.ids().learnApplied(applied.getIndex(), applied.getReign());
     }
   }
 

@@ -178,7 +178,7 @@ public final class Leader {
 
   private void witness(Reply save, Consumer<Reply> done) {
     if (!save.hasFailure()) {
-      service.tellWitnesses(() -> controller.witnesses(Set.of()), losses.applied().getIndex());
+      service.tellWitnesses(() -> controller.witnesses(Set.of()), losses.applied());
     }
     done.accept(save);
   }

@@ -10,9 +10,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import roost.consensus.View;
 import roost.meta.blocks.Topology;
@@ -24,6 +24,7 @@ import roost.simulation.world.Node;
 import roost.simulation.world.RarePath;
 import roost.simulation.world.World;
 import roost.wire.Versions;
+import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
@@ -78,7 +79,7 @@ public final class MetaService {
   private long clockErrorMillis;
   private long lastIndex;
   private long recovery;
-  private ObjLongConsumer<String> witnessing;
+  private BiConsumer<String, AppliedIndex> witnessing;
   private double slowCommits;
 
   /** Five members, each of which must come to the same replies from the same log. */
@@ -131,11 +132,11 @@ public final class MetaService {
   }
 
   /** From now on, workers at once learn the index of each save that they witness. */
-  public void witnessBy(ObjLongConsumer<String> workerAndIndex) {
+  public void witnessBy(BiConsumer<String, AppliedIndex> workerAndIndex) {
     witnessing = workerAndIndex;
   }
 
-  void tellWitnesses(Supplier<List<String>> workers, long index) {
+  void tellWitnesses(Supplier<List<String>> workers, AppliedIndex index) {
     if (witnessing != null) {
       workers.get().forEach(worker -> witnessing.accept(worker, index));
     }

@@ -132,7 +132,7 @@ final class Store {
     } catch (RoostException idsCameAgain) {
       throw new UncheckedIOException(idsCameAgain);
     }
-    disk.ids().learnApplied(reply.getAppliedIndex());
+    disk.ids().learnApplied(reply.getAppliedIndex(), reply.getReign());
     Map<Integer, Assignment> byGroup = new HashMap<>();
     for (Assignment assignment : reply.getAssignmentsList()) {
       byGroup.put(assignment.getGroup(), assignment);
