@@ -46,6 +46,9 @@ public class Numbers implements Job {
 
   private static Reducer<Long, String> reducer(TaskContext context, String gate)
       throws IOException {
+    if (gate.equals("/gate")) {
+      context.create("note-" + context.task()).write('\n');
+    }
     if (context.startsPart()) {
       context.output().write("start\n".getBytes(UTF_8));
     }

@@ -28,4 +28,12 @@ public interface Job {
   default Class<? extends Job> keptAs() {
     return getClass();
   }
+
+  /**
+   * Promises that all stages with the same {@link Pipeline#keep version} have the same formats,
+   * mappers and codecs. They then share what is kept. Otherwise each stage keeps its own.
+   */
+  default boolean stagesMapAlike() {
+    return false;
+  }
 }

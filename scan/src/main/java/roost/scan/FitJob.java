@@ -42,6 +42,11 @@ public final class FitJob implements StagedJob {
   }
 
   @Override
+  public boolean stagesMapAlike() {
+    return true;
+  }
+
+  @Override
   public List<Stage> stages(List<String> args) {
     ScanOptions options = ScanOptions.fromArgs(args);
     Pipeline<Split, Bytes, Bytes> choose =

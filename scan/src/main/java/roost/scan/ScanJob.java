@@ -35,6 +35,11 @@ public final class ScanJob implements Job {
   private static final int KEPT_VERSION = 20;
 
   @Override
+  public boolean stagesMapAlike() {
+    return true;
+  }
+
+  @Override
   public List<Stage> stages(List<String> args) {
     ScanOptions options = ScanOptions.fromArgs(args);
     List<Stage> stages = new ArrayList<>(ScanPredictions.stagesBefore(options));

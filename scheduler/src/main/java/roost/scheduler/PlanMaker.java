@@ -3,11 +3,14 @@ package roost.scheduler;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import roost.scheduler.plan.Base;
 import roost.scheduler.plan.ChangePlanner;
+import roost.scheduler.plan.FileSink;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
+import roost.scheduler.plan.Twins;
 import roost.wire.proto.JobRecord;
 
 /**
@@ -32,20 +35,38 @@ final class PlanMaker implements AutoCloseable {
   }
 
   private Plan make(JobRecord job, BooleanSupplier wanted) throws IOException {
-    Planner.Input whole =
-        files ->
-            ledger.walkInput(
-                job,
-                () -> {
-                  if (!wanted.getAsBoolean()) {
-                    throw new CancellationException();
-                  }
-                  return files.beginStretch();
-                });
+    AtomicBoolean mayHaveTwins = new AtomicBoolean();
+    Planner.Input whole = files -> ledger.walkInput(job, new Watched(files, wanted, mayHaveTwins));
     Optional<Base> base = ledger.baseOf(job);
-    return base.isEmpty()
-        ? planner.plan(job, whole)
-        : ChangePlanner.plan(planner, job, base.orElseThrow(), whole);
+    Plan plan =
+        base.isEmpty()
+            ? planner.plan(job, whole)
+            : ChangePlanner.plan(planner, job, base.orElseThrow(), whole);
+    try {
+      if (mayHaveTwins.get() && !job.getSpec().getKeptForm().isEmpty()) {
+        Twins.tell(plan.maps(), whole);
+      }
+      return plan;
+    } catch (IOException | RuntimeException e) {
+      Plans.discard(plan);
+      throw e;
+    }
+  }
+
+  private record Watched(FileSink files, BooleanSupplier wanted, AtomicBoolean mayHaveTwins)
+      implements FileSink {
+    @Override
+    public Collector beginStretch() {
+      if (!wanted.getAsBoolean()) {
+        throw new CancellationException();
+      }
+      return files.beginStretch();
+    }
+
+    @Override
+    public void expectTwins() {
+      mayHaveTwins.set(true);
+    }
   }
 
   @Override

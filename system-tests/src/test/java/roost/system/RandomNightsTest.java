@@ -46,6 +46,9 @@ class RandomNightsTest {
   private RoostClient client;
   private int names;
 
+  /** Apart from the other, so that a seed's changes and faults don't depend on these. */
+  private final Random freezes = new Random(~SEED);
+
   @Test
   void everyNightGivesWhatAFreshScanDoes() throws Exception {
     try (TestCluster started =
@@ -63,6 +66,7 @@ class RandomNightsTest {
         addBatch();
       }
       JsonObject last = night(false);
+      Path jar = UserJars.build(scratch, "Columns");
       for (int night = 1; night < NIGHTS; night++) {
         // A bad file would otherwise fail all the nights that follow.
         for (String bad :
@@ -75,8 +79,39 @@ class RandomNightsTest {
           change();
         }
         last = night(random.nextInt(3) == 0);
+        if (night % 2 == 1) {
+          runBesideASnapshot(jar);
+        }
       }
     }
+  }
+
+  /** A snapshot within the input is refused, and skipped if it is hidden. */
+  private void runBesideASnapshot(Path jar) throws IOException {
+    List<String> read =
+        files.stream().filter(file -> file.matches("(/[^_/][^/]*)+/\\d+\\.vcf")).toList();
+    String file = read.get(freezes.nextInt(read.size()));
+    client.snapshots().take(file.substring(0, file.lastIndexOf('/')), "/in/freeze");
+    assertThat(errorsOfEveryJob(jar))
+        .allMatch(error -> error.contains("which a snapshot shows again"));
+    client.move("/in/freeze", "/in/_freeze");
+    assertThat(errorsOfEveryJob(jar)).noneMatch(error -> error.contains("snapshot")).contains("");
+    client.purge("/in/_freeze", true);
+  }
+
+  /** Of a scan and of a job with two kept stages, each of which must not depend on reuse. */
+  private List<String> errorsOfEveryJob(Path jar) throws IOException {
+    List<String> errors = new ArrayList<>();
+    for (String job : List.of("scan --pheno=/table --pheno-name=PHENO1", "run " + jar)) {
+      List<Answer> answers = new ArrayList<>();
+      for (String reuse : List.of("", " --no-reuse")) {
+        String command = job + reuse + " --input=/in --json --output=/beside" + freezes.nextLong();
+        answers.add(answer(cluster.roost((Object[]) command.split(" ", -1)).json()));
+      }
+      assertThat(answers.getFirst()).as("seed %d, %s", SEED, job).isEqualTo(answers.getLast());
+      errors.add(answers.getFirst().error());
+    }
+    return errors;
   }
 
   private JsonObject night(boolean harmed) throws Exception {

@@ -51,7 +51,7 @@ final class Shapes {
                   case NOTHING -> StageInput.NO_INPUT;
                 })
             .setFilesLast(stage.filesLast())
-            .setKeptForm(KeptForm.of(job, pipeline))
+            .setKeptForm(KeptForm.of(job, stage, number))
             .setKeptSelection(Objects.requireNonNullElse(pipeline.keptSelection(), ""))
             .setSplittable(pipeline.input().splittable())
             .setRangePartitioned(pipeline.partitioner() instanceof Partitioner.ByRange)

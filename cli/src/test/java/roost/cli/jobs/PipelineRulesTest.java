@@ -9,7 +9,10 @@ import roost.api.Codec;
 import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
+import roost.api.Stage;
 import roost.formats.TextInput;
+import roost.scan.FitJob;
+import roost.scan.ScanJob;
 
 class PipelineRulesTest {
   private static final Pipeline<?, String, String> MAP_ONLY =
@@ -32,12 +35,27 @@ class PipelineRulesTest {
   void aFormChangesWithTheJobsClassAndItsVersion() throws IOException {
     Job one = _ -> RANGED;
     Job other = _ -> RANGED;
-    String form = KeptForm.of(one, RANGED.keep("1"));
+    String form = formOf(one, RANGED.keep("1"));
 
-    assertThat(KeptForm.of(one, RANGED.keep("1"))).isEqualTo(form);
-    assertThat(KeptForm.of(one, RANGED.keep("2"))).isNotEqualTo(form);
-    assertThat(KeptForm.of(other, RANGED.keep("1"))).isNotEqualTo(form);
-    assertThat(KeptForm.of(one, RANGED)).isEmpty();
+    assertThat(formOf(one, RANGED.keep("1"))).isEqualTo(form);
+    assertThat(formOf(one, RANGED.keep("2"))).isNotEqualTo(form);
+    assertThat(formOf(other, RANGED.keep("1"))).isNotEqualTo(form);
+    assertThat(formOf(one, RANGED)).isEmpty();
+  }
+
+  @Test
+  void eachStageHasItsOwnFormUnlessItsJobSaysThatTheyMapAlike() {
+    Stage stage = new Stage("count", RANGED.keep("1"));
+    Job job = _ -> RANGED;
+    assertThat(KeptForm.of(job, stage, 0))
+        .isNotEqualTo(KeptForm.of(job, stage, 1))
+        .isNotEqualTo(formOf(job, stage.pipeline()));
+    assertThat(KeptForm.of(new ScanJob(), stage, 2))
+        .isEqualTo(formOf(new FitJob(), stage.pipeline()));
+  }
+
+  private static String formOf(Job job, Pipeline<?, ?, ?> pipeline) {
+    return KeptForm.of(job, new Stage("", pipeline), 0);
   }
 
   private static void assertRefused(Pipeline<?, ?, ?> pipeline, boolean reduces, String words) {

@@ -18,6 +18,7 @@ import roost.consensus.View;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FileScan;
 import roost.meta.namespace.NewFiles;
+import roost.meta.namespace.Snapshots;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.JobIndex;
 import roost.meta.stored.Link;
@@ -160,9 +161,19 @@ public final class JobRecords {
               });
       return;
     }
+    if (mayShowAFileTwice(job)) {
+      files.expectTwins();
+    }
     for (String input : JobInputs.of(job.getSpec())) {
       FileScan.run(pinned(job.getId()), FilePath.parse(input), readers, files);
     }
+  }
+
+  private boolean mayShowAFileTwice(JobRecord job) throws RoostException {
+    List<String> inputs = JobInputs.of(job.getSpec());
+    return requireRunning(job.getId()).getSnapshotsCount() > 0
+        && !(inputs.size() == 1
+            && Snapshots.idOf(pinned(job.getId()).get(FilePath.parse(inputs.getFirst()))) != 0);
   }
 
   /**
@@ -173,7 +184,10 @@ public final class JobRecords {
   public Optional<Base> baseOf(JobRecord job, Function<SortedSet<String>, Planner.Input> walker)
       throws RoostException {
     requireRunning(job.getId());
-    return Generations.baseOf(view, job, walker);
+    // A plan of changes can't tell that a new path shows a file which it carries forward.
+    return mayShowAFileTwice(job) && !job.getKeptInput().getRecalls()
+        ? Optional.empty()
+        : Generations.baseOf(view, job, walker);
   }
 
   /** The gatherers' results whose files this generation owns. */

@@ -8,6 +8,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
@@ -171,7 +172,10 @@ public final class Attempt {
     if (emptyParts && context.writesParts() && context.startsPart() && outputFiles.isEmpty()) {
       context.output();
     }
-    result.addAllFiles(outputFiles.finish());
+    // Layout.mainOutput takes a piece's first file.
+    outputFiles.finish().stream()
+        .sorted(Comparator.comparing(file -> !isMainPart(file)))
+        .forEach(result::addFiles);
     faults.check();
     TaskResult whole =
         result
@@ -284,14 +288,23 @@ public final class Attempt {
   /** For a kept pipeline's mapper or gatherer, which may start before they are on this machine. */
   public void withholdReferences() {
     context.referencesWithheld = true;
+    context.sharedValues = job.valuesOfKeptWork();
   }
 
   /**
-   * Whether the job's code has called {@link TaskContext#open}, or taken a shared value whose
-   * builder did.
+   * Whether it, or an attempt that it may share values with, has called {@link TaskContext#open}.
    */
   public boolean hasOpenedFiles() {
-    return context.opensByName.get() > 0;
+    return context.sharedValues.openedFiles;
+  }
+
+  /** Whether this is the file of {@link TaskContext#output()}, which alone gets a trailer. */
+  public boolean isMainPart(NamedFile file) {
+    return file.getPath().equals(context.mainPart());
+  }
+
+  public Counters counters() {
+    return context.counters;
   }
 
   /** Shows each later count to a watcher too. */

@@ -40,9 +40,6 @@ final class AttemptContext implements TaskContext {
   /** Every map of a larger file reads its side files, so they go through the rack's cache. */
   private static final long MANY_MAPS_BYTES = 1 << 30;
 
-  /** A shared value, and what its builder read. Whoever takes the value has read that too. */
-  private record Built(Object value, boolean fromReferences, boolean fromOpenedFiles) {}
-
   final Attempt attempt;
   final Counters counters = new Counters();
   final ReadMeter openedBytes = new ReadMeter();
@@ -50,7 +47,7 @@ final class AttemptContext implements TaskContext {
   final InputFiles inputFiles = new InputFiles(this::findInput);
   volatile ByteString note = ByteString.EMPTY;
   volatile ObjLongConsumer<String> countWatcher = (_, _) -> {};
-  final AtomicLong opensByName = new AtomicLong();
+  volatile SharedValues sharedValues;
   volatile boolean referencesWithheld;
   volatile boolean referencesReadOnce;
   @Nullable FileId file;
@@ -59,7 +56,7 @@ final class AttemptContext implements TaskContext {
   String suffix = "";
   private @Nullable String partName;
   private final AtomicInteger building = new AtomicInteger();
-  private final AtomicLong referenceReads = new AtomicLong();
+
   private final RunnerJob setup;
   private final Phase phase;
   private final List<String> inputs;
@@ -69,6 +66,7 @@ final class AttemptContext implements TaskContext {
     this.inputs = inputs;
     setup = attempt.job().setup();
     phase = attempt.id().getPhase();
+    sharedValues = attempt.job().valuesFor(attempt.launch());
   }
 
   @Override
@@ -126,7 +124,6 @@ final class AttemptContext implements TaskContext {
           "The mapper and the gatherer of a kept pipeline may not read references: their work must depend on the input files alone. This one asked for "
               + what);
     }
-    referenceReads.incrementAndGet();
   }
 
   @Override
@@ -134,25 +131,17 @@ final class AttemptContext implements TaskContext {
     // While another attempt builds the value, that one answers for the time.
     attempt.progress().beginWait();
     try {
-      Built built = (Built) attempt.job().shared(type, () -> build(builder));
-      if (built.fromReferences) {
-        useReference("the shared %s, which was built from a reference".formatted(type.getName()));
-      }
-      opensByName.addAndGet(built.fromOpenedFiles ? 1 : 0);
-      return type.cast(built.value);
+      return type.cast(attempt.job().shared(sharedValues, type, () -> build(builder)));
     } finally {
       attempt.progress().endWait();
     }
   }
 
-  private Built build(Builder<?> builder) throws IOException {
-    long references = referenceReads.get();
-    long opened = opensByName.get();
+  private Object build(Builder<?> builder) throws IOException {
     attempt.progress().endWait();
     building.incrementAndGet();
     try {
-      Object value = builder.build();
-      return new Built(value, referenceReads.get() > references, opensByName.get() > opened);
+      return builder.build();
     } finally {
       building.decrementAndGet();
       attempt.progress().beginWait();
@@ -163,7 +152,7 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public InputStream open(String path) throws IOException {
-    opensByName.incrementAndGet();
+    sharedValues.openedFiles = true;
     opens.incrementAndGet();
     try {
       return watched(attempt.machine().client().open(path, openedBytes));
@@ -304,9 +293,12 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public OutputStream output() throws IOException {
-    return phase == Phase.GATHER
-        ? attempt.outputFiles().open("gathered")
-        : part(partName() + suffix);
+    return phase == Phase.GATHER ? attempt.outputFiles().open("gathered") : part(mainPart());
+  }
+
+  /** The path of {@link #output()}. */
+  String mainPart() {
+    return partName() + suffix;
   }
 
   @Override

@@ -1,12 +1,14 @@
 package roost.runner.attempt;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import roost.api.BadInputException;
 import roost.api.InputFormat;
 import roost.wire.proto.InputSplit;
+import roost.wire.proto.SameFile;
 
 /** The splits that an input format accepts. A file is counted only at its first split. */
 public record InputSelection(
@@ -16,8 +18,7 @@ public record InputSelection(
   public record Skipped(InputSplit split, String relativePath) {}
 
   static InputSelection of(List<InputSplit> splits, List<String> roots, InputFormat<?> format) {
-    Set<String> folders = new HashSet<>();
-    roots.forEach(root -> folders.add((root + "/").replaceAll("/+", "/")));
+    Set<String> folders = foldersOf(roots);
     List<InputSplit> accepted = new ArrayList<>();
     Set<String> paths = new LinkedHashSet<>();
     long read = 0;
@@ -35,6 +36,29 @@ public record InputSelection(
       }
     }
     return new InputSelection(accepted, List.copyOf(paths), read, skipped);
+  }
+
+  /** Refuses an input in which the format accepts one stored file at two paths. */
+  public static void refuseTwins(List<SameFile> twins, List<String> roots, InputFormat<?> format)
+      throws BadInputException {
+    Set<String> folders = foldersOf(roots);
+    for (SameFile file : twins) {
+      List<String> read =
+          file.getPathsList().stream()
+              .filter(path -> format.accepts(path.substring(startBelowInput(path, folders))))
+              .toList();
+      if (read.size() > 1) {
+        throw new BadInputException(
+            "%s and %s are one file, which a snapshot shows again. Move the snapshot out of the input, or start its name with '_'."
+                .formatted(read.get(0), read.get(1)));
+      }
+    }
+  }
+
+  private static Set<String> foldersOf(List<String> roots) {
+    return roots.stream()
+        .map(root -> (root + "/").replaceAll("/+", "/"))
+        .collect(Collectors.toSet());
   }
 
   /** A file that is itself an input goes by its name. */

@@ -1,20 +1,18 @@
 package roost.runner.attempt;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
-import roost.api.BadInputException;
 import roost.api.Job;
 import roost.api.Pipeline;
 import roost.api.Stage;
 import roost.api.TaskContext;
 import roost.wire.Layout;
 import roost.wire.Runs;
+import roost.wire.proto.FileData;
+import roost.wire.proto.Launch;
+import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerJob;
 
 /** What one job's attempts share within a runner. Thread-safe. */
@@ -27,7 +25,9 @@ public final class RunningJob {
   private record Definition(Pipeline<?, ?, ?> pipeline, @Nullable ClassLoader classLoader) {}
 
   private final Loader loader;
-  private final Map<Class<?>, Once> shared = new ConcurrentHashMap<>();
+  private final SharedValues ofKeptWork = new SharedValues();
+  private SharedValues ofOthers = new SharedValues();
+  private @Nullable FileData lastGathered;
   private volatile RunnerJob setup;
   private volatile long lastBuild;
   private volatile boolean hasMadeAReducer;
@@ -64,6 +64,7 @@ public final class RunningJob {
     Definition definition =
         (Definition)
             shared(
+                ofKeptWork,
                 Definition.class,
                 () -> {
                   Job job = faults.call(() -> loader.load(setup));
@@ -75,8 +76,26 @@ public final class RunningJob {
     return definition.pipeline();
   }
 
-  Object shared(Class<?> type, TaskContext.Builder<?> builder) throws IOException {
-    return shared.computeIfAbsent(type, _ -> new Once()).get(() -> build(builder));
+  /** Kept work shares nothing with attempts that may read references. */
+  SharedValues valuesOfKeptWork() {
+    return ofKeptWork;
+  }
+
+  /** If the gatherer has run again, nothing is shared with attempts that had its earlier file. */
+  synchronized SharedValues valuesFor(Launch launch) {
+    if (launch.getAttempt().getPhase() == Phase.REDUCE
+        || launch.getAttempt().getPhase() == Phase.FINISH) {
+      if (lastGathered != null && !lastGathered.equals(launch.getGathered())) {
+        ofOthers = new SharedValues();
+      }
+      lastGathered = launch.getGathered();
+    }
+    return ofOthers;
+  }
+
+  Object shared(SharedValues values, Class<?> type, TaskContext.Builder<?> builder)
+      throws IOException {
+    return values.get(type, () -> build(builder));
   }
 
   private <T> T build(TaskContext.Builder<T> builder) throws IOException {
@@ -90,34 +109,5 @@ public final class RunningJob {
   /** Names the last build of a shared value that has ended. */
   long lastBuild() {
     return lastBuild;
-  }
-
-  /** Remembers only bad input. Other failures may be the building attempt's own, such as a kill. */
-  private static final class Once {
-    private final ReentrantLock building = new ReentrantLock();
-    private @Nullable Object value;
-    private @Nullable BadInputException badInput;
-
-    Object get(TaskContext.Builder<?> builder) throws IOException {
-      try {
-        building.lockInterruptibly();
-      } catch (InterruptedException e) {
-        throw new InterruptedIOException("Interrupted while another task built a shared value");
-      }
-      try {
-        if (badInput != null) {
-          throw badInput;
-        }
-        if (value == null) {
-          value = builder.build();
-        }
-        return value;
-      } catch (BadInputException e) {
-        badInput = e;
-        throw e;
-      } finally {
-        building.unlock();
-      }
-    }
   }
 }

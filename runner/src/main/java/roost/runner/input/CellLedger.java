@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import roost.runner.attempt.Counters;
 import roost.wire.proto.CellNotes;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptCells;
@@ -30,6 +31,9 @@ public final class CellLedger {
   }
 
   public synchronized void count(String counter, long amount) {
+    if (!counts.containsKey(counter)) {
+      Counters.requireRoomInCell(counter, counts.size());
+    }
     counts.merge(counter, amount, Long::sum);
   }
 

@@ -26,6 +26,7 @@ import roost.runner.input.Poster;
 import roost.shuffle.records.Keys;
 import roost.shuffle.records.Origin;
 import roost.shuffle.task.Digest;
+import roost.wire.JobInputs;
 import roost.wire.MapInputs;
 import roost.wire.Runs;
 import roost.wire.proto.Bundle;
@@ -90,12 +91,15 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
       throw new BadInputException(
           "This worker maps the job's input otherwise than its submitter's Roost would. Upgrade both to one version, or give --no-reuse.");
     }
+    InputSelection.refuseTwins(
+        attempt.launch().getTwinsList(), JobInputs.of(spec), pipeline.input());
     Carried carried = Carried.find(attempt);
     if (attempt.launch().getCarry().getOutputsCount() > 0) {
       attempt.setInput(
           Stream.concat(carried.loose().stream(), attempt.allSplits().stream()).toList(), pipeline);
     }
     attempt.withholdReferences();
+    attempt.counters().limitOnlyAsAJobs();
     try (ShuffleWriter shuffle = new ShuffleWriter(attempt)) {
       new KeptMapTask<>(attempt, pipeline, shuffle).run(carried);
     }

@@ -78,7 +78,10 @@ public final class Tasks {
     Launch launch = attempt.launch();
     // A part's first piece has a file even if it wrote nothing, so that the part exists.
     List<NamedFile> written =
-        launch.getPiecesList().stream().filter(piece -> piece.getData().getSize() > 0).toList();
+        launch.getPiecesList().stream()
+            .filter(attempt::isMainPart)
+            .filter(piece -> piece.getData().getSize() > 0)
+            .toList();
     if (trailer != null && written.size() > 1) {
       List<Split> pieces =
           IntStream.range(0, written.size())

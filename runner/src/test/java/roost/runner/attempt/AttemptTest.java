@@ -231,8 +231,8 @@ class AttemptTest {
       assertThat(attempt().run(check).hasResult()).isTrue();
     }
 
-    assertThat(runKept(table).getFailure().getMessage()).contains("built from a reference");
-    assertThat(runKept(derived).getFailure().getMessage()).contains("built from a reference");
+    assertThat(runKept(table).getFailure().getMessage()).contains("may not read references");
+    assertThat(runKept(derived).getFailure().getMessage()).contains("may not read references");
     assertThat(runKept(plain).hasResult()).isTrue();
   }
 
@@ -250,7 +250,34 @@ class AttemptTest {
             opened.add(a.hasOpenedFiles());
           });
     }
-    assertThat(opened).containsExactly(false, true, false, true);
+    assertThat(opened).containsExactly(false, true, true, true);
+  }
+
+  @Test
+  void keptWorkSeesNothingThatOtherTasksPutIntoASharedValue() {
+    List<String> seen = new ArrayList<>();
+    attempt()
+        .run(
+            (a, _) ->
+                a.context()
+                    .shared(StringBuilder.class, StringBuilder::new)
+                    .append("of a reference"));
+    runKept(
+        (a, _) -> seen.add(a.context().shared(StringBuilder.class, StringBuilder::new).toString()));
+    assertThat(seen).containsExactly("");
+  }
+
+  @Test
+  void reducersShareValuesOnlyWithThoseOfTheSameGathering() {
+    List<Integer> seen = new ArrayList<>();
+    for (long size : List.of(5L, 5L, 0L, 0L)) {
+      Launch.Builder launch = Launch.newBuilder();
+      launch.getAttemptBuilder().setPhase(Phase.REDUCE);
+      launch.getGatheredBuilder().setSize(size);
+      new Attempt(new Machine(null, null, "", null), job, launch.build())
+          .run((a, _) -> seen.add(a.context().shared(Integer.class, seen::size)));
+    }
+    assertThat(seen).containsExactly(0, 0, 2, 2);
   }
 
   private static String tableOf(TaskContext context) throws IOException {
@@ -392,6 +419,7 @@ class AttemptTest {
     for (long size : List.of(0L, 18L)) {
       launch.addPiecesBuilder().setPath("part-00000").getDataBuilder().setSize(size);
     }
+    launch.addPiecesBuilder().setPath("rejects").getDataBuilder().setSize(7);
     Trailer counting = (context, _, _) -> context.count("trailers", 1);
 
     AttemptEnded ended =

@@ -63,6 +63,7 @@ class KeptMapTaskTest {
   private JobRecord record;
   private volatile long liveFrom;
   private boolean inSeries;
+  private int moreCounters;
   private LongFunction<String> values = file -> "value " + file;
   private LongFunction<String> notices = file -> "notice " + file % 2;
 
@@ -191,6 +192,20 @@ class KeptMapTaskTest {
   }
 
   @Test
+  void oneMapCarriesTheCountersOfSeveral() throws IOException {
+    joinASeries();
+    moreCounters = 300;
+    Launch.Builder launch = Launch.newBuilder();
+    for (AttemptEnded each : List.of(map(0, 3), map(3, FILES))) {
+      accept(each);
+      launch.getCarryBuilder().addOutputs(each.getResult().getOutput());
+    }
+    assertThat(run(launch).getResult().getCountersList())
+        .hasSizeGreaterThan(300 * FILES)
+        .isEqualTo(map(0, FILES).getResult().getCountersList());
+  }
+
+  @Test
   void soDoesOneThatAlsoReadsNewFiles() throws IOException {
     joinASeries();
     AttemptEnded fresh = map(1, FILES);
@@ -309,6 +324,9 @@ class KeptMapTaskTest {
                 context ->
                     (file, out) -> {
                       context.count("file " + file, 1);
+                      for (int i = 0; i < moreCounters; i++) {
+                        context.count(file + " " + i, 1);
+                      }
                       for (int key = 0; key < 10; key++) {
                         out.emit("" + key, values.apply(file));
                         out.post(Bytes.of(notices.apply(file)));

@@ -19,6 +19,9 @@ public interface FileSink extends Consumer<NamedFile> {
   /** Any thread may call it, for the stretches in any order. */
   Collector beginStretch();
 
+  /** Called first if the walk enters a snapshot, and so may show a file twice. */
+  default void expectTwins() {}
+
   @Override
   default void accept(NamedFile file) {
     Collector stretch = beginStretch();

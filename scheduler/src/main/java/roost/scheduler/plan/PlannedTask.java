@@ -11,6 +11,7 @@ import roost.wire.EmptyFiles;
 import roost.wire.MapInputs;
 import roost.wire.proto.Carry;
 import roost.wire.proto.InputSplit;
+import roost.wire.proto.SameFile;
 
 /** A map or sample task: splits of one group, in block order. Thread-safe. */
 public final class PlannedTask {
@@ -25,6 +26,7 @@ public final class PlannedTask {
   private final String label;
   private volatile Spool.Stored pieces;
   private @Nullable Supplier<Carry> carry;
+  private final List<SameFile> twins = new ArrayList<>();
 
   PlannedTask(int group, FileStarts starts, long cost, String label, Spool.Stored pieces) {
     this.label = label;
@@ -53,6 +55,16 @@ public final class PlannedTask {
   /** What it takes over from its job's base. Empty in a plan of the whole input. */
   public Optional<Carry> carry() {
     return Optional.ofNullable(carry).map(Supplier::get);
+  }
+
+  /** Only while its plan is being made. */
+  void addTwins(SameFile file) {
+    twins.add(file);
+  }
+
+  /** Its share of the input's {@link Twins}. */
+  public List<SameFile> twins() {
+    return twins;
   }
 
   public int group() {

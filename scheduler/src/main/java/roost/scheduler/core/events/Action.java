@@ -58,6 +58,7 @@ public sealed interface Action {
               .addAllSplits(splits)
               .addAllLocations(groups.stream().map(locator::apply).toList());
       carry.ifPresent(whole::setCarry);
+      whole.addAllTwins(input == null ? List.of() : input.twins());
       if (!launch.getAdoptsNothing() || !carried.isEmpty()) {
         whole.addAllKeptSources(
             groups.stream()
