@@ -27,8 +27,10 @@ import roost.scan.selection.ListedVariants;
 import roost.scan.selection.Regions;
 import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.LocusKey;
+import roost.scan.table.Predictions;
 import roost.scan.table.Table;
 import roost.scan.text.ByteWriter;
+import roost.scan.text.Contigs;
 import roost.scan.text.Counts;
 import roost.scan.text.Names;
 import roost.scan.vcf.Variant;
@@ -50,6 +52,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
   private final Table table;
   private final SampleClasses classes;
   private final Regions regions;
+  private final boolean predicted;
   private final @Nullable ListedVariants extracted;
   private final Locus locus;
   private final VariantSink rows;
@@ -74,6 +77,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     this.rows = rows;
     table = matched.table();
     regions = new Regions(options.regions());
+    predicted = options.table().predictions() != null;
     extracted = options.readListedVariants(context);
     locus = new Locus(matched.lists());
     listsSeen = new Seen(matched.lists().rows().size());
@@ -232,6 +236,9 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     LocusKey.print(key, '\t', site.clear()).put('\t').put(Names.bytes(locus.idOf(listings)));
     Bytes alt = Names.bytes(alleles.alt());
     site.put('\t').put(Names.bytes(alleles.ref())).put('\t').put(alt).put('\t').put(alt);
+    if (predicted && LocusKey.contig(key) == Contigs.OTHER) {
+      Predictions.refuseIfAutosome(LocusKey.place(key).other());
+    }
     rows.goTo(LocusKey.contig(key));
     if (repeated) {
       rows.repeatedVariant(site.view(), alleles.end());

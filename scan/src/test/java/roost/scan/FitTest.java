@@ -530,6 +530,46 @@ class FitTest {
   }
 
   @Test
+  void aColumnOfFillerFidsLeavesTheModelItsSamples() throws IOException {
+    PredictionList model = model();
+    withFids = true;
+    assertThat(scan("--pheno-name Y" + COVARIATES, model, Plan.SIMPLE).summary())
+        .containsPattern("new to the model.* 120\n");
+  }
+
+  @Test
+  void refusesAFittedContigUnderAnotherName() throws IOException {
+    PredictionList model = model();
+    String flags = "--pheno-name Y" + COVARIATES;
+    files.replaceAll(
+        (_, text) -> new String(text, UTF_8).replace("\nX\t", "\nNC_000023.11\t").getBytes(UTF_8));
+    assertThat(scan(flags, model, Plan.SIMPLE).table("")).contains("NC_000023.11");
+    files.replaceAll(
+        (_, text) -> new String(text, UTF_8).replace("\n3\t", "\nNC_000003.12\t").getBytes(UTF_8));
+    assertRefused(() -> scan(flags, model, Plan.SIMPLE), "NC_000003.12");
+  }
+
+  @Test
+  void fitsPairsNumberedInFamiliesWithSpacesAndLocoReadsItsNames() throws IOException {
+    StringBuilder text = new StringBuilder("FID\tIID\tFEV1%\n");
+    for (int i = 0; i < FITTED; i++) {
+      text.append("St Ives%d\t%d\t%s\n".formatted(i / 2, 1 + i % 2, random.nextGaussian()));
+      iids.set(i, "St~Ives%d_%d".formatted(i / 2, 1 + i % 2));
+    }
+    Path table = Files.writeString(folder.resolve("pheno.tsv"), text);
+    batch("a.vcf", 0, FITTED);
+    files.replaceAll((_, vcf) -> new String(vcf, UTF_8).replace('~', ' ').getBytes(UTF_8));
+    String flags = "--pheno-name FEV1%";
+    MemoryJob job =
+        MemoryJob.run(new FitJob(), Scans.options(flags).toArgs(), table, files, Plan.SIMPLE);
+    Files.write(folder.resolve("FEV1%25.loco"), job.bytes("FEV1%25.loco"));
+    PredictionList loco =
+        PredictionList.of(folder + "/pred.list", job.file("pred.list"), List.of("FEV1%"));
+    assertThat(MemoryJob.run(Scans.options(flags, loco), table, files, Plan.SIMPLE).summary())
+        .containsPattern("missing prediction +0\n");
+  }
+
+  @Test
   void refusesADiseaseWhoseCasesShareAFold() {
     phenotypes.put("CASE", each(i -> FitOracle.foldOf(iids.get(i)) == 3 && i % 2 == 0 ? 1 : 0));
     assertRefused(() -> fit("Y,CASE", SCATTERED), "CASE has too few cases");

@@ -10,13 +10,13 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import roost.api.Bytes;
 import roost.api.Finisher;
 import roost.api.TaskContext;
 import roost.scan.refusals.Lookups;
 import roost.scan.table.Phenotype;
+import roost.scan.table.PredictedSamples;
 import roost.scan.table.PredictionList;
 import roost.scan.table.Table;
 import roost.scan.text.ByteWriter;
@@ -25,7 +25,6 @@ import roost.scan.text.SplitStream;
 
 /** What a machine's tasks share in the fit's second stage. */
 public final class Fit {
-  private static final Pattern WHITE_SPACE = Pattern.compile("[\\s\\x00]");
 
   private final FitPlan plan;
   private final Recipe recipe;
@@ -74,7 +73,7 @@ public final class Fit {
     Sorted sorted = sorted(context);
     ByteWriter line = new ByteWriter().put(Bytes.of("FID_IID "));
     for (String name : sorted.names()) {
-      line.put(Bytes.of(asWord(name))).put(' ');
+      line.put(Bytes.of(PredictedSamples.asWord(name))).put(' ');
     }
     line.put('\n').view().writeTo(out);
     for (int number = 1; number <= ContigSums.LINES; number++) {
@@ -85,11 +84,6 @@ public final class Fit {
       }
       line.put('\n').view().writeTo(out);
     }
-  }
-
-  /** A sample's name in a header of predictions. The model's own list has it unchanged. */
-  static String asWord(String name) {
-    return WHITE_SPACE.matcher(name).replaceAll("_");
   }
 
   private Sorted sorted(TaskContext context) throws IOException {

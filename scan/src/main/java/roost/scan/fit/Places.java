@@ -63,7 +63,7 @@ public final class Places {
     MessageDigest sha = sha256();
     List<Sample> samples =
         chosen.stream()
-            .mapToObj(row -> sample(row, table.iid(row).getBytes(UTF_8), sha))
+            .mapToObj(row -> sample(row, table, sha))
             .sorted(
                 Comparator.comparingInt(Sample::fold)
                     .thenComparing(Sample::iid, Arrays::compareUnsigned)
@@ -74,9 +74,10 @@ public final class Places {
     return new Places(samples.stream().mapToInt(Sample::row).toArray(), foldSizes);
   }
 
-  private static Sample sample(int row, byte[] iid, MessageDigest sha) {
-    int fold = Integer.remainderUnsigned(ByteBuffer.wrap(sha.digest(iid)).getInt(), FOLDS);
-    return new Sample(row, fold, iid);
+  private static Sample sample(int row, Table table, MessageDigest sha) {
+    byte[] hash = sha.digest(table.uniqueId(row).getBytes(UTF_8));
+    int fold = Integer.remainderUnsigned(ByteBuffer.wrap(hash).getInt(), FOLDS);
+    return new Sample(row, fold, table.iid(row).getBytes(UTF_8));
   }
 
   private static MessageDigest sha256() {

@@ -16,6 +16,7 @@ import roost.api.Split;
 import roost.api.TaskContext;
 import roost.scan.table.LocoText;
 import roost.scan.table.Phenotype;
+import roost.scan.table.PredictedSamples;
 import roost.scan.table.PredictionFile;
 import roost.scan.table.PredictionList;
 import roost.scan.table.Table;
@@ -34,7 +35,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
   private record Additions(Model model, Scorer scorer, ContigSums sums) {
     /** The model's samples, and then the new ones. */
     List<String> samples(List<String> header, String path) throws IOException {
-      if (!header.equals(model.samples().stream().map(Fit::asWord).toList())) {
+      if (!header.equals(model.samples().stream().map(PredictedSamples::asWord).toList())) {
         throw Model.changed(path);
       }
       return Stream.concat(model.samples().stream(), scorer.names().stream()).toList();

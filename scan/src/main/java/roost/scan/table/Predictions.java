@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToDoubleFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import roost.api.BadInputException;
 import roost.api.TaskContext;
@@ -66,12 +67,21 @@ public final class Predictions {
     private synchronized int[] rowsOf(String path, PredictionFile file) throws IOException {
       int[] rows = rowsByDigest.get(file.digest());
       if (rows == null) {
-        rows = ids.rowsOf(file.samples(context), list.isModel(), path);
+        rows = PredictedSamples.rows(ids, file.samples(context), list.isModel(), path);
         rowsByDigest.put(file.digest(), rows);
       }
       return rows;
     }
   }
+
+  /**
+   * Chromosomes 1 to 22 spelt out, and as RefSeq and GenBank number them in GRCh37, GRCh38 and T2T.
+   */
+  private static final Pattern AUTOSOME =
+      Pattern.compile(
+          "(?i)(c|ch|chr|chrom|chromosome|hs|hsa)?[ _.-]?0*([1-9]|1\\d|2[0-2])"
+              + "|(.*\\||chr)?(NC_0000(0[1-9]|1\\d|2[0-2])|CM000(66[3-9]|67\\d|68[0-4])"
+              + "|NC_0609(2[5-9]|3\\d|4[0-6])|CP0682(5[6-9]|6\\d|7[0-7]))([.|].*)?");
 
   private final String path;
   private final PredictionFile file;
@@ -94,6 +104,15 @@ public final class Predictions {
   /** The number of the line for a contig's {@link Contigs code}. The last serves all others. */
   public static int lineOf(int contig) {
     return Math.min(contig, Contigs.X);
+  }
+
+  /** The last line would hold the effects of such a contig's own variants. */
+  public static void refuseIfAutosome(String otherContig) throws BadInputException {
+    if (AUTOSOME.matcher(otherContig).matches()) {
+      throw new BadInputException(
+          "The contig %s is one of the chromosomes 1 to 22, and predictions know those only as 1 or chr1 and so on. Rename the contigs, as with bcftools annotate --rename-chrs."
+              .formatted(otherContig));
+    }
   }
 
   /**

@@ -2,7 +2,6 @@ package roost.scan.table;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -131,27 +130,6 @@ final class SampleIds {
     return Objects.requireNonNullElse(family(row), "0") + "_" + id(row);
   }
 
-  /**
-   * The {@link #rowOf row} of each sample that a file names.
-   *
-   * @param areFull whether each is known to be a FID_IID, though it may also be another's IID
-   */
-  int[] rowsOf(List<String> names, boolean areFull, String path) throws BadInputException {
-    int[] rows = new int[names.size()];
-    BitSet seen = new BitSet();
-    for (int i = 0; i < rows.length; i++) {
-      rows[i] = areFull ? rowOfFull(names.get(i)) : rowOf(names.get(i));
-      if (rows[i] != Table.NO_ROW) {
-        if (seen.get(rows[i])) {
-          throw new BadInputException(
-              "%s: it has sample %s twice. Remove one.".formatted(path, shown(rows[i])));
-        }
-        seen.set(rows[i]);
-      }
-    }
-    return rows;
-  }
-
   /** For messages: the IID, or FID_IID if that takes both. */
   String shown(int row) {
     return Spelling.shown(
@@ -209,7 +187,7 @@ final class SampleIds {
     return found != Table.NO_ROW ? found : rowOfFull(id);
   }
 
-  private int rowOfFull(String id) throws BadInputException {
+  int rowOfFull(String id) throws BadInputException {
     int found = Table.NO_ROW;
     for (int at = id.indexOf('_'); at >= 0; at = id.indexOf('_', at + 1)) {
       int row = rowInFamily(id.substring(0, at), id.substring(at + 1));

@@ -399,7 +399,12 @@ public final class Table {
    */
   public int[] rowsOfPredicted(List<String> names, boolean areFull, String path)
       throws BadInputException {
-    return ids.rowsOf(names, areFull, path);
+    return PredictedSamples.rows(ids, names, areFull, path);
+  }
+
+  /** Its IID, or its FID_IID where several families have that. */
+  public String uniqueId(int row) {
+    return ids.isRepeated(iid(row)) ? fullId(row) : iid(row);
   }
 
   public String iid(int row) {
