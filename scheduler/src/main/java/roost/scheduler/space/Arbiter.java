@@ -72,13 +72,13 @@ public final class Arbiter {
   public void decide(List<? extends Tenant> jobs, Outlook.Trash trash, long now) {
     prospectsByJob.keySet().retainAll(Set.copyOf(jobs));
     trashGaveAt = trash == Outlook.Trash.GIVING ? now : trashGaveAt;
-    long room = jobs.isEmpty() ? 0 : ledgers.roomBytes();
+    Map<Ledgers.Volumes, Long> rooms = jobs.isEmpty() ? Map.of() : ledgers.rooms();
     for (Tenant job : jobs) {
-      prospectsByJob.computeIfAbsent(job, _ -> new Prospects(now)).noteRoom(room, now);
+      prospectsByJob.computeIfAbsent(job, _ -> new Prospects(now)).noteRooms(rooms, now);
       newestJob = Math.max(newestJob, Runs.jobOf(job.run()));
     }
     if (jobs.stream().anyMatch(job -> job.refusals().isStuck())) {
-      new Round(jobs, trash, room, now).judgeAll();
+      new Round(jobs, trash, now).judgeAll();
     }
   }
 
@@ -87,13 +87,11 @@ public final class Arbiter {
     private final long diskBytes = Math.max(1, ledgers.diskBytes());
     private final List<Holding> ranked;
     private final Outlook.Trash trash;
-    private final long room;
     private final long now;
     private boolean runsEnded;
 
-    Round(List<? extends Tenant> jobs, Outlook.Trash trash, long room, long now) {
+    Round(List<? extends Tenant> jobs, Outlook.Trash trash, long now) {
       this.trash = trash;
-      this.room = room;
       this.now = now;
       ranked = jobs.stream().sorted(BY_RANK).map(this::weigh).toList();
     }
@@ -133,7 +131,7 @@ public final class Arbiter {
       boolean excused =
           stuck.share < SMALL_SHARE
               || (roomIsDue && now < nobodyFailsUntil)
-              || prospects.mostRoom() - room > OUTWEIGHED * sum(ranked, Holding::bytes)
+              || prospects.filledBytes(ledgers.rooms()) > OUTWEIGHED * sum(ranked, Holding::bytes)
               || matters(
                   sum(ranked, each -> each.getsOn() ? each.localBytes : each.bytes) - stuck.bytes,
                   stuck);

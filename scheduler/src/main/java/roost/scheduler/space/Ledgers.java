@@ -12,7 +12,7 @@ import roost.wire.proto.SpaceUse;
 /** The latest statement of each live worker's ledger. */
 public final class Ledgers {
   /** Equal for workers that share their disks, as those of a local cluster do. */
-  private record Volumes(String host, Set<Long> devices) {}
+  record Volumes(String host, Set<Long> devices) {}
 
   private record Entry(Volumes volumes, long diskBytes, SpaceStatement statement) {}
 
@@ -66,18 +66,26 @@ public final class Ledgers {
   }
 
   long diskBytes() {
-    return overDisks(Entry::diskBytes);
+    return sum(byVolumes(Entry::diskBytes));
   }
 
   long roomBytes() {
-    return overDisks(entry -> entry.statement.getRoomBytes());
+    return sum(rooms());
   }
 
-  private long overDisks(ToLongFunction<Entry> bytes) {
+  Map<Volumes, Long> rooms() {
+    return byVolumes(entry -> entry.statement.getRoomBytes());
+  }
+
+  private static long sum(Map<Volumes, Long> bytes) {
+    return bytes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private Map<Volumes, Long> byVolumes(ToLongFunction<Entry> bytes) {
     Map<Volumes, Long> byVolumes = new HashMap<>();
     byWorker
         .values()
         .forEach(each -> byVolumes.merge(each.volumes, bytes.applyAsLong(each), Math::max));
-    return byVolumes.values().stream().mapToLong(Long::longValue).sum();
+    return byVolumes;
   }
 }

@@ -19,24 +19,28 @@ final class Prospects {
   /** Since the job last got further. */
   private final Map<String, Long> firstWent = new HashMap<>();
 
+  /** From the moment of the job's run at which the workers had most room in all. */
+  private final Map<Ledgers.Volumes, Long> bestRooms = new HashMap<>();
+
   private Set<String> awaited = Set.of();
   private int tasksDone;
-  private long mostRoom;
   private int excusedSeconds;
 
   Prospects(long now) {
     began = now;
   }
 
-  void noteRoom(long bytes, long now) {
-    if (now - began >= STATEMENT_NANOS) {
-      mostRoom = Math.max(mostRoom, bytes);
+  void noteRooms(Map<Ledgers.Volumes, Long> rooms, long now) {
+    if (now - began >= STATEMENT_NANOS && filledBytes(rooms) <= 0) {
+      bestRooms.putAll(rooms);
     }
   }
 
-  /** The most that all workers have had at once while the job ran. */
-  long mostRoom() {
-    return mostRoom;
+  /** The room that these disks have lost while the job ran. Nothing filled an absent worker's. */
+  long filledBytes(Map<Ledgers.Volumes, Long> rooms) {
+    return rooms.entrySet().stream()
+        .mapToLong(room -> bestRooms.getOrDefault(room.getKey(), 0L) - room.getValue())
+        .sum();
   }
 
   boolean awaitsWorker(Tenant job, long now) {

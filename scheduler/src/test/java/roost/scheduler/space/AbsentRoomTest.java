@@ -41,6 +41,20 @@ class AbsentRoomTest extends SpaceScenario {
   }
 
   @Test
+  void roomThatWentWithADeadWorkerWasNotFilledBySomethingElse() {
+    moveAMapToTheOnlyRoomyWorker(Trash.NOTHING);
+    hasRoom("b2", 100 * DISK_BYTES);
+    eachSecond(8, () -> {});
+
+    script.kill("b2");
+    expect(Trash.NOTHING);
+    eachSecond(60, () -> failOnHolders(0, SMALL_BYTES));
+
+    assertThat(script.proposed).hasSize(1);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
   void theTrashIsNotAskedForAWorkerThatRestarts() {
     moveAMapToTheOnlyRoomyWorker(Trash.MAY_GIVE);
 
