@@ -2,7 +2,6 @@ package roost.meta.namespace;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.Objects;
 import java.util.SortedSet;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -99,8 +98,9 @@ public final class Reaper {
 
   private void forget(Departure departure) {
     byte[] key = departure.getHistoryKey().toByteArray();
-    Link link = Objects.requireNonNull(Values.find(store, key, Link.parser()), "history");
-    if (departure.getRemoved()) {
+    // Two departures share a row if one entry replaced a name twice.
+    Link link = Values.find(store, key, Link.parser());
+    if (link != null && departure.getRemoved()) {
       release(link);
     }
     store.delete(key);

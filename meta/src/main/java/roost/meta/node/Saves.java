@@ -34,12 +34,12 @@ final class Saves {
     this.proposer = proposer;
   }
 
-  /** The trash knows a removal by its entry, so a save that may make one needs its own. */
+  /** The trash and the history know a removal by its entry, so a replacement needs its own. */
   static boolean mayJoin(Command command) {
     return command.hasCreateFiles()
         && command.getSerializedSize() <= MOST_BYTES_OF_A_SAVE
         && command.getCreateFiles().getFilesList().stream()
-            .noneMatch(file -> file.getReplaces() == Replaces.ANY_FILE);
+            .allMatch(file -> file.getReplaces() == Replaces.NO_FILE);
   }
 
   /** Returns once the save is applied and witnessed, or refused. */
