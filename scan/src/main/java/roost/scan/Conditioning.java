@@ -22,9 +22,11 @@ import roost.api.Stage;
 import roost.api.TaskContext;
 import roost.scan.fit.Binary;
 import roost.scan.rows.ChosenVariants;
+import roost.scan.rows.NamedVariant;
 import roost.scan.rows.QualityFilters;
 import roost.scan.rows.Slots;
 import roost.scan.rows.WholeCalls;
+import roost.scan.selection.Name;
 import roost.scan.selection.Neighbourhoods;
 import roost.scan.selection.VariantNames;
 import roost.scan.table.Table;
@@ -97,36 +99,41 @@ final class Conditioning {
     return new ScanReducer(context, located, matched, classes, new Finder(table, slots, context));
   }
 
-  private final class Finder extends ChosenVariants {
+  private final class Finder implements ChosenVariants {
     private final int rows;
     private final int[] rowOfSlot;
     private final TaskContext context;
     private final Set<String> written = new LinkedHashSet<>();
     private final ByteWriter found = new ByteWriter();
-    private String place = "";
+    private final WholeCalls calls;
 
     Finder(Table table, Slots slots, TaskContext context) {
-      super(new WholeCalls(slots.lists(), QualityFilters.NONE, context));
+      calls = new WholeCalls(slots.lists(), QualityFilters.NONE, context);
       rows = table.rows();
       rowOfSlot = slots.rows();
       this.context = context;
     }
 
     @Override
-    protected boolean wants(List<String> names) {
-      place = names.getFirst();
+    public void offer(NamedVariant variant) throws IOException {
+      if (variant.state() != NamedVariant.State.SOUND) {
+        return;
+      }
+      String place = variant.place();
+      List<String> names = variant.names().stream().map(Name::text).toList();
       int before = found.length();
       for (int i = 0; i < wanted.size(); i++) {
         if (names.contains(wanted.get(i))) {
           found.putVarint(i + 1).putSized(Names.bytes(place));
         }
       }
-      return found.length() > before && written.add(place);
+      if (found.length() > before && written.add(place)) {
+        variant.pieces().addTo(calls, false);
+        write(place, calls.endAsDosages(variant.halved()));
+      }
     }
 
-    @Override
-    protected void take(WholeCalls added, boolean halved) throws IOException {
-      double[] bySlot = added.endAsDosages(halved);
+    private void write(String place, double[] bySlot) throws IOException {
       double[] byRow = new double[rows];
       Arrays.fill(byRow, Double.NaN);
       for (int slot = 0; slot < bySlot.length; slot++) {
@@ -157,7 +164,11 @@ final class Conditioning {
       }
     }
     for (int name = 0; name < given.size(); name++) {
-      refuseUnlessOne(given.get(name), matches.get(name));
+      List<String> places = matches.get(name);
+      if (!places.stream().allMatch(VariantNames::hasNoAlt)) {
+        places.removeIf(VariantNames::hasNoAlt);
+      }
+      refuseUnlessOne(given.get(name), places);
     }
     try (OutputStream out = results.create(PLACES)) {
       Names.bytes(String.join("\n", matches.stream().map(List::getFirst).distinct().toList()))

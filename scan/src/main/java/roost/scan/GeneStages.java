@@ -233,6 +233,9 @@ final class GeneStages {
     text.count(
         "Names listed in sets that match no variant",
         counters.applyAsLong(NAMES) - counters.applyAsLong(GeneCount.NAMES_FOUND.counter()));
+    for (GeneCount reason : GeneCount.REASONS) {
+      text.counted(reason.counter(), "", counters.applyAsLong(reason.counter()));
+    }
     text.counted(GeneCount.SETS_TESTED.counter(), "", tested);
     phenotypes.describe(text);
     return text.save(results);

@@ -13,6 +13,7 @@ import roost.scan.join.VariantCount;
 import roost.scan.refusals.Conflicts;
 import roost.scan.refusals.VariantSitesOnly;
 import roost.scan.selection.ListedVariants;
+import roost.scan.selection.MatchedNames;
 import roost.scan.table.SampleChoice;
 import roost.scan.table.Table;
 import roost.scan.text.ByteReader;
@@ -26,6 +27,7 @@ final class InputSummary {
   private final SampleLists lists;
   private final Map<String, Long> counters;
   private final @Nullable ListedVariants extracted;
+  private final MatchedNames matchedNames = new MatchedNames();
 
   /**
    * Takes the results of a stage of {@link ScanReducer}s.
@@ -48,6 +50,7 @@ final class InputSummary {
     for (byte[] note : results.notes()) {
       ByteReader in = new ByteReader().open(note, 0);
       conflicts.addWritten(in);
+      matchedNames.addWritten(in);
       sinkNotes.accept(in);
     }
     conflicts.refuseAny(context);
@@ -79,6 +82,10 @@ final class InputSummary {
     ScanPredictions.describe(options, this::counter, text);
     if (extracted != null) {
       text.count("Names listed for --extract", extracted.names());
+      text.count(
+          "Names listed for --extract that match no variant"
+              + (options.regions().isEmpty() ? "" : " in --region"),
+          Math.max(0, extracted.distinctNames() - matchedNames.count()));
     }
     for (VariantCount count : VariantCount.values()) {
       if (isAskedFor(count)) {

@@ -20,11 +20,18 @@ import roost.scan.join.UnplacedProbes;
 import roost.scan.join.VariantCount;
 import roost.scan.refusals.Conflicts;
 import roost.scan.rows.Budget;
+import roost.scan.rows.ChosenVariants;
+import roost.scan.rows.NamedVariant;
+import roost.scan.rows.NamedVariant.State;
 import roost.scan.rows.RowWriter;
 import roost.scan.rows.Study;
 import roost.scan.rows.VariantSink;
+import roost.scan.rows.WholeCalls;
 import roost.scan.selection.ListedVariants;
+import roost.scan.selection.MatchedNames;
+import roost.scan.selection.Name;
 import roost.scan.selection.Regions;
+import roost.scan.selection.VariantIdentity;
 import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.LocusKey;
 import roost.scan.table.Predictions;
@@ -54,6 +61,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
   private final Regions regions;
   private final boolean predicted;
   private final @Nullable ListedVariants extracted;
+  private final MatchedNames matchedNames = new MatchedNames();
   private final Locus locus;
   private final VariantSink rows;
   private final Seen listsSeen;
@@ -158,16 +166,44 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
   }
 
   private void test(Bytes key, Alleles alleles, List<Listing> listings) throws IOException {
-    if (extracted != null
-        && !extracted.hasPlace(key, alleles)
-        && locus.idsOf(listings).stream().noneMatch(extracted::hasId)) {
+    if (extracted != null && !extracted.hasAny(namesOf(key, alleles), matchedNames)) {
       counts.add(VariantCount.NOT_EXTRACTED, 1);
+      offer(key, alleles, listings, State.NOT_EXTRACTED);
       return;
     }
     counts.add(VariantCount.VARIANTS, 1);
     boolean repeated = check(key, alleles, listings);
     if (conflicts.isEmpty()) {
+      offer(key, alleles, listings, repeated ? State.REPEATED : State.SOUND);
       write(key, alleles, listings, repeated);
+    }
+  }
+
+  private VariantIdentity identityOf(Bytes key, Alleles alleles) {
+    return requireNonNull(locus.identities(key).get(alleles));
+  }
+
+  private List<Name> namesOf(Bytes key, Alleles alleles) {
+    return identityOf(key, alleles).namesAmong(locus.identities(key).values());
+  }
+
+  private void offer(Bytes key, Alleles alleles, List<Listing> listings, State state)
+      throws IOException {
+    if (rows instanceof ChosenVariants chosen) {
+      chosen.offer(
+          new NamedVariant(
+              identityOf(key, alleles).place(),
+              namesOf(key, alleles),
+              state,
+              LocusKey.isHaploid(key),
+              (calls, turned) -> addPieces(listings, turned, calls)));
+    }
+  }
+
+  private void addPieces(List<Listing> listings, boolean turned, WholeCalls calls) {
+    for (Listing listing : listings) {
+      Listing read = turned ? listing.turnedRound() : listing;
+      calls.add(read.list(), locus.genotypes(read), read.flipped());
     }
   }
 
@@ -260,6 +296,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     }
     ByteWriter note = new ByteWriter();
     conflicts.write(note);
+    matchedNames.write(note);
     rows.finish(note);
     context.note(note.view().copy());
   }

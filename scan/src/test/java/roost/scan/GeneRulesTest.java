@@ -124,8 +124,8 @@ class GeneRulesTest extends ScanFixture {
 
   @Test
   void aMisspeltCategoryIsNamed() throws IOException {
-    save("masks.txt", "M1 LoF,Missense");
-    assertThat(run().summary()).contains("Check their spelling: Missense");
+    save("masks.txt", "M1 LoF,misense");
+    assertThat(run().summary()).contains("Check their spelling: misense");
   }
 
   @ParameterizedTest
@@ -134,7 +134,7 @@ class GeneRulesTest extends ScanFixture {
       value = {
         "sets.txt|A 1 5 rs3;A 1 6 rs1|line 2: set A is defined again",
         "sets.txt|SET CHROM POS VARIANTS|is no position",
-        "sets.txt|A 1 5 rs3, rs1|it has 5 columns",
+        "sets.txt|A 1 rs3,rs1|it has 3 columns",
         "sets.txt|;|has no set",
         "sets.txt|A 1 5 rs9|lists none of the 3 variants",
         "anno.txt|rs1 B domain LoF|line 1: it has 4 columns",

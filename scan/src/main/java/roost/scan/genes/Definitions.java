@@ -1,5 +1,7 @@
 package roost.scan.genes;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,12 +10,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.TaskContext;
+import roost.scan.selection.Name;
+import roost.scan.selection.Name.Allele;
 import roost.scan.selection.Neighbourhoods;
 import roost.scan.selection.Regions;
 import roost.scan.selection.VariantNames;
@@ -25,11 +30,21 @@ import roost.scan.text.Names;
 public final class Definitions {
   /** A variant's part in one set. */
   static final class Membership {
-    /** The hashes of the names by which the set lists it. */
-    final List<Long> listedAs = new ArrayList<>();
-
+    final List<Name> listedAs = new ArrayList<>();
+    final List<Name> annotatedAs = new ArrayList<>();
     int category = NameIndex.NOT_ANNOTATED;
     private boolean disputed;
+
+    /** The one that the set's names give, or else the annotations', or else the rarer. */
+    Allele allele() {
+      return givenBy(listedAs).or(() -> givenBy(annotatedAs)).orElse(Allele.RARER);
+    }
+
+    private static Optional<Allele> givenBy(List<Name> names) {
+      List<Allele> given =
+          names.stream().map(Name::allele).filter(each -> each != Allele.RARER).distinct().toList();
+      return given.size() == 1 ? Optional.of(given.getFirst()) : Optional.empty();
+    }
   }
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -49,6 +64,7 @@ public final class Definitions {
   private final NameIndex index = new NameIndex();
   private final Map<String, Integer> numbers = new HashMap<>();
   private final List<Listed> sets = new ArrayList<>();
+  private final Map<String, Integer> categoryNumbers = new HashMap<>();
   private final BitSet categoriesSeen = new BitSet();
   private final Neighbourhoods neighbourhoods = new Neighbourhoods();
   private final byte[][] keys;
@@ -67,7 +83,8 @@ public final class Definitions {
       throws IOException {
     this.options = options;
     this.masks = masks;
-    Lines setLines = new Lines(context, options.sets(), "SET CHROM POS VARIANT,VARIANT");
+    Lines setLines =
+        new Lines(context, options.sets(), "SET CHROM POS VARIANT,VARIANT").endingWithList();
     setLines.read(
         words -> Lines.items(words.get(3)).stream().mapToLong(Definitions::hashOf).toArray(),
         (words, variants) -> addSet(words, variants, regions, setLines));
@@ -115,7 +132,7 @@ public final class Definitions {
   }
 
   private void annotate(List<String> words, long variant, Lines lines) throws BadInputException {
-    int category = masks.numberOf(words.get(2));
+    int category = categoryNumbers.computeIfAbsent(words.get(2), masks::numberOf);
     categoriesSeen.set(category);
     Integer set = numbers.get(words.get(1));
     if (set == null) {
@@ -158,34 +175,38 @@ public final class Definitions {
     return made;
   }
 
-  /** The sets that list a variant by any of its {@link VariantNames#of names}. */
-  SortedMap<Integer, Membership> setsOf(List<String> variant) throws BadInputException {
+  /** The sets that list or annotate a variant by any of its names. */
+  SortedMap<Integer, Membership> setsOf(List<Name> variant) throws BadInputException {
     SortedMap<Integer, Membership> found = new TreeMap<>();
-    for (String name : variant) {
-      long hash = Names.hash(name);
+    for (Name name : variant) {
+      long hash = Names.hash(name.text());
       index.find(
           hash,
           (set, listed, category) -> {
             Membership part = found.computeIfAbsent(set, _ -> new Membership());
             if (listed) {
-              part.listedAs.add(hash);
+              part.listedAs.add(name);
             }
             if (category != NameIndex.NOT_ANNOTATED) {
               part.disputed |=
                   part.category != NameIndex.NOT_ANNOTATED && part.category != category;
               part.category = category;
+              part.annotatedAs.add(name);
             }
           });
     }
-    found.values().removeIf(part -> part.listedAs.isEmpty());
     for (Map.Entry<Integer, Membership> part : found.entrySet()) {
-      if (part.getValue().disputed) {
+      if (part.getValue().disputed && !part.getValue().listedAs.isEmpty()) {
         throw new BadInputException(
             "%s gives one variant two categories in set %s, as %s. Keep one of those lines."
                 .formatted(
                     options.annotations(),
                     Names.shown(sets.get(part.getKey()).name()),
-                    Names.shown(String.join(" and ", variant))));
+                    Names.shown(
+                        part.getValue().annotatedAs.stream()
+                            .map(Name::text)
+                            .sorted()
+                            .collect(joining(" and ")))));
       }
     }
     return found;
@@ -227,7 +248,7 @@ public final class Definitions {
     return masks.categories().entrySet().stream()
         .filter(each -> !categoriesSeen.get(each.getValue()))
         .map(each -> Names.shown(each.getKey()))
-        .filter(name -> !name.equals(Masks.NO_CATEGORY))
+        .filter(name -> !name.equalsIgnoreCase(Masks.NO_CATEGORY))
         .sorted()
         .toList();
   }

@@ -1,36 +1,64 @@
 package roost.scan.genes;
 
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import roost.api.BadInputException;
+import roost.scan.selection.VariantNames;
 import roost.scan.text.Names;
 
-/** The names in one set that match a variant. */
+/** The names in one set, and in its annotations, that match a variant. */
 final class FoundNames {
-  private final Set<Long> all = new HashSet<>();
-  private final Set<Long> inPlace = new HashSet<>();
-  private final SortedSet<String> misplaced = new TreeSet<>();
+  private static final int MOST_SHOWN = 10;
 
-  void add(Member member) {
-    List<Long> elsewhere = member.misplaced().stream().map(Names::hash).toList();
-    all.addAll(member.listedAs());
-    member.listedAs().stream().filter(name -> !elsewhere.contains(name)).forEach(inPlace::add);
-    misplaced.addAll(member.misplaced());
+  private final Set<String> listed = new HashSet<>();
+
+  /** Those that bring a variant into the set, or give such a one its category. */
+  private final SortedSet<String> used = new TreeSet<>();
+
+  private final Map<String, Set<String>> places = new HashMap<>();
+
+  void add(Naming variant) {
+    listed.addAll(variant.listedAs());
+    for (String name :
+        Stream.concat(variant.listedAs().stream(), variant.annotatedAs().stream()).toList()) {
+      if (!variant.listedAs().isEmpty()) {
+        used.add(name);
+      }
+      if (!VariantNames.hasNoAlt(variant.place())) {
+        places.computeIfAbsent(name, _ -> new TreeSet<>()).add(variant.place());
+      }
+    }
   }
 
   int count() {
-    return all.size();
+    return listed.size();
   }
 
   void refuseAmbiguous(String set) throws BadInputException {
-    for (String name : misplaced) {
-      if (inPlace.contains(Names.hash(name))) {
+    for (String name : used) {
+      Set<String> meant = places.getOrDefault(name, Set.of());
+      if (meant.size() > 1 && meant.contains(name)) {
         throw new BadInputException(
             "Set %s lists %s, which is the place of one variant and the ID of another, as after a liftover. List the one that you mean by its other name."
                 .formatted(set, Names.shown(name)));
+      }
+      if (meant.size() > 1) {
+        throw new BadInputException(
+            "Set %s or its annotations name %s, which is the ID of %d variants. In both files, name those that you mean exactly: %s."
+                .formatted(
+                    set,
+                    Names.shown(name),
+                    meant.size(),
+                    meant.stream()
+                        .limit(MOST_SHOWN)
+                        .map(Names::shown)
+                        .collect(Collectors.joining(", "))));
       }
     }
   }

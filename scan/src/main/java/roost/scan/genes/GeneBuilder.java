@@ -11,6 +11,7 @@ import roost.api.Bytes;
 import roost.scan.genes.CarrierGroups.Carried;
 import roost.scan.rows.WholeCalls.Joined;
 import roost.scan.sums.Layout;
+import roost.scan.text.Counts;
 import roost.scan.text.Names;
 
 /** Puts a set's members into its rows, as they come. Not thread-safe. */
@@ -31,7 +32,7 @@ final class GeneBuilder {
   private final int[] leaders;
   private final Map<BitSet, Cell> cells = new LinkedHashMap<>();
   private final List<Carried> variants = new ArrayList<>();
-  private long namesFound;
+  private final Counts<GeneCount> counts = new Counts<>(GeneCount.class);
 
   GeneBuilder(GeneStudy study, Masks masks, boolean sums) {
     this.study = study;
@@ -52,11 +53,14 @@ final class GeneBuilder {
     long held = 0;
     for (Bytes value : members) {
       Member member = Member.read(value);
-      names.add(member);
+      names.add(member.naming());
+      if (member.naming().listedAs().isEmpty()) {
+        continue;
+      }
       coverage.add(member.calls());
       BitSet rows = member.rowsAmong(study.lists().slots(), masks);
       if (rows.equals(member.rowsAmong(coverage.count(), masks))) {
-        add(member.calls(), rows);
+        add(member, rows);
       } else {
         undecided.add(member);
         held += member.calls().missing().length;
@@ -64,16 +68,18 @@ final class GeneBuilder {
       held += member.calls().carriers().length;
       refuseTooLarge(BYTES_PER_CALL * held, key);
     }
-    undecided.forEach(member -> add(member.calls(), member.rowsAmong(coverage.count(), masks)));
+    undecided.forEach(member -> add(member, member.rowsAmong(coverage.count(), masks)));
     names.refuseAmbiguous(SetKey.name(key));
-    namesFound += names.count();
+    counts.add(GeneCount.NAMES_FOUND, names.count());
     return variants.isEmpty() ? null : assemble(key, coverage);
   }
 
-  private void add(Joined calls, BitSet rows) {
+  private void add(Member member, BitSet rows) {
     if (rows.isEmpty()) {
+      counts.add(member.reason(), 1);
       return;
     }
+    Joined calls = member.calls();
     Cell cell =
         cells.computeIfAbsent(
             rows,
@@ -168,8 +174,8 @@ final class GeneBuilder {
     }
   }
 
-  /** The distinct names of each set so far that matched a variant. */
-  long namesFound() {
-    return namesFound;
+  /** Of the sets so far: the names that matched a variant, and the variants in no row. */
+  Counts<GeneCount> counts() {
+    return counts;
   }
 }

@@ -99,7 +99,9 @@ public final class GeneReducer implements Reducer<Bytes, Bytes> {
   @Override
   public void finish() throws IOException {
     testBlock();
-    context.count(GeneCount.NAMES_FOUND.counter(), builder.namesFound());
+    context.count(GeneCount.NAMES_FOUND.counter(), builder.counts().get(GeneCount.NAMES_FOUND));
+    GeneCount.REASONS.forEach(
+        reason -> context.count(reason.counter(), builder.counts().get(reason)));
     context.count(GeneCount.SETS_TESTED.counter(), sets);
     ByteWriter note = new ByteWriter();
     text.tally().write(note);

@@ -26,6 +26,7 @@ final class Lines {
   private final String path;
   private final String form;
   private final int columns;
+  private boolean endsWithList;
   private long number;
 
   /** Takes the words of a line as a manual shows them. */
@@ -34,6 +35,12 @@ final class Lines {
     this.path = path;
     this.form = form;
     columns = form.split(" ", -1).length;
+  }
+
+  /** Lets white space part the items of the last column too. */
+  Lines endingWithList() {
+    endsWithList = true;
+    return this;
   }
 
   /**
@@ -51,7 +58,7 @@ final class Lines {
             taker.take(line.words(), line.hashes());
           } else if (!line.words().isEmpty()) {
             throw error(
-                "it has %d columns. Give the %d of '%s'"
+                "it has %d columns. Give only the %d of '%s', with no domains or weights"
                     .formatted(line.words().size(), columns, form));
           }
         }
@@ -74,6 +81,12 @@ final class Lines {
 
   private Split split(String line, Function<List<String>, long[]> hasher) {
     List<String> words = line.startsWith("#") ? List.of() : tokens(line, " \t");
+    if (endsWithList && words.size() > columns) {
+      List<String> rest = words.subList(columns - 1, words.size());
+      String list = String.join(",", rest);
+      rest.clear();
+      words.add(list);
+    }
     return new Split(words, words.size() == columns ? hasher.apply(words) : new long[0]);
   }
 

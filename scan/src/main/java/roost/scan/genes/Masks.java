@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import roost.api.BadInputException;
 import roost.api.TaskContext;
+import roost.scan.table.Spelling;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.Names;
 import roost.scan.text.SixDigits;
@@ -24,6 +25,7 @@ final class Masks {
   static final String ALL = "ALL";
 
   private final Map<String, Integer> categories = new HashMap<>();
+  private final Map<String, Integer> spellings = new HashMap<>();
   private final Map<String, BitSet> masks = new LinkedHashMap<>();
   private final List<Double> bins;
   private final List<String> labels = new ArrayList<>();
@@ -54,7 +56,9 @@ final class Masks {
   private void add(String name, String listed, Lines lines) throws BadInputException {
     BitSet own = new BitSet();
     for (String category : Lines.items(listed)) {
-      own.set(categories.computeIfAbsent(category, _ -> categories.size() + 1));
+      int number = categories.computeIfAbsent(keyOf(category), _ -> categories.size() + 1);
+      spellings.put(category, number);
+      own.set(number);
     }
     if (name.equals(ALL)) {
       throw lines.error("ALL names the row that combines a set's masks. Rename this mask");
@@ -69,11 +73,17 @@ final class Masks {
   }
 
   int numberOf(String category) {
-    return categories.getOrDefault(category, UNUSED);
+    Integer number = spellings.get(category);
+    return number != null ? number : categories.getOrDefault(keyOf(category), UNUSED);
+  }
+
+  private static String keyOf(String category) {
+    String text = Names.bytes(category).toString();
+    return Spelling.levelKey(Names.raw(text).equals(category) ? text : category);
   }
 
   Map<String, Integer> categories() {
-    return categories;
+    return spellings;
   }
 
   /** Each row's MASK and MAX_AAF, in the output's order. */

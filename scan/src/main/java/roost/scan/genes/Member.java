@@ -1,22 +1,38 @@
 package roost.scan.genes;
 
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.scan.rows.WholeCalls.Joined;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
-import roost.scan.text.Names;
 
 /**
  * One variant of one set, as it is shuffled.
  *
- * @param listedAs the hashes of its names in the set
- * @param misplaced its IDs that spell another position
+ * @param leftOut why it is in no row, if the first stage knows that
  * @param calls without their carriers if it is in no row, and only shows who was sequenced
  */
-record Member(List<Long> listedAs, List<String> misplaced, int category, Joined calls) {
+record Member(Naming naming, @Nullable GeneCount leftOut, int category, Joined calls) {
+  static Member withoutCalls(Naming naming, @Nullable GeneCount reason) {
+    return new Member(
+        naming,
+        reason,
+        Masks.UNUSED,
+        new Joined(new BitSet(), new int[0], new int[0], new byte[0], 0));
+  }
+
+  /** For one that is in no row. */
+  GeneCount reason() {
+    if (leftOut != null) {
+      return leftOut;
+    }
+    if (category == Masks.UNUSED) {
+      return GeneCount.IN_NO_MASK;
+    }
+    return calls.carriers().length == 0 ? GeneCount.UNCARRIED : GeneCount.TOO_COMMON;
+  }
+
   /** Σg. */
   long copies() {
     long sum = 0;
@@ -32,17 +48,15 @@ record Member(List<Long> listedAs, List<String> misplaced, int category, Joined 
 
   Member withoutCarriers() {
     return new Member(
-        listedAs,
-        misplaced,
+        naming,
+        reason(),
         category,
         new Joined(calls.lists(), calls.missing(), new int[0], new byte[0], 0));
   }
 
   void write(ByteWriter out) {
-    out.putVarint(listedAs.size());
-    listedAs.forEach(out::putLong);
-    out.putVarint(misplaced.size());
-    misplaced.forEach(id -> out.putSized(Names.bytes(id)));
+    naming.write(out);
+    out.putVarint(leftOut == null ? 0 : 1 + GeneCount.REASONS.indexOf(leftOut));
     out.putVarint(category).putSized(Bytes.of(calls.lists().toByteArray()));
     writeSlots(calls.missing(), out);
     writeSlots(calls.carriers(), out);
@@ -60,18 +74,11 @@ record Member(List<Long> listedAs, List<String> misplaced, int category, Joined 
 
   static Member read(Bytes value) {
     ByteReader in = new ByteReader().open(value);
-    List<Long> listedAs = new ArrayList<>();
-    for (int left = in.getCount(); left > 0; left--) {
-      listedAs.add(in.getLong());
-    }
-    List<String> misplaced = new ArrayList<>();
-    for (int left = in.getCount(); left > 0; left--) {
-      byte[] id = in.getSized(new Bytes()).copy();
-      misplaced.add(Names.raw(id, 0, id.length));
-    }
+    Naming naming = Naming.read(in);
+    int reason = in.getCount();
     return new Member(
-        listedAs,
-        misplaced,
+        naming,
+        reason == 0 ? null : GeneCount.REASONS.get(reason - 1),
         in.getCount(),
         new Joined(
             BitSet.valueOf(in.getSized(new Bytes()).copy()),

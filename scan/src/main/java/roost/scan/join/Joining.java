@@ -40,6 +40,7 @@ final class Joining {
   private final NavigableMap<Alleles, List<Listing>> homozygous = new TreeMap<>();
 
   private final List<Listing> doubtful = new ArrayList<>();
+  private final IndelPairs pairs = new IndelPairs();
   private int flipped;
 
   /**
@@ -63,6 +64,7 @@ final class Joining {
       noAlts.put(alleles, variants.getOrDefault(alleles, List.of()));
       variants.remove(alleles);
     }
+    alignIndelPairs();
     dropDoubtfulIndels();
     List.copyOf(variants.keySet()).forEach(this::turnRoundIfSwapped);
     noAlts.forEach((noAlt, records) -> turnRoundIfHomozygous(noAlt, records, traces));
@@ -85,7 +87,17 @@ final class Joining {
     List.copyOf(variants.keySet()).forEach(this::joinIfOppositeSnps);
     homozygous.forEach(this::shareOut);
     variants.putAll(alone);
-    return new Outcome(flipped, doubtful.size());
+    return new Outcome(flipped + pairs.turnedRound(), doubtful.size());
+  }
+
+  private void alignIndelPairs() {
+    variants.forEach(
+        (alleles, records) -> {
+          List<Listing> opposite = variants.get(alleles.turnedRound());
+          if (opposite != null && alleles.isIndel() && alleles.alt().startsWith(alleles.ref())) {
+            pairs.align(records, opposite, ids);
+          }
+        });
   }
 
   private void dropDoubtfulIndels() {
@@ -93,7 +105,10 @@ final class Joining {
         (alleles, records) -> {
           if (alleles.isIndel() && !records.stream().allMatch(Listing::isCertain)) {
             DoubtfulIndels judged = new DoubtfulIndels(alleles, variants, failed, ids);
-            records.stream().filter(judged::includes).forEach(doubtful::add);
+            records.stream()
+                .filter(not(pairs::isSettled))
+                .filter(judged::includes)
+                .forEach(doubtful::add);
           }
         });
     if (!doubtful.isEmpty()) {

@@ -1,5 +1,7 @@
 package roost.scan.join;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,12 +13,14 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.FileId;
 import roost.scan.genotype.GenotypeEncoder;
 import roost.scan.genotype.Genotypes;
 import roost.scan.genotype.Piece;
+import roost.scan.selection.VariantIdentity;
 import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.Origin;
 import roost.scan.shuffle.RecordValue;
@@ -35,7 +39,7 @@ public final class Locus {
    */
   public record Listing(
       FileId file, int list, long batch, int start, RecordValue.Layout layout, boolean turned) {
-    Listing turnedRound() {
+    public Listing turnedRound() {
       return new Listing(file, list, batch, start, layout, !turned);
     }
 
@@ -65,6 +69,7 @@ public final class Locus {
 
   private final Batches lists;
   private final NavigableMap<Alleles, List<Listing>> variants = new TreeMap<>();
+  private final Map<Alleles, VariantIdentity> identities = new TreeMap<>();
 
   /** Records without ALT that start before this position and cover it, by their origin. */
   private final Map<Long, List<Listing>> echoes = new HashMap<>();
@@ -92,6 +97,7 @@ public final class Locus {
 
   public void clear() {
     variants.clear();
+    identities.clear();
     stored.clear();
     latest = List.of();
     echoes.clear();
@@ -260,7 +266,12 @@ public final class Locus {
   private boolean mayBeHalfOfAnIndel(Alleles alleles) {
     return alleles.isIndel()
         && isOnlyProvisional(alleles)
-        && isOnlyProvisional(alleles.turnedRound());
+        && isOnlyProvisional(alleles.turnedRound())
+        && !batchesOf(alleles).equals(batchesOf(alleles.turnedRound()));
+  }
+
+  private Set<Long> batchesOf(Alleles alleles) {
+    return variants.getOrDefault(alleles, List.of()).stream().map(Listing::batch).collect(toSet());
   }
 
   private boolean isOnlyProvisional(Alleles alleles) {
@@ -295,8 +306,26 @@ public final class Locus {
     return id;
   }
 
-  /** All that a variant's records give it. */
-  public List<String> idsOf(List<Listing> listings) {
+  /** Those of the variants that {@link #join} gave. */
+  public Map<Alleles, VariantIdentity> identities(Bytes key) {
+    if (identities.isEmpty()) {
+      variants.forEach(
+          (alleles, records) -> identities.put(alleles, identity(key, alleles, records)));
+    }
+    return identities;
+  }
+
+  private VariantIdentity identity(Bytes key, Alleles alleles, List<Listing> records) {
+    Predicate<Listing> isOwn = record -> record.layout().alleles().hasNoAlt() == alleles.hasNoAlt();
+    return new VariantIdentity(
+        key,
+        alleles,
+        records.stream().noneMatch(Listing::isCertain),
+        Set.copyOf(idsOf(records.stream().filter(isOwn).toList())),
+        Set.copyOf(idsOf(records.stream().filter(isOwn.negate()).toList())));
+  }
+
+  private List<String> idsOf(List<Listing> listings) {
     List<String> ids = new ArrayList<>();
     RecordValue.Layout last = null;
     for (Listing listing : listings) {

@@ -62,7 +62,27 @@ public final class WholeCalls {
     return joined;
   }
 
-  /** The same with no filter and no rounding: each slot's g, or NaN. */
+  /** The same with no filter. */
+  public Joined endUnfiltered(boolean halved) {
+    Joined joined = whole(builder.build(false), builder.takeHaploids(), halved);
+    builder.release();
+    return joined;
+  }
+
+  /** Ends the variant, and compares its copies of ALT with those of all other alleles. */
+  public int endByComparingAlleles() {
+    Calls calls = builder.build(false);
+    var _ = builder.takeHaploids();
+    Listed counted = lister.of(calls.carriers());
+    long excess = -(long) UNITS_PER_COPY * calls.calledSlots(lists).cardinality();
+    for (int i = counted.from(); i < counted.to(); i++) {
+      excess += counted.units()[i];
+    }
+    builder.release();
+    return Long.signum(calls.countsRef() ? -excess : excess);
+  }
+
+  /** Ends the variant with no filter and no rounding: each slot's g, or NaN. */
   public double[] endAsDosages(boolean halved) {
     Calls calls = builder.build(false);
     var _ = builder.takeHaploids();

@@ -3,14 +3,13 @@ package roost.scan.selection;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Scanner;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import roost.api.BadInputException;
-import roost.api.Bytes;
 import roost.api.TaskContext;
-import roost.scan.shuffle.Alleles;
-import roost.scan.shuffle.VariantId;
 import roost.scan.table.TableFile;
 import roost.scan.text.Names;
 
@@ -35,7 +34,7 @@ public final class ListedVariants {
     try (BufferedReader text = TableFile.readerOf(context.reference(reference), path);
         Scanner words = new Scanner(text).useDelimiter(BETWEEN_NAMES)) {
       while (words.hasNext()) {
-        add(words.next(), found);
+        found.add(Names.hash(VariantNames.usual(words.next())));
         if (++names > context.memory() / BYTES_PER_NAME) {
           throw new BadInputException(
               "%s lists more than the %d variants that fit in a task's memory. Split it, or use --region."
@@ -49,33 +48,32 @@ public final class ListedVariants {
     if (names == 0) {
       throw new BadInputException(path + " lists no variant, so --extract would leave none.");
     }
-    hashes = found.build().toArray();
-    Arrays.sort(hashes);
-  }
-
-  private static void add(String name, LongStream.Builder hashes) {
-    hashes.add(Names.hash(name));
-    String place = VariantNames.placeIn(name);
-    if (place != null && !place.equals(name)) {
-      hashes.add(Names.hash(place));
-    }
+    long[] sorted = found.build().sorted().toArray();
+    hashes =
+        IntStream.range(0, sorted.length)
+            .filter(i -> i == 0 || sorted[i] != sorted[i - 1])
+            .mapToLong(i -> sorted[i])
+            .toArray();
   }
 
   public int names() {
     return names;
   }
 
-  public boolean hasPlace(Bytes key, Alleles alleles) {
-    return has(Names.hash(VariantNames.place(key, alleles.ref(), alleles.alt())));
+  public int distinctNames() {
+    return hashes.length;
   }
 
-  /** Whether any of the names in a record's ID is listed. */
-  public boolean hasId(String id) {
-    return !id.equals(VariantId.NONE)
-        && VariantId.names(id).stream().anyMatch(name -> has(Names.hash(name)));
-  }
-
-  private boolean has(long hash) {
-    return Arrays.binarySearch(hashes, hash) >= 0;
+  /** Whether any of a variant's names is listed. Notes those that are. */
+  public boolean hasAny(List<Name> names, MatchedNames matched) {
+    boolean found = false;
+    for (Name name : names) {
+      int number = Arrays.binarySearch(hashes, Names.hash(name.text()));
+      if (number >= 0) {
+        matched.add(number);
+        found = true;
+      }
+    }
+    return found;
   }
 }

@@ -1,7 +1,5 @@
 package roost.scan.selection;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -10,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.scan.shuffle.LocusKey;
 import roost.scan.shuffle.SpeltPlace;
-import roost.scan.shuffle.VariantId;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.Contigs;
 import roost.scan.text.Names;
@@ -40,6 +37,10 @@ public final class VariantNames {
     if (isPlainSnp(name, spelt, start)) {
       return name.substring(start);
     }
+    return shortest(spelt).toString();
+  }
+
+  static SpeltPlace shortest(SpeltPlace spelt) {
     Variant variant =
         Variant.shortest(
             spelt.position(),
@@ -60,51 +61,19 @@ public final class VariantNames {
         && Character.isUpperCase(spelt.alt().charAt(0));
   }
 
-  /** Those of a variant's {@link #of names} that spell another position, as after a liftover. */
-  public static List<String> misplaced(List<String> names) {
-    return names.stream()
-        .skip(1)
-        .filter(id -> spellsAnotherPosition(id, names.getFirst()))
-        .toList();
+  /** Such a variant has no carrier, so it makes no name ambiguous. */
+  public static boolean hasNoAlt(String place) {
+    return place.endsWith(":.");
   }
 
-  private static boolean spellsAnotherPosition(String id, String place) {
-    SpeltPlace spelt = SpeltPlace.in(id);
-    SpeltPlace own = SpeltPlace.in(place);
-    return spelt != null && (own == null || !spelt.isAt(own));
-  }
-
-  static String place(Bytes key, String ref, String alt) {
-    return place(raw(LocusKey.print(key, ':', new ByteWriter()).view()), ref, alt);
-  }
-
-  private static String place(String position, String ref, String alt) {
-    return position + ":" + ref.toUpperCase(Locale.ROOT) + ":" + alt.toUpperCase(Locale.ROOT);
-  }
-
-  /**
-   * The {@link #usual} names of a variant, its place first.
-   *
-   * @param site its printed cells from CHROM to ALT, or further
-   */
-  public static List<String> of(Bytes site) {
-    String[] cells = raw(site).split("\t", -1);
-    List<String> names = new ArrayList<>();
-    names.add(place(cells[0] + ":" + cells[1], cells[3], cells[4]));
-    String id = cells[2];
-    if (!id.equals(VariantId.NONE)) {
-      addOnce(usual(id), names);
-    }
-    if (id.contains(";") || id.contains(",")) {
-      VariantId.names(id).forEach(name -> addOnce(usual(name), names));
-    }
-    return names;
-  }
-
-  private static void addOnce(String name, List<String> names) {
-    if (!names.contains(name)) {
-      names.add(name);
-    }
+  static SpeltPlace place(Bytes key, String ref, String alt) {
+    String position = raw(LocusKey.print(key, ':', new ByteWriter()).view());
+    int colon = position.lastIndexOf(':');
+    return new SpeltPlace(
+        position.substring(0, colon),
+        Long.parseLong(position.substring(colon + 1)),
+        ref.toUpperCase(Locale.ROOT),
+        alt.toUpperCase(Locale.ROOT));
   }
 
   private static String raw(Bytes bytes) {

@@ -31,7 +31,12 @@ public record SpeltPlace(String contig, long position, String ref, String alt) {
     return at > from && at + 1 < text.length() && text.charAt(at) == ':' ? at : -1;
   }
 
-  public boolean isAt(SpeltPlace other) {
-    return contig.equals(other.contig) && position == other.position;
+  public SpeltPlace turnedRound() {
+    return new SpeltPlace(contig, position, /* ref= */ alt, /* alt= */ ref);
+  }
+
+  @Override
+  public String toString() {
+    return contig + ":" + position + ":" + ref + ":" + alt;
   }
 }

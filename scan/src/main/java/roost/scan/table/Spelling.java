@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import roost.scan.text.Decimals;
 
 /** What the text of a cell means, where it is not a plain number. */
-final class Spelling {
+public final class Spelling {
   private static final Pattern CONTROL = Pattern.compile("\\p{Cntrl}");
   private static final int SHOWN_CHARS = 80;
   private static final Pattern OUTER_SPACES =
@@ -89,7 +89,7 @@ final class Spelling {
   }
 
   /** Equal for spellings of one level. pandas writes 7 as 7.0 once its column has a gap. */
-  static String levelKey(String text) {
+  public static String levelKey(String text) {
     String normal = Normalizer.normalize(text, Normalizer.Form.NFKC);
     String folded = normal.toLowerCase(Locale.ROOT).toUpperCase(Locale.ROOT);
     return WHOLE_NUMBER_WITH_ZEROS
