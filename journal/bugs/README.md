@@ -311,3 +311,8 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A region's scan didn't say that new samples lost the model's indels](model-indel-left-out-unsaid.md)
 - [New samples took the mean at an indel that their batch had turned round](model-indel-turned-round.md)
 - [A huge outlier in a group without called cases hid its covariate](outlier-hid-a-covariate.md)
+- [A slow reboot undid a drain](drain-undone-by-reboot.md)
+- [One metadata node with old keys stopped the service](outdated-node-stops-cluster.md)
+- [Two replacements of an empty file stopped all metadata nodes](two-markers-stop-metadata.md)
+- [Another history outgrew a loss](loss-outgrown.md)
+- [Changes were acknowledged with no witness](change-without-witness.md)

@@ -1,0 +1,11 @@
+# One metadata node with old keys stopped the service
+
+**Found by** a model that tested or reviewed the release.
+
+**How it showed.** Every call failed once it met that node.
+
+**Cause.** `MetaClient` threw a refused handshake without moving on.
+
+**Fix.** Only a majority of refusals is final.
+
+**Test.** `MetaClientTest.aMemberWithOtherKeysDoesNoMoreHarmThanADeadOne`. The case has not been rerun on processes, and no cost was timed.
