@@ -8,4 +8,4 @@
 
 **Fix.** Replacements get their own entries, and the reaper passes over a missing row.
 
-**Test.** `JoinedReplacementsTest`. The case has not been rerun on processes, and no cost was timed.
+**Test.** `EntryWorkTest`. The case has not been rerun on processes, and no cost was timed.

@@ -28,6 +28,7 @@ import roost.meta.jobs.QuotaCheck;
 import roost.meta.jobs.Removals;
 import roost.meta.jobs.SnapshotUpkeep;
 import roost.meta.namespace.Actor;
+import roost.meta.namespace.ChangeFeed;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.FolderTotals;
@@ -236,7 +237,14 @@ public final class MetaState implements StateMachine {
     QuotaCheck quotas = new QuotaCheck(store, actor, command);
     switch (command.getKindCase()) {
       case CREATE_FILES ->
-          blocks.commit(name(command.getCreateFiles(), store, index, actor, blocks));
+          blocks.commit(
+              name(
+                  command.getCreateFiles(),
+                  store,
+                  index,
+                  actor,
+                  blocks,
+                  ChangeFeed.ofEntry(store, actor.format())));
       case JOINED -> blocks.commit(nameAll(command, store, index, actor.format(), blocks));
       case REMOVE -> new Removals(store, index, actor).remove(command.getRemove());
       case PURGE -> {
@@ -354,6 +362,7 @@ public final class MetaState implements StateMachine {
       Command entry, Transaction store, long index, int format, Blocks blocks)
       throws RoostException {
     List<NamedFile> files = new ArrayList<>();
+    ChangeFeed feed = ChangeFeed.ofEntry(store, format);
     byte[] done = Reply.getDefaultInstance().toByteArray();
     for (Command save : entry.getJoined().getSavesList()) {
       if (Replies.find(store, save.getId()) != null
@@ -361,7 +370,7 @@ public final class MetaState implements StateMachine {
         throw new RoostException(ErrorCode.INVALID, "A joined save may be a repeat");
       }
       Actor actor = Actor.of(save.toBuilder().setTimeMillis(entry.getTimeMillis()).build(), format);
-      files.addAll(name(save.getCreateFiles(), store, index, actor, blocks));
+      files.addAll(name(save.getCreateFiles(), store, index, actor, blocks, feed));
       Replies.remember(store, save.getId(), done, cluster.getLogMillis());
     }
     return files;
@@ -369,7 +378,12 @@ public final class MetaState implements StateMachine {
 
   /** Returns the files whose bytes must become live. */
   private static List<NamedFile> name(
-      CreateFiles request, Transaction store, long index, Actor sender, Blocks blocks)
+      CreateFiles request,
+      Transaction store,
+      long index,
+      Actor sender,
+      Blocks blocks,
+      ChangeFeed feed)
       throws RoostException {
     Actor actor = sender;
     if (request.getJob() != 0) {
@@ -381,8 +395,8 @@ public final class MetaState implements StateMachine {
     }
     List<NamedFile> whole =
         new Uploads(store, index, sender, blocks).takeParts(request.getFilesList());
-    Removals.removeReplaced(store, index, sender, whole);
-    new Namespace(store, index, Tree.ROOT, actor).create(request.getFoldersList(), whole);
+    Removals.removeReplaced(store, index, sender, whole, feed);
+    new Namespace(store, index, Tree.ROOT, actor, feed).create(request.getFoldersList(), whole);
     return request.getFilesList();
   }
 

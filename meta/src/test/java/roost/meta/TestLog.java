@@ -73,7 +73,12 @@ final class TestLog {
 
   /** A log with workers a, b and c, and one open block on them. */
   static TestLog withBlock() throws RoostException {
+    return withBlock(Versions.format());
+  }
+
+  static TestLog withBlock(int format) throws RoostException {
     TestLog log = new TestLog();
+    log.format = format;
     for (String name : List.of("a", "b", "c")) {
       log.register(name, "rack", name);
     }

@@ -12,8 +12,8 @@ import roost.consensus.StateMachine;
 import roost.consensus.Transaction;
 import roost.consensus.UnknownFormatException;
 import roost.consensus.View;
-import roost.consensus.storage.BufferedTransaction;
 import roost.consensus.storage.RocksStore;
+import roost.consensus.storage.SpillingTransaction;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.MemberChange;
 import roost.wire.proto.Roster;
@@ -27,6 +27,10 @@ public final class Replica implements AutoCloseable {
   private static final byte[] ROSTER_KEY = {0, 'r'};
   private static final byte COMMAND = 0;
   private static final byte MEMBER_CHANGE = 1;
+
+  /** Of one entry's changes. The rest wait on disk. */
+  private static final long MOST_HEAP_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private final StateMachine machine;
   private final Object progress = new Object();
@@ -139,8 +143,8 @@ public final class Replica implements AutoCloseable {
     byte[] position = Positions.toWire(at).toByteArray();
     byte[] reply = position;
     boolean command = !entry.isEmpty() && entry.byteAt(0) == COMMAND;
-    try (View.Snapshot before = snapshot()) {
-      BufferedTransaction transaction = new BufferedTransaction(before, () -> worked.lazySet(true));
+    try (var transaction =
+        new SpillingTransaction(store(), MOST_HEAP_BYTES, () -> worked.lazySet(true))) {
       if (command) {
         reply =
             machine.apply(
@@ -150,7 +154,7 @@ public final class Replica implements AutoCloseable {
         transaction.put(ROSTER_KEY, roster.toByteArray());
       }
       transaction.put(APPLIED_KEY, position);
-      store().commit(transaction);
+      transaction.commit();
     }
     if (command) {
       machine.applied();

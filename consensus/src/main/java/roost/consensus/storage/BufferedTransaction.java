@@ -8,18 +8,27 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 
 /** Changes kept in memory, over a view. */
 public final class BufferedTransaction implements Transaction {
+  /** A node of the map, an Optional and two arrays' headers. */
+  private static final int HEAP_BYTES_OF_A_ROW = 96;
+
+  /** Takes changes in the order of their keys. */
+  interface Sink {
+    void accept(byte[] key, byte @Nullable [] value) throws RocksDBException;
+  }
+
   private final View base;
   private final Runnable onStep;
 
   /** An empty value is a deletion. */
   private final NavigableMap<byte[], Optional<byte[]>> changes =
       new TreeMap<>(Arrays::compareUnsigned);
+
+  private long heapBytes;
 
   public BufferedTransaction(View base) {
     this(base, () -> {});
@@ -40,19 +49,34 @@ public final class BufferedTransaction implements Transaction {
 
   @Override
   public void put(byte[] key, byte[] value) {
-    onStep.run();
-    changes.put(key.clone(), Optional.of(value.clone()));
+    change(key, Optional.of(value.clone()));
   }
 
   @Override
   public void delete(byte[] key) {
+    change(key, Optional.empty());
+  }
+
+  private void change(byte[] key, Optional<byte[]> value) {
     onStep.run();
-    changes.put(key.clone(), Optional.empty());
+    Optional<byte[]> earlier = changes.put(key.clone(), value);
+    heapBytes +=
+        length(value) + (earlier == null ? HEAP_BYTES_OF_A_ROW + key.length : -length(earlier));
+  }
+
+  private static int length(Optional<byte[]> value) {
+    return value.isPresent() ? value.get().length : 0;
+  }
+
+  /** About what the changes take. */
+  public long heapBytes() {
+    return heapBytes;
   }
 
   @Override
   public void rollBack() {
     changes.clear();
+    heapBytes = 0;
   }
 
   @Override
@@ -60,14 +84,10 @@ public final class BufferedTransaction implements Transaction {
     return new MergingCursor(from, until);
   }
 
-  void addTo(WriteBatch batch) throws RocksDBException {
+  void addTo(Sink sink) throws RocksDBException {
     for (Map.Entry<byte[], Optional<byte[]>> change : changes.entrySet()) {
       onStep.run();
-      if (change.getValue().isPresent()) {
-        batch.put(change.getKey(), change.getValue().get());
-      } else {
-        batch.delete(change.getKey());
-      }
+      sink.accept(change.getKey(), change.getValue().orElse(null));
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -13,15 +14,18 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -46,6 +50,7 @@ public final class RocksStore implements AutoCloseable {
   private final Lease lease = new Lease(this::free);
   private final RocksDB db;
   private final Path suspicion;
+  private final Path spill;
   private final Consumer<Throwable> onUnreadable;
   private volatile @Nullable Path obsolete;
 
@@ -73,7 +78,12 @@ public final class RocksStore implements AutoCloseable {
   public RocksStore(Path directory, Consumer<Throwable> onUnreadable) throws IOException {
     this.onUnreadable = onUnreadable;
     suspicion = directory.resolve("suspect");
+    spill = directory.resolve("spill");
     try {
+      if (Files.exists(spill)) {
+        Trees.delete(spill);
+      }
+
       // RocksDB takes a folder without CURRENT for a new one, and deletes the tables in it.
       db = RocksDB.open(options.setCreateIfMissing(!hasTables(directory)), directory.toString());
     } catch (RocksDBException | IOException e) {
@@ -148,8 +158,49 @@ public final class RocksStore implements AutoCloseable {
     use(
         () -> {
           try (WriteBatch batch = new WriteBatch()) {
-            transaction.addTo(batch);
+            transaction.addTo(
+                (key, value) -> {
+                  if (value == null) {
+                    batch.delete(key);
+                  } else {
+                    batch.put(key, value);
+                  }
+                });
             db.write(unlogged, batch);
+          }
+        });
+  }
+
+  Spill beginSpill() {
+    return new Spill(this, spill);
+  }
+
+  /** Writes a transaction's changes, of which there must be some, to a file for {@link #ingest}. */
+  void writeTable(BufferedTransaction transaction, Path file) {
+    use(
+        () -> {
+          try (EnvOptions files = new EnvOptions();
+              SstFileWriter table = new SstFileWriter(files, options)) {
+            table.open(file.toString());
+            transaction.addTo(
+                (key, value) -> {
+                  if (value == null) {
+                    table.delete(key);
+                  } else {
+                    table.put(key, value);
+                  }
+                });
+            table.finish();
+          }
+        });
+  }
+
+  /** Copies these tables in, all or none. A later one's rows win. */
+  void ingest(List<Path> tables) {
+    use(
+        () -> {
+          try (IngestExternalFileOptions copying = new IngestExternalFileOptions()) {
+            db.ingestExternalFile(tables.stream().map(Path::toString).toList(), copying);
           }
         });
   }

@@ -56,6 +56,43 @@ class TransactionTest {
     }
   }
 
+  @Test
+  void soDoesATransactionThatSpills() throws IOException {
+    Random random = new Random(4);
+    NavigableMap<Integer, Integer> committed = new TreeMap<>();
+    for (int round = 0; round < 6; round++) {
+      NavigableMap<Integer, Integer> model = new TreeMap<>(committed);
+      try (RocksStore rocks = open();
+          var spilling = new SpillingTransaction(rocks, 1000, () -> {})) {
+        for (int step = 0; step < 50; step++) {
+          change(random, List.of(spilling), model, committed);
+          check(random, List.of(spilling), model);
+        }
+        try (View.Snapshot before = rocks.snapshot()) {
+          spilling.commit();
+          assertThat(scan(before, FIRST, PAST)).isEqualTo(List.copyOf(committed.entrySet()));
+        }
+        rocks.checkpoint(root.resolve("copy" + round));
+      }
+      assertThat(root.resolve("state/spill")).doesNotExist();
+      committed = model;
+    }
+  }
+
+  @Test
+  void aCursorSeesTheChangesAheadOfItThroughSpills() throws IOException {
+    try (RocksStore rocks = open();
+        var spilling = new SpillingTransaction(rocks, 300, () -> {});
+        View.Cursor cursor = spilling.scan(FIRST, PAST)) {
+      for (int key = 1; key <= 10; key++) {
+        spilling.put(bytes(key), bytes(key));
+        assertThat(cursor.next()).isTrue();
+        assertThat(cursor.key()).isEqualTo(bytes(key));
+      }
+      assertThat(root.resolve("state/spill")).exists();
+    }
+  }
+
   private static void change(
       Random random,
       List<Transaction> transactions,

@@ -5,6 +5,7 @@ import java.util.Set;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.namespace.Actor;
+import roost.meta.namespace.ChangeFeed;
 import roost.meta.namespace.Erasures;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
@@ -43,10 +44,14 @@ public final class Removals {
   private final JobIndex jobs;
 
   public Removals(Transaction store, long index, Actor actor) {
+    this(store, index, actor, new Namespace(store, index, Tree.ROOT, actor));
+  }
+
+  private Removals(Transaction store, long index, Actor actor, Namespace names) {
     this.store = store;
     this.index = index;
     this.actor = actor;
-    this.names = new Namespace(store, index, Tree.ROOT, actor);
+    this.names = names;
     this.trash = new Trash(store, index, actor);
     this.jobs = new JobRecords(store).index();
   }
@@ -69,7 +74,9 @@ public final class Removals {
 
   /** Removes the files whose places these may take. Any other stays, and refuses its successor. */
   public static void removeReplaced(
-      Transaction store, long index, Actor actor, List<NamedFile> files) throws RoostException {
+      Transaction store, long index, Actor actor, List<NamedFile> files, ChangeFeed feed)
+      throws RoostException {
+    Removals removals = null;
     boolean trashed = false;
     for (NamedFile file : files) {
       if (file.hasOnlyIf()) {
@@ -87,7 +94,10 @@ public final class Removals {
       if (old == null || !old.hasFile()) {
         continue;
       }
-      Removals removals = new Removals(store, index, actor);
+      if (removals == null) {
+        removals =
+            new Removals(store, index, actor, new Namespace(store, index, Tree.ROOT, actor, feed));
+      }
       if (old.getFile().getSize() == 0) {
         // Nothing is lost if both are empty, as when a second analyst's Spark job marks a table.
         if (file.getData().getSize() == 0) {

@@ -6,12 +6,15 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
@@ -42,37 +45,38 @@ public final class ChangeFeed {
   private static final byte GONE = 'g';
   private static final int PATH_AT = Table.SUFFIX_AT + Long.BYTES + 1;
 
+  /** Each series multiplies an entry's rows. Past this, a change gets a row in one series only. */
+  private static final long BUDGET_BYTES = 32 << 20;
+
+  private static final int BUDGET_SINCE_FORMAT = 6;
+  private static final int BYTES_OF_A_ROW = 100;
+
   /** What has changed between two jobs. Each path that has come ends in a slash. */
   public record Changes(List<Base.Gone> gone, SortedSet<String> came) {}
 
-  private static final class Watch {
-    final Series series;
-    final List<FilePath> inputs = new ArrayList<>();
-    final Set<FilePath> sideFolders = new HashSet<>();
-    @Nullable FilePath lastCame;
-    boolean marked;
+  private final Transaction store;
+  private long budget;
+  private List<Series> series = List.of();
+  private @Nullable WatchedPaths watched;
 
-    Watch(Series series) throws RoostException {
-      this.series = series;
-      marked = series.getChangedIn() == series.getEpoch();
-      for (String input : series.getInputsList()) {
-        inputs.add(FilePath.parse(input));
-      }
-      for (String folder : series.getSideFoldersList()) {
-        sideFolders.add(FilePath.parse(folder));
-      }
-    }
+  // By the series' places in that list.
+  private final BitSet marked = new BitSet();
+  private final BitSet givenUp = new BitSet();
+  private final Map<Integer, FilePath> lastCame = new HashMap<>();
 
-    boolean covers(FilePath path) {
-      return inputs.stream().anyMatch(input -> path.isAtOrBelow(input) || input.isBelow(path));
-    }
+  /** For a change that names few paths. */
+  ChangeFeed(Transaction store) {
+    this(store, Long.MAX_VALUE);
   }
 
-  private final Transaction store;
-  private @Nullable List<Watch> watches;
-
-  ChangeFeed(Transaction store) {
+  private ChangeFeed(Transaction store, long budget) {
     this.store = store;
+    this.budget = budget;
+  }
+
+  /** For all the saves of one entry, which share its budget. */
+  public static ChangeFeed ofEntry(Transaction store, int format) {
+    return new ChangeFeed(store, format >= BUDGET_SINCE_FORMAT ? BUDGET_BYTES : Long.MAX_VALUE);
   }
 
   public static SeriesIndex index(View view) {
@@ -81,71 +85,91 @@ public final class ChangeFeed {
 
   /** Call it once the link is stored. */
   void came(FilePath path) throws RoostException {
-    for (Watch watch : watching(path)) {
-      if (watch.lastCame == null || !path.isAtOrBelow(watch.lastCame)) {
-        boolean inOldFolder =
-            watch.lastCame != null && watch.lastCame.parent().equals(path.parent());
-        FilePath top = inOldFolder ? path : highestNew(path, watch.series.getEpoch());
-        watch.lastCame = top;
-        store.put(key(watch, CAME, top), new byte[0]);
+    List<Link> way = new ArrayList<>();
+    for (int place : watching(path)) {
+      FilePath last = lastCame.get(place);
+      if (last == null || !path.isAtOrBelow(last)) {
+        boolean inOldFolder = last != null && last.parent().equals(path.parent());
+        FilePath top = inOldFolder ? path : highestNew(path, series.get(place).getEpoch(), way);
+        lastCame.put(place, top);
+        record(place, CAME, top.toString(), new byte[0]);
       }
     }
   }
 
   void went(FilePath path, Link link) throws RoostException {
-    for (Watch watch : watching(path)) {
+    for (int place : watching(path)) {
       // No job has seen a newer link, and an older one leaves its path only once.
-      if (link.getBorn() <= watch.series.getEpoch()) {
+      if (link.getBorn() <= series.get(place).getEpoch()) {
         GoneGroups.Builder gone = GoneGroups.newBuilder();
         link.getFile().getExtentsList().stream()
             .map(extent -> Frames.group(extent.getBlock()))
             .distinct()
             .forEach(gone::addGroups);
-        store.put(key(watch, GONE, path), gone.build().toByteArray());
+        record(place, GONE, path.toString(), gone.build().toByteArray());
       }
     }
   }
 
-  private FilePath highestNew(FilePath path, long epoch) {
-    Tree tree = Tree.current(store);
-    long folder = Tree.ROOT;
-    for (int depth = 1; depth < path.names().size(); depth++) {
-      Link link = requireNonNull(tree.storedChild(folder, path.names().get(depth - 1)));
-      if (link.getBorn() > epoch) {
-        return path.prefix(depth);
+  private void record(int place, byte kind, String path, byte[] value) {
+    byte[] key = key(series.get(place), kind, path);
+    store.put(key, value);
+    budget -= BYTES_OF_A_ROW + key.length + value.length;
+  }
+
+  /** {@code way} holds the path's folders as far as they have been read. */
+  private FilePath highestNew(FilePath path, long epoch, List<Link> way) {
+    for (int depth = 0; depth < path.names().size() - 1; depth++) {
+      if (depth == way.size()) {
+        long folder = depth == 0 ? Tree.ROOT : way.getLast().getFolder();
+        way.add(requireNonNull(Tree.current(store).storedChild(folder, path.names().get(depth))));
       }
-      folder = link.getFolder();
+      if (way.get(depth).getBorn() > epoch) {
+        return path.prefix(depth + 1);
+      }
     }
     return path;
   }
 
-  /** The series whose input has this path. It marks them as changed. */
-  private List<Watch> watching(FilePath path) throws RoostException {
-    if (watches == null) {
-      watches = new ArrayList<>();
-      for (Series series : index(store).getSeriesList()) {
-        watches.add(new Watch(series));
+  /** The series that must record a change at this path. It marks all that it concerns. */
+  private int[] watching(FilePath path) throws RoostException {
+    if (watched == null) {
+      series = index(store).getSeriesList();
+      watched = new WatchedPaths(series);
+      for (int place = 0; place < series.size(); place++) {
+        marked.set(place, series.get(place).getChangedIn() == series.get(place).getEpoch());
       }
     }
-    List<Watch> covering = new ArrayList<>();
-    for (Watch watch : watches) {
-      if (watch.covers(path)) {
-        covering.add(watch);
-        mark(watch);
-      } else if (watch.sideFolders.contains(path.parent())) {
-        mark(watch);
-      }
+    WatchedPaths.Concerned concerned = watched.find(path);
+    BitSet covering = concerned.covering();
+    mark(covering);
+    mark(concerned.beside());
+    covering.andNot(givenUp);
+    if (budget < 0 && !covering.isEmpty()) {
+      // The last in the list was used last.
+      covering.get(0, covering.length() - 1).stream().forEach(this::giveUp);
+      covering.andNot(givenUp);
     }
-    return covering;
+    return covering.isEmpty() ? new int[0] : covering.stream().toArray();
   }
 
-  private void mark(Watch watch) {
-    if (!watch.marked) {
-      watch.marked = true;
+  /** Says that the root has come, so the series' next job plans its whole input. */
+  private void giveUp(int place) {
+    givenUp.set(place);
+    record(place, CAME, "", new byte[0]);
+  }
+
+  private void mark(BitSet changed) {
+    BitSet fresh = (BitSet) changed.clone();
+    fresh.andNot(marked);
+    if (!fresh.isEmpty()) {
+      marked.or(fresh);
       SeriesIndex.Builder index = index(store).toBuilder();
+      Set<Long> keys =
+          fresh.stream().mapToObj(place -> series.get(place).getKey()).collect(Collectors.toSet());
       index.getSeriesBuilderList().stream()
-          .filter(series -> series.getKey() == watch.series.getKey())
-          .forEach(series -> series.setChangedIn(series.getEpoch()));
+          .filter(each -> keys.contains(each.getKey()))
+          .forEach(each -> each.setChangedIn(each.getEpoch()));
       store.put(Table.SERIES.key(), index.build().toByteArray());
     }
   }
@@ -210,10 +234,10 @@ public final class ChangeFeed {
     return Table.CHANGES.key(series, ByteBuffer.allocate(Long.BYTES).putLong(epoch).array());
   }
 
-  private static byte[] key(Watch watch, byte kind, FilePath path) {
-    byte[] text = path.toString().getBytes(UTF_8);
+  private static byte[] key(Series series, byte kind, String path) {
+    byte[] text = path.getBytes(UTF_8);
     return ByteBuffer.allocate(PATH_AT + text.length)
-        .put(key(watch.series.getKey(), watch.series.getEpoch()))
+        .put(key(series.getKey(), series.getEpoch()))
         .put(kind)
         .put(text)
         .array();

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
@@ -30,6 +31,7 @@ import roost.wire.proto.NamedFile;
  */
 public final class Namespace {
   private static final int MOST_KNOWN_FOLDERS = 100_000;
+  private static final int FIRST_DEPARTURE_WINS_SINCE_FORMAT = 6;
 
   private record Name(long folder, String name) {}
 
@@ -54,13 +56,17 @@ public final class Namespace {
   private final Map<Name, Link> knownFolders = new HashMap<>();
 
   public Namespace(Transaction store, long index, long root, Actor actor) {
+    this(store, index, root, actor, new ChangeFeed(store));
+  }
+
+  public Namespace(Transaction store, long index, long root, Actor actor, ChangeFeed feed) {
     this.store = store;
     this.index = index;
     this.root = root;
     this.actor = actor;
     this.tree = Tree.current(store, root);
     this.totals = new FolderTotals(store, index);
-    this.feed = new ChangeFeed(store);
+    this.feed = feed;
     this.frozen = new Snapshots(store).anyEver() ? new FrozenLinks(store, index) : null;
   }
 
@@ -333,10 +339,33 @@ public final class Namespace {
   void requireOwn(FilePath path, String verb, FilePath shown) throws RoostException {
     boolean hers = owns(path, verb, shown);
     Link link = find(path).link;
-    if (hers) {
-      return;
+    if (!hers) {
+      requireNothingOfOthers(link, verb + " " + shown);
     }
-    String deed = verb + " " + shown;
+  }
+
+  /**
+   * Climbs from an entry for as long as the folder above it is {@code wanted}, and the actor may
+   * remove that with all it holds. Returns where that ends, which is never a top folder.
+   */
+  public FilePath highestRemovable(FilePath path, Predicate<Link> wanted) throws RoostException {
+    Rights rights = Rights.of(store, actor);
+    List<Rights.Step> way = rights.way(path);
+    int depth = path.names().size();
+    for (; depth > 2 && wanted.test(way.get(depth - 1).link()); depth--) {
+      Rights.Step folder = way.get(depth - 1);
+      try {
+        if (!rights.owns(new Rights.Reach(folder, true), "remove", path)) {
+          requireNothingOfOthers(folder.link(), "remove it");
+        }
+      } catch (RoostException othersFolder) {
+        break;
+      }
+    }
+    return path.prefix(depth);
+  }
+
+  private void requireNothingOfOthers(Link link, String deed) throws RoostException {
     if (!actor.mayChangeWhatIsOwnedBy(link.getOwner())) {
       throw denied(deed, "it belongs to " + link.getOwner());
     }
@@ -528,6 +557,15 @@ public final class Namespace {
   private void keepInHistory(Place place, boolean removed) {
     byte[] historyKey =
         Children.pastKey(Table.HISTORY, place.folder, place.name.getBytes(UTF_8), index);
+    // Leaders of format 5 repeated a key only in the real root, and for links that free nothing.
+    boolean firstWins = actor.format() >= FIRST_DEPARTURE_WINS_SINCE_FORMAT || root != Tree.ROOT;
+    if (firstWins && place.link.getBorn() == index && store.get(historyKey) != null) {
+      // No job has seen this link, and the row is that of the one which it replaced.
+      if (removed) {
+        discard(binFor(place));
+      }
+      return;
+    }
     store.put(historyKey, place.link.toByteArray());
     Reaper.DEPARTURES.add(
         store,

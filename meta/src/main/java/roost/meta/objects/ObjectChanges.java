@@ -77,31 +77,18 @@ public final class ObjectChanges {
   /** The folders go to the trash too, since a purge finds earlier removals through them. */
   private void removeWithImpliedFolders(FilePath path) throws RoostException {
     names.requireRemovable(path, path, false);
-    FilePath top = path;
-    while (goesWithItsLastEntry(top.parent())) {
-      top = top.parent();
-    }
+    FilePath top = names.highestRemovable(path, this::goesWithItsLastEntry);
     Remove.Builder remove = Remove.newBuilder().setPath(top.toString()).setRecursive(true);
     new Removals(store, index, actor)
         .remove(remove.setToTrash(true).setUnlistedIfNoFiles(true).build());
   }
 
-  /** A top folder, a shared one and one with a quota stay, since their rules would go with them. */
-  private boolean goesWithItsLastEntry(FilePath folder) throws RoostException {
-    Link link = names.get(folder);
-    if (link.getKind() != FolderKind.IMPLIED
-        || folder.parent().isRoot()
-        || FolderShares.isShared(store, link.getFolder())
-        || FolderQuotas.of(store, link.getFolder()) != null
-        || Tree.current(store).countUpTo(2, link.getFolder()) > 1) {
-      return false;
-    }
-    try {
-      names.requireRemovable(folder, folder, true);
-      return true;
-    } catch (RoostException othersFolder) {
-      return false;
-    }
+  /** A shared folder and one with a quota stay, as a top one does: their rules would go too. */
+  private boolean goesWithItsLastEntry(Link folder) {
+    return folder.getKind() == FolderKind.IMPLIED
+        && !FolderShares.isShared(store, folder.getFolder())
+        && FolderQuotas.of(store, folder.getFolder()) == null
+        && Tree.current(store).countUpTo(2, folder.getFolder()) <= 1;
   }
 
   private void describe(FilePath path, Describe change) throws RoostException {

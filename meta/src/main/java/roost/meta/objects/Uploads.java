@@ -8,6 +8,7 @@ import roost.consensus.Transaction;
 import roost.meta.blocks.Blocks;
 import roost.meta.jobs.Removals;
 import roost.meta.namespace.Actor;
+import roost.meta.namespace.ChangeFeed;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderQuotas;
 import roost.meta.namespace.Namespace;
@@ -114,7 +115,7 @@ public final class Uploads {
     NamedFile.Builder file = NamedFile.newBuilder().setPath(path.toString()).setData(joined);
     List<NamedFile> files =
         List.of(file.setReplaces(request.getReplaces()).setImpliesFolders(true).build());
-    Removals.removeReplaced(store, index, actor, files);
+    Removals.removeReplaced(store, index, actor, files, ChangeFeed.ofEntry(store, actor.format()));
     new Namespace(store, index, Tree.ROOT, actor).create(List.of(), files);
   }
 
