@@ -112,13 +112,17 @@ final class InputSummary {
     };
   }
 
-  /** What follows a count's name in its line. It has no line if its option is off. */
-  private static Optional<String> remarkOn(ReadCount count, DecodeOptions options) {
+  /** What follows a count's name in its line. It has no line where it does not apply. */
+  private Optional<String> remarkOn(ReadCount count, DecodeOptions options) {
     Optional<String> plain = Optional.of("");
     return switch (count) {
       case MISPLACED_IDS, PROVISIONAL_RECORDS, REFERENCE_CALLS, CARRIER_CALLS, MISSING_CALLS ->
           Optional.empty();
       case RECORDS -> Optional.of(" read");
+      case NEGATIVE_POSITIONS ->
+          Optional.of(", left out").filter(_ -> counter(count.counter()) > 0);
+      case FEMALE_CALLS_ON_Y ->
+          Optional.of(", taken as missing").filter(_ -> counter(count.counter()) > 0);
       case FAILED_RECORDS, FAILED_CALLS -> plain.filter(_ -> options.passOnly());
       case SHALLOW_CALLS -> plain.filter(_ -> options.minDepth() > 0);
       case UNSURE_CALLS -> plain.filter(_ -> options.minQuality() > 0);

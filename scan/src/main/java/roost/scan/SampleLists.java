@@ -7,8 +7,11 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.TaskContext;
@@ -17,6 +20,7 @@ import roost.scan.table.Table;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.Names;
+import roost.scan.text.SampleName;
 import roost.scan.vcf.VcfHeader;
 
 /** The distinct headers of a job's files, numbered, and matched with the table. Immutable. */
@@ -78,7 +82,11 @@ final class SampleLists implements Batches {
     }
     Set<String> strangerIds = ConcurrentHashMap.newKeySet();
     try {
-      matched = Arrays.stream(ids).parallel().map(list -> match(list, table, strangerIds)).toList();
+      matched =
+          IntStream.range(0, ids.length)
+              .parallel()
+              .mapToObj(list -> match(ids[list], paths[list], table, strangerIds))
+              .toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -110,24 +118,34 @@ final class SampleLists implements Batches {
     }
   }
 
-  /** Every reducer waits for this, and each look-up misses the cache, so all cores share it. */
-  private static Matched match(Bytes list, Table table, Set<String> strangerIds) {
-    List<String> ids = VcfHeader.split(list);
-    int[] rows = new int[ids.size()];
-    Arrays.parallelSetAll(
-        rows,
-        column -> {
-          try {
-            int row = table.rowOf(ids.get(column));
-            if (row == Table.NO_ROW) {
-              strangerIds.add(ids.get(column));
-            }
-            return row;
-          } catch (BadInputException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
-    return new Matched(rows, ids.stream().mapToLong(Names::hash).sum());
+  /** Files with the same people are one batch, however each spells them. */
+  private static Matched match(Bytes list, String path, Table table, Set<String> strangerIds) {
+    List<String> names = VcfHeader.split(list);
+    int[] rows;
+    try {
+      rows = table.rowsOf(names, path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    List<SampleName> strangers =
+        IntStream.range(0, rows.length)
+            .filter(column -> rows[column] == Table.NO_ROW)
+            .mapToObj(column -> SampleName.decode(names.get(column)))
+            .toList();
+    Map<String, Long> uses =
+        strangers.stream().collect(Collectors.groupingBy(SampleName::id, Collectors.counting()));
+    long batch =
+        Arrays.stream(rows)
+            .parallel()
+            .filter(row -> row != Table.NO_ROW)
+            .mapToLong(row -> Names.hash(table.uniqueId(row)))
+            .sum();
+    for (SampleName stranger : strangers) {
+      String id = uses.getOrDefault(stranger.id(), 0L) > 1 ? stranger.joined() : stranger.id();
+      strangerIds.add(id);
+      batch += Names.hash(id);
+    }
+    return new Matched(rows, batch);
   }
 
   private static BadInputException noOverlap(Set<String> ids, Table table, String tablePath) {

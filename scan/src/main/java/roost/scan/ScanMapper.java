@@ -153,9 +153,7 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
 
   @Override
   public void skipped(String path, Emitter<Bytes, Bytes> out) throws IOException {
-    Optional<String> main = files.mainFileOf(path);
-    if (main.isPresent()
-        && context.sideFile(context.inputFile(context.source()), main.get()).isPresent()) {
+    if (files.isReadAsSideFile(context, path)) {
       recount(TaskContext.FILES_SKIPPED, TaskContext.FILES_READ);
       return;
     }

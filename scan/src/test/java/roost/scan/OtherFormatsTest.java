@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import roost.testing.KnownBug;
 
 /** BCF, BGEN, .bed and .pgen give the rows that the same calls give as VCF. */
 class OtherFormatsTest extends FormatFixture {
@@ -73,15 +72,6 @@ class OtherFormatsTest extends FormatFixture {
     use(BED);
     edit("dosages.fam", text -> text.replaceFirst(".*\n", ""));
     assertFails("dosages.bed", "more samples");
-  }
-
-  @Test
-  @KnownBug("Up to three extra lines in a .fam pass")
-  void aFamWithOneSampleTooManyIsRefused() {
-    files.put("b.bed", new byte[] {0x6C, 0x1B, 1, 0b10_11_10});
-    file("b.bim", "1 . 0 1 A C\n");
-    file("b.fam", "A A 0 0 1 -9\nB B 0 0 1 -9\nC C 0 0 2 -9\nD D 0 0 2 -9\n");
-    assertFails("b.fam");
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Genotypes are not skipped for the name of their file. */
@@ -291,5 +292,49 @@ class SkippedFilesTest extends ScanFixture {
       out.write(content);
     }
     return file.toByteArray();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "f D 0 0 1 -9 A C\nf E 0 0 2 -9 C C\n",
+        "f\tD\t0\t0\t1\t2\t1 2\t2 2\t0 0\t1 1\t1 2\t2 2\t0 0\t1 1\t1 2\t2 2\n",
+        "1 rs1 0 100 A A A C 0 0\n",
+        "CHR\tSNP\t(C)M\tPOS\tCOUNTED\tALT\tf_D\n1\trs1\t0\t100\tA\tC\t2\n",
+        "FID IID PAT MAT SEX PHENOTYPE rs1_A\nf D 0 0 1 -9 2\n",
+        "1 snp1 rs1 100 A C 1 0 0 0.1 0.9 0\n",
+        "1 rs1 100 A C 0 1 1 1 0 0 0 1\n",
+        "[Header]\nGSGT Version\t2.0\n[Data]\nSNP Name\tSample ID\tAllele1 - Top\tAllele2 - Top\n",
+        "# A person's raw data\n# rsid\tchromosome\tposition\tgenotype\nrs1\t1\t100\tAC\n"
+      })
+  void otherTextFormatsAreKnownByTheirContent(String text) throws IOException {
+    assertRefusedUnlessExcluded("batch2.txt", text.getBytes(UTF_8));
+    assertRefusedUnlessExcluded("batch2.gz", gzip(text.getBytes(UTF_8)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ped,f D 0 0 1 -9 1 2", "tped.gz,1 rs1 0 1 1 2", "lgen,f D rs1 1 2", "geno,0129"})
+  void orWithTheHelpOfTheirName(String suffix, String text) throws IOException {
+    assertRefusedUnlessExcluded("batch2." + suffix, text.getBytes(UTF_8));
+  }
+
+  @Test
+  void aPedsFirstLineMayBeLongerThanWhatIsSeen() throws IOException {
+    assertRefusedUnlessExcluded(
+        "batch2", ("f D 0 0 1 -9" + " A C".repeat(300_000)).getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "trios.ped,f D 0 0 1 -9",
+    "trios.ped,f D 0 0 1 0 GBR child 0 0 0 0",
+    "a.bim,1 rs1 0 100 A C",
+    "a.frq,1 rs1 100 A C 0.2 0.01 0.5",
+    "a.eigenvec,f D 0.1 0.2 0.1 0.3 0.1 0.2",
+    "a.raw,notes"
+  })
+  void pedigreesAndStatisticsAreOnlyCounted(String name, String line) throws IOException {
+    file(name, (line + "\n").repeat(3));
+    assertThat(counted("Files skipped")).isEqualTo(1);
   }
 }

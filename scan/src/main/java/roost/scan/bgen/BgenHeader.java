@@ -3,13 +3,14 @@ package roost.scan.bgen;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import roost.api.Split;
 import roost.api.TaskContext;
 import roost.formats.BinaryRecords;
-import roost.scan.plink.SampleNames;
 import roost.scan.text.Names;
 import roost.scan.vcf.BadFile;
 import roost.scan.vcf.HeaderCache;
+import roost.scan.vcf.Roster;
 import roost.scan.vcf.SideFileLines;
 import roost.scan.vcf.VcfHeader;
 
@@ -18,7 +19,7 @@ import roost.scan.vcf.VcfHeader;
  *
  * @param bytes where that variant starts
  */
-record BgenHeader(long bytes, long variants, Compression compression, VcfHeader samples) {
+record BgenHeader(long bytes, long variants, Compression compression, Roster people) {
   /** In the order of their codes. */
   enum Compression {
     NONE,
@@ -48,12 +49,22 @@ record BgenHeader(long bytes, long variants, Compression compression, VcfHeader 
           "it is not BGEN 1.2 or 1.3; convert it with qctool, or with plink2 --export bgen-1.2");
     }
     long samples = top.number(12, 4);
-    List<String> ids =
-        (flags & HAS_IDS) != 0
-            ? ownIds(top, (int) blockEnd, bytes, samples)
-            : idsBeside(context, file, samples);
-    return new BgenHeader(
-        bytes, top.number(8, 4), Compression.values()[compression], headers.ofSamples(ids));
+    boolean hasIds = (flags & HAS_IDS) != 0;
+    List<String> own = hasIds ? ownIds(top, (int) blockEnd, bytes, samples) : List.of();
+    String name = BgenReader.sampleFileOf(SideFileLines.nameOf(file));
+    Optional<Split> list = context.sideFile(file, name);
+    if (list.isEmpty() && !hasIds) {
+      throw BadFile.whole("it names no samples, and " + name + " is not beside it");
+    }
+    Roster people =
+        list.isPresent()
+            ? OxfordSamples.read(list.get(), samples, own)
+            : new Roster(headers.ofSamples(own));
+    return new BgenHeader(bytes, top.number(8, 4), Compression.values()[compression], people);
+  }
+
+  VcfHeader samples() {
+    return people.header();
   }
 
   private static List<String> ownIds(BinaryRecords top, int from, long end, long samples)
@@ -69,34 +80,5 @@ record BgenHeader(long bytes, long variants, Compression compression, VcfHeader 
       throw BadFile.whole("its list of samples is damaged");
     }
     return ids;
-  }
-
-  /** A .sample file has a line of names and a line of types. Newer ones have one column of ids. */
-  private static List<String> idsBeside(TaskContext context, Split file, long samples)
-      throws IOException {
-    String name = BgenReader.sampleFileOf(SideFileLines.nameOf(file));
-    Split list =
-        context
-            .sideFile(file, name)
-            .orElseThrow(
-                () -> BadFile.whole("it names no samples, and " + name + " is not beside it"));
-    try (SideFileLines lines = new SideFileLines(list)) {
-      lines.openAll();
-      int column =
-          lines.next() && lines.cells() > 1 && lines.text(1).equalsIgnoreCase("ID_2") ? 1 : 0;
-      if (!lines.next() || !lines.texts().getFirst().equals("0")) {
-        throw lines.fault("lacks its two header lines, of which the second starts with 0");
-      }
-      SampleNames names = new SampleNames();
-      while (lines.next()) {
-        lines.requireCells(column + 1);
-        names.add(lines.text(0), lines.text(column));
-      }
-      List<String> ids = names.ids();
-      if (ids.size() != samples) {
-        throw lines.fault("has %d samples, and the genotypes %d".formatted(ids.size(), samples));
-      }
-      return ids;
-    }
   }
 }

@@ -13,6 +13,7 @@ import roost.scan.vcf.GenotypeReader;
 import roost.scan.vcf.HeaderCache;
 import roost.scan.vcf.MalformedLine;
 import roost.scan.vcf.RecordRules;
+import roost.scan.vcf.Site;
 import roost.scan.vcf.SiteLine;
 import roost.scan.vcf.VcfHeader;
 import roost.scan.vcf.VcfReader;
@@ -69,8 +70,13 @@ public final class BgenReader implements GenotypeReader {
     }
   }
 
-  private void readVariant(byte[] site, BgenHeader top, VcfReader.Sink sink) throws IOException {
-    if (rules.start(site, 0, top.samples()).alts() != Math.max(1, block.alleles() - 1)) {
+  private void readVariant(byte[] line, BgenHeader top, VcfReader.Sink sink) throws IOException {
+    if (block.lacksContig()) {
+      throw new MalformedLine("it names no chromosome; add that with qctool -assume-chromosome");
+    }
+    Site site = rules.start(line, 0, top.samples());
+    top.people().ruleOutFemalesOnY(site, rules.ruledOut());
+    if (site.alts() != Math.max(1, block.alleles() - 1)) {
       throw new MalformedLine("an allele holds a comma");
     }
     probabilities.open(

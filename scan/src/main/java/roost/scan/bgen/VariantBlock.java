@@ -146,6 +146,10 @@ final class VariantBlock {
     return alleles == 2 && SiteLine.isUnseen(first);
   }
 
+  boolean lacksContig() {
+    return contig.length() == 0;
+  }
+
   int alleles() {
     return alleles;
   }

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import roost.api.InputFormat;
 import roost.api.Split;
+import roost.api.TaskContext;
 import roost.scan.bgen.BgenReader;
 import roost.scan.plink.PlinkNames;
 
@@ -102,17 +102,26 @@ public final class GenotypeFiles implements InputFormat<Split> {
     return format == null ? List.of() : format.sideFiles(name);
   }
 
-  /** For a side file: the name of the file that it would be read with. */
-  public Optional<String> mainFileOf(String path) {
+  /** Whether the map's skipped file, which has this path, is read with another beside it. */
+  public boolean isReadAsSideFile(TaskContext context, String path) throws IOException {
     Matcher side = SIDE_FILE.matcher(path);
     if (!side.find()) {
-      return Optional.empty();
+      return false;
     }
-    return Stream.of(BgenReader.SUFFIX, PlinkNames.BED, PlinkNames.PGEN)
-        .map(suffix -> path.substring(0, side.start()) + suffix)
-        .filter(main -> accepts(main) && sideFiles(main).contains(path))
-        .map(main -> main.substring(main.lastIndexOf('/') + 1))
-        .findAny();
+    int nameAt = path.lastIndexOf('/') + 1;
+    for (String suffix : List.of(BgenReader.SUFFIX, PlinkNames.BED, PlinkNames.PGEN)) {
+      String main = path.substring(0, side.start()) + suffix;
+      if (accepts(main) && sideFiles(main).contains(path)) {
+        Optional<Split> file =
+            context.sideFile(context.inputFile(context.source()), main.substring(nameAt));
+        if (file.isPresent()
+            && (!suffix.equals(PlinkNames.PGEN)
+                || PlinkNames.beside(context, file.get()).all().contains(path.substring(nameAt)))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** A path also excludes itself, so that one from an error can be pasted whatever is in it. */

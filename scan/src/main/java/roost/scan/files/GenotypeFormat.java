@@ -26,7 +26,7 @@ enum GenotypeFormat {
     return switch (this) {
       case VCF, BCF -> List.of();
       case BGEN -> List.of(BgenReader.sampleFileOf(name));
-      case PLINK -> PlinkNames.of(name).all();
+      case PLINK -> PlinkNames.possible(name);
     };
   }
 }

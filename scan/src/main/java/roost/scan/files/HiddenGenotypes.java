@@ -84,6 +84,10 @@ public final class HiddenGenotypes {
       return Optional.of(
           "it holds PLINK or BGEN genotypes under a name that is not read, and would be lost; unpack it, and name it .bed, .pgen or .bgen");
     }
+    if (TextGenotypes.areIn(path, start)) {
+      return Optional.of(
+          "it holds genotypes as text that is not read, such as PLINK's .ped or Oxford's .gen, and they would be lost; convert it with PLINK");
+    }
     List<String> members = ArchiveMembers.of(bytes);
     boolean looksEncrypted =
         ENCRYPTED_TEXT.matcher(start).find() || (members.isEmpty() && seen.looksRandom());

@@ -49,7 +49,7 @@ public final class Readers implements AutoCloseable {
               case VCF -> new VcfReader(rules, headers);
               case BCF -> new BcfReader(rules, headers);
               case BGEN -> new BgenReader(context, rules, headers);
-              case PLINK -> new PlinkReader(context, rules, headers);
+              case PLINK -> new PlinkReader(context, rules);
             });
   }
 

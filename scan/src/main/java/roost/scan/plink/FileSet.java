@@ -3,6 +3,7 @@ package roost.scan.plink;
 import java.io.IOException;
 import roost.api.Split;
 import roost.scan.vcf.MalformedLine;
+import roost.scan.vcf.ReadCount;
 import roost.scan.vcf.RecordRules;
 import roost.scan.vcf.Site;
 import roost.scan.vcf.SiteLine;
@@ -31,7 +32,9 @@ final class FileSet implements AutoCloseable {
       throws IOException {
     this.sides = sides;
     this.rules = rules;
-    index = PgenLayout.indexOf(genotypes, header().samples(), sides.variants().variants());
+    index =
+        PgenLayout.indexOf(
+            genotypes, sides.names(), header().samples(), sides.variants().variants());
     sites = new VariantCursor(variants, sides.variants());
     record = new PgenRecord(rules.options());
   }
@@ -41,6 +44,11 @@ final class FileSet implements AutoCloseable {
   }
 
   void read(Split split, VcfReader.Sink sink) throws IOException {
+    if (split.start() == 0
+        && index instanceof FixedRecords records
+        && records.type() == RecordIndex.BED_TYPE) {
+      BedPadding.refuseIfListed(split, records, header().samples(), sides.names());
+    }
     rules.sightings().addAll(sides.variants().assemblies());
     long variants = sides.variants().variants();
     for (long variant = index.firstFrom(split, split.start()); variant < variants; variant++) {
@@ -49,8 +57,13 @@ final class FileSet implements AutoCloseable {
         break;
       }
       byte[] line = sites.site(variant, entry.provisional());
+      if (sites.hasNegativePosition()) {
+        rules.counts().add(ReadCount.NEGATIVE_POSITIONS, 1);
+        continue;
+      }
       try {
         Site site = rules.start(line, 0, header());
+        sides.samples().ruleOutFemalesOnY(site, rules.ruledOut());
         boolean follows = variant == next;
         next = -1;
         if (!follows && MainTrack.needsBase(entry.type())) {

@@ -27,7 +27,8 @@ record PgenLayout(int mode, long variants, long samples, int control) {
   }
 
   /** Finds a file's records, and checks that they are for so many samples and variants. */
-  static RecordIndex indexOf(Split file, int samples, long variants) throws IOException {
+  static RecordIndex indexOf(Split file, PlinkNames names, int samples, long variants)
+      throws IOException {
     if (!hasMagic(file)) {
       throw BadFile.whole("it doesn't start as PLINK's genotypes do, so its copy may have failed");
     }
@@ -35,6 +36,7 @@ record PgenLayout(int mode, long variants, long samples, int control) {
     if (mode == BED) {
       return whole(
           file,
+          names,
           samples,
           new FixedRecords(
               BED_BYTES, Math.ceilDiv(samples, 4), variants, RecordIndex.BED_TYPE, _ -> true));
@@ -50,13 +52,13 @@ record PgenLayout(int mode, long variants, long samples, int control) {
     if (layout.samples != samples || layout.variants != variants) {
       throw BadFile.whole(
           "it has %d samples and %d variants, but there are %s"
-              .formatted(layout.samples, layout.variants, listed(file, samples, variants)));
+              .formatted(layout.samples, layout.variants, listed(names, samples, variants)));
     }
     if (layout.listForm() > (fixed ? 0 : 7)) {
       throw unread();
     }
     return fixed
-        ? whole(file, samples, layout.fixedRecords(file))
+        ? whole(file, names, samples, layout.fixedRecords(file))
         : new ListedRecords(file, layout);
   }
 
@@ -75,18 +77,18 @@ record PgenLayout(int mode, long variants, long samples, int control) {
     return new FixedRecords(BYTES + flagBytes, length, variants, type, provisional);
   }
 
-  private static RecordIndex whole(Split file, int samples, FixedRecords records) throws BadFile {
+  private static RecordIndex whole(Split file, PlinkNames names, int samples, FixedRecords records)
+      throws BadFile {
     if (records.end() != file.fileSize()) {
       throw BadFile.whole(
           "it has %d bytes, but the %s need %d, so one of the three was cut short or is of another set"
               .formatted(
-                  file.fileSize(), listed(file, samples, records.variants()), records.end()));
+                  file.fileSize(), listed(names, samples, records.variants()), records.end()));
     }
     return records;
   }
 
-  private static String listed(Split file, int samples, long variants) {
-    PlinkNames names = SideFiles.namesOf(file);
+  private static String listed(PlinkNames names, int samples, long variants) {
     return "%d samples in %s and %d variants in %s"
         .formatted(samples, names.samples(), variants, names.variants().getFirst());
   }

@@ -16,6 +16,7 @@ import roost.scan.vcf.DecodeOptions;
 import roost.scan.vcf.HardCalls;
 import roost.scan.vcf.MalformedLine;
 import roost.scan.vcf.RecordCalls;
+import roost.scan.vcf.Roster;
 import roost.scan.vcf.Site;
 
 /** Decodes the tracks of one record of a .pgen or a .bed. It is reused. */
@@ -47,7 +48,7 @@ final class PgenRecord implements RecordCalls {
     main.decode(in, type, calls.reset(samples));
   }
 
-  void decode(RecordBytes in, int type, Site site, SampleFile samples) throws MalformedLine {
+  void decode(RecordBytes in, int type, Site site, Roster samples) throws MalformedLine {
     decodeBase(in, type, samples.header().samples());
     Genotypes first = calls.of(1);
     if (site.mayBeHaploid()) {

@@ -16,11 +16,38 @@ public record PlinkNames(String samples, List<String> variants) {
   public static final String BED = ".bed";
   public static final String PGEN = ".pgen";
 
-  public static PlinkNames of(String name) {
+  /** The usual ones come first. PLINK 2's --make-bpgen gives a .pgen those of a .bed. */
+  private static List<PlinkNames> choices(String name) {
     String stem = name.substring(0, name.lastIndexOf('.'));
+    PlinkNames old = new PlinkNames(stem + ".fam", List.of(stem + ".bim"));
     return name.endsWith(BED)
-        ? new PlinkNames(stem + ".fam", List.of(stem + ".bim"))
-        : new PlinkNames(stem + ".psam", List.of(stem + ".pvar", stem + ".pvar.zst"));
+        ? List.of(old)
+        : List.of(new PlinkNames(stem + ".psam", List.of(stem + ".pvar", stem + ".pvar.zst")), old);
+  }
+
+  /** All that a file may be read with. */
+  public static List<String> possible(String name) {
+    return choices(name).stream().flatMap(names -> names.all().stream()).toList();
+  }
+
+  /** Two choices are never mixed, since one may be left from an earlier set. */
+  public static PlinkNames beside(TaskContext context, Split file) throws IOException {
+    List<PlinkNames> choices = choices(SideFileLines.nameOf(file));
+    for (PlinkNames names : choices) {
+      if (names.isAnyBeside(context, file)) {
+        return names;
+      }
+    }
+    return choices.getFirst();
+  }
+
+  private boolean isAnyBeside(TaskContext context, Split file) throws IOException {
+    for (String side : all()) {
+      if (context.sideFile(file, side).isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public List<String> all() {
@@ -31,14 +58,8 @@ public record PlinkNames(String samples, List<String> variants) {
    * Whether a file is UCSC's kind of .bed. Beside a .fam or a .bim, it is a damaged one of PLINK.
    */
   public static boolean isListOfRegions(TaskContext context, Split file) throws IOException {
-    if (!file.path().endsWith(BED)) {
-      return false;
-    }
-    for (String side : of(SideFileLines.nameOf(file)).all()) {
-      if (context.sideFile(file, side).isPresent()) {
-        return false;
-      }
-    }
-    return !PgenLayout.hasMagic(file);
+    return file.path().endsWith(BED)
+        && !choices(SideFileLines.nameOf(file)).getFirst().isAnyBeside(context, file)
+        && !PgenLayout.hasMagic(file);
   }
 }

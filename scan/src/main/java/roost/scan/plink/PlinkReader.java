@@ -6,7 +6,6 @@ import roost.api.Split;
 import roost.api.TaskContext;
 import roost.scan.vcf.BadFile;
 import roost.scan.vcf.GenotypeReader;
-import roost.scan.vcf.HeaderCache;
 import roost.scan.vcf.RecordRules;
 import roost.scan.vcf.VcfHeader;
 import roost.scan.vcf.VcfReader;
@@ -15,17 +14,16 @@ import roost.scan.vcf.VcfReader;
 public final class PlinkReader implements GenotypeReader {
   private final TaskContext context;
   private final RecordRules rules;
-  private final HeaderCache headers;
+
   private String path = "";
   private @Nullable FileSet open;
 
   /** Why the file could not be opened. Finding that out again for each split could take long. */
   private @Nullable BadFile fault;
 
-  public PlinkReader(TaskContext context, RecordRules rules, HeaderCache headers) {
+  public PlinkReader(TaskContext context, RecordRules rules) {
     this.context = context;
     this.rules = rules;
-    this.headers = headers;
   }
 
   @Override
@@ -44,8 +42,7 @@ public final class PlinkReader implements GenotypeReader {
     }
     if (open == null) {
       try {
-        SideFiles.Parsed sides =
-            context.shared(SideFiles.class, SideFiles::new).of(context, split, headers);
+        SideFiles.Parsed sides = context.shared(SideFiles.class, SideFiles::new).of(context, split);
         open = new FileSet(split, SideFiles.variantsOf(context, split), sides, rules);
       } catch (BadFile e) {
         fault = e;
@@ -59,7 +56,7 @@ public final class PlinkReader implements GenotypeReader {
   public VcfHeader header(Split split) throws IOException {
     return open != null && split.path().equals(path)
         ? open.header()
-        : new SampleFile(SideFiles.samplesOf(context, split), headers).header();
+        : SampleFile.read(SideFiles.samplesOf(context, split)).header();
   }
 
   @Override

@@ -1,63 +1,53 @@
 package roost.scan.plink;
 
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
+import java.util.regex.Pattern;
 import roost.api.Split;
-import roost.scan.genotype.Genotypes;
-import roost.scan.vcf.BadFile;
-import roost.scan.vcf.HeaderCache;
+import roost.scan.vcf.Roster;
 import roost.scan.vcf.SideFileLines;
-import roost.scan.vcf.VcfHeader;
 
-/** A .fam or a .psam. Immutable. */
+/** Reads a .fam or a .psam. */
 final class SampleFile {
   private static final List<String> FAM_COLUMNS = List.of("#FID", "IID", "PAT", "MAT", "SEX");
-  private static final Set<String> MALE = Set.of("1", "M", "m");
+  private static final Pattern HEADER = Pattern.compile("(#FID|#IID|FID IID)( .*)?");
 
-  private final VcfHeader header;
-  private final long[] males;
+  /** Its sex and phenotype tell it from a comment, where a FID starts with #. */
+  private static final Pattern FAM_LINE = Pattern.compile("(\\S+ ){4}[012] (NA|-?[\\d.]+)");
 
-  SampleFile(Split file, HeaderCache headers) throws IOException {
-    SampleNames names = new SampleNames();
-    BitSet male = new BitSet();
+  private SampleFile() {}
+
+  static Roster read(Split file) throws IOException {
     try (SideFileLines lines = new SideFileLines(file)) {
       lines.openAll();
-      List<String> columns = FAM_COLUMNS;
-      boolean more = lines.next();
-      for (; more && lines.startsWithHash(); more = lines.next()) {
-        columns =
-            Set.of("#FID", "#IID").contains(lines.texts().getFirst()) ? lines.texts() : columns;
-      }
+      List<String> columns = readTop(lines);
       int id = Math.max(columns.indexOf("#IID"), columns.indexOf("IID"));
       int sex = columns.indexOf("SEX");
-      if (id < 0 || !more) {
-        throw lines.fault(more ? "has no column IID" : "lists no samples");
+      if (id < 0) {
+        throw lines.fault("has no column IID");
       }
-      for (int sample = 0; more; more = lines.next(), sample++) {
+      Roster.Builder people = new Roster.Builder();
+      do {
         lines.requireCells(columns.size());
-        names.add(id == 0 ? "0" : lines.text(0), lines.text(id));
-        male.set(sample, sex >= 0 && MALE.contains(lines.text(sex)));
-      }
-      try {
-        header = headers.ofSamples(names.ids());
-      } catch (BadFile e) {
-        throw lines.fault("can't name its samples: " + e.problem());
-      }
+        people.add(id == 0 ? "0" : lines.text(0), lines.text(id), sex < 0 ? "" : lines.text(sex));
+      } while (lines.next());
+      return people.build(lines);
     }
-    males = male.toLongArray();
   }
 
-  VcfHeader header() {
-    return header;
-  }
-
-  /** PLINK stores a man's one X as two equal alleles, and exports that as a haploid call. */
-  void markMalesOnX(Genotypes calls) {
-    for (int word = 0; word < males.length; word++) {
-      long heterozygous = calls.carriers()[word] & ~calls.homozygous()[word];
-      calls.addHaploids(word, males[word] & ~heterozygous);
+  /** Moves to the first sample, and returns the names of the columns. */
+  private static List<String> readTop(SideFileLines lines) throws IOException {
+    List<String> columns = List.of();
+    while (lines.next()) {
+      String line = String.join(" ", lines.texts());
+      if (HEADER.matcher(line).matches()) {
+        columns = lines.texts();
+      } else if (!lines.startsWithHash()
+          || lines.cells() == columns.size()
+          || FAM_LINE.matcher(line).matches()) {
+        return columns.isEmpty() ? FAM_COLUMNS : columns;
+      }
     }
+    throw lines.fault("lists no samples");
   }
 }

@@ -9,12 +9,11 @@ import org.jspecify.annotations.Nullable;
 import roost.api.Split;
 import roost.api.TaskContext;
 import roost.scan.vcf.BadFile;
-import roost.scan.vcf.HeaderCache;
-import roost.scan.vcf.SideFileLines;
+import roost.scan.vcf.Roster;
 
 /** Parses the side files of a job's PLINK files, once for all maps on a machine. Thread-safe. */
 final class SideFiles {
-  record Parsed(SampleFile samples, VariantFile variants) {}
+  record Parsed(PlinkNames names, Roster samples, VariantFile variants) {}
 
   private static final class Entry {
     private @Nullable Parsed parsed;
@@ -32,12 +31,13 @@ final class SideFiles {
 
   private final SequencedMap<String, Entry> byPath = new LinkedHashMap<>(MOST_KEPT, 1, true);
 
-  Parsed of(TaskContext context, Split genotypes, HeaderCache headers) throws IOException {
+  Parsed of(TaskContext context, Split genotypes) throws IOException {
     return entry(genotypes.path())
         .get(
             () ->
                 new Parsed(
-                    new SampleFile(samplesOf(context, genotypes), headers),
+                    PlinkNames.beside(context, genotypes),
+                    SampleFile.read(samplesOf(context, genotypes)),
                     new VariantFile(variantsOf(context, genotypes))));
   }
 
@@ -49,15 +49,12 @@ final class SideFiles {
   }
 
   static Split samplesOf(TaskContext context, Split genotypes) throws IOException {
-    return find(context, genotypes, List.of(namesOf(genotypes).samples()), "samples");
+    return find(
+        context, genotypes, List.of(PlinkNames.beside(context, genotypes).samples()), "samples");
   }
 
   static Split variantsOf(TaskContext context, Split genotypes) throws IOException {
-    return find(context, genotypes, namesOf(genotypes).variants(), "variants");
-  }
-
-  static PlinkNames namesOf(Split genotypes) {
-    return PlinkNames.of(SideFileLines.nameOf(genotypes));
+    return find(context, genotypes, PlinkNames.beside(context, genotypes).variants(), "variants");
   }
 
   /** As in PLINK 2, a .pvar that was unpacked beside its .pvar.zst comes first. */

@@ -67,6 +67,12 @@ final class VariantCursor implements AutoCloseable {
         flaggedInfo.view());
   }
 
+  /** That is how PLINK is told to leave the current variant out. */
+  boolean hasNegativePosition() {
+    Bytes cell = position.get();
+    return cell.array()[cell.offset()] == '-' && cell.toString().matches("-\\d+");
+  }
+
   private void moveTo(long variant) throws IOException {
     if (variant != next) {
       int stretch = variants.stretchOf(variant);

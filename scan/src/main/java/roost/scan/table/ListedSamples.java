@@ -5,24 +5,28 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 
 /**
  * The table's rows that a file of --keep or --remove lists. A line has an IID, or starts with a FID
- * and an IID, unless a header says where they are.
+ * and an IID, unless a header says where they are. The row names of R and pandas are passed over.
  */
 final class ListedSamples {
   /** A line of a pedigree names so many samples. */
   private static final int WITH_PARENTS = 3;
+
+  /** What R and pandas call columns that have no names. */
+  private static final Pattern STOCK_NAMES = Pattern.compile(" ?(x|V1( V\\d+)*)| 0( \\d+)*");
 
   private final TableFile file;
   private final SampleIds ids;
   private final BitSet rows = new BitSet();
   private int unknown;
   private @Nullable String firstUnknown;
-  private boolean startsWithIid;
+  private boolean hasIidElsewhere;
   private boolean headed;
   private int lines;
   private boolean hasPairOfIids;
@@ -39,15 +43,20 @@ final class ListedSamples {
     if (lines == 1 && hasPairOfIids) {
       throw severalOnALine(1);
     }
-    if (rows.isEmpty() && startsWithIid) {
+    if (rows.isEmpty() && hasIidElsewhere) {
       throw file.error(
-          "its lines start with an IID and have more cells, so they don't match as FID and IID. Keep only the ids, or add a header that names their column IID");
+          "its lines start with an IID, or hold one among other cells, but don't match as FID and IID. Keep only the ids, or add a header that names their column IID");
     }
   }
 
   private void read(TableText text, Header first) throws BadInputException {
     headed = first.namesIds();
-    if (!headed) {
+    String names = String.join(" ", first.names());
+    boolean stockHeader =
+        STOCK_NAMES.matcher(names).matches() && !ids.hasIid(first.names().getFirst());
+    // R's write.table leaves the row names' own heading out.
+    long namedColumns = first.names().stream().filter(name -> !name.isEmpty()).count();
+    if (!headed && !stockHeader) {
       add(first.names(), text.linesRead());
     }
     Cells cells = text.newCells();
@@ -55,7 +64,14 @@ final class ListedSamples {
       for (Iterator<Cells> rest = text.remainingRows(cells);
           rest.hasNext() && !TableText.isEndMark(rest.next()); ) {
         long line = text.linesRead() + cells.line();
-        IntStream columns = IntStream.range(0, cells.count());
+        IntStream columns =
+            IntStream.range(
+                stockHeader
+                        && cells.count() > namedColumns
+                        && !cells.isEmptyFrom((int) namedColumns)
+                    ? 1
+                    : 0,
+                cells.count());
         if (headed) {
           first.checkFits(cells, line);
           columns =
@@ -82,9 +98,13 @@ final class ListedSamples {
     List<String> parts = words.size() == 1 ? List.of(whole.split("[ \t,;]+", -1)) : words;
     if (row == Table.NO_ROW && parts.size() > 1) {
       row = ids.rowOfListed(parts.get(0), parts.get(1));
-      startsWithIid |= ids.hasIid(parts.get(0));
+      hasIidElsewhere |=
+          ids.hasIid(parts.get(0)) || (parts.size() == 3 && ids.hasIid(parts.get(2)));
       if (!headed && ids.rowInFamily(parts.get(0), parts.get(1)) == Table.NO_ROW) {
         checkIsOneSample(parts, line);
+      }
+      if (row == Table.NO_ROW) {
+        refuseIfOnlyFidDiffers(parts.get(0), parts.get(1), line);
       }
     }
     lines++;
@@ -92,6 +112,18 @@ final class ListedSamples {
       rows.set(row);
     } else if (unknown++ == 0) {
       firstUnknown = Spelling.shown(whole);
+    }
+  }
+
+  /** It may be that person under a plate or a row number, or a namesake from another study. */
+  private void refuseIfOnlyFidDiffers(String family, String id, long line)
+      throws BadInputException {
+    if (ids.hasIid(id)
+        && (family.equals("0") || (!ids.isRepeated(id) && !ids.areNumberedWithinFamilies()))) {
+      throw file.error(
+          line,
+          "the table has IID %s, but not with FID %s. Give the table's FID, or the IID alone"
+              .formatted(Spelling.shown(id), Spelling.shown(family)));
     }
   }
 
@@ -115,6 +147,9 @@ final class ListedSamples {
 
   /** Lines for the summary. */
   List<String> notes() {
+    if (lines == 0) {
+      return List.of("Warning: %s lists no samples".formatted(file.name()));
+    }
     return unknown == 0
         ? List.of()
         : List.of(

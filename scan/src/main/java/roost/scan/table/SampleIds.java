@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
+import roost.scan.text.SampleName;
 
 /** The ids of a table's rows. An IID may be repeated where the FIDs differ. */
 final class SampleIds {
@@ -30,6 +31,7 @@ final class SampleIds {
   /** Their other rows. */
   private final BitSet repeating = new BitSet();
 
+  private int repeats;
   private int[] familyOfRow = {};
 
   SampleIds(TableFile file) {
@@ -62,6 +64,7 @@ final class SampleIds {
       }
       repeated.set(first);
       repeating.set(row);
+      repeats++;
     }
     if (row == familyOfRow.length) {
       familyOfRow = Arrays.copyOf(familyOfRow, 2 * row + 1);
@@ -157,6 +160,33 @@ final class SampleIds {
 
   boolean isRepeated(String id) {
     return !repeated.isEmpty() && hasIid(id) && repeated.get(rowOfKey(id));
+  }
+
+  /** As opposed to a few repeats, such as controls. An IID alone then says nothing of a person. */
+  boolean areNumberedWithinFamilies() {
+    return repeats > size() / 10;
+  }
+
+  /** A table may join a study of families with others, whose files have plates for FIDs. */
+  boolean seemsOfAFamily(SampleName sample) {
+    String family = sample.family();
+    return isRepeated(sample.id())
+        || (family != null && !family.equals("0") && families.find(family) != NumberedTexts.ABSENT);
+  }
+
+  /** For a known IID that no row has with this FID: whether neither FID is a mere filler. */
+  boolean isOfOtherFamily(String family, String id) {
+    String known = family(rowOfKey(id));
+    // Family 3 may have a member 3.
+    return areNumberedWithinFamilies()
+        ? !family.equals("0") && known != null
+        : !isFiller(family, id) && (isRepeated(id) || !isFiller(known, id));
+  }
+
+  /** Unlike {@link #rowInFamily}, it finds no row that has no FID. */
+  int rowWithFid(String family, String id) {
+    int row = rowInFamily(family, id);
+    return row == Table.NO_ROW || family(row) == null ? Table.NO_ROW : row;
   }
 
   int rowInFamily(String family, String id) {

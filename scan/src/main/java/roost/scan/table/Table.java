@@ -22,6 +22,7 @@ import roost.api.BadInputException;
 import roost.api.TaskContext;
 import roost.scan.refusals.Lookups;
 import roost.scan.text.Names;
+import roost.scan.text.SampleName;
 
 /** The samples of the phenotype table, with the chosen phenotypes and covariates. Immutable. */
 public final class Table {
@@ -378,15 +379,40 @@ public final class Table {
   }
 
   /**
-   * The row whose IID, or else whose FID_IID, is a VCF's {@link Names raw} id, or {@link #NO_ROW}.
-   * So two ids may have one row.
+   * The row of each sample of a genotype file, or {@link #NO_ROW}. Two may have one row, since a
+   * VCF's id may be an IID or a FID_IID.
+   *
+   * @param names {@link SampleName#encode coded}, as {@link Names raw} strings
    */
-  public int rowOf(String rawId) throws BadInputException {
-    String id = Cells.decode(rawId.getBytes(ISO_8859_1), 0, rawId.length());
-    int row = ids.rowOf(id);
+  public int[] rowsOf(List<String> names, String path) throws IOException {
+    List<SampleName> samples =
+        names.parallelStream()
+            .map(raw -> SampleName.decode(Cells.decode(raw.getBytes(ISO_8859_1), 0, raw.length())))
+            .toList();
+    BatchSamples batch = new BatchSamples(ids, samples, path);
+    int[] rows = new int[samples.size()];
+    try {
+      // Every reducer waits for this, and each look-up misses the cache, so all cores share it.
+      Arrays.parallelSetAll(
+          rows,
+          column -> {
+            try {
+              return rowOf(samples.get(column), batch);
+            } catch (BadInputException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    return rows;
+  }
+
+  private int rowOf(SampleName sample, BatchSamples batch) throws BadInputException {
+    int row = batch.rowOf(sample);
     if (row == NO_ROW) {
       for (Header header : headers) {
-        header.refuseIfHeadedBy(id);
+        header.refuseIfHeadedBy(sample.id());
       }
     }
     return row;

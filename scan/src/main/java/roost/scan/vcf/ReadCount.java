@@ -9,11 +9,13 @@ public enum ReadCount {
   CARRIER_CALLS("calls with an ALT allele"),
   MISSING_CALLS("missing calls"),
   RECORDS_WITHOUT_CALLS("records without GT"),
+  NEGATIVE_POSITIONS("records with a negative position"),
   FAILED_RECORDS("records left out by --pass-only"),
   FAILED_CALLS("calls left out by --pass-only"),
   SHALLOW_CALLS("calls left out by --min-dp"),
   UNSURE_CALLS("calls left out by --min-gq"),
   CALLS_WITHOUT_DOSAGE("calls taken from GT for lack of a dosage"),
+  FEMALE_CALLS_ON_Y("calls of women on Y"),
   HALF_CALLS("half calls"),
   POLYPLOID_CALLS("calls with ploidy above 2"),
   CALLS_OF_NO_ALT("calls of allele 1 where ALT is a dot");

@@ -203,6 +203,10 @@ public final class Site {
         && infoNumber("END", 0) > (alts == 1 ? position : refEnd());
   }
 
+  boolean isOnY() {
+    return Contigs.code(variant.contig()) == Contigs.Y;
+  }
+
   public boolean mayBeHaploid() {
     return Contigs.mayBeHaploid(variant.contig());
   }

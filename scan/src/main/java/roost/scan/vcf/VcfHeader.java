@@ -1,5 +1,7 @@
 package roost.scan.vcf;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -8,11 +10,13 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import roost.api.Bytes;
 import roost.api.Split;
 import roost.formats.ByteSearch;
 import roost.formats.LineChunks;
 import roost.scan.text.Names;
+import roost.scan.text.SampleName;
 
 /** A #CHROM line. Immutable. */
 public final class VcfHeader {
@@ -126,6 +130,16 @@ public final class VcfHeader {
     return of(text, from, to);
   }
 
+  /** The header of a file whose samples have FIDs. No VCF has such a one. */
+  public static VcfHeader ofPairs(List<SampleName> samples) {
+    byte[] line =
+        Names.bytes(
+                Stream.concat(FIXED_COLUMNS.stream(), samples.stream().map(SampleName::encode))
+                    .collect(joining("\t")))
+            .copy();
+    return new VcfHeader(line, FIXED_COLUMNS.size() + samples.size());
+  }
+
   /** The {@link Names raw} strings between tabs, and none for no bytes. */
   public static List<String> split(Bytes ids) {
     String raw = Names.raw(ids.array(), ids.offset(), ids.offset() + ids.length());
@@ -136,7 +150,7 @@ public final class VcfHeader {
     return Math.max(0, columns - FIXED_COLUMNS.size());
   }
 
-  /** The ids in column order, between tabs. */
+  /** The {@link SampleName#encode coded} names in column order, between tabs. */
   public Bytes sampleIds() {
     int from = Math.min(FIXED_BYTES, line.length);
     return new Bytes().set(line, from, line.length - from);

@@ -41,7 +41,7 @@ class ChoiceTest extends TableFixture {
     assertFails("/pheno.tsv, line 1", "no header");
     text("A 31\nB 1\nC 5\n");
     Table table = read();
-    assertThatThrownBy(() -> table.rowOf("A")).hasMessageContaining("no header");
+    assertThatThrownBy(() -> rowOf(table, "A")).hasMessageContaining("no header");
   }
 
   @Test

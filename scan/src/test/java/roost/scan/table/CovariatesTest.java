@@ -113,7 +113,7 @@ class CovariatesTest extends TableFixture {
     Table table = read();
     assertThat(table.covariates().column(0)).isEqualTo(new double[] {1, 2, NA, 4, 8});
     assertThat(table.phenotypes().getFirst().usable().stream()).containsExactly(0, 1, 3, 4);
-    assertThat(table.rowOf("f_D")).isEqualTo(3);
+    assertThat(rowOf(table, "f_D")).isEqualTo(3);
     assertThat(table.counts())
         .containsEntry("Rows in the phenotype table only, left out", 1L)
         .containsEntry("Rows in the covariate table only, left out", 1L);

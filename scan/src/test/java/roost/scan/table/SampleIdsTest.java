@@ -22,21 +22,21 @@ class SampleIdsTest extends TableFixture {
   })
   void matchesTheExactIidAndElseFidIid(String vcfId, int row) throws IOException {
     text("FID IID Y\nf 007 1\nf_1 a_b 5\nA B 3\n0 A_B 4\n");
-    assertThat(read().rowOf(vcfId)).isEqualTo(row);
+    assertThat(rowOf(read(), vcfId)).isEqualTo(row);
   }
 
   @ParameterizedTest
   @CsvSource({"0_B, 1", "B_B, 1", "A_B, -1"})
   void withoutFidMatchesWhatPlinkWouldHaveTaken(String vcfId, int row) throws IOException {
     columns("Y 1 5");
-    assertThat(read().rowOf(vcfId)).isEqualTo(row);
+    assertThat(rowOf(read(), vcfId)).isEqualTo(row);
   }
 
   @Test
   void refusesAnIdThatFitsTwoRows() throws IOException {
     text("FID IID Y\na b_c 1\na_b c 5\n");
     Table table = read();
-    assertThatThrownBy(() -> table.rowOf("a_b_c")).hasMessageContainingAll("IID b_c", "IID c");
+    assertThatThrownBy(() -> rowOf(table, "a_b_c")).hasMessageContainingAll("IID b_c", "IID c");
   }
 
   @Test
@@ -52,10 +52,10 @@ class SampleIdsTest extends TableFixture {
     Table table = read();
     assertThat(table.covariates().column(0)).isEqualTo(new double[] {10, 20, 30, 40, NA});
     assertThat(ids(table)).containsExactly("f_1", "f_2", "1_1", "g_2", "3");
-    assertThat(table.rowOf("1_1")).isEqualTo(2);
-    assertThat(table.rowOf("g_2")).isEqualTo(3);
-    assertThat(table.rowOf("g_1")).isEqualTo(Table.NO_ROW);
-    assertThatThrownBy(() -> table.rowOf("2"))
+    assertThat(rowOf(table, "1_1")).isEqualTo(2);
+    assertThat(rowOf(table, "g_2")).isEqualTo(3);
+    assertThat(rowOf(table, "g_1")).isEqualTo(Table.NO_ROW);
+    assertThatThrownBy(() -> rowOf(table, "2"))
         .hasMessageContainingAll("several families", "FID_IID");
   }
 

@@ -83,4 +83,8 @@ abstract class TableFixture {
         .isInstanceOf(BadInputException.class)
         .hasMessageContainingAll(words);
   }
+
+  static int rowOf(Table table, String vcfId) throws IOException {
+    return table.rowsOf(List.of(vcfId), "a.vcf")[0];
+  }
 }

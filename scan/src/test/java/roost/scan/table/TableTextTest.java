@@ -71,7 +71,7 @@ class TableTextTest extends TableFixture {
     phenotypes = List.of("Größe");
     covariates = List.of("ORT");
     Table table = read();
-    assertThat(table.rowOf(Names.raw("à"))).isEqualTo(1);
+    assertThat(rowOf(table, Names.raw("à"))).isEqualTo(1);
     assertThat(table.notes()).contains("  Zürich: 2", "  Zärich: 1");
   }
 
@@ -156,8 +156,8 @@ class TableTextTest extends TableFixture {
     Table table = read();
     BitSet genotyped = new BitSet();
     for (String sample : List.of("A", "B", "S1", "S2")) {
-      if (table.rowOf(sample) != Table.NO_ROW) {
-        genotyped.set(table.rowOf(sample));
+      if (rowOf(table, sample) != Table.NO_ROW) {
+        genotyped.set(rowOf(table, sample));
       }
     }
     assertThatThrownBy(() -> table.among(genotyped, folder))
