@@ -107,7 +107,7 @@ final class InputSummary {
     return switch (count) {
       case NOT_EXTRACTED -> extracted != null;
       case LOW_INFO -> options.filters().quality().minInfo() > 0;
-      case NOT_HARDY_WEINBERG -> options.filters().quality().hwe() > 0;
+      case NOT_HARDY_WEINBERG, HARDY_WEINBERG_UNKNOWN -> options.filters().quality().hwe() > 0;
       default -> true;
     };
   }

@@ -32,7 +32,7 @@ import roost.scan.text.StoredFile;
  */
 public final class ScanJob implements Job {
   /** Raise it with any change to what a file is mapped to, or to which files are refused. */
-  private static final int KEPT_VERSION = 21;
+  private static final int KEPT_VERSION = 22;
 
   @Override
   public boolean stagesMapAlike() {

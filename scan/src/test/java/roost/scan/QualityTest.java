@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -36,6 +40,87 @@ class QualityTest extends ScanFixture {
     flags += " --hwe 0.05";
     assertThat(firstColumns(2)).containsExactly("1 2", "1 3", "X 4", "MT 5");
     assertThat(counted("Variants left out by --hwe")).isEqualTo(1);
+  }
+
+  /** Makes one variant, from so many samples with each cell in turn. */
+  private void variant(String contig, String format, Object... countsAndCells) {
+    List<String> cells = new ArrayList<>();
+    for (int i = 0; i < countsAndCells.length; i += 2) {
+      cells.addAll(
+          Collections.nCopies((Integer) countsAndCells[i], (String) countsAndCells[i + 1]));
+    }
+    table = "IID Y\n" + each(i -> "S%d %d".formatted(i, i % 7), "\n") + "\n";
+    file(
+        "a.vcf",
+        vcf(
+            each(i -> "S" + i, " "),
+            record(1, "GT " + each(i -> i < 10 ? "0/1" : "0/0", " ")),
+            "%s 2 . A C . . . %s %s".formatted(contig, format, String.join(" ", cells))));
+  }
+
+  private void assertHwe(int leftOut, int untested) throws IOException {
+    assertThat(counted("Variants left out by --hwe")).isEqualTo(leftOut);
+    assertThat(counted("Variants that --hwe could not test")).isEqualTo(untested);
+  }
+
+  @Test
+  void hweJudgesDosagesByTheirCalls() throws IOException {
+    flags += " --hwe 1e-6 --dosage DS";
+    variant("1", "GT:DS", 30, "0/0:0", 60, "0/1:0.4", 30, "1/1:2");
+    assertHwe(0, 0);
+    variant("1", "GT:DS", 70, "1/1:2", 40, "0/1:1.6", 10, "0/0:0");
+    assertHwe(0, 0);
+    variant("1", "GT:DS", 30, "0/0:0", 30, "0/0:0.95", 29, "1/1:1.05", 30, "1/1:2", 1, "./.:0.5");
+    assertHwe(1, 0);
+    variant("1", "DS", 60, "0", 60, "2");
+    assertHwe(1, 0);
+  }
+
+  @Test
+  void hweKeepsDosagesThatLackTheirCalls() throws IOException {
+    flags += " --hwe 1e-6 --dosage DS";
+    variant("1", "DS", 30, "0", 60, "0.8", 30, "2");
+    assertHwe(0, 1);
+    // As PLINK has them, which calls only nearly whole dosages.
+    variant("1", "GT:DS", 30, "0/0:0", 60, "./.:0.8", 30, "1/1:2");
+    assertHwe(0, 1);
+  }
+
+  @Test
+  void hweAllowsForMenWhoAreDiploidOnlyWhereHeterozygous() throws IOException {
+    flags += " --hwe 0.01";
+    variant("X", "GT", 22, "0", 22, "1", 8, "0/0", 60, "0/1", 8, "1/1");
+    assertHwe(0, 1);
+    variant("X", "GT", 30, "0", 30, "1", 30, "0/0", 30, "1/1");
+    assertHwe(1, 0);
+  }
+
+  @Test
+  void hweLeavesOutAllMenOfABedOnX() throws IOException {
+    table = "IID Y\n" + each(i -> "S%d %d".formatted(i, i % 7), "\n") + "\n";
+    file("a.fam", each(i -> "0 S%d 0 0 %d -9".formatted(i, i < 80 ? 1 : 2), "\n"));
+    file("a.bim", "X sound 0 1 C A\nX womenAllHeterozygous 0 2 C A\n");
+    byte[] bed = Arrays.copyOf(new byte[] {0x6c, 0x1b, 1}, 63);
+    Arrays.fill(bed, 3, 53, (byte) 0b11_10_10_00);
+    Arrays.fill(bed, 53, 63, (byte) 0b10_10_10_10);
+    files.put("a.bed", bed);
+    flags += " --hwe 0.01";
+
+    assertThat(firstColumns(3)).containsExactly("X 1 sound");
+    assertHwe(1, 0);
+  }
+
+  @Test
+  void aSampleInTwoBatchesDoesNotCountTwice() throws IOException {
+    variant("1", "GT", 30, "1/1", 60, "0/1", 30, "0/0");
+    table += each(i -> "T%d NA".formatted(i), "\n") + "\n";
+    String twice =
+        vcf(each(i -> "T" + i, " "), record(2, "GT " + each(i -> i % 2 + "/" + i / 2 % 2, " ")));
+    file("b.vcf", twice);
+    file("c.vcf", twice);
+    flags += " --hwe 0.01";
+
+    assertHwe(0, 0);
   }
 
   @Test

@@ -78,6 +78,7 @@ final class BcfCalls implements RecordCalls {
       }
     }
     if (gt != null && !rules.isLeftOut()) {
+      dosages.keepCalls(calls.of(1));
       opposites.refuse(calls.of(1), dosages, this);
     }
     return gt != null && calls.halfCalls() > 0 ? null : this;

@@ -17,8 +17,12 @@ import roost.scan.text.ByteWriter;
  *
  * <p>A piece is the set of missing calls and the set of carriers, each after its size. Then, for
  * calls, comes the set of those carriers who have two copies. For dosages it is each carrier's
- * number of steps, in as few bits as the largest needs. Last comes the set of haploid samples, if
+ * number of steps, in as few bits as the largest needs. Then comes the set of haploid samples, if
  * any.
+ *
+ * <p>The rest serves only --hwe, and each part starts with a byte that says whether it is known.
+ * With haploid samples, it is the set of heterozygous men. With dosages, it is the samples without
+ * a call, and those whose call and dosage lie on different sides of 0.5, and of 1.5.
  */
 public final class GenotypeEncoder {
   /** Most text has two or three decimals, which need fewer bits than units would. */
@@ -31,6 +35,7 @@ public final class GenotypeEncoder {
   private final SetCoder sets = new SetCoder();
   private final BitString carriers = new BitString();
   private final BitString copies = new BitString();
+  private final BitString exceptions = new BitString();
 
   /** The carriers' dosages. */
   private char[] units = {};
@@ -50,6 +55,37 @@ public final class GenotypeEncoder {
     }
     if (haploids != null) {
       writeSet(haploids, genotypes.samples(), out);
+      long[] men = genotypes.heterozygousMen();
+      out.put(men == null ? 0 : 1);
+      if (men != null) {
+        writeSet(men, genotypes.samples(), out);
+      }
+    }
+    if (genotypes.hasDosages()) {
+      encodeKeptCalls(genotypes, out);
+    }
+  }
+
+  private void encodeKeptCalls(Genotypes genotypes, ByteWriter out) {
+    long[] without = genotypes.withoutCall();
+    out.put(without == null ? 0 : 1);
+    if (without == null) {
+      return;
+    }
+    long[] set = exceptions.reserve(genotypes.samples());
+    for (int word = 0; word < genotypes.words(); word++) {
+      set[word] = without[word] & genotypes.called(word);
+    }
+    writeSet(set, genotypes.samples(), out);
+    for (int fewer = 0; fewer < 2; fewer++) {
+      long[] more = fewer == 0 ? genotypes.carriers() : genotypes.homozygous();
+      for (int word = 0; word < genotypes.words(); word++) {
+        set[word] =
+            (more[word] ^ genotypes.above(word, fewer + 0.5))
+                & genotypes.called(word)
+                & ~without[word];
+      }
+      writeSet(set, genotypes.samples(), out);
     }
   }
 

@@ -20,6 +20,10 @@ public final class Genotypes {
   private long[] missing = {};
   private long[] haploid = {};
   private boolean hasHaploids;
+  private long[] heterozygousMen = {};
+  private boolean knowsMen;
+  private long[] withoutCall = {};
+  private boolean keepsCalls;
   private char[] units = {};
   private boolean hasDosages;
 
@@ -36,6 +40,8 @@ public final class Genotypes {
     this.samples = samples;
     hasDosages = false;
     hasHaploids = false;
+    knowsMen = false;
+    keepsCalls = false;
     if (carriers.length < words()) {
       carriers = new long[words()];
       homozygous = new long[words()];
@@ -77,11 +83,45 @@ public final class Genotypes {
   /** Marks some samples of one word as haploid. */
   public void addHaploids(int word, long bits) {
     if (!hasHaploids) {
-      haploid = haploid.length < words() ? new long[words()] : haploid;
-      Arrays.fill(haploid, 0, words(), 0);
+      haploid = cleared(haploid);
       hasHaploids = true;
     }
     haploid[word] |= bits;
+  }
+
+  /** Marks one word's men on X. They are haploid, unless they are heterozygous. */
+  public void addMen(int word, long men, long heterozygous) {
+    if (!knowsMen) {
+      heterozygousMen = cleared(heterozygousMen);
+      knowsMen = true;
+    }
+    heterozygousMen[word] |= men & heterozygous;
+    addHaploids(word, men & ~heterozygous);
+  }
+
+  private long[] cleared(long[] set) {
+    long[] room = set.length < words() ? new long[words()] : set;
+    Arrays.fill(room, 0, words(), 0);
+    return room;
+  }
+
+  /** Null unless the file says who the men are. */
+  long @Nullable [] heterozygousMen() {
+    return knowsMen ? heterozygousMen : null;
+  }
+
+  /** Keeps the record's calls beside these dosages, which can't tell heterozygotes apart. */
+  public void keepCalls(Genotypes calls) {
+    withoutCall = cleared(withoutCall);
+    System.arraycopy(calls.missing, 0, withoutCall, 0, words());
+    System.arraycopy(calls.carriers, 0, carriers, 0, words());
+    System.arraycopy(calls.homozygous, 0, homozygous, 0, words());
+    keepsCalls = true;
+  }
+
+  /** The samples whose {@link #keepCalls kept call} is missing, or null if none are kept. */
+  long @Nullable [] withoutCall() {
+    return keepsCalls ? withoutCall : null;
   }
 
   public void setHaploid(int column) {
@@ -98,6 +138,9 @@ public final class Genotypes {
     System.arraycopy(other.missing, 0, missing, 0, words());
     for (int word = 0; other.hasHaploids && word < words(); word++) {
       addHaploids(word, other.haploid[word]);
+      if (other.knowsMen) {
+        addMen(word, other.heterozygousMen[word], -1);
+      }
     }
   }
 
@@ -175,6 +218,13 @@ public final class Genotypes {
     char[] from = other.units;
     for (int column = 0; column < samples; column++) {
       into[column] = (char) (Units.BOTH_COPIES - from[column]);
+    }
+    if (other.keepsCalls) {
+      keepCalls(other);
+      for (int word = 0; word < words(); word++) {
+        carriers[word] = ~other.homozygous[word] & called(word);
+        homozygous[word] = ~other.carriers[word] & called(word);
+      }
     }
   }
 

@@ -102,4 +102,15 @@ public final class Units {
           .intoCharArray(into, at + i);
     }
   }
+
+  /** The whole call that is nearest to a dosage, or the lower one in a tie. */
+  public static int nearestCopies(int units) {
+    return (units + Piece.UNITS_PER_COPY / 2 - 1) / Piece.UNITS_PER_COPY;
+  }
+
+  /** Whether a dosage may stand for that call. */
+  public static boolean isNearlyWhole(int units) {
+    return Math.abs(units - nearestCopies(units) * Piece.UNITS_PER_COPY)
+        <= Piece.UNITS_PER_COPY / 10;
+  }
 }

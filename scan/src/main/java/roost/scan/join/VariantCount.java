@@ -6,6 +6,7 @@ public enum VariantCount {
   NOT_EXTRACTED("variants left out by --extract"),
   LOW_INFO("variants left out by --min-info"),
   NOT_HARDY_WEINBERG("variants left out by --hwe"),
+  HARDY_WEINBERG_UNKNOWN("variants that --hwe could not test"),
   ABSENT_FROM_A_BATCH("variants absent from some batch"),
   REPEATED("variants repeated within a file"),
   TURNED_ROUND("records with PR that were turned round"),

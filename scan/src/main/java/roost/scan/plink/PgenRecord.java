@@ -125,6 +125,7 @@ final class PgenRecord implements RecordCalls {
   }
 
   private void readDosages(RecordBytes in, int from, Genotypes first) throws MalformedLine {
+    first.keepCalls(first);
     char[] units = first.useDosages();
     Arrays.fill(units, 0, first.samples(), (char) 0);
     byte[] bytes = in.array();

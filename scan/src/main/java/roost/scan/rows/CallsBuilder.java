@@ -30,6 +30,7 @@ final class CallsBuilder {
   private final SlotList carriers;
   private final CarrierPlanes planes;
   private final int leastGapWords;
+  private final @Nullable Zygosities zygosities;
   private BitSet present = new BitSet();
   private @Nullable Haploids haploids;
   private boolean listTwice;
@@ -37,15 +38,16 @@ final class CallsBuilder {
   private int covered;
 
   /** One whose variants have no spans. */
-  CallsBuilder(SampleLists lists) {
-    this(lists, Integer.MAX_VALUE);
+  CallsBuilder(SampleLists lists, @Nullable Zygosities zygosities) {
+    this(lists, Integer.MAX_VALUE, zygosities);
   }
 
-  CallsBuilder(Study study) {
-    this(study.lists(), Spans.leastGapWords(study.design().layout()));
+  CallsBuilder(Study study, @Nullable Zygosities zygosities) {
+    this(study.lists(), Spans.leastGapWords(study.design().layout()), zygosities);
   }
 
-  private CallsBuilder(SampleLists lists, int leastGapWords) {
+  private CallsBuilder(SampleLists lists, int leastGapWords, @Nullable Zygosities zygosities) {
+    this.zygosities = zygosities;
     this.leastGapWords = leastGapWords;
     this.lists = lists;
     missing = new MissingCalls(lists);
@@ -61,6 +63,12 @@ final class CallsBuilder {
    */
   void add(int place, ByteReader in, boolean flipped) {
     int list = lists.numberOf(place);
+    if (zygosities != null) {
+      if (present.isEmpty()) {
+        zygosities.clear();
+      }
+      zygosities.add(list, in.copy(), flipped);
+    }
     listTwice |= present.get(list);
     present.set(list);
     covered += lists.slotCount(list);

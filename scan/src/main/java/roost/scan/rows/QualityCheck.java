@@ -5,40 +5,53 @@ import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
 import roost.scan.join.VariantCount;
-import roost.scan.stats.HardyWeinberg;
 import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Listed;
+import roost.scan.sums.SampleLists;
 
 /** Applies --hwe and --min-info to one reducer's variants. Not thread-safe. */
 final class QualityCheck {
   private final QualityFilters filters;
   private final TaskContext context;
   private final CarrierLister lister = new CarrierLister();
+  private final SampleLists lists;
+  private final @Nullable Zygosities zygosities;
   private long units;
 
-  QualityCheck(QualityFilters filters, TaskContext context) {
+  QualityCheck(QualityFilters filters, SampleLists lists, TaskContext context) {
     this.filters = filters;
+    this.lists = lists;
     this.context = context;
+    zygosities = filters.hwe() > 0 ? new Zygosities(lists) : null;
+  }
+
+  /** What must be given each variant's pieces, if anything. */
+  @Nullable Zygosities zygosities() {
+    return zygosities;
   }
 
   /**
    * Whether to leave a variant out. It is then counted, unless it has too few copies anyway, since
    * most such variants are never decoded.
    */
-  Verdict judge(Calls calls, @Nullable Haploids haploids, boolean halved, double leastCopies) {
+  Verdict judge(Calls calls, boolean halved, double leastCopies) {
     if (filters.hwe() == 0 && filters.minInfo() == 0) {
       return Verdict.SOUND;
     }
     Listed carriers = lister.of(calls.carriers());
-    int called = calls.called();
+    // The variant's own count has a sample twice if two batches do.
+    int called = filters.minInfo() > 0 ? calls.calledSlots(lists).cardinality() : calls.called();
     VariantCount fault = null;
     if (lacksInformation(carriers, called)) {
       fault = VariantCount.LOW_INFO;
-    } else if (filters.hwe() > 0
-        && !halved
-        && hardyWeinberg(carriers, called, haploids) < filters.hwe()) {
-      fault = VariantCount.NOT_HARDY_WEINBERG;
+    } else if (zygosities != null && !halved) {
+      fault =
+          switch (zygosities.judge(filters.hwe())) {
+            case PASSES -> null;
+            case FAILS -> VariantCount.NOT_HARDY_WEINBERG;
+            case UNTESTABLE -> VariantCount.HARDY_WEINBERG_UNKNOWN;
+          };
     }
     if (fault == null) {
       return Verdict.SOUND;
@@ -47,7 +60,7 @@ final class QualityCheck {
       return Verdict.TOO_RARE;
     }
     context.count(fault.counter(), 1);
-    return Verdict.LEFT_OUT;
+    return fault == VariantCount.HARDY_WEINBERG_UNKNOWN ? Verdict.SOUND : Verdict.LEFT_OUT;
   }
 
   enum Verdict {
@@ -67,19 +80,5 @@ final class QualityCheck {
     double mean = (double) units / UNITS_PER_COPY / called;
     double variance = (double) squares / UNITS_PER_COPY / UNITS_PER_COPY / called - mean * mean;
     return filters.minInfo() > 0 && variance < filters.minInfo() * mean * (1 - mean / 2);
-  }
-
-  private static double hardyWeinberg(Listed carriers, int called, @Nullable Haploids haploids) {
-    int[] byCopies = {called - (haploids == null ? 0 : haploids.count()), 0, 0};
-    for (int i = carriers.from(); i < carriers.to(); i++) {
-      if (haploids == null || !haploids.has(carriers.slots()[i])) {
-        int copies = WholeCalls.copiesOf(carriers.units()[i]);
-        byCopies[0]--;
-        if (copies != WholeCalls.NO_CALL) {
-          byCopies[copies]++;
-        }
-      }
-    }
-    return HardyWeinberg.p(byCopies[0], byCopies[1], byCopies[2]);
   }
 }

@@ -81,10 +81,11 @@ public final class RowWriter implements VariantSink {
     List<Trait> traits = study.traits();
     tally = new RowTally(traits.size());
     output = format.open(traits.stream().map(Part::shown).toList(), context);
-    calls = new CallsBuilder(study);
+    quality = new QualityCheck(filters.quality(), study.lists(), context);
+    calls = new CallsBuilder(study, quality.zygosities());
     pieces = new HeldPieces(study.lists(), calls);
     this.filters = filters;
-    quality = new QualityCheck(filters.quality(), context);
+
     long bytesEach =
         Math.clamp(
             BLOCK_BYTES_PER_SLOT * study.lists().slots(),
@@ -137,7 +138,7 @@ public final class RowWriter implements VariantSink {
     }
 
     Haploids haploids = calls.takeHaploids();
-    QualityCheck.Verdict verdict = quality.judge(built, haploids, halved, filters.minMac());
+    QualityCheck.Verdict verdict = quality.judge(built, halved, filters.minMac());
     if (verdict == QualityCheck.Verdict.SOUND) {
       hold(new Variant(site(site, end), halved, false, built, haploids));
       return;

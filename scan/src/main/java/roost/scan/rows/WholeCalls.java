@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
+import roost.scan.genotype.Units;
 import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Listed;
@@ -15,10 +16,6 @@ import roost.scan.text.ByteReader;
 
 /** Joins a variant's pieces into whole calls of ALT. Not thread-safe. */
 public final class WholeCalls {
-  static final int NO_CALL = -1;
-
-  /** A dosage that is further from a whole call has none. */
-  private static final int NEAR = UNITS_PER_COPY / 10;
 
   /**
    * One variant. Slots are in order.
@@ -38,13 +35,8 @@ public final class WholeCalls {
 
   public WholeCalls(SampleLists lists, QualityFilters filters, TaskContext context) {
     this.lists = lists;
-    builder = new CallsBuilder(lists);
-    quality = new QualityCheck(filters, context);
-  }
-
-  static int copiesOf(int units) {
-    int copies = (units + UNITS_PER_COPY / 2) / UNITS_PER_COPY;
-    return Math.abs(units - copies * UNITS_PER_COPY) <= NEAR ? copies : NO_CALL;
+    quality = new QualityCheck(filters, lists, context);
+    builder = new CallsBuilder(lists, quality.zygosities());
   }
 
   /** As {@link VariantSink#add}. */
@@ -56,7 +48,7 @@ public final class WholeCalls {
   public @Nullable Joined endVariant(boolean halved) {
     Calls calls = builder.build(false);
     Haploids haploids = builder.takeHaploids();
-    boolean sound = quality.judge(calls, haploids, halved, 0) == QualityCheck.Verdict.SOUND;
+    boolean sound = quality.judge(calls, halved, 0) == QualityCheck.Verdict.SOUND;
     Joined joined = sound ? whole(calls, haploids, halved) : null;
     builder.release();
     return joined;
@@ -106,8 +98,8 @@ public final class WholeCalls {
     int alleles = 0;
     for (int i = alt.from(); i < alt.to(); i++) {
       int slot = alt.slots()[i];
-      int own = copiesOf(alt.units()[i]);
-      if (own == NO_CALL) {
+      int own = Units.nearestCopies(alt.units()[i]);
+      if (!Units.isNearlyWhole(alt.units()[i])) {
         vague.add(slot);
       } else if (own > 0) {
         carriers[count] = slot;

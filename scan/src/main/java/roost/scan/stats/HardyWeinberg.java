@@ -14,6 +14,16 @@ public final class HardyWeinberg {
 
   private HardyWeinberg() {}
 
+  /** P if some more samples had the genotypes that bring the proportions nearest. */
+  public static double bestP(int homozygous, int heterozygous, int otherHomozygous, int more) {
+    int[] counts = {homozygous, heterozygous, otherHomozygous};
+    for (int left = more; left > 0; left--) {
+      boolean lacksMixed = (long) counts[1] * counts[1] < 4L * counts[0] * counts[2];
+      counts[lacksMixed ? 1 : counts[0] < counts[2] ? 0 : 2]++;
+    }
+    return p(counts[0], counts[1], counts[2]);
+  }
+
   /** The chance of a number of heterozygotes that is no likelier than this one. */
   public static double p(int homozygous, int heterozygous, int otherHomozygous) {
     double tails = OBSERVED;

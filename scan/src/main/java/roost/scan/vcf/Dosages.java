@@ -63,6 +63,9 @@ final class Dosages implements RecordCalls {
       }
     }
     result.setDosages(values);
+    if (keys.gt != FormatKeys.ABSENT) {
+      result.keepCalls(hard);
+    }
     opposites.refuse(hard, result, this);
     return result;
   }

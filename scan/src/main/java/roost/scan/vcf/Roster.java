@@ -68,7 +68,7 @@ public final class Roster {
   public void markMalesOnX(Genotypes calls) {
     for (int word = 0; word < males.length; word++) {
       long heterozygous = calls.carriers()[word] & ~calls.homozygous()[word];
-      calls.addHaploids(word, males[word] & ~heterozygous);
+      calls.addMen(word, males[word], heterozygous);
     }
   }
 

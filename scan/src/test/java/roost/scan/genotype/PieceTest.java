@@ -83,6 +83,9 @@ class PieceTest {
     for (boolean asBits : new boolean[] {false, true}) {
       ByteReader in = new ByteReader().open(out.view());
       assertThat(read(in, samples, asBits)).isEqualTo(copies);
+      if (piece.hasDosages()) {
+        assertThat(in.get()).as("Whether calls follow").isZero();
+      }
       assertThat(in.position()).isEqualTo(length);
     }
     return length;

@@ -116,7 +116,7 @@ final class Reduction {
   }
 
   private Calls callsOf(int variant) {
-    CallsBuilder builder = new CallsBuilder(study);
+    CallsBuilder builder = new CallsBuilder(study, null);
     addPieces(variant, new Random(seed), builder::add);
     return builder.build(false);
   }
