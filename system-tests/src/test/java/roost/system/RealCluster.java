@@ -66,8 +66,11 @@ final class RealCluster implements AutoCloseable {
     line.addAll(List.of("--conf=" + nodeFile(), "--name=" + name));
     line.add("--dir=" + nodeFolders().resolve(name));
     line.addAll(List.of(flags));
+    ProcessBuilder service = new ProcessBuilder(line);
+    // As systemd does for the shipped units.
+    service.environment().put("STATE_DIRECTORY", nodeFolders().toString());
     nodes.add(
-        new ProcessBuilder(line)
+        service
             .directory(keys.resolve("node").toFile())
             .redirectErrorStream(true)
             .redirectOutput(nodeFolders().resolve(name + ".log").toFile())

@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +87,8 @@ class SecurityTest {
     }
     Path nodeFile = cluster.nodeFile();
     Files.writeString(nodeFile, Files.readString(nodeFile).replace("withdrawn=", "withdrawn=gone"));
+    Files.writeString(
+        nodeFile, "meta.dir=" + scratch.resolve("apart") + "\n", StandardOpenOption.APPEND);
     cluster.start();
     assertThat(as("admin", "share", "/", "--read=@everyone", "--write=@everyone").exitCode())
         .isZero();
@@ -428,6 +431,23 @@ class SecurityTest {
 
     assertThat(as("ann", "import", nodeFile.getParent(), "/stolen").exitCode()).isNotZero();
     assertThat(as("ann", "ls", "/stolen/node.conf").exitCode()).isEqualTo(3);
+  }
+
+  /** By an import, since no other job sees the temporary folder that this cluster is in. */
+  @Test
+  void aJobReachesNoFolderOfAMetadataNode() throws IOException {
+    Path apart = Files.createDirectories(scratch.resolve("apart"));
+    for (Path folder : List.of(scratch, cluster.nodeFolders(), apart)) {
+      Path names = Files.createDirectory(folder.resolve("names"));
+      Files.writeString(names.resolve("all"), TEXT);
+      String copy = "/from-" + folder.getFileName();
+
+      var _ = as("ann", "import", names, copy);
+
+      assertThat(as("ann", "cat", copy + "/all").out())
+          .as(copy)
+          .isEqualTo(folder.equals(scratch) ? TEXT : "");
+    }
   }
 
   @Test

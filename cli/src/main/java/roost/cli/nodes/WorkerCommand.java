@@ -13,6 +13,7 @@ import picocli.CommandLine.Option;
 import roost.cli.ConfOption;
 import roost.cli.Jvm;
 import roost.cli.SizeConverter;
+import roost.client.ConfigFile;
 import roost.worker.WorkerConfig;
 import roost.worker.WorkerMemory;
 import roost.worker.WorkerNode;
@@ -103,7 +104,12 @@ public final class WorkerCommand implements Callable<Integer> {
     String machineLabel = machine == null ? InetAddress.getLocalHost().getHostName() : machine;
     String nodeName = name == null ? machineLabel : name;
     Confinement confinement =
-        new Confinement(confine, file.secretFolders(), Jvm.installation(), uplinkFile);
+        new Confinement(
+            confine,
+            file.secretFolders(),
+            NeighbourFolders.of(ConfigFile.read(conf.file()), log.dir, System.getenv()),
+            Jvm.installation(),
+            uplinkFile);
     confinement.check(dirs);
     log.start(nodeName);
     WorkerNode node =

@@ -29,11 +29,17 @@ import roost.throttle.Handover;
  * files.
  *
  * @param secrets folders that runners don't see
+ * @param neighbours folders that other nodes of this machine may use. Runners don't see them
+ *     either, unless they need them
  * @param installation folders of Roost and its JDK
  * @param uplinkFile a budget that runners are handed
  */
 public record Confinement(
-    Level level, List<Path> secrets, List<Path> installation, @Nullable Path uplinkFile) {
+    Level level,
+    List<Path> secrets,
+    List<Path> neighbours,
+    List<Path> installation,
+    @Nullable Path uplinkFile) {
 
   private static final int LOOK_UP_SECONDS = 5;
   private static final String SHARED_MEMORY = "/dev/shm";
@@ -108,6 +114,14 @@ public record Confinement(
     if (replacesTemporaryFolders(code)) {
       replaceTemporaryFolders(rules, own);
       TEMPORARY.forEach(folder -> covered.add(Path.of(folder)));
+    }
+    for (Path folder : neighbours) {
+      // Made now, since the other node may start later. What can't be made is another account's.
+      if ((folder.toFile().mkdirs() || Files.isDirectory(folder))
+          && real(folder).getParent() != null) {
+        rules.putIfAbsent(real(folder), "hidden");
+        covered.add(real(folder));
+      }
     }
     for (Path given : worker.disks()) {
       restoreCoveredLinks(rules, covered, given.toAbsolutePath());

@@ -19,7 +19,7 @@ class ConfinementTest {
     WorkerFolder worker = new WorkerFolder(Path.of("/proc/self/root" + link));
 
     List<String> line =
-        new Confinement(Confinement.Level.FULL, List.of(), List.of(), null)
+        new Confinement(Confinement.Level.FULL, List.of(), List.of(), List.of(), null)
             .around(List.of("true"), worker, disk, List.of(), new Runner.Code(false, "ann"));
 
     assertThat(line).containsSequence("link=" + disk, link.toString());
@@ -32,7 +32,7 @@ class ConfinementTest {
     Path link = Files.createSymbolicLink(secrets.resolve("worker"), disk);
 
     List<String> line =
-        new Confinement(Confinement.Level.FILES, List.of(secrets), List.of(), null)
+        new Confinement(Confinement.Level.FILES, List.of(secrets), List.of(), List.of(), null)
             .around(List.of("true"), new WorkerFolder(link), disk, List.of(), Runner.Code.ROOSTS);
 
     assertThat(line).containsSequence("link=" + disk, link.toString());
