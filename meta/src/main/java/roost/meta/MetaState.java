@@ -235,6 +235,7 @@ public final class MetaState implements StateMachine {
     Jobs jobs = new Jobs(store, epoch, index, blocks, actor);
     Reply.Builder reply = Reply.newBuilder();
     QuotaCheck quotas = new QuotaCheck(store, actor, command);
+    boolean unshared = false;
     switch (command.getKindCase()) {
       case CREATE_FILES ->
           blocks.commit(
@@ -255,13 +256,13 @@ public final class MetaState implements StateMachine {
           reply.setPurged(removals.purgePath(command.getPurge()));
         }
       }
-      case RESTORE -> new EntryMoves(store, index, actor).restore(command.getRestore());
+      case RESTORE -> unshared = new EntryMoves(store, index, actor).restore(command.getRestore());
       case CHOWN ->
           new Namespace(store, index, Tree.ROOT, actor)
               .chown(FilePath.parse(command.getChown().getPath()), command.getChown().getOwner());
       case TAKE_SNAPSHOT ->
           reply.setSnapshot(Snapshots.take(store, index, actor, command.getTakeSnapshot()));
-      case MOVE -> new EntryMoves(store, index, actor).move(command.getMove());
+      case MOVE -> unshared = new EntryMoves(store, index, actor).move(command.getMove());
       case CHANGE_OBJECT ->
           new ObjectChanges(store, index, actor, blocks).apply(command.getChangeObject(), reply);
       case OPEN_BLOCK -> reply.setOpenedBlock(Openings.apply(command, topology, groups));
@@ -336,8 +337,10 @@ public final class MetaState implements StateMachine {
     List<EndJob> forced = new ArrayList<>(quotas.enforce(epoch).stream().toList());
     Revocations revoked = null;
     if (actor.format() >= Rights.SINCE_FORMAT
-        && (GuestShares.endLapsed(store, command) || Withdrawals.follow(command))) {
-      forced.addAll(JobRights.forfeited(store, epoch));
+        && (GuestShares.endLapsed(store, command, actor.format())
+            || unshared
+            || Withdrawals.follow(command))) {
+      forced.addAll(JobRights.forfeited(store, epoch, actor.format()));
       revoked = Withdrawals.note(store, index);
     }
     if (!forced.isEmpty()) {

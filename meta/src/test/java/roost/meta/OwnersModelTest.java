@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.TestLog.by;
 import static roost.meta.TestLog.chown;
 import static roost.meta.TestLog.createFiles;
+import static roost.meta.TestLog.move;
 import static roost.meta.TestLog.purge;
 import static roost.meta.TestLog.restore;
 import static roost.meta.TestLog.toTrash;
@@ -60,7 +61,7 @@ class OwnersModelTest {
 
   private record Pin(JobRecord job, List<NamedFile> files) {}
 
-  private final TestLog log = TestLog.withBlock();
+  private final TestLog log = TestLog.withBlock(Rights.SINCE_FORMAT);
   private final Random random = new Random(0);
   private final NavigableMap<String, Item> model = new TreeMap<>();
   private final List<Bin> bins = new ArrayList<>();

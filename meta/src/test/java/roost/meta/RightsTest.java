@@ -27,7 +27,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.Rights;
-import roost.meta.namespace.TrashListing;
 import roost.meta.tables.Table;
 import roost.wire.JobTrust;
 import roost.wire.RoostException;
@@ -40,7 +39,6 @@ import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Priority;
 import roost.wire.proto.RemovedPart;
-import roost.wire.proto.RemovedRequest;
 import roost.wire.proto.SubmitJob;
 import roost.wire.proto.Withdraw;
 
@@ -248,8 +246,8 @@ class RightsTest {
     log.run(by("ann", toTrash("/ann")));
     put("bob", "/ann/private/mine");
 
-    assertThat(trashOf("bob")).isEmpty();
-    assertThat(trashOf("ann")).containsExactly("/ann/private/b", "/ann");
+    assertThat(log.trashOf("bob")).isEmpty();
+    assertThat(log.trashOf("ann")).containsExactly("/ann/private/b", "/ann");
     for (RemovedPart part : log.trash("/")) {
       assertRefused(
           DENIED, "not shared with bob", () -> log.run(by("bob", restore(part, "/bob/x"))));
@@ -347,14 +345,5 @@ class RightsTest {
             "admin",
             Command.newBuilder()
                 .setChangeGroup(change.apply(ChangeGroup.newBuilder().setName("lab")))));
-  }
-
-  private List<String> trashOf(String who) throws RoostException {
-    return TrashListing.page(
-            log.store, RemovedRequest.newBuilder().setPath("/").build(), Rights.of(log.store, who))
-        .getRemovedList()
-        .stream()
-        .map(removed -> removed.getPart().getPath())
-        .toList();
   }
 }

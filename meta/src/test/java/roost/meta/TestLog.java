@@ -284,6 +284,15 @@ final class TestLog {
     return seen;
   }
 
+  List<String> trashOf(String who) throws RoostException {
+    return TrashListing.page(
+            store, RemovedRequest.newBuilder().setPath("/").build(), Rights.of(store, who))
+        .getRemovedList()
+        .stream()
+        .map(removed -> removed.getPart().getPath())
+        .toList();
+  }
+
   List<String> paths() throws IOException {
     return List.copyOf(entries().keySet());
   }

@@ -106,6 +106,20 @@ class AccessTest {
   }
 
   @Test
+  void thePageNamesASnapshotsSourceOnlyToThoseWhoMayReadIt() throws Exception {
+    put("ann", "/ann/hiv-positive/a", SECRET);
+    cluster.ok("snapshot", as("ann"), "/ann/hiv-positive", "/papers/first");
+    cluster.ok("share", as("ann"), "/papers", "--read=bob");
+
+    assertThat(page("ann", "api/folder?path=/papers").body()).contains("hiv-positive");
+    assertThat(page("bob", "api/folder?path=/papers").body())
+        .contains("first")
+        .doesNotContain("hiv-positive");
+    cluster.ok("rm", "-r", "--purge", as("ann"), "/papers");
+    cluster.ok("rm", "-r", "--purge", as("ann"), "/ann/hiv-positive");
+  }
+
+  @Test
   void aFetchOfAPartlySharedTreeIsAuditedAsWhatItGot() throws Exception {
     put("ann", "/partly/open/a", "open");
     put("ann", "/partly/shut/b", "shut");

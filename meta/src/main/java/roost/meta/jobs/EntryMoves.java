@@ -1,14 +1,17 @@
 package roost.meta.jobs;
 
+import java.util.Objects;
 import java.util.function.Predicate;
 import roost.consensus.Transaction;
 import roost.meta.namespace.Actor;
+import roost.meta.namespace.Admission;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Trash;
 import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.JobIndex;
+import roost.meta.stored.Link;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
 import roost.wire.RoostException;
@@ -33,18 +36,29 @@ public final class EntryMoves {
     this.jobs = new JobRecords(store).index();
   }
 
-  public void restore(Restore request) throws RoostException {
+  /** Returns whether a share has ended. */
+  public boolean restore(Restore request) throws RoostException {
     RemovedPart part =
-        request.getOrLater() ? TrashListing.latest(store, request.getPart()) : request.getPart();
+        request.getOrLater()
+            ? TrashListing.latest(store, actor, request.getPart())
+            : request.getPart();
     FilePath from = FilePath.parse(part.getPath());
-    new Trash(store, index, actor).restore(part, FilePath.parseNew(request.getTo()));
+    boolean unshared =
+        new Trash(store, index, actor).restore(part, FilePath.parseNew(request.getTo()));
     widen(job -> Pins.maySee(job, from, part.getId()));
+    return unshared;
   }
 
-  public void move(Move request) throws RoostException {
+  /** Returns whether a share has ended. */
+  public boolean move(Move request) throws RoostException {
     FilePath from = actor.parse(request.getFrom());
-    new Namespace(store, index, Tree.ROOT, actor).move(from, FilePath.parseNew(request.getTo()));
+    FilePath to = FilePath.parseNew(request.getTo());
+    Link entry =
+        Objects.requireNonNullElse(Tree.current(store).find(from), Link.getDefaultInstance());
+    Admission admission = new Admission(store, actor, entry);
+    new Namespace(store, index, Tree.ROOT, actor).move(from, to);
     widen(job -> Pins.maySee(job, from));
+    return admission.settleAt(to);
   }
 
   private void widen(Predicate<RunningJob> affected) {

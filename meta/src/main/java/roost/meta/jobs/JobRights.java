@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
+import roost.meta.access.Members;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Rights;
@@ -15,16 +16,31 @@ import roost.meta.stored.RunningJob;
 import roost.wire.JobTrust;
 import roost.wire.RoostException;
 import roost.wire.Runs;
+import roost.wire.Versions;
+import roost.wire.access.Credential;
 import roost.wire.proto.EndJob;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
+import roost.wire.proto.Priority;
 
 /**
  * Holds jobs to their owners' rights: at the start, at the end, and whenever a right is taken away.
  */
 public final class JobRights {
+  private static final String HIGH_PRIORITY_GROUP = "high-priority";
+
   private JobRights() {}
+
+  static void requireHighPriority(View view, String owner) throws RoostException {
+    if (!owner.equals(Credential.ADMIN) && !Members.has(view, HIGH_PRIORITY_GROUP, owner)) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "You may not use high priority. Leave --priority out, or ask an admin to run `roost group %s --add %s`"
+              .formatted(HIGH_PRIORITY_GROUP, owner));
+    }
+  }
 
   /** It comes before any other check, so that no refusal shows what is in a private folder. */
   public static void requireAllowed(View view, Actor actor, JobSpec spec) throws RoostException {
@@ -59,7 +75,8 @@ public final class JobRights {
     JobRecord job = new JobRecords(view).get(Runs.jobOf(end.getJob()));
     try {
       if (!job.getOwner().isEmpty()) {
-        requireOutput(Rights.of(view, job.getOwner()), job.getSpec());
+        requireOutput(
+            Rights.in(view, Tree.current(view), job.getOwner(), actor.format()), job.getSpec());
       }
       return end;
     } catch (RoostException refusal) {
@@ -68,15 +85,19 @@ public final class JobRights {
   }
 
   /** The ends of the running jobs whose owners could not submit them now. */
-  public static List<EndJob> forfeited(View view, long epoch) throws RoostException {
+  public static List<EndJob> forfeited(View view, long epoch, int format) throws RoostException {
     List<EndJob> ends = new ArrayList<>();
     JobRecords records = new JobRecords(view);
     for (RunningJob running : records.index().getRunningList()) {
       JobRecord job = records.get(running.getId());
       try {
-        Rights now = Rights.of(view, job.getOwner());
-        requireInputs(pinned(view, job.getId(), job.getOwner()), job.getSpec());
+        Rights now = Rights.in(view, Tree.current(view), job.getOwner(), format);
+        requireInputs(
+            Rights.in(view, Tree.pinned(view, job.getId()), job.getOwner(), format), job.getSpec());
         requireOutput(now, job.getSpec());
+        if (format >= 6 && job.getSpec().getPriority() == Priority.HIGH) {
+          requireHighPriority(view, job.getOwner());
+        }
         if (!running.getSnapshotsList().stream().allMatch(now::mayReadSourceOf)) {
           throw now.deniedAtSource("its input");
         }
@@ -90,7 +111,7 @@ public final class JobRights {
 
   /** Today's rights to the files as they lay when a running job was submitted. */
   public static Rights pinned(View view, long job, String owner) throws RoostException {
-    return Rights.in(view, Tree.pinned(view, job), owner);
+    return Rights.in(view, Tree.pinned(view, job), owner, Versions.format());
   }
 
   /**

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import roost.consensus.Transaction;
-import roost.meta.access.Members;
 import roost.meta.blocks.Blocks;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
@@ -25,6 +24,7 @@ import roost.wire.JobTotals;
 import roost.wire.Layout;
 import roost.wire.RoostException;
 import roost.wire.Runs;
+import roost.wire.access.Credential;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobProgress;
@@ -43,8 +43,6 @@ import roost.wire.proto.SubmitJob;
 public final class Jobs {
   public static final int MOST_RUNNING = 1000;
   public static final int KEPT_ENDED = 1000;
-
-  private static final String HIGH_PRIORITY_GROUP = "high-priority";
 
   /** So that other jobs can't keep the night out by their number. */
   private static final int FURTHER_HIGH = 100;
@@ -86,7 +84,7 @@ public final class Jobs {
     JobIndex jobs = records.index();
     boolean high = spec.getPriority() == Priority.HIGH;
     if (high) {
-      requireHighPriority();
+      JobRights.requireHighPriority(store, actor.admin() ? Credential.ADMIN : actor.owner());
     }
     if (jobs.getRunningCount() >= MOST_RUNNING + (high ? FURTHER_HIGH : 0)) {
       throw new RoostException(
@@ -132,15 +130,6 @@ public final class Jobs {
     Provenances.begin(store, actor, index, spec);
     catalogue.join(job);
     return save(job);
-  }
-
-  private void requireHighPriority() throws RoostException {
-    if (!actor.admin() && !Members.has(store, HIGH_PRIORITY_GROUP, actor.owner())) {
-      throw new RoostException(
-          ErrorCode.DENIED,
-          "You may not use high priority. Leave --priority out, or ask an admin to run `roost group %s --add %s`"
-              .formatted(HIGH_PRIORITY_GROUP, actor.owner()));
-    }
   }
 
   private static long heapBytes(JobRecord job) {

@@ -73,15 +73,19 @@ public final class FolderShares {
     }
     FilePath path = FilePath.parse(request.getPath());
     Rights rights = Rights.of(store, actor);
-    if (!rights.owns(rights.reach(path), "share", path) && rights.reach(path).whole()) {
+    Rights.Reach reach = rights.reach(path);
+    boolean knowsGuests = actor.format() >= Rights.GUESTS_SINCE_FORMAT;
+    boolean hers = reach.whole() && reach.last().clearance().hers();
+    if (!hers && !rights.owns(reach, "share", path) && reach.whole()) {
       throw new RoostException(
           ErrorCode.DENIED,
           "Cannot share %s: only an owner or an admin can, and you are %s. Nothing was changed"
               .formatted(path, actor.owner()));
     }
-    if (revokeRemoved(store, rights, path, request.getRevokeList())
-        && request.getReadCount() + request.getWriteCount() == 0
-        && !rights.reach(path).whole()) {
+    boolean ofSnapshots = knowsGuests && new RemovedSources(store, rights).share(path, request);
+    boolean ofRemoved = revokeRemoved(store, rights, path, request.getRevokeList());
+    boolean done = request.getReadCount() == 0 ? ofRemoved || ofSnapshots : ofSnapshots;
+    if (done && request.getWriteCount() == 0 && !reach.whole()) {
       return;
     }
     Link link = Tree.current(store).get(path);
@@ -91,7 +95,11 @@ public final class FolderShares {
           ErrorCode.INVALID,
           path + " is a file, and only folders are shared. Share a folder that holds it");
     }
-    boolean guest = !actor.admin() && isGuest(store, rights.way(path), actor.owner());
+    boolean guest =
+        !actor.admin()
+            && (knowsGuests
+                ? !isAtHome(store, path, actor.owner())
+                : isGuest(store, rights.way(path), actor.owner()));
     if (guest && request.getWriteCount() > 0) {
       throw new RoostException(
           ErrorCode.DENIED,
@@ -111,14 +119,13 @@ public final class FolderShares {
             MOST_SHARED_FOLDERS
                 + " folders are shared, which is the limit. Share a parent instead");
       }
+      if (guest && knowsGuests) {
+        requireGivenBy(store, actor.owner(), folder, all, request.getRevokeList());
+      }
       revokeBelow(store, folder, all, request.getRevokeList());
     }
     Shares changed = change(of(store, folder), request);
-    if (Math.max(changed.getReadersCount(), changed.getWritersCount()) > MOST_NAMES) {
-      throw new RoostException(
-          ErrorCode.INVALID,
-          "A folder may have " + MOST_NAMES + " readers and as many writers. Use a group");
-    }
+    requireFewEnough(Math.max(changed.getReadersCount(), changed.getWritersCount()));
     List<String> before = of(store, folder).getReadersList();
     save(store, folder, changed);
     if (guest) {
@@ -129,6 +136,14 @@ public final class FolderShares {
           actor.owner());
     } else {
       request.getReadList().forEach(reader -> GuestShares.forget(store, folder, reader));
+    }
+  }
+
+  static void requireFewEnough(int names) throws RoostException {
+    if (names > MOST_NAMES) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "A folder may have " + MOST_NAMES + " readers and as many writers. Use a group");
     }
   }
 
@@ -143,7 +158,34 @@ public final class FolderShares {
             .build());
   }
 
-  /** A guest owns only through a share further up, which a share of her own would outlast. */
+  /** Whether she shares at this path as she likes: its top folder is hers, or she is a host. */
+  static boolean isAtHome(View view, FilePath path, String who) {
+    List<Link> way = Tree.current(view).way(path);
+    return (!way.isEmpty() && way.getFirst().getOwner().equals(who))
+        || Hosts.along(view, way).contains(who);
+  }
+
+  /** A guest ends only the shares that she gave. */
+  private static void requireGivenBy(
+      View view, String guest, long top, Map<Long, Shares> all, List<String> revoked)
+      throws RoostException {
+    for (Map.Entry<Long, Shares> shared : all.entrySet()) {
+      long folder = shared.getKey();
+      for (String who : revoked) {
+        if (names(shared.getValue(), who)
+            && (shared.getValue().getWritersList().contains(who)
+                || !guest.equals(GuestShares.giver(view, folder, who)))
+            && (folder == top || above(view, folder).contains(top))) {
+          throw new RoostException(
+              ErrorCode.DENIED,
+              "Somebody else gave %s a share there, so you cannot end it. Nothing was changed. Ask the owner of the folder above, or an admin"
+                  .formatted(who));
+        }
+      }
+    }
+  }
+
+  /** As format 5 told a guest. */
   private static boolean isGuest(View view, List<Rights.Step> way, String who) {
     return way.stream()
         .filter(step -> step.link().getOwner().equals(who))
@@ -217,7 +259,7 @@ public final class FolderShares {
     return !changed.isEmpty();
   }
 
-  private static boolean isRemoved(View view, long folder) {
+  static boolean isRemoved(View view, long folder) {
     return Stream.concat(Stream.of(folder), above(view, folder).stream())
         .anyMatch(each -> Trash.isTop(FolderTotals.read(view, each)));
   }
@@ -236,7 +278,7 @@ public final class FolderShares {
     return shares.getReadersList().contains(who) || shares.getWritersList().contains(who);
   }
 
-  private static Shares change(Shares shares, Share request) {
+  static Shares change(Shares shares, Share request) {
     return Shares.newBuilder()
         .addAllReaders(
             change(shares.getReadersList(), request.getRevokeList(), request.getReadList()))
@@ -245,14 +287,14 @@ public final class FolderShares {
         .build();
   }
 
-  private static Set<String> change(List<String> names, List<String> gone, List<String> added) {
+  static Set<String> change(List<String> names, List<String> gone, List<String> added) {
     Set<String> changed = new TreeSet<>(names);
     gone.forEach(changed::remove);
     changed.addAll(added);
     return changed;
   }
 
-  private static void save(Transaction store, long folder, Shares shares) {
+  static void save(Transaction store, long folder, Shares shares) {
     for (String reader : of(store, folder).getReadersList()) {
       if (!shares.getReadersList().contains(reader)) {
         GuestShares.forget(store, folder, reader);
@@ -284,7 +326,7 @@ public final class FolderShares {
               && !link.getOwner().isEmpty()
               && !Withdrawals.has(view, link.getOwner())
               && !link.getOwner().equals(way.get(depth - 1).link().getOwner())
-              && Rights.of(view, link.getOwner()).reach(here).last().clearance().owns();
+              && Rights.of(view, link.getOwner()).reach(here).last().clearance().hers();
       if (counts || (link.hasFolder() && isShared(view, link.getFolder()))) {
         described
             .addFoldersBuilder()

@@ -7,7 +7,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
@@ -165,9 +168,27 @@ public final class FolderTotals {
     return new TreeMap<>(read(view, folder).getOwnedMap());
   }
 
+  /** Who owns an entry or anything below it. An empty name stands for nobody, or for unknown. */
+  static SortedSet<String> ownersOf(View view, Link entry) {
+    SortedSet<String> owners = new TreeSet<>(Set.of(entry.getOwner()));
+    if (entry.hasFolder()) {
+      FolderRecord below = read(view, entry.getFolder());
+      owners.addAll(below.getOwnedMap().keySet());
+      if (unowned(below) > 0 || !areComplete(view)) {
+        owners.add("");
+      }
+    }
+    return owners;
+  }
+
   static long unowned(View view, long folder) throws RoostException {
-    long owned = owners(view, folder).values().stream().mapToLong(Long::longValue).sum();
-    Totals totals = read(view, folder).getTotals();
+    requireComplete(view);
+    return unowned(read(view, folder));
+  }
+
+  private static long unowned(FolderRecord folder) {
+    long owned = folder.getOwnedMap().values().stream().mapToLong(Long::longValue).sum();
+    Totals totals = folder.getTotals();
     return totals.getFiles() + totals.getFolders() - owned;
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.access.Withdrawals;
@@ -14,7 +15,10 @@ import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 
-/** A share for reading that a guest gave lasts only as long as the folder is hers. */
+/**
+ * A share that a guest gave covers only her own entries, and lasts only while she may write there.
+ * It rests while she is withdrawn.
+ */
 public final class GuestShares {
   /** A revocation, and a move of a folder, look at all of them. */
   private static final int MOST = 2000;
@@ -33,6 +37,12 @@ public final class GuestShares {
     }
   }
 
+  /** The guest who gave a share. Null if a host or an admin did. */
+  static @Nullable String giver(View view, long folder, String reader) {
+    byte[] guest = view.get(key(folder, reader));
+    return guest == null ? null : new String(guest, UTF_8);
+  }
+
   /** For a share that has ended, or that an owner has given too. */
   static void forget(Transaction store, long folder, String reader) {
     if (store.get(key(folder, reader)) != null) {
@@ -44,7 +54,8 @@ public final class GuestShares {
    * Ends those whose guests have lost their folders by this command, and says whether there were
    * any.
    */
-  public static boolean endLapsed(Transaction store, Command command) throws RoostException {
+  public static boolean endLapsed(Transaction store, Command command, int format)
+      throws RoostException {
     String moved = command.getMove().getTo() + command.getRestore().getTo();
     Link top =
         moved.isEmpty()
@@ -60,9 +71,18 @@ public final class GuestShares {
           moved.isEmpty()
               || given.guest.equals(top.getOwner())
               || ownersBelow.contains(given.guest);
-      if (concerned
-          && (Withdrawals.has(store, given.guest)
-              || !Rights.of(store, given.guest).ofFolder(given.folder, "").owns())) {
+      if (!concerned) {
+        continue;
+      }
+      Clearance guest = Rights.onceAdmitted(store, given.guest, format).ofFolder(given.folder, "");
+      boolean knowsGuests = format >= Rights.GUESTS_SINCE_FORMAT;
+      boolean lapsed =
+          knowsGuests
+              ? !guest.write() && !guest.hers()
+              : Withdrawals.has(store, given.guest) || !guest.owns();
+      if (knowsGuests && guest.standing().owns()) {
+        forget(store, given.folder, given.reader);
+      } else if (lapsed) {
         FolderShares.dropReader(store, given.folder, given.reader);
         any = true;
       }

@@ -4,8 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
@@ -16,6 +18,7 @@ import roost.meta.stored.Link;
 import roost.meta.stored.Removal;
 import roost.meta.stored.SnapshotRecord;
 import roost.wire.RoostException;
+import roost.wire.Versions;
 import roost.wire.access.Credential;
 import roost.wire.access.Security;
 import roost.wire.proto.ErrorCode;
@@ -24,14 +27,18 @@ import roost.wire.proto.Shares;
 
 /**
  * Works out one person's rights, which only grow on the way down from the root. So the right to a
- * tree is that to its top, and no check walks one. The view must not change meanwhile.
+ * tree follows from its top and from the owners in its totals, and no check walks one. The view
+ * must not change meanwhile.
  */
 public final class Rights {
   /** The first stored format whose entries are checked. */
   public static final int SINCE_FORMAT = 5;
 
+  /** The first in which only {@link Hosts} have rights over others' entries. */
+  public static final int GUESTS_SINCE_FORMAT = 6;
+
   /** Earlier formats knew only the owners of single entries. */
-  private static final Clearance BEFORE_RIGHTS = new Clearance(true, true, false, false);
+  private static final Standing BEFORE_RIGHTS = Standing.shared(true, true);
 
   /**
    * An entry, with the clearance for it and for the folder that it is in. Anywhere inside a
@@ -40,9 +47,10 @@ public final class Rights {
   public record Step(Link link, Clearance clearance, long folder, Clearance inFolder) {
     /** What reading it rests on, if she may. */
     public ReadRight.Builder readRight() {
-      return link.hasFolder() && link.getSeenIn() == 0
-          ? ReadRight.newBuilder().setFolder(link.getFolder())
-          : ReadRight.newBuilder().setFolder(folder).setOwn(!inFolder.read());
+      boolean onItself = link.hasFolder() && link.getSeenIn() == 0;
+      return ReadRight.newBuilder()
+          .setFolder(onItself ? link.getFolder() : folder)
+          .setOwn(!(onItself ? clearance : inFolder).standing().read() && clearance.owns());
     }
   }
 
@@ -61,7 +69,9 @@ public final class Rights {
   private final View view;
   private final Tree tree;
   private final String who;
-  private final @Nullable Clearance everywhere;
+  private final @Nullable Standing everywhere;
+  private final boolean knowsGuests;
+  private final Map<Long, List<Link>> waysOfRemovals = new HashMap<>();
   private final Map<String, Boolean> covering = new HashMap<>();
   private final Map<Long, Known> byFolder = new HashMap<>();
 
@@ -70,34 +80,51 @@ public final class Rights {
 
   private List<String> stepNames = List.of();
 
-  private Rights(View view, Tree tree, String who, @Nullable Clearance everywhere) {
+  private Rights(View view, Tree tree, String who, @Nullable Standing everywhere, int format) {
+    this.knowsGuests = format >= GUESTS_SINCE_FORMAT;
     this.view = view;
     this.tree = tree;
     this.who = who;
     this.everywhere = everywhere;
   }
 
-  /** Fails with DENIED if this owner has been withdrawn. */
+  /** By the newest rules, so not for applying the log. Fails with DENIED if she is withdrawn. */
   public static Rights of(View view, String who) throws RoostException {
-    return in(view, Tree.current(view), who);
+    return in(view, Tree.current(view), who, Versions.format());
   }
 
-  /** Today's shares, with the names of another tree. */
-  public static Rights in(View view, Tree tree, String who) throws RoostException {
+  /** Today's shares, with the names of any tree, by the rules of a stored format. */
+  public static Rights in(View view, Tree tree, String who, int format) throws RoostException {
     if (who.equals(Credential.ADMIN)) {
-      return new Rights(view, tree, who, Clearance.FULL);
+      return new Rights(view, tree, who, Standing.FULL, format);
     }
     if (Withdrawals.has(view, who)) {
       throw Security.withdrawal(who);
     }
-    return new Rights(view, tree, who, null);
+    return new Rights(view, tree, who, null, format);
   }
 
   public static Rights of(View view, Actor actor) throws RoostException {
     return actor.admin() || actor.format() < SINCE_FORMAT
         ? new Rights(
-            view, Tree.current(view), actor.owner(), actor.admin() ? Clearance.FULL : BEFORE_RIGHTS)
-        : of(view, actor.owner());
+            view,
+            Tree.current(view),
+            actor.owner(),
+            actor.admin() ? Standing.FULL : BEFORE_RIGHTS,
+            actor.format())
+        : in(view, Tree.current(view), actor.owner(), actor.format());
+  }
+
+  /** An analyst's rights, or those that she gets back if her withdrawal is undone. */
+  static Rights onceAdmitted(View view, String who, int format) {
+    return new Rights(view, Tree.current(view), who, null, format);
+  }
+
+  /** Whether what a {@link Step#readRight} rested on still holds. */
+  public boolean holds(ReadRight right) {
+    Clearance now = ofFolder(right.getFolder(), "");
+    return now.standing().read()
+        || (right.getOwn() ? now.mayAdd() : !now.standing().lenders().isEmpty());
   }
 
   public boolean readsEverything() {
@@ -174,7 +201,7 @@ public final class Rights {
 
   public Reach reach(FilePath path) {
     if (steps.isEmpty()) {
-      Clearance root = atRoot();
+      Clearance root = Clearance.of(atRoot());
       steps.add(new Step(Link.newBuilder().setFolder(Tree.ROOT).build(), root, Tree.ROOT, root));
     }
     List<String> names = path.names();
@@ -191,7 +218,7 @@ public final class Rights {
   /** The log index since which a path has lain in a folder of hers. Above all if it doesn't. */
   public long ownedSince(FilePath path) {
     return way(path).stream()
-        .filter(step -> step.clearance.owns())
+        .filter(step -> step.clearance.standing().owns())
         .mapToLong(step -> step.link.getBorn())
         .findFirst()
         .orElse(Long.MAX_VALUE);
@@ -209,7 +236,9 @@ public final class Rights {
   Reach reachRemoved(Link top, List<String> below) {
     Removal removal = top.getRemoval();
     Clearance from =
-        removal.hasFolder() ? ofFolder(removal.getFolder(), removal.getPath()) : atRoot();
+        removal.hasFolder()
+            ? ofFolder(removal.getFolder(), removal.getPath())
+            : Clearance.of(atRoot());
     return follow(
         new ArrayList<>(List.of(new Step(top, into(from, top), Trash.FOLDER, from))), below);
   }
@@ -217,7 +246,8 @@ public final class Rights {
   private Reach follow(List<Step> way, List<String> names) {
     for (String name : names) {
       Step last = way.getLast();
-      Link link = last.link.hasFile() ? null : tree.child(last.link, name);
+      boolean closed = knowsGuests && last.link.getSnapshot() != 0 && !last.clearance.read();
+      Link link = last.link.hasFile() || closed ? null : tree.child(last.link, name);
       if (link == null) {
         return new Reach(last, false);
       }
@@ -238,7 +268,7 @@ public final class Rights {
     Long next = folder;
     while (everywhere == null && next != null && next != Tree.ROOT && !byFolder.containsKey(next)) {
       unknown.push(next);
-      byFolder.put(next, new Known(root, Clearance.NONE));
+      byFolder.put(next, new Known(root, Clearance.of(Standing.NONE)));
       next = Lineage.above(view, next);
     }
     // A purged folder gives no right, whether or not it has been reaped.
@@ -250,14 +280,15 @@ public final class Rights {
     // What has lost its place has only the rights of the root.
     Known known =
         next == null
-            ? new Known(root, plus(atRoot(), Shares.getDefaultInstance()))
-            : byFolder.getOrDefault(next, new Known(root, atRoot()));
+            ? new Known(root, Clearance.of(Standing.shared(atRoot().read(), atRoot().write())))
+            : byFolder.getOrDefault(next, new Known(root, Clearance.of(atRoot())));
     List<String> names = List.of(hint.split("/"));
     for (long id : unknown) {
       FolderRecord record = FolderTotals.read(view, id);
       Clearance above = known.clearance;
       boolean ownerMatters =
-          !above.owns() && (above.mayAdd() || isNamed(FolderShares.of(view, id).getWritersList()));
+          !above.standing().owns()
+              && (above.mayAdd() || isNamed(FolderShares.of(view, id).getWritersList()));
       Link stored =
           ownerMatters || !record.getName().isEmpty()
               ? linkTo(view, id, record, names)
@@ -293,7 +324,13 @@ public final class Rights {
   /** Reading a snapshot takes this, beside the right to read where it lies. */
   public boolean mayReadSourceOf(long snapshot) {
     SnapshotRecord record = new Snapshots(view).find(snapshot);
-    return record != null && (record.getEmptied() || ofFolder(record.getSource(), "").read());
+    if (record == null || record.getEmptied() || isNamed(record.getReadersList())) {
+      return record != null;
+    }
+    Clearance source = ofFolder(record.getSource(), "");
+    return record.getOwnersCount() == 0
+        ? source.read()
+        : record.getOwnersList().stream().allMatch(owner -> reads(source.standing(), owner));
   }
 
   /** A folder that only earlier formats have changed doesn't know its name. */
@@ -316,44 +353,113 @@ public final class Rights {
     return Link.newBuilder().setFolder(id).build();
   }
 
-  private Clearance atRoot() {
+  private Standing atRoot() {
     if (everywhere != null) {
       return everywhere;
     }
-    Clearance shared = plus(Clearance.NONE, FolderShares.of(view, Tree.ROOT));
-    return new Clearance(shared.read(), shared.write(), false, true);
+    Standing shared = plusShares(Standing.NONE, Tree.ROOT);
+    return new Standing(shared.read(), shared.write(), false, true, Set.of());
   }
 
   Clearance into(Clearance folder, Link entry) {
-    Clearance here = entry.getSeenIn() == 0 ? grown(folder, entry) : folder;
+    if (entry.getSeenIn() != 0) {
+      return folder;
+    }
+    Standing above = entry.hasRemoval() ? asRemoved(folder.standing(), entry) : folder.standing();
+    Clearance here = judge(grown(above, entry), entry);
     return entry.getSnapshot() == 0 || (here.read() && mayReadSourceOf(entry.getSnapshot()))
         ? here
-        : new Clearance(false, false, here.owns(), false);
+        : new Clearance(Standing.NONE, false, here.owns(), here.hers(), false);
   }
 
-  /** What she made in another's folder is hers only for as long as she may write there. */
-  private Clearance grown(Clearance folder, Link entry) {
+  /** A removed entry takes the right both to where its folder is, and to where that was. */
+  private Standing asRemoved(Standing now, Link top) {
+    Removal removal = top.getRemoval();
+    if (!knowsGuests || everywhere != null || now.equals(Standing.NONE)) {
+      return now;
+    }
+    List<Link> way =
+        waysOfRemovals.computeIfAbsent(
+            removal.getFolder(), id -> wayTo(view, id, removal.getPath()));
+    FormerPlace former = FormerPlace.ifLeft(view, top, way).orElse(null);
+    if (former == null || former.hosts().contains(who)) {
+      return now;
+    }
+    Standing then = atRoot();
+    for (long folder : former.folders()) {
+      then = plusShares(then, folder);
+    }
+    // What is her own she may have wherever she writes now.
+    return now.within(new Standing(then.read(), true, false, false, then.lenders()));
+  }
+
+  private Standing grown(Standing folder, Link entry) {
     if (everywhere != null || folder.owns()) {
       return folder;
     }
-    boolean mayGrow = entry.hasFolder() && !(folder.read() && folder.write());
-    Clearance shared =
-        plus(
-            folder,
-            mayGrow ? FolderShares.of(view, entry.getFolder()) : Shares.getDefaultInstance());
-    boolean hers = !who.isEmpty() && entry.getOwner().equals(who);
-    return hers && (folder.isRoot() || shared.write()) ? Clearance.FULL : shared;
+    Standing shared =
+        entry.hasFolder() && !(folder.read() && folder.write())
+            ? plusShares(folder, entry.getFolder())
+            : new Standing(folder.read(), folder.write(), false, false, folder.lenders());
+    if (!isShe(entry.getOwner()) || !(folder.isRoot() || shared.write())) {
+      return shared;
+    }
+    if (!knowsGuests || Hosts.isHosted(view, entry, folder.isRoot())) {
+      return Standing.FULL;
+    }
+    return folder.isRoot() ? Standing.shared(true, true) : shared;
   }
 
-  private Clearance plus(Clearance above, Shares shares) {
+  /** What a guest has added is hers, and is shared by her, only while she may write there. */
+  private Clearance judge(Standing here, Link entry) {
+    if (!knowsGuests || here.owns() || (!here.write() && here.lenders().isEmpty())) {
+      return Clearance.of(here);
+    }
+    Set<String> owners = FolderTotals.ownersOf(view, entry);
+    boolean hers = here.write() && isShe(entry.getOwner());
     return new Clearance(
-        above.read() || isNamed(shares.getReadersList()),
-        above.write() || isNamed(shares.getWritersList()),
-        false,
-        false);
+        here,
+        owners.stream().allMatch(owner -> reads(here, owner)),
+        hers && owners.size() == 1,
+        hers,
+        owners.stream().anyMatch(owner -> reads(here, owner)));
   }
 
-  boolean isNamed(List<String> names) {
+  private boolean reads(Standing here, String owner) {
+    return here.read() || (here.write() && isShe(owner)) || here.lenders().contains(owner);
+  }
+
+  private boolean isShe(String owner) {
+    return !who.isEmpty() && owner.equals(who);
+  }
+
+  private Standing plusShares(Standing above, long folder) {
+    return plus(above, folder, FolderShares.of(view, folder));
+  }
+
+  /** Whether a folder's own shares give her anything. */
+  boolean gainsBy(long folder, Shares shares) {
+    return !plus(Standing.NONE, folder, shares).equals(Standing.NONE);
+  }
+
+  private Standing plus(Standing above, long folder, Shares shares) {
+    boolean read = above.read();
+    Set<String> lenders = new HashSet<>(above.lenders());
+    for (String reader : shares.getReadersList()) {
+      if (!read && isNamed(List.of(reader))) {
+        String guest = knowsGuests ? GuestShares.giver(view, folder, reader) : null;
+        if (guest == null) {
+          read = true;
+        } else if (!Withdrawals.has(view, guest)) {
+          lenders.add(guest);
+        }
+      }
+    }
+    return new Standing(
+        read, above.write() || isNamed(shares.getWritersList()), false, false, lenders);
+  }
+
+  private boolean isNamed(List<String> names) {
     for (String name : names) {
       if (covering.computeIfAbsent(name, _ -> Members.covers(view, name, who))) {
         return true;

@@ -16,8 +16,8 @@ import roost.meta.stored.Link;
 import roost.wire.RoostException;
 
 /**
- * The names that one person sees. Of a folder that she may not read, those are her own entries and
- * the ways to what is shared with her.
+ * The names that one person sees. Of a folder that she may not read, those are her own entries,
+ * what is shared with her, and the ways to both.
  */
 public final class Sight {
   /**
@@ -48,7 +48,7 @@ public final class Sight {
     Rights.Step last = reach.last();
     if (!(reach.whole()
         && last.link().hasFolder()
-        && (last.clearance().mayAdd() || leadsToAShare(last)))) {
+        && (last.clearance().mayAdd() || last.clearance().readsSome() || leadsToAShare(last)))) {
       rights.requireReadable(path);
     }
     if (!reach.whole()) {
@@ -124,7 +124,7 @@ public final class Sight {
         Link link = Grants.inherit(folder, child.link.parse());
         Rights.Step step =
             new Rights.Step(link, rights.into(inFolder, link), folder.getFolder(), inFolder);
-        if (step.clearance().maySee() || leadsToAShare(step)) {
+        if (step.clearance().maySee() || step.clearance().readsSome() || leadsToAShare(step)) {
           levels.push(
               new Level(level.path, level.folder, ByteString.copyFrom(Children.after(child.name))));
           return new Level(
@@ -148,8 +148,7 @@ public final class Sight {
       FolderShares.all(view)
           .forEach(
               (folder, shares) -> {
-                if (rights.isNamed(shares.getReadersList())
-                    || rights.isNamed(shares.getWritersList())) {
+                if (rights.gainsBy(folder, shares)) {
                   // The climb ends at the trash, so a removed share shows no way.
                   for (FolderRecord above = FolderRecord.newBuilder().setParent(folder).build();
                       above.hasParent() && found.add(above.getParent()); ) {

@@ -67,7 +67,14 @@ public record Snapshots(View view) {
             .setTotals(totals);
     save(
         store,
-        SnapshotRecord.newBuilder().setInfo(info).setFolder(folder).setSource(source.getFolder()));
+        SnapshotRecord.newBuilder()
+            .setInfo(info)
+            .setFolder(folder)
+            .setSource(source.getFolder())
+            .addAllOwners(
+                actor.format() >= Rights.GUESTS_SINCE_FORMAT
+                    ? FolderTotals.ownersOf(store, source)
+                    : List.of()));
     new FolderTotals(store, index).changeFrozen(folder, totals, 1);
     names.markTrail(from);
     // The grant shows all that is inside as the snapshot's owner's.
@@ -166,8 +173,15 @@ public record Snapshots(View view) {
     SnapshotList.Builder list = SnapshotList.newBuilder();
     for (SnapshotRecord each : all()) {
       Clearance here = rights.ofFolder(each.getFolder(), "");
-      if (here.read() || here.owns() || rights.ofFolder(each.getSource(), "").owns()) {
-        describe(each).ifPresent(list::addSnapshots);
+      Clearance source = rights.ofFolder(each.getSource(), "");
+      if (here.maySee() || (source.owns() && rights.mayReadSourceOf(each.getInfo().getId()))) {
+        SnapshotRecord.Builder shown = each.toBuilder();
+        FilePath now = source.read() ? pathOf(each.getSource()) : null;
+        if (now != null) {
+          // That is where the shares are which open it.
+          shown.getInfoBuilder().setSource(now.toString());
+        }
+        describe(shown.build()).ifPresent(list::addSnapshots);
       }
     }
     return list.build();
@@ -177,7 +191,7 @@ public record Snapshots(View view) {
     return Values.find(view, Table.SNAPSHOTS.key(id), SnapshotRecord.parser());
   }
 
-  private List<SnapshotRecord> all() {
+  List<SnapshotRecord> all() {
     List<SnapshotRecord> all = new ArrayList<>();
     try (View.Cursor rows =
         view.scan(Table.SNAPSHOTS.key(1), Table.SNAPSHOTS.key(Long.MAX_VALUE))) {
@@ -195,8 +209,12 @@ public record Snapshots(View view) {
 
   /** Null once it has been removed. */
   private @Nullable FilePath pathOf(SnapshotRecordOrBuilder record) {
+    return pathOf(record.getFolder());
+  }
+
+  private @Nullable FilePath pathOf(long folderId) {
     List<String> names = new ArrayList<>();
-    for (long id = record.getFolder(); id != Tree.ROOT; ) {
+    for (long id = folderId; id != Tree.ROOT; ) {
       FolderRecord folder = FolderTotals.read(view, id);
       if (!folder.hasParent()) {
         return null;
@@ -207,7 +225,7 @@ public record Snapshots(View view) {
     return new FilePath(names.reversed());
   }
 
-  private static void save(Transaction store, SnapshotRecord.Builder record) {
+  static void save(Transaction store, SnapshotRecord.Builder record) {
     store.put(Table.SNAPSHOTS.key(record.getInfo().getId()), record.build().toByteArray());
   }
 }

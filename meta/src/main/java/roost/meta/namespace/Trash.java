@@ -79,6 +79,9 @@ public final class Trash {
           .setFolder(names.get(path.parent()).getFolder())
           .setClockMillis(TrashClock.millis(store));
     }
+    if (actor.format() >= Rights.GUESTS_SINCE_FORMAT) {
+      FormerPlace.record(store, removal, path.parent());
+    }
     removal.addAllChargedTo(FolderQuotas.onTheWayTo(store, path.parent()).keySet());
     FolderQuotas.charge(store, removal, index, names.get(path), 1);
     if (names.mattersToSnapshots(path)) {
@@ -87,7 +90,8 @@ public final class Trash {
     trash.put(place(index, path, path), names.take(path).setRemoval(removal));
   }
 
-  public void restore(RemovedPart part, FilePath to) throws RoostException {
+  /** Returns whether a share has ended. */
+  public boolean restore(RemovedPart part, FilePath to) throws RoostException {
     FilePath place = Attic.holds(part.getId()) ? null : find(part);
     if (place == null) {
       throw new RoostException(
@@ -100,7 +104,9 @@ public final class Trash {
       restoreParents(place, FilePath.parse(part.getPath()), to);
     }
     discharge(part.getId(), place);
+    Admission admission = new Admission(store, actor, trash.get(place));
     names.arrive(to, trash.take(place).clearRemoval());
+    return admission.settleAt(to);
   }
 
   /**
@@ -121,7 +127,10 @@ public final class Trash {
       FilePath path = was.prefix(depth);
       if (!old.getOwner().isEmpty() && Tree.current(store).find(path) == null) {
         long folder = names.newHiddenFolder();
-        names.put(path, actor.as(old.getOwner()).newLink().setFolder(folder));
+        boolean given = actor.format() >= Rights.GUESTS_SINCE_FORMAT && old.getGranted() != 0;
+        names.put(
+            path,
+            actor.as(old.getOwner()).newLink().setFolder(folder).setGranted(given ? index : 0));
         if (FolderShares.of(store, old.getFolder()).getWritersList().contains(old.getOwner())) {
           FolderShares.changeOwner(store, folder, old.getOwner(), old.getOwner());
         }

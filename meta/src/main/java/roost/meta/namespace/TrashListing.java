@@ -30,10 +30,15 @@ public final class TrashListing {
   }
 
   /** What last went from the path of this part, among the removals on the page that it begins. */
-  public static RemovedPart latest(View view, RemovedPart known) throws RoostException {
+  public static RemovedPart latest(View view, Actor actor, RemovedPart known)
+      throws RoostException {
     RemovedRequest.Builder since =
         RemovedRequest.newBuilder().setPath(known.getPath()).setFromId(known.getId());
-    return page(view, since.build()).getRemovedList().stream()
+    boolean asListed = actor.format() >= Rights.GUESTS_SINCE_FORMAT;
+    RemovedPage page =
+        asListed ? page(view, since.build(), Rights.of(view, actor)) : page(view, since.build());
+    return page.getRemovedList().stream()
+        .filter(removed -> !(asListed && removed.getUnlisted()))
         .map(Removed::getPart)
         .filter(part -> part.getPath().equals(known.getPath()))
         .reduce(known, (_, later) -> later);

@@ -3,7 +3,9 @@ package roost.meta.namespace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.namespace.Children.Child;
@@ -114,6 +116,20 @@ public final class Tree {
       link = link == null || link.hasFile() ? null : child(link, name);
     }
     return link;
+  }
+
+  /** The entries below the root on the way to a path, as far as that leads. */
+  List<Link> way(FilePath path) {
+    List<Link> way = new ArrayList<>();
+    Link link = Link.newBuilder().setFolder(root).build();
+    for (String name : path.names()) {
+      link = link.hasFile() ? null : child(link, name);
+      if (link == null) {
+        break;
+      }
+      way.add(link);
+    }
+    return way;
   }
 
   /** With its true owner. */

@@ -10,7 +10,6 @@ import roost.meta.audit.Deeds;
 import roost.meta.audit.ReadRecorder;
 import roost.meta.jobs.Accounts;
 import roost.meta.jobs.JobRecords;
-import roost.meta.namespace.Clearance;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Rights;
@@ -38,7 +37,6 @@ import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.PathRights;
 import roost.wire.proto.People;
-import roost.wire.proto.ReadRight;
 import roost.wire.proto.Reply;
 import roost.wire.proto.RightHeld;
 import roost.wire.proto.RightsRequest;
@@ -84,9 +82,7 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
 
   private Empty check(RightHeld question) throws RoostException {
     try (View.Snapshot snapshot = log.readLatest()) {
-      ReadRight right = question.getRight();
-      Clearance now = Rights.of(snapshot, question.getOwner()).ofFolder(right.getFolder(), "");
-      if (!now.read() && !(right.getOwn() && now.mayAdd())) {
+      if (!Rights.of(snapshot, question.getOwner()).holds(question.getRight())) {
         throw new RoostException(
             ErrorCode.DENIED,
             question.getOwner() + " may no longer read this file. Ask the owner of its folder");

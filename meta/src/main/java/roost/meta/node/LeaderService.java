@@ -2,11 +2,14 @@ package roost.meta.node;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.JobCodes;
 import roost.meta.MetaState;
+import roost.meta.Rehearsal;
+import roost.meta.audit.Deeds;
 import roost.meta.leader.Controller;
 import roost.meta.leader.Manifests;
 import roost.wire.RoostException;
@@ -14,6 +17,7 @@ import roost.wire.access.Caller;
 import roost.wire.access.Credential;
 import roost.wire.access.Role;
 import roost.wire.methods.MetaMethods;
+import roost.wire.proto.AuditEntries;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
@@ -118,6 +122,13 @@ final class LeaderService {
     if (!current.losses().setFloor(complete)) {
       throw Term.stillListening();
     }
+    if (!complete.getSender().getOwner().isEmpty()
+        && Rehearsal.isNeeded(command, state.activeFormat())) {
+      Optional<Reply> refused = rehearse(complete);
+      if (refused.isPresent()) {
+        return refused.orElseThrow();
+      }
+    }
     if (bulkOf(command) == 0 && Saves.mayJoin(command)) {
       return current.saves().save(complete);
     }
@@ -126,6 +137,26 @@ final class LeaderService {
       current.awaitWitness();
     }
     return reply;
+  }
+
+  private Optional<Reply> rehearse(Command.Builder command)
+      throws RoostException, InterruptedException {
+    Optional<Reply> refused;
+    try (View.Snapshot snapshot = log.readLatest()) {
+      refused =
+          new Rehearsal(snapshot, state.topology()).objection(command).map(LeaderService::refusal);
+    }
+    if (refused.isPresent()) {
+      Command attempt = command.setTimeMillis(proposer.clock().millis()).build();
+      var _ =
+          proposer.await(
+              Command.newBuilder()
+                  .setFloor(attempt.getFloor())
+                  .setRecordAudit(
+                      AuditEntries.newBuilder()
+                          .addAllEntries(Deeds.of(attempt, refused.orElseThrow()))));
+    }
+    return refused;
   }
 
   /** All but those whose loss breaks no promise, so that a new kind of command has one too. */

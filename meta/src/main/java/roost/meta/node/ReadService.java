@@ -90,10 +90,10 @@ final class ReadService {
     FolderPage.Builder page = FolderPage.newBuilder();
     try (View.Snapshot snapshot = log.readLatest()) {
       Sight.Visitor fill =
-          (child, link, _) -> {
+          (child, link, right) -> {
             if (page.getEntriesCount() < ENTRIES_TO_BROWSE) {
               Entry.Builder entry = entry(child, link, false).toBuilder();
-              if (link.getSnapshot() != 0) {
+              if (link.getSnapshot() != 0 && right.clearance().maySee()) {
                 new Snapshots(snapshot).around(link).ifPresent(entry::setSnapshot);
               }
               page.addEntries(entry);

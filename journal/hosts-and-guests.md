@@ -1,0 +1,15 @@
+# Hosts and guests
+
+**Problem.** The manual said both that writers can't read or remove each other's files, and that a folder's owner may do anything in it. A `put` makes missing folders, so the first writer owned them. Independent testers (models) read and purged another site's files that way.
+
+**Options.** None was timed.
+
+| Option | Verdict |
+|---|---|
+| Folders made in passing belong to the enclosing folder's owner | Leaves folders that are made on purpose or moved in, and all that exist. A writer couldn't remove her own batch |
+| Refuse a write into another guest's folder | Refuses the ordinary use of a drop folder |
+| Only a host has rights over others' entries | Chosen. It changes no stored owner, so it protects existing folders too |
+
+A guest's right to a tree follows from the owners in its totals, so no check walks one. A snapshot records those owners when it is taken.
+
+**During an upgrade.** Reads use the new rules at once. The log is applied by the old ones until the format is 6, so the leader first tries each command by both, on a copy (`Rehearsal`), and refuses what only the new rules deny. That costs a read of the latest state for each such command, and misses a change that is logged between the trial and the command. A node of the old release protects nothing.

@@ -1,0 +1,60 @@
+package roost.meta.namespace;
+
+import java.util.List;
+import java.util.Map;
+import roost.consensus.Transaction;
+import roost.meta.stored.Link;
+import roost.wire.RoostException;
+import roost.wire.proto.Shares;
+
+/**
+ * Settles the shares of a folder that is moved or restored. A guest can't bring shares to another
+ * host that she could not give there.
+ */
+public final class Admission {
+  private final Transaction store;
+  private final Actor actor;
+  private final Link entry;
+  private final boolean applies;
+  private final List<String> formerHosts;
+
+  /** Make it while the entry is still in its old place. */
+  public Admission(Transaction store, Actor actor, Link entry) {
+    this.store = store;
+    this.actor = actor;
+    this.entry = entry;
+    applies = actor.format() >= Rights.GUESTS_SINCE_FORMAT && !actor.admin() && entry.hasFolder();
+    formerHosts = applies ? hosts() : List.of();
+  }
+
+  /** Returns whether a share has ended, or covers less. */
+  public boolean settleAt(FilePath path) throws RoostException {
+    if (!applies
+        || path.parent().isRoot()
+        || FolderShares.isAtHome(store, path.parent(), actor.owner())
+        || hosts().equals(formerHosts)) {
+      return false;
+    }
+    boolean any = false;
+    for (Map.Entry<Long, Shares> shared : FolderShares.all(store).entrySet()) {
+      long folder = shared.getKey();
+      if (folder == entry.getFolder()
+          || FolderShares.above(store, folder).contains(entry.getFolder())) {
+        FolderShares.save(store, folder, shared.getValue().toBuilder().clearWriters().build());
+        List<String> readers =
+            shared.getValue().getReadersList().stream()
+                .filter(reader -> GuestShares.giver(store, folder, reader) == null)
+                .toList();
+        GuestShares.note(store, folder, readers, actor.owner());
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** Those of the folder that it is in, or its own if it is at the top. */
+  private List<String> hosts() {
+    List<Link> way = Rights.wayTo(store, entry.getFolder(), "");
+    return Hosts.along(store, way.size() > 1 ? way.subList(0, way.size() - 1) : way);
+  }
+}

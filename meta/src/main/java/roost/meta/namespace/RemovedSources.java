@@ -1,0 +1,69 @@
+package roost.meta.namespace;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import roost.consensus.Transaction;
+import roost.meta.stored.Link;
+import roost.meta.stored.SnapshotRecord;
+import roost.wire.RoostException;
+import roost.wire.proto.Share;
+
+/**
+ * Lets {@code share} reach the snapshots whose sources have been removed. No path leads to such a
+ * source, so it goes by the one that it had when the snapshot was taken, and by its last.
+ */
+record RemovedSources(Transaction store, Rights rights) {
+  /**
+   * Returns whether the path named such a source of hers. A new reader gets only the snapshots, and
+   * only if they are what the path names: a newer folder there is another matter.
+   */
+  boolean share(FilePath path, Share request) throws RoostException {
+    if (path.isRoot()) {
+      return false;
+    }
+    Link present = Tree.current(store).find(path);
+    Lineage lineage = new Lineage(store, path);
+    List<SnapshotRecord> bySource = new ArrayList<>();
+    for (SnapshotRecord each : new Snapshots(store).all()) {
+      boolean itself = present != null && present.getSnapshot() == each.getInfo().getId();
+      boolean named =
+          itself
+              || FilePath.parse(each.getInfo().getSource()).isAtOrBelow(path)
+              || lineage.covers(each.getSource());
+      if (named && isHerRemoved(each.getSource())) {
+        List<String> added = itself || present == null ? request.getReadList() : List.of();
+        Set<String> readers =
+            FolderShares.change(each.getReadersList(), request.getRevokeList(), added);
+        FolderShares.requireFewEnough(readers.size());
+        Snapshots.save(store, each.toBuilder().clearReaders().addAllReaders(readers));
+        if (!itself) {
+          bySource.add(each);
+        }
+      }
+    }
+    revokeAbove(bySource, Share.newBuilder().addAllRevoke(request.getRevokeList()).build());
+    return !bySource.isEmpty();
+  }
+
+  /** The share that opens a source may be that of a folder which was removed along with it. */
+  private void revokeAbove(List<SnapshotRecord> snapshots, Share revocation) {
+    Set<Long> folders = new TreeSet<>();
+    for (SnapshotRecord each : snapshots) {
+      Long next = each.getSource();
+      while (next != null && folders.add(next)) {
+        next = Lineage.above(store, next);
+      }
+    }
+    folders.removeIf(folder -> !FolderShares.isShared(store, folder) || !isHerRemoved(folder));
+    for (long folder : folders) {
+      FolderShares.save(
+          store, folder, FolderShares.change(FolderShares.of(store, folder), revocation));
+    }
+  }
+
+  private boolean isHerRemoved(long folder) {
+    return FolderShares.isRemoved(store, folder) && rights.ofFolder(folder, "").standing().owns();
+  }
+}

@@ -1,0 +1,312 @@
+package roost.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.meta.Refusals.assertRefused;
+import static roost.meta.TestLog.by;
+import static roost.meta.TestLog.createFiles;
+import static roost.meta.TestLog.job;
+import static roost.meta.TestLog.makeFolder;
+import static roost.meta.TestLog.move;
+import static roost.meta.TestLog.purge;
+import static roost.meta.TestLog.restore;
+import static roost.meta.TestLog.share;
+import static roost.meta.TestLog.snapshot;
+import static roost.meta.TestLog.toTrash;
+import static roost.wire.proto.ErrorCode.DENIED;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import roost.meta.jobs.JobRecords;
+import roost.meta.namespace.Rights;
+import roost.meta.namespace.Snapshots;
+import roost.wire.RoostException;
+import roost.wire.proto.ChangeGroup;
+import roost.wire.proto.Command;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.Priority;
+import roost.wire.proto.RemovedPart;
+import roost.wire.proto.Replaces;
+import roost.wire.proto.Withdraw;
+
+/** A right to write gives none over others' files, and nothing past outlives a revocation. */
+class PrivacyTest {
+  private final TestLog log = TestLog.withBlock();
+
+  PrivacyTest() throws IOException {
+    log.countAll();
+    put("ann", "/ann/in/vcf/readme", "/ann/export/genotypes", "/ann/export/names");
+    put("bob", "/bob/in/readme");
+    run("ann", share("/ann/in", it -> it.addWrite("bob").addWrite("dora")));
+    run("bob", share("/bob/in", it -> it.addWrite("ann").addRead("carl")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aRemovedFileStaysPrivateWhenItsFolderIsHandedOver(int removedInFormat) throws IOException {
+    TestLog old = new TestLog();
+    old.format = removedInFormat;
+    old.run(by("ann", makeFolder("/ann/export/names")));
+    old.countAll();
+    old.run(by("bob", makeFolder("/bob")));
+    old.run(by("bob", share("/bob", it -> it.addWrite("ann").addRead("carl"))));
+    old.run(by("ann", toTrash("/ann/export/names")));
+    old.run(by("ann", move("/ann/export", "/bob/export")));
+    old.format = 6;
+
+    assertThat(old.trashOf("bob")).isEmpty();
+    assertThat(old.trashOf("carl")).isEmpty();
+    RemovedPart names = old.trash("/").getFirst();
+    assertRefused(
+        DENIED, "not shared with bob", () -> old.run(by("bob", restore(names, "/bob/got"))));
+    assertRefused(DENIED, "not shared with bob", () -> old.run(by("bob", purge(names))));
+    old.run(by("ann", restore(names, "/ann/names")));
+  }
+
+  @Test
+  void aHostKeepsTheTrashOfAFolderThatSheMovesAmongHerOwn() throws IOException {
+    put("dora", "/ann/in/d");
+    run("dora", toTrash("/ann/in/d"));
+    run("ann", move("/ann/in", "/elsewhere/in"));
+    assertThat(log.trashOf("ann")).containsExactly("/ann/in/d");
+    assertThat(log.trashOf("dora")).containsExactly("/ann/in/d");
+  }
+
+  @Test
+  void theWriterWhoMadeAFolderHasNoRightToWhatOthersAddToIt() throws IOException {
+    put("bob", "/ann/in/may/b");
+    run("bob", snapshot("/ann/in/may", "/bob/frozen"));
+    run("ann", share("/ann/in/may", it -> it.addWrite("bob")));
+    put("dora", "/ann/in/may/site/d");
+    run("bob", share("/ann/in/may", it -> it.addRead("@everyone")));
+
+    for (String who : List.of("bob", "carl")) {
+      assertThat(log.seenBy(who, "/ann/in/may")).containsExactly("/ann/in/may/b");
+      assertRefused(DENIED, "lack that right", () -> log.seenBy(who, "/ann/in/may/site/d"));
+      for (Command.Builder command :
+          List.of(
+              purge("/ann/in/may"),
+              toTrash("/ann/in/may"),
+              move("/ann/in/may", "/mine"),
+              snapshot("/ann/in/may", "/mine"),
+              job("/ann/in/may", ""))) {
+        assertRefused(DENIED, "lack that right", () -> run(who, command));
+      }
+    }
+    assertThat(log.seenBy("bob", "/bob/frozen")).containsExactly("/bob/frozen/b");
+
+    run("ann", snapshot("/ann/in/may", "/bob/in/all"));
+    run("dora", toTrash("/ann/in/may/site"));
+    assertThat(log.trashOf("bob")).isEmpty();
+    assertRefused(DENIED, "source", () -> log.seenBy("bob", "/bob/in/all/site/d"));
+  }
+
+  @Test
+  void aGuestEndsOnlyHerOwnShares() throws IOException {
+    put("bob", "/ann/in/may/b");
+    run("ann", share("/ann/in/may", it -> it.addRead("carl")));
+    assertRefused(
+        DENIED,
+        "Somebody else",
+        () -> run("bob", share("/ann/in/may", it -> it.addRevoke("carl"))));
+  }
+
+  @Test
+  void aWriterFindsHerFilesInOthersSubfolders() throws IOException {
+    put("dora", "/ann/in/vcf/d");
+    assertThat(log.seenBy("dora", "/ann/in")).containsExactly("/ann/in/vcf", "/ann/in/vcf/d");
+    assertThat(log.seenBy("bob", "/ann/in")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuestBringsInNoShareThatSheCouldNotGiveThere(boolean throughTheTrash) throws IOException {
+    put("bob", "/bob/batch/sub/b");
+    run("bob", share("/bob/batch/sub", it -> it.addWrite("@everyone").addRead("erin")));
+    if (throughTheTrash) {
+      run("bob", toTrash("/bob/batch"));
+      run("bob", restore(log.trash("/").getFirst(), "/ann/in/batch"));
+    } else {
+      run("bob", move("/bob/batch", "/ann/in/batch"));
+    }
+    put("ann", "/ann/in/batch/sub/diagnoses");
+
+    assertRefused(DENIED, "write to", () -> put("carl", "/ann/in/batch/sub/stray"));
+    assertThat(log.seenBy("erin", "/ann/in/batch/sub")).containsExactly("/ann/in/batch/sub/b");
+    run("ann", share("/ann/in", it -> it.addRevoke("bob")));
+    assertThat(log.seenBy("erin", "/")).isEmpty();
+  }
+
+  @Test
+  void theHostsSharesFollowAFolderThatAGuestRenames() throws IOException {
+    put("bob", "/ann/in/may/b");
+    run("ann", share("/ann/in/may", it -> it.addWrite("carl")));
+    run("bob", move("/ann/in/may", "/ann/in/june"));
+    put("carl", "/ann/in/june/c");
+  }
+
+  @Test
+  void anUpgradeLetsNobodyRemoveOthersFilesFromACommonFolder() throws IOException {
+    TestLog old = new TestLog();
+    old.format = 4;
+    old.run(by("ann", makeFolder("/results/anns")));
+    old.run(by("bob", makeFolder("/results/bobs")));
+    old.countAll();
+    old.format = 6;
+    assertRefused(DENIED, "of bob", () -> old.run(by("ann", purge("/results"))));
+    assertRefused(DENIED, "belongs to bob", () -> old.run(by("ann", purge("/results/bobs"))));
+    old.run(by("ann", purge("/results/anns")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/ann", "/ann/export"})
+  void aRevocationClosesSnapshotsOfASourceThatWasMovedAsideAndRemoved(String revoked)
+      throws IOException {
+    run("ann", share("/ann", it -> it.addRead("bob")));
+    run("bob", snapshot("/ann/export", "/bob/frozen"));
+    run("ann", move("/ann", "/old"));
+    put("ann", "/ann/export/next");
+    assertThat(
+            new Snapshots(log.store).list(Rights.of(log.store, "ann")).getSnapshots(0).getSource())
+        .isEqualTo("/old/export");
+    run("ann", toTrash("/old"));
+    assertThat(log.seenBy("bob", "/bob/frozen")).hasSize(2);
+
+    run("ann", share(revoked, it -> it.addRevoke("bob")));
+    assertRefused(DENIED, "source", () -> log.seenBy("bob", "/bob/frozen/names"));
+    for (String path : List.of("/bob/frozen/names", "/bob/frozen/none")) {
+      for (Command.Builder command : List.of(toTrash(path), purge(path), move(path, "/bob/x"))) {
+        assertRefused(DENIED, "lack that right", () -> run("bob", command));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/freezes/paper", "/ann/export"})
+  void theOwnerOfARemovedSourceLetsANewReaderIntoItsSnapshot(String shared) throws IOException {
+    run("ann", snapshot("/ann/export", "/freezes/paper"));
+    run("ann", share("/freezes", it -> it.addRead("carl")));
+    run("ann", toTrash("/ann/export"));
+    run("ann", share(shared, it -> it.addRead("carl")));
+    assertThat(log.seenBy("carl", "/freezes/paper")).hasSize(2);
+    assertThat(log.trashOf("carl")).isEmpty();
+
+    run("ann", share("/ann", it -> it.addRevoke("carl")));
+    assertRefused(DENIED, "lack that right", () -> log.seenBy("carl", "/freezes/paper/names"));
+  }
+
+  @Test
+  void aReaderCannotLetOthersIntoHerSnapshotOfARemovedSource() throws IOException {
+    run("ann", share("/ann/export", it -> it.addRead("bob")));
+    run("bob", snapshot("/ann/export", "/bob/frozen"));
+    run("ann", toTrash("/ann/export"));
+    run("bob", share("/bob/frozen", it -> it.addRead("carl")));
+    assertRefused(DENIED, "lack that right", () -> log.seenBy("carl", "/bob/frozen/names"));
+  }
+
+  @Test
+  void aWithdrawalLeavesHerOwnFoldersSharedAndItsUndoingBringsBackTheRest() throws IOException {
+    for (String folder : List.of("/ann/in/stays", "/ann/in/leaves")) {
+      put("dora", folder + "/d");
+      run("dora", share(folder, it -> it.addRead("erin")));
+    }
+    run("dora", move("/ann/in/leaves", "/dora"));
+    Withdraw.Builder dora = Withdraw.newBuilder().setAnalyst("dora");
+    run("admin", Command.newBuilder().setWithdraw(dora));
+    assertThat(log.seenBy("erin", "/")).containsExactly("/dora", "/dora/d");
+    run("admin", Command.newBuilder().setWithdraw(dora.setUndo(true)));
+    assertThat(log.seenBy("erin", "/")).contains("/ann/in/stays/d");
+  }
+
+  @Test
+  void aRestorePassesOverLaterRemovalsThatSheCannotSee() throws IOException {
+    for (String who : List.of("dora", "bob")) {
+      put(who, "/ann/in/manifest");
+      run(who, toTrash("/ann/in/manifest"));
+    }
+    Command.Builder latest = restore(log.trash("/").getFirst(), "/ann/in/manifest");
+    latest.getRestoreBuilder().setOrLater(true);
+    run("dora", latest);
+    assertThat(log.link("/ann/in/manifest").getOwner()).isEqualTo("dora");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aRestorePassesOverAnEmptyFolderThatTheTrashDoesNotList(int format) throws IOException {
+    TestLog any = TestLog.withBlock(format);
+    any.put("/table/part");
+    any.countAll();
+    any.run(toTrash("/table"));
+    any.run(makeFolder("/table"));
+    Command.Builder scaffolding = toTrash("/table");
+    scaffolding.getRemoveBuilder().setUnlistedIfNoFiles(true);
+    any.run(scaffolding);
+
+    Command.Builder latest = by("admin", restore(any.trash("/").getFirst(), "/table"));
+    latest.getRestoreBuilder().setOrLater(true);
+    lead(any, latest);
+    assertThat(any.paths()).contains("/table/part");
+  }
+
+  @Test
+  void theLeaderGuardsOthersFilesBeforeTheUpgradeIsFinished() throws IOException {
+    TestLog old = TestLog.withBlock(5);
+    old.run(by("ann", makeFolder("/in")));
+    old.countAll();
+    old.run(by("ann", share("/in", it -> it.addWrite("@everyone"))));
+    old.run(by("bob", createFiles(old.file("/in/may/b", 1))));
+    old.run(by("dora", createFiles(old.file("/in/may/d", 1))));
+
+    for (Command.Builder command :
+        List.of(
+            purge("/in/may"),
+            toTrash("/in/may/d"),
+            move("/in/may", "/mine"),
+            snapshot("/in/may", "/mine"),
+            job("/in/may", ""),
+            createFiles(
+                old.file("/in/may/d", 1).toBuilder().setReplaces(Replaces.ANY_FILE).build()))) {
+      assertRefused(DENIED, "lack that right", () -> lead(old, by("bob", command)));
+    }
+    old.run(by("dora", toTrash("/in/may/d")));
+    assertRefused(DENIED, "not shared with bob", () -> lead(old, by("bob", purge("/in/may"))));
+    lead(old, by("bob", purge("/in/may/b")));
+  }
+
+  /** As a leader handles a user's command. */
+  private static void lead(TestLog log, Command.Builder command) throws RoostException {
+    if (Rehearsal.isNeeded(command.build(), log.format)) {
+      var objection = new Rehearsal(log.store, log.state.topology()).objection(command);
+      if (objection.isPresent()) {
+        throw objection.orElseThrow();
+      }
+    }
+    log.run(command);
+  }
+
+  @Test
+  void aHighPriorityJobFailsWhenItsOwnerLeavesTheGroup() throws IOException {
+    ChangeGroup group = ChangeGroup.newBuilder().setName("high-priority").build();
+    run("admin", Command.newBuilder().setChangeGroup(group.toBuilder().addAdd("bob")));
+    Command.Builder high = job("/bob", "");
+    high.getSubmitJobBuilder().getSpecBuilder().setPriority(Priority.HIGH);
+    run("bob", high.clone());
+    run("admin", high.clone());
+    run("admin", Command.newBuilder().setChangeGroup(group.toBuilder().addRemove("bob")));
+    assertThat(new JobRecords(log.store).running())
+        .extracting(JobRecord::getOwner)
+        .containsExactly("admin");
+  }
+
+  private void run(String who, Command.Builder command) throws RoostException {
+    log.run(by(who, command));
+  }
+
+  private void put(String who, String... paths) throws RoostException {
+    for (String path : paths) {
+      run(who, createFiles(log.file(path, 1)));
+    }
+  }
+}
