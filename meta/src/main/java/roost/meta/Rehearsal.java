@@ -11,6 +11,7 @@ import roost.meta.jobs.EntryMoves;
 import roost.meta.jobs.JobRights;
 import roost.meta.jobs.Removals;
 import roost.meta.namespace.Actor;
+import roost.meta.namespace.ChangeFeed;
 import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Snapshots;
@@ -100,7 +101,12 @@ public record Rehearsal(View view, Topology topology) {
           new ObjectChanges(copy, index, actor, new Blocks(copy, new Groups(topology, index)))
               .apply(command.getChangeObject(), Reply.newBuilder());
       default ->
-          Removals.removeReplaced(copy, index, actor, command.getCreateFiles().getFilesList());
+          Removals.removeReplaced(
+              copy,
+              index,
+              actor,
+              command.getCreateFiles().getFilesList(),
+              ChangeFeed.ofEntry(copy, actor.format()));
     }
   }
 }
