@@ -1,19 +1,22 @@
-# A job that can never fit fails late (open)
+# A job that can never fit failed late
 
-**Found by** the fault `job-too-big`, which allows the job 60 s. It is not fixed, and no fix has been tried since these runs.
+**Found by** the fault `job-too-big`, which allows the job 60 s. It failed in about four runs of ten on a busy machine.
 
-**How it showed.** Two runs on seven cores of a shared machine, for the job with no reduces. Times are from its submission.
+**How it showed.** Eleven seconds after other clients' writes were first refused, the job with no reduces had three failed attempts, and nine that still ran.
 
-| Run | First write of a block that met a full disk | Space back | Result |
-|---|---|---|---|
-| 1 | 45 s | 74 s | Failed: no end in 60 s |
-| 2 | 30 s | 62 s | Passed |
+**Cause.** I logged the workers' room and the arbiter's view each second, on six busy cores and with no start-up cache. The command took 7 s to submit the job, and the job 48 s to fill the disks, with the cores all in use.
+The first attempt failed 5 s later. From there on, four things delayed the verdict. The trace shows the first two, and the others come from reading.
 
-**What the logs show.** Most of the minute passes before any block meets a full disk. From then on, the first run's workers logged about 390 writes that ended with `No space left on device`, within 25 s.
+- The scheduler knew nothing of what running attempts had written. The job counted as holding 0 MiB of the 800 that it had. One refused attempt showed under 1% of the disks, which excuses a job.
+- The verdict needed a second refusal 5 s after the first. Each try takes seconds to be refused, and longer while other jobs return crumbs of room.
+- Any attempt that still ran on a worker that had not refused spared the job, though blocks are refused for all workers.
+- A write whose pipelines kept breaking on full disks ended as a fault of the cluster, which is no refusal.
 
-**Suspects,** from reading only.
+**Fix.** An attempt's progress says how much output it has written, and how long it has lacked room. A refusal of blocks stands while the ledgers show no room for three copies of what that attempt had written.
+While it stands, the job's time runs, from the start of the writer's wait, and other attempts don't spare it. Waiting alone never fails a job, and now shows in its status. Pipelines that break on full disks end as a lack of space.
 
-- Why the job takes so long to fill the disks is not known.
-- A full disk reaches the writer as a `BrokenPipeline`, not as `NO_SPACE`. `Window` allows ten in a row, with growing pauses, and any synced byte resets the count. If they run out, `Verdict` blames the cluster, so the scheduler counts no refusal.
-- `OpenBlocks.lend` lends blocks that are already open without asking whether their holders have room.
-- `JobSpace.helpsItself` spares the job while an attempt with progress runs on a worker that has not refused, though a refusal of blocks speaks for all workers.
+**Tests.** `SpaceTest.oneRefusalOfBlocksSpeaksForTheAttemptsThatStillWrite` and the three after it, and `WriteTest.pipelinesThatBreakOnFullDisksAreALackOfSpace`.
+
+**Wrong guesses.** The hundreds of broken pipelines looked like the cause, and so did heads that lend open blocks on full workers. In the log that I read, the broken blocks were mostly new, and placed on figures a second old. I left the lending alone.
+
+**Cost.** Two numbers in each report of progress. The time to fill the disks is unchanged, so a machine that can't write 900 MiB in small blocks within about 50 s still fails this fault.

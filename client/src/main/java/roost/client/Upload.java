@@ -1,6 +1,7 @@
 package roost.client;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import roost.wire.proto.Command;
@@ -30,6 +31,9 @@ public interface Upload extends AutoCloseable {
 
   /** The bytes that crossed from one rack to another so far, on all hops of their pipelines. */
   long crossRackBytes();
+
+  /** How long the cluster has had no room for its bytes. Any thread may ask. */
+  Duration roomWait();
 
   /** Lets the cluster reclaim whatever has not been committed. */
   @Override

@@ -62,6 +62,10 @@ final class FakeWorker implements AutoCloseable {
   volatile String refusal;
   volatile Duration refusalDelay = Duration.ZERO;
   volatile boolean full;
+
+  /** Its mate's disk takes nothing, whatever the leader believes. */
+  volatile boolean mateIsFull;
+
   volatile boolean unsteady;
   volatile boolean listedAsHung;
   volatile boolean cutOff;
@@ -155,6 +159,9 @@ final class FakeWorker implements AutoCloseable {
       if (offset + frames.length > grant.getCapacity()) {
         throw new AssertionError("Frames past the block's capacity");
       }
+      if (mateIsFull) {
+        blameMate(exchange, "java.io.IOException: No space left on device");
+      }
       if (room.addAndGet(-frames.length) < 0) {
         refusal = "Its disk has failed";
         cluster.meta.sealed.add(grant.getBlock());
@@ -226,19 +233,23 @@ final class FakeWorker implements AutoCloseable {
       return;
     }
     if (fault == Fault.MATE_FAILS) {
-      String mate = cluster.members(group).get(1).info.getName();
-      exchange.send(WriteAck.newBuilder().setFailedWorker(mate).setReason("disk error").build());
-      // Until the writer hangs up, so that no reset overtakes the answer.
-      while (true) {
-        exchange.receive(WriteStep.parser());
-        exchange.readPayload();
-      }
+      blameMate(exchange, "disk error");
     }
     if (fault == Fault.STALLS) {
       closed.await();
     }
     exchange.close();
     throw new RoostException(ErrorCode.CONNECTION_LOST, "Planted fault");
+  }
+
+  private void blameMate(Exchange exchange, String reason) throws IOException {
+    String mate = cluster.members(group).get(1).info.getName();
+    exchange.send(WriteAck.newBuilder().setFailedWorker(mate).setReason(reason).build());
+    // Until the writer hangs up, so that no reset overtakes the answer.
+    while (true) {
+      exchange.receive(WriteStep.parser());
+      exchange.readPayload();
+    }
   }
 
   private RandomAccessFile open(long block, long offset) throws IOException {

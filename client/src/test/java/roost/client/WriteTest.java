@@ -311,6 +311,24 @@ class WriteTest extends ClusterTestBase {
   }
 
   @Test
+  void pipelinesThatBreakOnFullDisksAreALackOfSpace() throws IOException {
+    cluster.workers.forEach(worker -> worker.mateIsFull = true);
+    try (Upload upload = client.upload()) {
+      assertThatThrownBy(
+              () -> {
+                try (OutputStream out = upload.create("f")) {
+                  out.write(bytes(1000));
+                }
+                upload.finish();
+              })
+          .cause()
+          .isInstanceOfSatisfying(
+              RoostException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.NO_SPACE));
+      assertThat(upload.roomWait()).isPositive();
+    }
+  }
+
+  @Test
   void aSourceThatFailsSavesNothing() throws IOException {
     InputStream broken = InputStream.nullInputStream();
     broken.close();

@@ -210,10 +210,9 @@ final class Runner {
   private void reportProgress(Exchange session) throws IOException {
     session.send(WorkerEvent.getDefaultInstance());
     for (Attempt attempt : attempts.values()) {
-      AttemptProgress.Builder progress = attempt.progress().takeIfAdvanced();
+      AttemptProgress.Builder progress = attempt.takeProgress();
       if (progress != null) {
-        session.send(
-            WorkerEvent.newBuilder().setProgress(progress.setAttempt(attempt.id())).build());
+        session.send(WorkerEvent.newBuilder().setProgress(progress).build());
       }
     }
   }

@@ -1,9 +1,11 @@
 package roost.client.write;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,6 +44,7 @@ public final class Batch implements AutoCloseable {
   private final Set<Window> windows = ConcurrentHashMap.newKeySet();
   private final AtomicLong crossRackBytes = new AtomicLong();
   private volatile boolean closed;
+  private volatile OptionalLong lacksRoomSinceNanos = OptionalLong.empty();
 
   Batch(BlockWriter writer, @Nullable Batch whole) {
     this.writer = writer;
@@ -111,6 +114,19 @@ public final class Batch implements AutoCloseable {
 
   public long crossRackBytes() {
     return crossRackBytes.get();
+  }
+
+  Duration roomWait() {
+    long now = System.nanoTime();
+    return Duration.ofNanos(now - lacksRoomSinceNanos.orElse(now));
+  }
+
+  void lacksRoom() {
+    lacksRoomSinceNanos = OptionalLong.of(lacksRoomSinceNanos.orElseGet(System::nanoTime));
+  }
+
+  void foundRoom() {
+    lacksRoomSinceNanos = OptionalLong.empty();
   }
 
   @Override

@@ -89,7 +89,8 @@ final class Pipelines {
    * Borrows a block from the wanted head, else from the client's own worker, else from any. Waits
    * for the space of removed files, and is not refused on figures that are older than this call.
    */
-  WriteSession open(@Nullable WorkerInfo wanted, WriteRequest wish) throws IOException {
+  WriteSession open(@Nullable WorkerInfo wanted, WriteRequest wish, Runnable onFull)
+      throws IOException {
     long start = System.nanoTime();
     boolean roomMayCome = true;
     while (true) {
@@ -101,6 +102,7 @@ final class Pipelines {
         if (!full || !roomMayCome) {
           throw e;
         }
+        onFull.run();
         roomMayCome = workers.makeRoom(Duration.ofNanos(System.nanoTime() - start));
         if (roomMayCome) {
           Pause.millis(ROOM_PAUSE_MILLIS);
@@ -156,10 +158,12 @@ final class Pipelines {
         }
       }
     }
-    throw failure == null
-        ? Workers.noneLive()
-        : new RoostException(
-            ErrorCode.UNAVAILABLE, "The write was refused. " + failure.getMessage(), failure);
+    throw failure == null ? Workers.noneLive() : refusal(failure);
+  }
+
+  static RoostException refusal(RoostException cause) {
+    return new RoostException(
+        ErrorCode.UNAVAILABLE, "The write was refused. " + cause.getMessage(), cause);
   }
 
   /** A head that has filled up since the list was taken says nothing about the others. */

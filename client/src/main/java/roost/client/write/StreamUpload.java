@@ -2,6 +2,7 @@ package roost.client.write;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -71,6 +72,11 @@ public final class StreamUpload implements Upload {
   @Override
   public long crossRackBytes() {
     return batch.crossRackBytes();
+  }
+
+  @Override
+  public Duration roomWait() {
+    return batch.roomWait();
   }
 
   @Override

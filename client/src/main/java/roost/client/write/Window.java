@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Pause;
 import roost.client.read.PagePool;
 import roost.wire.Frames;
+import roost.wire.FullDisk;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.StrayCopy;
@@ -211,7 +212,7 @@ final class Window {
             .setOnlyBytes(onlyBytes)
             .addAllSealedBlocks(batch.strandedBlocks())
             .build();
-    WriteSession started = pipelines.open(head, wish);
+    WriteSession started = pipelines.open(head, wish, batch::lacksRoom);
     session = started;
     head = started.head();
     settledOffset = started.sentOffset();
@@ -250,6 +251,7 @@ final class Window {
     }
     if (settledOffset > before) {
       breaks = 0;
+      batch.foundRoom();
     }
   }
 
@@ -261,11 +263,16 @@ final class Window {
       rewindFrom(current);
     }
     pipelines.blame(broken.worker);
+    // The leader may not know: other writers can take the last bytes, or the disk lacks inodes.
+    boolean full = FullDisk.isNamedIn(broken.getMessage());
+    if (full) {
+      batch.lacksRoom();
+    }
     if (++breaks > MOST_BREAKS_IN_A_ROW) {
-      throw new RoostException(
-          ErrorCode.UNAVAILABLE,
-          "Cannot write: " + breaks + " pipelines broke in a row. " + broken.getMessage(),
-          broken);
+      String why = breaks + " pipelines broke in a row. " + broken.getMessage();
+      throw full
+          ? Pipelines.refusal(new RoostException(ErrorCode.NO_SPACE, why, broken))
+          : new RoostException(ErrorCode.UNAVAILABLE, "Cannot write: " + why, broken);
     }
     if (head != null && (breaks > 1 || pipelines.isCutOff(head))) {
       pipelines.distrust(head);

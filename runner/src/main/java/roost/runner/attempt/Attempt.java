@@ -31,6 +31,7 @@ import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.AttemptId;
+import roost.wire.proto.AttemptProgress;
 import roost.wire.proto.FoundInputFile;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.InputSplit;
@@ -361,6 +362,17 @@ public final class Attempt {
 
   public Progress progress() {
     return progress;
+  }
+
+  /** As {@link Progress#takeIfAdvanced}, with how its output fares. */
+  public AttemptProgress.@Nullable Builder takeProgress() {
+    AttemptProgress.Builder taken = progress.takeIfAdvanced();
+    return taken == null
+        ? null
+        : taken
+            .setAttempt(id())
+            .setOutputBytes(outputFiles.bytesWritten())
+            .setRoomWaitMillis(outputFiles.roomWait().toMillis());
   }
 
   public LogTail log() {

@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ public final class OutputFiles implements Closeable {
   private final Spool spool;
 
   private final AtomicLong written = new AtomicLong();
-  private @Nullable Upload upload;
+  private volatile @Nullable Upload upload;
 
   OutputFiles(RoostClient client, ClusterFaults faults, Progress progress, Path folder) {
     this.client = client;
@@ -120,6 +121,12 @@ public final class OutputFiles implements Closeable {
   /** With the attempt's other local files, since they too may be what has filled a disk. */
   long bytesWritten() {
     return written.get();
+  }
+
+  /** It takes no lock, since a writer may hold that while it waits. */
+  Duration roomWait() {
+    Upload current = upload;
+    return current == null ? Duration.ZERO : current.roomWait();
   }
 
   synchronized boolean isEmpty() {

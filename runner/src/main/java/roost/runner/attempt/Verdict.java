@@ -7,12 +7,12 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.client.read.UnreadableFrame;
 import roost.folders.SpaceLedger;
+import roost.wire.FullDisk;
 import roost.wire.RoostException;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -24,8 +24,6 @@ final class Verdict {
   private static final int MOST_CAUSES = 20;
   private static final long FULL_BYTES = 1 << 20;
   private static final long NEARLY_FULL_BYTES = 4 << 20;
-  private static final Set<String> FULL_DISK =
-      Set.of("No space left on device", "Disk quota exceeded");
 
   private Verdict() {}
 
@@ -85,8 +83,7 @@ final class Verdict {
     if (failure.getBlame() != Blame.TASK) {
       return failure;
     }
-    boolean saidSo =
-        metFullDisk(error) || FULL_DISK.stream().anyMatch(failure.getMessage()::contains);
+    boolean saidSo = metFullDisk(error) || FullDisk.isNamedIn(failure.getMessage());
     if (saidSo
         ? disks.stream().anyMatch(disk -> hasUnder(NEARLY_FULL_BYTES, disk))
         : usedFolder && hasUnder(FULL_BYTES, disks.getFirst())) {
@@ -106,12 +103,11 @@ final class Verdict {
         || fault instanceof ClosedByInterruptException;
   }
 
-  /** The JDK tells a full disk of this machine only by the system's words. */
   private static boolean metFullDisk(Throwable error) {
     return causes(error)
         .filter(IOException.class::isInstance)
         .map(cause -> cause instanceof FileSystemException e ? e.getReason() : cause.getMessage())
-        .anyMatch(reason -> reason != null && FULL_DISK.contains(reason));
+        .anyMatch(FullDisk::is);
   }
 
   private static boolean lacksSpace(Throwable fault) {

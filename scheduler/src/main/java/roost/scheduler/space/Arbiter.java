@@ -141,7 +141,8 @@ public final class Arbiter {
       }
       long patience =
           Math.clamp((long) (WHILE_NANOS * SMALL_SHARE / stuck.share), MOMENT_NANOS, WHILE_NANOS);
-      if (!job.refusals().haveLasted(patience, Math.max(trashGaveAt, now - Refusals.RECENT_NANOS))
+      if (!job.refusals()
+              .haveLasted(patience, Math.max(trashGaveAt, now - Refusals.RECENT_NANOS), now)
           || job.helpsItself()) {
         return;
       }

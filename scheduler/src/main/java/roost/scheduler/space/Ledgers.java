@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import roost.wire.Frames;
 import roost.wire.SpaceUses;
 import roost.wire.proto.Attach;
 import roost.wire.proto.SpaceStatement;
@@ -71,6 +72,16 @@ public final class Ledgers {
 
   long roomBytes() {
     return sum(rooms());
+  }
+
+  /** False only if the copies of so many bytes surely find no room, each on another worker. */
+  boolean couldStore(long bytes) {
+    return byWorker.values().stream()
+            .map(Entry::statement)
+            .mapToLong(
+                each -> Math.min(bytes, Math.max(each.getRoomBytes(), each.getRoomiestBytes())))
+            .sum()
+        >= Frames.COPIES * bytes;
   }
 
   Map<Volumes, Long> rooms() {

@@ -59,6 +59,11 @@ public final class Refusals {
    */
   private final Map<String, Map<String, AttemptFailure>> failures = new HashMap<>();
 
+  // Of the tasks whose blocks are refused: the most that one had written, and how long the first
+  // had waited.
+  private long refusedOutputBytes;
+  private long firstWaitNanos;
+
   public Refusals(Ledgers ledgers) {
     this.ledgers = ledgers;
   }
@@ -88,9 +93,19 @@ public final class Refusals {
   }
 
   /** Its blocks could have gone to any worker, so this speaks for all workers and all tasks. */
-  public void everywhere(Refusal refusal, long now) {
+  public void everywhere(Refusal refusal, Duration waited, long now) {
     remember(refusal);
+    if (!stuckTasks.containsKey(EVERY_TASK)) {
+      refusedOutputBytes = 0;
+      firstWaitNanos = waited.toNanos();
+    }
+    refusedOutputBytes = Math.max(refusedOutputBytes, outputBytes(refusal.failure));
     prolong(stuckTasks, EVERY_TASK, now);
+  }
+
+  /** Whether a task whose blocks were refused could not even get as far again. */
+  public boolean blocksStillLackRoom() {
+    return stuckTasks.containsKey(EVERY_TASK) && !ledgers.couldStore(refusedOutputBytes);
   }
 
   private void remember(Refusal refusal) {
@@ -137,12 +152,21 @@ public final class Refusals {
 
   /** Room may have come, of which the refusals so far say nothing. */
   void startAgain() {
+    firstWaitNanos = 0;
     Stream.of(stuckTasks, stuckHomes)
         .forEach(spells -> spells.replaceAll((_, _) -> Spell.NOT_BEGUN));
   }
 
   /** Whether a task or a home was refused after a moment, having been stuck for so long. */
-  boolean haveLasted(long nanos, long moment) {
+  boolean haveLasted(long nanos, long moment, long now) {
+    Spell blocks = stuckTasks.getOrDefault(EVERY_TASK, Spell.NOT_BEGUN);
+    // The next try would take seconds to tell what the ledgers tell now.
+    if (!blocks.equals(Spell.NOT_BEGUN)
+        && blocks.last > moment
+        && firstWaitNanos + now - blocks.since >= nanos
+        && blocksStillLackRoom()) {
+      return true;
+    }
     return Stream.concat(stuckTasks.values().stream(), stuckHomes.values().stream())
         .anyMatch(spell -> spell.last - spell.since >= nanos && spell.last > moment);
   }
@@ -157,11 +181,16 @@ public final class Refusals {
     return bytes;
   }
 
-  /** What they had written to files, without the copies. It stays for some minutes. */
-  public long abandonedBytes() {
-    return failures.values().stream()
-        .flatMap(largest -> largest.values().stream())
-        .mapToLong(failure -> failure.getWrittenBytes() - failure.getLocalBytes())
-        .sum();
+  /** What they had written to files, by task and without the copies. It stays for some minutes. */
+  public Map<String, Long> abandonedBytes() {
+    Map<String, Long> bytes = new HashMap<>();
+    for (Map<String, AttemptFailure> largest : failures.values()) {
+      largest.forEach((task, failure) -> bytes.merge(task, outputBytes(failure), Long::sum));
+    }
+    return bytes;
+  }
+
+  private static long outputBytes(AttemptFailure failure) {
+    return failure.getWrittenBytes() - failure.getLocalBytes();
   }
 }

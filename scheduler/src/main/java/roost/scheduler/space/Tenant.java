@@ -11,7 +11,7 @@ public interface Tenant {
 
   Refusals refusals();
 
-  /** All copies of what it has written to files, with those of refused attempts. */
+  /** All copies of what it has written to files, with those of running and refused attempts. */
   long storedBytes();
 
   /** How many of its tasks have ever been done. */

@@ -19,6 +19,7 @@ import roost.scheduler.space.Outlook.Trash;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.AttemptProgress;
 import roost.wire.proto.Command;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
@@ -26,6 +27,7 @@ import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
 import roost.wire.proto.Priority;
 import roost.wire.proto.Usage;
+import roost.wire.proto.WorkerEvent;
 
 /** Which stuck job fails, and when. */
 class SpaceTest extends SpaceScenario {
@@ -122,6 +124,66 @@ class SpaceTest extends SpaceScenario {
     }
 
     assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, DISK_BYTES})
+  void oneRefusalOfBlocksSpeaksForTheAttemptsThatStillWrite(long roomOnTwoWorkers) {
+    refuseOneOfThreeWriters(0);
+    measure(Trash.NOTHING, 0, roomOnTwoWorkers, roomOnTwoWorkers);
+    script.pass(Duration.ofSeconds(4));
+    assertThat(script.proposed).isEmpty();
+    script.pass(Duration.ofSeconds(3));
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void theWaitOfAWriterCountsOnceItIsRefused() {
+    refuseOneOfThreeWriters(4000);
+    measure(Trash.NOTHING, 0, 0, 0);
+    script.pass(Duration.ofSeconds(2));
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void aRefusalOfBlocksLapsesWhenThereIsRoomForTheTask() {
+    refuseOneOfThreeWriters(60_000);
+    measure(Trash.NOTHING, SMALL_BYTES, SMALL_BYTES, SMALL_BYTES);
+    script.pass(Duration.ofMinutes(1));
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @Test
+  void aJobWhoseWritersWaitForRoomSaysSoAndDoesNotFail() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.NOTHING, 0, 0, 0);
+    Run writer = script.only(MAP);
+    eachSecond(20, () -> writes(writer, DISK_BYTES / 4, 9000));
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.core.report(JOB).getWaitingList()).anyMatch(why -> why.contains("are full"));
+    writes(writer, DISK_BYTES / 4, 0);
+    assertThat(script.core.report(JOB).getWaitingList()).isEmpty();
+  }
+
+  private void refuseOneOfThreeWriters(long waitedMillis) {
+    script.submit(spec().setMaps(3).setReduces(0));
+    script.running(MAP).forEach(run -> writes(run, DISK_BYTES / 50, waitedMillis));
+    var failure =
+        AttemptFailure.newBuilder()
+            .setBlame(Blame.SPACE)
+            .setNoRoomForBlocks(true)
+            .setWrittenBytes(DISK_BYTES / 50);
+    script.end(script.running(MAP).getFirst(), AttemptEnded.newBuilder().setFailure(failure));
+  }
+
+  private void writes(Run run, long bytes, long waitedMillis) {
+    var progress =
+        AttemptProgress.newBuilder()
+            .setAttempt(run.id())
+            .setFraction(0.5f)
+            .setOutputBytes(bytes)
+            .setRoomWaitMillis(waitedMillis);
+    script.say(run.worker(), WorkerEvent.newBuilder().setProgress(progress));
   }
 
   @Test

@@ -2,6 +2,7 @@ package roost.scheduler.core.jobs;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import roost.scheduler.core.events.Action;
@@ -62,7 +63,7 @@ final class JobSpace implements Tenant {
             task.lackedRoom || worker.disks == 1,
             ended.getFailure());
     if (ended.getFailure().getNoRoomForBlocks()) {
-      refusals.everywhere(refusal, context.now());
+      refusals.everywhere(refusal, attempt.roomWait(), context.now());
     } else {
       task.lackedRoom = true;
       task.avoided.addAll(names(roster.live()));
@@ -166,7 +167,18 @@ final class JobSpace implements Tenant {
 
   @Override
   public long storedBytes() {
-    return Frames.COPIES * (temporaryBytes + outputBytes() + refusals.abandonedBytes());
+    Map<String, Long> byTask = refusals.abandonedBytes();
+    running().forEach(each -> byTask.merge(each.task.toString(), each.outputBytes(), Math::max));
+    long unfinished = byTask.values().stream().mapToLong(Long::longValue).sum();
+    return Frames.COPIES * (temporaryBytes + outputBytes() + unfinished);
+  }
+
+  private Stream<Attempt> running() {
+    return job.tasks.sets.stream().flatMap(taskSet -> taskSet.running().stream());
+  }
+
+  boolean writersAwaitRoom() {
+    return running().anyMatch(each -> each.roomWait().isPositive());
   }
 
   @Override
@@ -182,13 +194,13 @@ final class JobSpace implements Tenant {
   @Override
   public boolean helpsItself() {
     return fullHomes.isEmpty()
-        ? job.tasks.sets.stream()
-            .flatMap(taskSet -> taskSet.running().stream())
-            .anyMatch(
-                each ->
-                    each.fraction() > 0
-                        && !refusals.cameFrom(each.worker.name())
-                        && !each.task.lackedRoom)
+        ? !refusals.blocksStillLackRoom()
+            && running()
+                .anyMatch(
+                    each ->
+                        each.fraction() > 0
+                            && !refusals.cameFrom(each.worker.name())
+                            && !each.task.lackedRoom)
         : fullHomes.mayMove();
   }
 

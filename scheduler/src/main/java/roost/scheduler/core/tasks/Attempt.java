@@ -1,5 +1,6 @@
 package roost.scheduler.core.tasks;
 
+import java.time.Duration;
 import roost.scheduler.core.workers.Worker;
 import roost.scheduler.slots.Entitlement;
 import roost.scheduler.slots.Occupant;
@@ -19,6 +20,8 @@ public final class Attempt implements Occupant {
   private double startFraction;
   private double fraction;
   private String status = "";
+  private long outputBytes;
+  private Duration roomWait = Duration.ZERO;
 
   Attempt(
       AttemptId id, TaskSet taskSet, Task task, Worker worker, Entitlement entitlement, long now) {
@@ -64,6 +67,8 @@ public final class Attempt implements Occupant {
 
   public void progress(AttemptProgress progress, long now) {
     status = progress.getStatus();
+    outputBytes = progress.getOutputBytes();
+    roomWait = Duration.ofMillis(progress.getRoomWaitMillis());
     if (progress.getFraction() > fraction) {
       fraction = Math.min(1, progress.getFraction());
       advancedAt = now;
@@ -76,6 +81,15 @@ public final class Attempt implements Occupant {
 
   public double fraction() {
     return fraction;
+  }
+
+  public long outputBytes() {
+    return outputBytes;
+  }
+
+  /** How long the cluster has had no room for its output. */
+  public Duration roomWait() {
+    return roomWait;
   }
 
   public String status() {
