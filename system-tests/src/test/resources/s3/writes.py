@@ -6,12 +6,14 @@ import hashlib
 import io
 import os
 import pathlib
+import pickle
 import random
 import re
 import signal
 import socket
 import subprocess
 import sys
+import time
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -89,14 +91,42 @@ def repeats():
     assert http(*signed("PUT", "repeats/a", b"other", {"If-Match": "*"})) == "KeyAlreadyExists"
 
 
-def short_body():
-    url, _, body, headers = signed("PUT", "short", noise(1000))
+def send_and_hang_up(url, method, body, headers, sent=None):
     url = urllib.parse.urlsplit(url)
-    head = "".join(f"{name}: {value}\r\n" for name, value in (headers | {"Host": url.netloc, "Content-Length": 1000}).items())
+    head = "".join(f"{name}: {value}\r\n" for name, value in (headers | {"Host": url.netloc, "Content-Length": len(body)}).items())
     with socket.create_connection((url.hostname, url.port)) as connection:
-        connection.sendall(f"PUT {url.path} HTTP/1.1\r\n{head}\r\n".encode() + body[:500])
+        # So that the end comes in one packet with the request.
+        connection.sendall(f"{method} {url.path} HTTP/1.1\r\n{head}\r\n".encode() + body[:sent], socket.MSG_MORE)
         connection.shutdown(socket.SHUT_WR)
-        answer = connection.makefile().read()
+        return connection.makefile().read()
+
+
+def abandoned():
+    s3.put_object(**at("abandoned/kept"), Body=b"new")
+    send_and_hang_up(*signed("DELETE", "abandoned/kept"))
+    send_and_hang_up(*signed("PUT", "abandoned/put", b"old"))
+    send_and_hang_up(*signed("PUT", "abandoned/copy", b"", {"x-amz-copy-source": "/roost/ann/abandoned/kept"}))
+    assert listed(Prefix="ann/abandoned/") == ["ann/abandoned/kept"]
+
+
+def begin_upload():
+    pathlib.Path("upload").write_bytes(pickle.dumps(one_part("upload", noise(1000))))
+
+
+def complete_upload(code=None):
+    answer = http(*signed(*pickle.loads(pathlib.Path("upload").read_bytes())))
+    assert answer == code if code else read("upload") == noise(1000), answer
+
+
+def put_named(name, code=None):
+    if code:
+        assert refusal(s3.put_object, **at(name), Body=name.encode() * 20_000).startswith(code)
+    else:
+        s3.put_object(**at(name), Body=name.encode() * 20_000)
+
+
+def short_body():
+    answer = send_and_hang_up(*signed("PUT", "short", noise(1000)), sent=500)
     assert answer.startswith("HTTP/1.1 400") and "IncompleteBody" in answer, answer
     assert refusal(s3.get_object, **at("short")).startswith("NoSuchKey")
 
@@ -256,7 +286,9 @@ def presigned():
 
     assert http(url("put_object", "link"), "PUT", b"text") == b""
     assert http(url("get_object", "link")) == b"text"
-    assert http(url("get_object", "link", 0)) == "AccessDenied"
+    expiring = url("get_object", "link", 1)
+    time.sleep(2)
+    assert http(expiring) == "AccessDenied"
     assert http(url("get_object", "link"), "DELETE") == "SignatureDoesNotMatch"
     assert http(url("put_object", "other"), "PUT", b"", {"x-amz-copy-source": "roost/ann/link"}) == "AccessDenied"
 

@@ -16,6 +16,7 @@ import roost.client.cluster.Namespace;
 import roost.client.cluster.RoostPaths;
 import roost.client.cluster.Workers;
 import roost.client.read.BlockReader;
+import roost.client.read.CopyProof;
 import roost.client.read.LocalBlocks;
 import roost.client.read.ReadScope;
 import roost.client.tree.TreeGet;
@@ -27,6 +28,7 @@ import roost.client.write.NewFile;
 import roost.client.write.StreamUpload;
 import roost.folders.WorkerFolder;
 import roost.throttle.Throttle;
+import roost.wire.Asker;
 import roost.wire.Checksums;
 import roost.wire.MetaClient;
 import roost.wire.RackBudget;
@@ -119,6 +121,11 @@ public final class RoostClient implements AutoCloseable {
     return new RoostInputStream(data, new ReadScope(reader, locations, meter, data, false));
   }
 
+  /** Reads every copy of a file. Fails with UNAVAILABLE unless three machines have each byte. */
+  public void requireCopies(StatReply file) throws IOException {
+    new CopyProof(meta.rpc()).require(file);
+  }
+
   /** Opens a file whose extents are known and that many machines read, through the rack's cache. */
   public RoostInputStream openShared(
       FileData data, List<GroupLocation> locations, ReadMeter meter) {
@@ -144,7 +151,12 @@ public final class RoostClient implements AutoCloseable {
 
   /** The same, for callers that speak the protocol. The path must be normalized. */
   public RoostOutputStream create(NamedFile name, Description description) {
-    return new NewFile(namespace, writer, name, description);
+    return create(name, description, Asker.CALLER);
+  }
+
+  /** The same for a client of the caller's. */
+  public RoostOutputStream create(NamedFile name, Description description, Asker asker) {
+    return new NewFile(namespace, writer, name, description, asker);
   }
 
   /** Saves a stream as a new file, or nothing if reading it fails. */

@@ -155,6 +155,12 @@ public final class LossWatch {
         List.of(shown, Trust.of(state.cluster(), mark), Trust.of(snapshot, mark)));
   }
 
+  /** The parts of uploads up to this id may have been freed by changes that were lost. */
+  public long lastDoubtfulUpload(View snapshot) {
+    boolean inDoubt = trustIn(snapshot).compareTo(Trust.SUSPECT) >= 0;
+    return Math.max(Trust.resumedIndex(snapshot), inDoubt ? inheritedIndex : 0);
+  }
+
   /** Gives a client's command the least ids that it may use. Returns false if it must wait. */
   public synchronized boolean setFloor(Command.Builder command) {
     command.setFloor(noted(command.hasSubmitJob() ? ids.floorOfJob() : ids.floor()));

@@ -157,6 +157,10 @@ public final class MetaState implements StateMachine {
       passOver(command, term, index, store);
       return reply != null ? reply : Reply.newBuilder().setOutdated(true).build().toByteArray();
     }
+    if (Overtaking.isOvertaken(command, store)) {
+      passOver(command, term, index, store);
+      return Reply.newBuilder().setOvertaken(true).build().toByteArray();
+    }
     ClusterRecord before = cluster(store);
     lastTerm = term;
     cluster = advance(before, command, term, index);
@@ -165,6 +169,7 @@ public final class MetaState implements StateMachine {
       Trust.of(cluster, command.getRecovery()).admit(command);
       outcome = execute(command, epoch(term), lastIndex(), store);
       cluster = Trust.after(command, cluster);
+      Overtaking.note(command, lastIndex(), store);
     } catch (RoostException refusal) {
       store.rollBack();
       outcome = Reply.newBuilder().setFailure(refusal.failure()).build();
@@ -369,7 +374,8 @@ public final class MetaState implements StateMachine {
     byte[] done = Reply.getDefaultInstance().toByteArray();
     for (Command save : entry.getJoined().getSavesList()) {
       if (Replies.find(store, save.getId()) != null
-          || Replies.isOutdated(save, cluster.getLogMillis())) {
+          || Replies.isOutdated(save, cluster.getLogMillis())
+          || Overtaking.isOvertaken(save, store)) {
         throw new RoostException(ErrorCode.INVALID, "A joined save may be a repeat");
       }
       Actor actor = Actor.of(save.toBuilder().setTimeMillis(entry.getTimeMillis()).build(), format);

@@ -76,6 +76,15 @@ class LivenessTest {
     cluster.run(1);
     cluster.workers.values().forEach(worker -> worker.copies.clear());
     cluster.run(1);
+    assertThat(cluster.health())
+        .isEqualTo(health(1, 0, 1).toBuilder().setUnchecked(1).addUncheckedGroups(1).build());
+  }
+
+  @Test
+  void aGroupIsUnheldOnceEachHolderHasWithdrawnItsCopy() throws IOException {
+    cluster.run(1);
+    cluster.workers.values().forEach(worker -> worker.copies.clear());
+    cluster.run(1);
     assertThat(cluster.health()).isEqualTo(health(1, 0, 1).toBuilder().addUnheldGroups(1).build());
   }
 

@@ -74,9 +74,9 @@ class UploadsTest {
     log.timeMillis += Duration.ofHours(23).toMillis();
     addPart(4, 40);
     long due = log.timeMillis + Duration.ofDays(1).toMillis() + 1;
-    assertThat(OpenUploads.abandoned(log.store, due - 1)).isEmpty();
+    assertThat(OpenUploads.abandoned(log.store, due - 1, 0)).isEmpty();
 
-    for (ChangeObject abort : OpenUploads.abandoned(log.store, due)) {
+    for (ChangeObject abort : OpenUploads.abandoned(log.store, due, 0)) {
       log.run(Command.newBuilder().setChangeObject(abort));
     }
 

@@ -25,7 +25,8 @@ record Call(
     HttpFields headers,
     RoostClient client,
     boolean mayWrite,
-    Signer signer) {
+    Signer signer,
+    Line line) {
 
   /** Empty if it is absent. */
   String header(String name) {
@@ -62,7 +63,7 @@ record Call(
   }
 
   Reply change(String path, ChangeObject.Builder change) throws IOException {
-    return client.meta().mutate(Command.newBuilder().setChangeObject(change.setPath(path)));
+    return client.meta().mutate(Command.newBuilder().setChangeObject(change.setPath(path)), line);
   }
 
   /** For headers that ask for something which Roost would otherwise silently not do. */

@@ -54,7 +54,15 @@ final class Callers implements AutoCloseable {
     // A presigned URL may carry headers in its query.
     HttpFields.Mutable headers = HttpFields.build(request.getHeaders());
     target.amazonParameters().forEach(headers::put);
-    return new Call(request, response, target, headers, clientOf(caller), writes, signer);
+    return new Call(
+        request,
+        response,
+        target,
+        headers,
+        clientOf(caller),
+        writes,
+        signer,
+        new Line(request, response));
   }
 
   /** The endpoint's own. */

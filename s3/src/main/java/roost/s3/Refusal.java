@@ -65,8 +65,8 @@ final class Refusal extends IOException {
       case INVALID -> Code.InvalidArgument;
       case DENIED -> Code.AccessDenied;
       case ALREADY_EXISTS -> Code.KeyAlreadyExists;
-      // Clients repeat the request, and every write is safe to repeat.
-      case UNAVAILABLE, OUTCOME_UNKNOWN, UNREACHABLE, NOT_LEADER, CONNECTION_LOST ->
+      // Clients repeat the request. A late first try undoes nothing: see Line.
+      case UNAVAILABLE, OUTCOME_UNKNOWN, UNREACHABLE, NOT_LEADER, CONNECTION_LOST, FENCED ->
           Code.ServiceUnavailable;
       default -> Code.InternalError;
     };

@@ -36,10 +36,9 @@ final class Router extends Handler.Abstract {
   public boolean handle(Request request, Response response, Callback done) {
     String id = Long.toHexString(ThreadLocalRandom.current().nextLong());
     response.getHeaders().put(REQUEST_ID, id);
-    boolean admitted = false;
+    Call call = null;
     try {
-      Call call = callers.admit(request, response);
-      admitted = true;
+      call = callers.admit(request, response);
       Xml answer = route(call);
       if (answer == null) {
         done.succeeded();
@@ -48,11 +47,12 @@ final class Router extends Handler.Abstract {
       }
     } catch (IOException e) {
       if (!response.isCommitted()) {
-        if (admitted) {
+        response.reset();
+        if (call != null) {
           skipBody(request);
+          call.line().warnOfLostRequests();
         }
         Refusal refusal = Refusal.of(e);
-        response.reset();
         response.setStatus(refusal.code.status);
         response.getHeaders().put(REQUEST_ID, id);
         if (refusal.code == Code.NoSuchKey) {

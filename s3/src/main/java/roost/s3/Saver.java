@@ -67,7 +67,7 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
           ObjectFacts all = facts.get();
           return (all.getSerializedSize() == 0 ? data : data.setFacts(all)).build();
         };
-    RoostOutputStream out = call.client().create(name, description);
+    RoostOutputStream out = call.client().create(name, description, call.line());
     try {
       bytes.transferTo(out);
       out.close();
@@ -117,6 +117,8 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
     if (file.getData().getSize() != size || !same.of(stored)) {
       throw otherBytes(file.getPath());
     }
+    // The repeat's own bytes are dropped, and it may have come because the file can't be read.
+    call.client().requireCopies(stored);
     return withHeaders(call, file, facts.getHeadersMap());
   }
 

@@ -54,6 +54,7 @@ class S3WritesTest {
         "presigned",
         "owners",
         "repeats",
+        "abandoned",
         "short_body"
       })
   void boto3(String check) throws Exception {

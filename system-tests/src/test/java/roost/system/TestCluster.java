@@ -180,6 +180,10 @@ public final class TestCluster implements AutoCloseable {
   public void backUpAndRestore() throws IOException {
     Path backup = scratch.resolve("backup.gz");
     ok("meta", "backup", backup);
+    restore(backup);
+  }
+
+  public void restore(Path backup) throws IOException {
     stopNodes();
     for (int i = 1; i <= 5; i++) {
       Files.move(dir().resolve("meta" + i), scratch.resolve("lost" + i));

@@ -20,7 +20,10 @@ final class CommandDates {
   /** Leaves a command most of the time for which the log remembers it. */
   private static final Duration USE_A_READING_FOR = Duration.ofMinutes(10);
 
-  private record Reading(long logMillis, long takenNanos) {}
+  /** Among rivals for one name, each round has a winner. */
+  private static final int MOST_ROUNDS = 10_000;
+
+  private record Reading(long logMillis, long logIndex, long takenNanos) {}
 
   private final Rpc rpc;
   private volatile @Nullable Reading latest;
@@ -30,19 +33,18 @@ final class CommandDates {
   }
 
   /** The tries of one command, of which one at most is applied. */
-  MetaClient.Attempt<Reply> tries(Command.Builder command) {
-    return new Tries(command);
+  MetaClient.Attempt<Reply> tries(Command.Builder command, Asker asker) {
+    return new Tries(command, asker);
   }
 
-  private long logMillis(String address) throws IOException {
+  private Reading reading(String address) throws IOException {
     Reading reading = latest;
     if (reading != null && System.nanoTime() - reading.takenNanos < USE_A_READING_FOR.toNanos()) {
-      return reading.logMillis;
+      return reading;
     }
     try {
       Empty ask = Empty.getDefaultInstance();
-      return learn(rpc.call(address, MetaMethods.LOG_CLOCK, ask, MetaClient.MEMBER_TIMEOUT))
-          .getLogMillis();
+      return learn(rpc.call(address, MetaMethods.LOG_CLOCK, ask, MetaClient.MEMBER_TIMEOUT));
     } catch (RoostException e) {
       // The command has not been sent, so its outcome is not in doubt.
       throw e.isLostReply()
@@ -51,19 +53,22 @@ final class CommandDates {
     }
   }
 
-  private Reply learn(Reply reply) {
+  private Reading learn(Reply reply) {
+    Reading reading = new Reading(reply.getLogMillis(), reply.getLogIndex(), System.nanoTime());
     if (reply.hasLogMillis()) {
-      latest = new Reading(reply.getLogMillis(), System.nanoTime());
+      latest = reading;
     }
-    return reply;
+    return reading;
   }
 
   private final class Tries implements MetaClient.Attempt<Reply> {
     private final Command.Builder draft;
+    private final Asker asker;
     private @Nullable Command dated;
     private boolean mayBeApplied;
 
-    Tries(Command.Builder draft) {
+    Tries(Command.Builder draft, Asker asker) {
+      this.asker = asker;
       this.draft = draft;
     }
 
@@ -74,6 +79,13 @@ final class CommandDates {
         dated = null;
         reply = send(address);
       }
+      for (int round = 0; reply.getOvertaken(); round++) {
+        if (round == MOST_ROUNDS) {
+          throw new RoostException(
+              ErrorCode.UNAVAILABLE, "Others keep changing this name. Try again");
+        }
+        reply = send(address);
+      }
       if (reply.getOutdated()) {
         throw new RoostException(
             ErrorCode.UNAVAILABLE, "The command was held up for so long that it can't be repeated");
@@ -82,15 +94,18 @@ final class CommandDates {
     }
 
     private Reply send(String address) throws IOException {
+      // In this order, so that whatever follows the asker's giving up lies beyond the reading.
+      Reading reading = reading(address);
+      asker.requireWaiting();
       if (dated == null) {
         dated =
-            draft
-                .setId(ByteString.copyFrom(Nonces.next()))
-                .setLogMillis(logMillis(address))
-                .build();
+            draft.setId(ByteString.copyFrom(Nonces.next())).setLogMillis(reading.logMillis).build();
       }
       try {
-        return learn(rpc.call(address, MetaMethods.MUTATE, dated, MetaClient.MEMBER_TIMEOUT));
+        Command wanted = dated.toBuilder().setWantedAt(reading.logIndex).build();
+        Reply reply = rpc.call(address, MetaMethods.MUTATE, wanted, MetaClient.MEMBER_TIMEOUT);
+        learn(reply);
+        return reply;
       } catch (RoostException e) {
         mayBeApplied |= e.isLostReply();
         throw e;

@@ -106,7 +106,12 @@ public final class MetaClient {
    *     or with OUTCOME_UNKNOWN
    */
   public Reply mutate(Command.Builder command) throws IOException {
-    Reply reply = change(dates.tries(command));
+    return mutate(command, Asker.CALLER);
+  }
+
+  /** The same for another. It undoes no change that is made after that one has given up. */
+  public Reply mutate(Command.Builder command, Asker asker) throws IOException {
+    Reply reply = change(dates.tries(command, asker));
     if (reply.hasFailure()) {
       throw new RoostException(reply.getFailure());
     }

@@ -62,6 +62,9 @@ public final class FsckCommand implements Callable<Integer> {
                 JsonWriter line = out.jsonLine().beginObject().name("healthy").value(healthy);
                 line.name("under_replicated").value(health.getUnderReplicated());
                 line.name("missing").value(health.getMissing());
+                if (health.getUnchecked() > 0) {
+                  line.name("unchecked").value(health.getUnchecked());
+                }
                 line.name("lost_disks").beginArray();
                 for (String disk : health.getLostDisksList()) {
                   line.value(disk);
@@ -89,6 +92,10 @@ public final class FsckCommand implements Callable<Integer> {
   }
 
   private static String advice(Health health) {
+    if (health.getUnchecked() > 0) {
+      return "Workers are still looking for %d of those. Ask again shortly."
+          .formatted(health.getUnchecked());
+    }
     if (health.getMissing() > 0) {
       return "Bring back the workers that are down. `roost fsck --files` names the files.";
     }

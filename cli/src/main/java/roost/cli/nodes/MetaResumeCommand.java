@@ -37,6 +37,8 @@ public final class MetaResumeCommand implements Callable<Integer> {
   /** Workers look over their new groups meanwhile. Each answer takes about a second. */
   private static final int HEALTH_CHECKS = 10;
 
+  private static final int CHECKS_WHILE_LOOKING = 30;
+
   @Mixin ConfOption conf = new ConfOption();
 
   @Option(names = "--check", description = "Only find the data, so that it can be read.")
@@ -60,6 +62,12 @@ public final class MetaResumeCommand implements Callable<Integer> {
       if (!absent.isEmpty()) {
         System.out.println(Terminal.printable("No answer from " + String.join(", ", absent) + "."));
       }
+      if (!anyway && health.getUnchecked() > 0) {
+        throw new RoostException(
+            ErrorCode.UNAVAILABLE,
+            "Workers are still looking for %d blocks. Ask again shortly"
+                .formatted(health.getUnchecked()));
+      }
       if (!anyway && (!absent.isEmpty() || health.getMissing() > 0)) {
         throw new RoostException(
             ErrorCode.UNAVAILABLE,
@@ -81,7 +89,10 @@ public final class MetaResumeCommand implements Callable<Integer> {
     for (WorkerState state : meta.call(MetaMethods.WORKERS, nothing).getWorkersList()) {
       WorkerInfo worker = state.getWorker();
       if (worker.getSilent()) {
-        absent.add(worker.getName());
+        boolean retired = worker.getDraining() && state.getDrain().getGroupsLeft() == 0;
+        if (!retired) {
+          absent.add(worker.getName());
+        }
         continue;
       }
       try {
@@ -104,7 +115,10 @@ public final class MetaResumeCommand implements Callable<Integer> {
 
   private static Health settledHealth(RoostClient client) throws IOException {
     Health health = client.health();
-    for (int i = 1; i < HEALTH_CHECKS && health.getMissing() > 0; i++) {
+    for (int i = 1;
+        i < (health.getUnchecked() > 0 ? CHECKS_WHILE_LOOKING : HEALTH_CHECKS)
+            && health.getMissing() > 0;
+        i++) {
       health = client.health();
     }
     return health;

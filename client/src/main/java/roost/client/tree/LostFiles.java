@@ -37,6 +37,7 @@ public final class LostFiles {
 
   public void find(Health health) throws IOException {
     Set<Integer> unheld = Set.copyOf(health.getUnheldGroupsList());
+    Set<Integer> unchecked = Set.copyOf(health.getUncheckedGroupsList());
     Set<Long> damaged = Set.copyOf(health.getDamagedEverywhereList());
     ListRequest all =
         ListRequest.newBuilder().setPath("/").setRecursive(true).setWithExtents(true).build();
@@ -46,7 +47,9 @@ public final class LostFiles {
             entry.getData().getExtentsList().stream().map(extent -> extent.getBlock()).toList();
         if (blocks.stream().map(Frames::group).anyMatch(unheld::contains)) {
           lost.accept(entry.getPath());
-        } else if (blocks.stream().anyMatch(damaged::contains)) {
+        } else if (blocks.stream()
+            .anyMatch(
+                block -> damaged.contains(block) || unchecked.contains(Frames.group(block)))) {
           // The damage may lie in a neighbour's bytes.
           doubtful.add(entry.getPath());
           if (doubtful.size() == READS_AT_ONCE) {

@@ -27,6 +27,7 @@ import roost.client.cluster.Workers;
 import roost.client.write.Batch;
 import roost.client.write.BlockWriter;
 import roost.client.write.Lane;
+import roost.wire.Asker;
 import roost.wire.Numbers;
 import roost.wire.RoostException;
 import roost.wire.proto.Entry;
@@ -147,7 +148,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       if (file != null) {
         Loader.checkUnchanged(file);
       }
-      batch.save(lane, path, file == null ? UnaryOperator.identity() : file::stamp);
+      batch.save(lane, path, file == null ? UnaryOperator.identity() : file::stamp, Asker.CALLER);
       progress.addSaved(1);
     } catch (Loader.Unreadable e) {
       throw unreadable(name, e);

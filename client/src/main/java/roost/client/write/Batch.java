@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Namespace;
 import roost.client.cluster.Pause;
+import roost.wire.Asker;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
@@ -73,11 +74,17 @@ public final class Batch implements AutoCloseable {
    */
   public Reply commit(List<NamedFile> synced, Function<List<NamedFile>, Command.Builder> command)
       throws IOException {
+    return commit(synced, command, Asker.CALLER);
+  }
+
+  Reply commit(
+      List<NamedFile> synced, Function<List<NamedFile>, Command.Builder> command, Asker asker)
+      throws IOException {
     for (int rewrites = 0; ; rewrites++) {
       writer.settleDoubts(writer.forward(synced));
       List<NamedFile> files = writer.forward(synced);
       try {
-        return writer.meta.mutate(command.apply(withEachReceiptOnce(files)));
+        return writer.meta.mutate(command.apply(withEachReceiptOnce(files)), asker);
       } catch (RoostException e) {
         if (e.code() != ErrorCode.BLOCK_SEALED) {
           throw e;
@@ -106,10 +113,14 @@ public final class Batch implements AutoCloseable {
   }
 
   /** Ends a lane's only file, syncs it and names it. */
-  public void save(Lane lane, String path, UnaryOperator<NamedFile> stamp) throws IOException {
+  public void save(Lane lane, String path, UnaryOperator<NamedFile> stamp, Asker asker)
+      throws IOException {
     Draft draft = lane.endFile();
     lane.sync();
-    commit(List.of(stamp.apply(draft.named(path))), files -> Namespace.create(files, List.of()));
+    commit(
+        List.of(stamp.apply(draft.named(path))),
+        files -> Namespace.create(files, List.of()),
+        asker);
   }
 
   public long crossRackBytes() {

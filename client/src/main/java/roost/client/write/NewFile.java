@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import roost.client.RoostOutputStream;
 import roost.client.cluster.Namespace;
+import roost.wire.Asker;
 import roost.wire.proto.NamedFile;
 
 /** A file that its close commits. It stays in memory while it is small, and then gets a lane. */
@@ -30,11 +31,18 @@ public final class NewFile extends RoostOutputStream {
   private final String path;
   private final NamedFile name;
   private final Description description;
+  private final Asker asker;
   private final ByteArrayOutputStream start = new ByteArrayOutputStream();
   private @Nullable Streaming streaming;
   private State state = State.OPEN;
 
-  public NewFile(Namespace namespace, BlockWriter writer, NamedFile name, Description description) {
+  public NewFile(
+      Namespace namespace,
+      BlockWriter writer,
+      NamedFile name,
+      Description description,
+      Asker asker) {
+    this.asker = asker;
     this.namespace = namespace;
     this.writer = writer;
     this.path = name.getPath();
@@ -81,11 +89,15 @@ public final class NewFile extends RoostOutputStream {
     try {
       NamedFile described = name.toBuilder().setData(description.finish()).build();
       if (streaming == null) {
-        writer.smallFiles.save(described, start.toByteArray());
+        writer.smallFiles.save(described, start.toByteArray(), asker);
       } else {
         streaming
             .batch()
-            .save(streaming.lane(), path, file -> file.toBuilder().mergeFrom(described).build());
+            .save(
+                streaming.lane(),
+                path,
+                file -> file.toBuilder().mergeFrom(described).build(),
+                asker);
       }
       state = State.ENDED;
     } finally {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import roost.client.cluster.Namespace;
+import roost.wire.Asker;
 import roost.wire.Flights;
 import roost.wire.RoostException;
 import roost.wire.Threads;
@@ -20,7 +21,8 @@ final class SmallFiles {
   private static final int MOST_FLIGHTS = 6;
   private static final int FILES_PER_FLIGHT = 128;
 
-  private record Closing(NamedFile described, ByteBuffer content, CompletableFuture<String> saved) {
+  private record Closing(
+      NamedFile described, ByteBuffer content, Asker asker, CompletableFuture<String> saved) {
     String path() {
       return described.getPath();
     }
@@ -35,8 +37,9 @@ final class SmallFiles {
     this.writer = writer;
   }
 
-  void save(NamedFile described, byte[] content) throws IOException {
-    Closing file = new Closing(described, ByteBuffer.wrap(content), new CompletableFuture<>());
+  void save(NamedFile described, byte[] content, Asker asker) throws IOException {
+    Closing file =
+        new Closing(described, ByteBuffer.wrap(content), asker, new CompletableFuture<>());
     flights.add(file);
     try {
       file.saved().get();
@@ -71,17 +74,24 @@ final class SmallFiles {
   }
 
   private static void commit(Batch batch, List<Closing> files, List<NamedFile> synced) {
+    Asker all =
+        () -> {
+          for (Closing file : files) {
+            file.asker().requireWaiting();
+          }
+        };
     try {
-      batch.commit(synced, named -> Namespace.create(named, List.of()));
+      batch.commit(synced, named -> Namespace.create(named, List.of()), all);
       files.forEach(file -> file.saved().complete(file.path()));
     } catch (IOException e) {
-      boolean badName =
+      boolean ofOneFile =
           e instanceof RoostException refusal
               && (refusal.code() == ErrorCode.ALREADY_EXISTS
                   || refusal.code() == ErrorCode.NOT_FOUND
                   || refusal.code() == ErrorCode.INVALID
+                  || refusal.code() == ErrorCode.FENCED
                   || refusal.code() == ErrorCode.DENIED);
-      if (badName && files.size() > 1) {
+      if (ofOneFile && files.size() > 1) {
         commitApart(batch, files, synced);
       } else {
         files.forEach(file -> file.saved().completeExceptionally(e));

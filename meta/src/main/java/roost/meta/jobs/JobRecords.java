@@ -32,6 +32,7 @@ import roost.wire.JobInputs;
 import roost.wire.RoostException;
 import roost.wire.Runs;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
 import roost.wire.proto.JobProgress;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.NamedFile;
@@ -198,6 +199,19 @@ public final class JobRecords {
   public void walkNew(long job, SortedSet<String> came, Executor readers, FileSink files)
       throws IOException {
     NewFiles.walk(pinned(job), came, readers, files);
+  }
+
+  /** Shows the files that the success of this run would publish, if any. */
+  public void readOutput(long run, Consumer<FileData> reader) throws IOException {
+    RunningJob running = findRunning(Runs.jobOf(run));
+    if (running == null || runOf(running) != run) {
+      return;
+    }
+    JobRecord job = get(running.getId());
+    if (Runs.isInLastStage(job) && !job.getSpec().getOutput().isEmpty()) {
+      Tree.current(view, running.getFolder())
+          .walk(FilePath.parse("/"), true, (_, link) -> reader.accept(link.getFile()));
+    }
   }
 
   /** The file that had this path when a running job was submitted. */

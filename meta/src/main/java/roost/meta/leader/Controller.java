@@ -166,6 +166,14 @@ public final class Controller {
     return commits.unsafeAmong(blocks);
   }
 
+  /** Whether these committed blocks have three copies. If not, their repair starts at once. */
+  public boolean secure(Set<Long> blocks) {
+    readClock();
+    List<Long> scarce = commits.scarceAmong(blocks);
+    scarce.forEach(block -> moves.hurry(Frames.group(block)));
+    return scarce.isEmpty();
+  }
+
   /** False for a moment after a start or an election, when few workers have reported. */
   public boolean isReadyToPlace() {
     readClock();
@@ -363,8 +371,7 @@ public final class Controller {
 
   public CopyCounts copiesOf(int id) {
     readClock();
-    GroupRecord group = topology.findGroup(id);
-    return group == null ? CopyCounts.NONE : copies.counts(group);
+    return copies.counts(id);
   }
 
   public Deal dealOf(int id) {

@@ -1,6 +1,8 @@
 package roost.meta.liveness;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -57,6 +59,17 @@ public final class CommitCheck {
       return Optional.empty();
     }
     return Optional.of(open.stream().filter(this::refuses).toList());
+  }
+
+  /** Those of these committed blocks that lack good copies on three machines. */
+  public List<Long> scarceAmong(Set<Long> blocks) {
+    Map<Integer, CopyCounts> byGroup = new HashMap<>();
+    return blocks.stream()
+        .filter(
+            block ->
+                byGroup.computeIfAbsent(Frames.group(block), copies::counts).of(block)
+                    < Frames.COPIES)
+        .toList();
   }
 
   public KeptBlocks judge(KeepBlocks kept) {

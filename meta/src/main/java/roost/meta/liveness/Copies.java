@@ -60,6 +60,11 @@ public final class Copies {
     return counts(group).fewest() <= 1;
   }
 
+  public CopyCounts counts(int id) {
+    GroupRecord group = topology.findGroup(id);
+    return group == null ? CopyCounts.NONE : counts(group);
+  }
+
   /** The good copies that the group's blocks have at this moment. */
   public CopyCounts counts(GroupRecord group) {
     List<String> holders = serving(group);
@@ -97,6 +102,7 @@ public final class Copies {
     for (GroupRecord group : topology.groups()) {
       List<String> holders =
           serving(group).stream().filter(name -> !roster.cutOff().contains(name)).toList();
+      long missingBefore = health.getMissing();
       long others = group.getLiveBlocks();
       long most = hasUnsteady(holders) ? Frames.COPIES - 1 : Frames.COPIES;
       for (long block : damaged(holders, group)) {
@@ -110,8 +116,16 @@ public final class Copies {
         }
       }
       count(health, others, Math.min(most, machines(holders)));
+      long missing = health.getMissing() - missingBefore;
+      boolean unchecked = missing > 0 && isBeingChecked(group);
+      if (unchecked) {
+        health.setUnchecked(health.getUnchecked() + missing);
+      }
       if (others > 0 && holders.isEmpty()) {
-        health.addUnheldGroups(group.getId());
+        var _ =
+            unchecked
+                ? health.addUncheckedGroups(group.getId())
+                : health.addUnheldGroups(group.getId());
       }
     }
     for (WorkerInfo worker : topology.workers()) {
@@ -119,6 +133,10 @@ public final class Copies {
       roster.lostDisks(name).forEach(disk -> health.addLostDisks(name + ": " + disk));
     }
     return health.build();
+  }
+
+  private boolean isBeingChecked(GroupRecord group) {
+    return Topology.sources(group).stream().anyMatch(name -> roster.hasYetToReport(name, group));
   }
 
   public long machines(List<String> workers) {

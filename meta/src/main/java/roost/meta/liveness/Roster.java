@@ -36,6 +36,7 @@ public final class Roster {
 
     final Stalls stalls;
     final Set<Integer> everReported = new HashSet<>();
+    final Set<Integer> everComplete = new HashSet<>();
     boolean wasCaughtUp;
     long measuredMillis;
     Map<Integer, GroupCopy> complete = Map.of();
@@ -102,6 +103,7 @@ public final class Roster {
     beat.getCompleteList().forEach(copy -> complete.put(copy.getGroup(), copy));
     contact.complete = complete;
     contact.everReported.addAll(complete.keySet());
+    contact.everComplete.addAll(complete.keySet());
     beat.getMendingList().forEach(mending -> contact.everReported.add(mending.getGroup()));
     contact.damagedByGroup =
         beat.getDamagedBlocksList().stream()
@@ -366,6 +368,12 @@ public final class Roster {
   /** Whether all the group's bytes can be read from a holder now, outside its damaged blocks. */
   public boolean serves(String holder, GroupRecord group) {
     return serves(contact(holder), group);
+  }
+
+  /** Whether a holder may be going through its copy for the first time. */
+  public boolean hasYetToReport(String holder, GroupRecord group) {
+    return status(holder) == Status.AWAITED
+        || (isWorking(holder) && !contact(holder).everComplete.contains(group.getId()));
   }
 
   /** Whether a holder is live and has a good copy of every block of the group. */

@@ -119,6 +119,9 @@ final class LeaderService {
         spec.getStagesBuilderList().forEach(JobSpec.Builder::clearKeptSelection);
       }
     }
+    if (command.getChangeObject().hasCompleteUpload()) {
+      current.publications().requireCopies(command.getChangeObject().getCompleteUpload());
+    }
     if (!current.losses().setFloor(complete)) {
       throw Term.stillListening();
     }
@@ -133,7 +136,8 @@ final class LeaderService {
       return current.saves().save(complete);
     }
     Reply reply = inTurn(current, complete, bulkOf(command));
-    if (needsWitness(command) && !reply.hasFailure()) {
+    // The S3 endpoint acknowledges a delete that finds nothing, as after an unconfirmed first try.
+    if (needsWitness(command) && (!reply.hasFailure() || command.hasChangeObject())) {
       current.awaitWitness();
     }
     return reply;

@@ -24,8 +24,10 @@ import roost.scheduler.space.Outlook;
 import roost.wire.RoostException;
 import roost.wire.health.HealthView;
 import roost.wire.proto.Command;
+import roost.wire.proto.Failure;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.NotePage;
 import roost.wire.proto.NotesRequest;
@@ -149,8 +151,17 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership) impleme
   @Override
   public CompletableFuture<Reply> propose(Command.Builder command) {
     try {
-      return proposer.propose(leadership.term().checkHolders(command));
-    } catch (RoostException e) {
+      Term term = leadership.term();
+      if (command.getEndJob().getState() == JobState.SUCCEEDED) {
+        Optional<Failure> obstacle =
+            term.publications().obstacleToSuccess(command.getEndJob().getJob());
+        if (obstacle.isPresent()) {
+          return CompletableFuture.completedFuture(
+              Reply.newBuilder().setFailure(obstacle.get()).build());
+        }
+      }
+      return proposer.propose(term.checkHolders(command));
+    } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
   }

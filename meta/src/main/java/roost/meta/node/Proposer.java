@@ -8,6 +8,7 @@ import roost.consensus.ReplicatedLog;
 import roost.meta.EntryLimits;
 import roost.meta.FormatGate;
 import roost.meta.MetaState;
+import roost.meta.Overtaking;
 import roost.meta.blocks.ReceiptCheck;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
@@ -31,6 +32,10 @@ record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaS
   void admit(Command.Builder command) throws RoostException {
     EntryLimits.check(command);
     ReceiptCheck.redeem(command, receipts);
+    if (state.activeFormat() < Overtaking.SINCE_FORMAT) {
+      // The client has outlived the restore of an older backup.
+      command.clearWantedAt();
+    }
   }
 
   CompletableFuture<Reply> logAdmitted(Command.Builder command, LongConsumer onMajority) {
@@ -46,6 +51,9 @@ record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaS
   }
 
   Reply dated(Reply.Builder reply) {
+    if (state.activeFormat() >= Overtaking.SINCE_FORMAT) {
+      reply.setLogIndex(state.lastIndex());
+    }
     return reply.setLogMillis(state.logMillis()).build();
   }
 

@@ -76,6 +76,7 @@ final class Term implements AutoCloseable {
   private final Rpc rpc;
   private final Witnesses witnesses;
   private final Saves saves;
+  private final Publications publications;
   private final TrashCollector trash;
   private final RepairPurges repairPurges;
 
@@ -98,6 +99,7 @@ final class Term implements AutoCloseable {
     this.controller = controller;
     this.proposer = proposer;
     this.saves = new Saves(this, proposer);
+    this.publications = new Publications(this, proposer.log());
     this.trash = new TrashCollector(proposer, losses);
     repairPurges = new RepairPurges(controller.timeToSettle());
   }
@@ -120,6 +122,10 @@ final class Term implements AutoCloseable {
 
   Saves saves() {
     return saves;
+  }
+
+  Publications publications() {
+    return publications;
   }
 
   LossWatch losses() {
@@ -335,7 +341,7 @@ final class Term implements AutoCloseable {
   }
 
   private boolean collectTrash() throws RoostException, InterruptedException {
-    UploadService.abortAbandoned(proposer);
+    UploadService.abortAbandoned(proposer, losses);
     OptionalLong held = stuckJobBytes.getAndSet(OptionalLong.empty());
     Shortage shortage =
         call(

@@ -3,6 +3,7 @@ package roost.meta.node;
 import java.util.List;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
+import roost.meta.LossWatch;
 import roost.meta.Trust;
 import roost.meta.objects.OpenUploads;
 import roost.wire.RoostException;
@@ -33,13 +34,15 @@ record UploadService(ReplicatedLog log) {
         });
   }
 
-  static void abortAbandoned(Proposer proposer) throws RoostException, InterruptedException {
+  static void abortAbandoned(Proposer proposer, LossWatch losses)
+      throws RoostException, InterruptedException {
     List<ChangeObject> aborts;
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
       aborts =
           Trust.of(snapshot, proposer.log().lastRecovery()) == Trust.FROZEN
               ? List.of()
-              : OpenUploads.abandoned(snapshot, proposer.clock().millis());
+              : OpenUploads.abandoned(
+                  snapshot, proposer.clock().millis(), losses.lastDoubtfulUpload(snapshot));
     }
     for (ChangeObject abort : aborts) {
       proposer.await(Command.newBuilder().setChangeObject(abort));

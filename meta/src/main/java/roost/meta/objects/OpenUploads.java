@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import roost.consensus.View;
 import roost.meta.namespace.FilePath;
 import roost.meta.stored.Link;
@@ -19,7 +20,9 @@ import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
 import roost.wire.proto.ChangeObject;
+import roost.wire.proto.CompleteUpload;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
 import roost.wire.proto.OpenUpload;
 import roost.wire.proto.PartList;
 import roost.wire.proto.PartsRequest;
@@ -38,23 +41,33 @@ public record OpenUploads(View view, String reader, boolean admin) {
       Comparator.comparing(OpenUpload::getPathBytes, ByteString.unsignedLexicographicalComparator())
           .thenComparingLong(OpenUpload::getId);
 
-  /** The commands that end some of the abandoned uploads. */
-  public static List<ChangeObject> abandoned(View view, long nowMillis) {
+  /** The commands that end some of the uploads that are abandoned, or too old by their ids. */
+  public static List<ChangeObject> abandoned(View view, long nowMillis, long lastDoubtful) {
     long before = nowMillis - LONGEST_PAUSE.toMillis();
     List<ChangeObject> aborts = new ArrayList<>();
     try (View.Cursor rows = Table.UPLOADS.scan(view)) {
       while (aborts.size() < PAGE && rows.next()) {
         OpenUpload upload = Values.parse(OpenUpload.parser(), rows.value());
-        if (upload.getBeganMillis() >= before) {
+        boolean doubtful = upload.getId() <= lastDoubtful;
+        if (!doubtful && upload.getBeganMillis() >= before) {
           break;
         }
-        if (upload.getActiveMillis() < before) {
+        if (doubtful || upload.getActiveMillis() < before) {
           ChangeObject.Builder abort = ChangeObject.newBuilder().setPath(upload.getPath());
           aborts.add(abort.setAbortUpload(upload.getId()).build());
         }
       }
     }
     return aborts;
+  }
+
+  /** The stored parts that a completion would join. None if the upload has ended. */
+  public static List<FileData> joinedBy(CompleteUpload request, View view) {
+    Map<Integer, Link> stored = parts(view, request.getUpload(), 0, MOST_PARTS_LISTED);
+    return request.getPartsList().stream()
+        .flatMap(part -> Stream.ofNullable(stored.get(part.getNumber())))
+        .map(Link::getFile)
+        .toList();
   }
 
   /** What an owner's parts hold. It counts in her quota. */

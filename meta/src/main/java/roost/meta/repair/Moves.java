@@ -1,6 +1,7 @@
 package roost.meta.repair;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,9 @@ public final class Moves {
    */
   private static final int GROUPS_WEIGHED_PER_MILLI = 2;
 
+  /** Longer than the pauses between the tries of whoever waits for a repair. */
+  private static final long HURRY_MILLIS = 10_000;
+
   private final Topology topology;
   private final Roster roster;
   private final Copies copies;
@@ -39,6 +43,7 @@ public final class Moves {
   private final Rebalancing rebalancing;
   private final FailedTargets failedTargets;
   private final Agenda agenda;
+  private final Map<Integer, Long> hurriedUntil = new HashMap<>();
   private Round last;
   private Map<String, String> drainBlockers = Map.of();
   private long nextBalanceMillis;
@@ -59,11 +64,18 @@ public final class Moves {
     last = new Round(topology, roster, delayMillis, failedTargets, random);
   }
 
+  /** Somebody waits for the group's third copy, so its repair doesn't wait for absent holders. */
+  public void hurry(int group) {
+    hurriedUntil.put(group, roster.nowMillis() + HURRY_MILLIS);
+  }
+
   /** The steps to take now. */
   public List<GroupStep> plan() {
     comeback.look();
     Round round = new Round(topology, roster, delayMillis, failedTargets, random);
-    for (GroupRecord group : new Repair(round).plan(!comeback.isUnderWay(), agenda, last.stuck)) {
+    hurriedUntil.values().removeIf(until -> until < roster.nowMillis());
+    Repair repair = new Repair(round, hurriedUntil.keySet());
+    for (GroupRecord group : repair.plan(!comeback.isUnderWay(), agenda, last.stuck)) {
       Relief.underWayIn(group).follow(round);
     }
     if (roster.nowMillis() >= nextChoiceMillis

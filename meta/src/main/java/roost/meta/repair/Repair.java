@@ -58,9 +58,11 @@ public final class Repair {
 
   private final boolean hasSecondRack;
   private final Set<String> vanishedRacks;
+  private final Set<Integer> hurried;
   private final Map<String, Integer> groupsByTarget = new HashMap<>();
 
-  Repair(Round round) {
+  Repair(Round round, Set<Integer> hurried) {
+    this.hurried = hurried;
     this.round = round;
     topology = round.topology;
     roster = round.roster;
@@ -154,7 +156,7 @@ public final class Repair {
       return isBunched(holders);
     }
     boolean urgent =
-        copies.isUrgent(group)
+        (copies.isUrgent(group) || hurried.contains(group.getId()))
             && roster.nowMillis() >= Math.min(round.delayMillis, LONGEST_START_MILLIS);
     return Topology.sources(group).stream().anyMatch(roster::isWorking)
         && holders.stream().anyMatch(holder -> isLost(holder, group, urgent));

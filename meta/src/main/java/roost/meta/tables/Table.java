@@ -15,6 +15,8 @@ public enum Table {
   REPLIES('R'),
   /** A queue of ReplyAge. */
   REPLY_AGES('A'),
+  /** 16 bits of a path's hash, to the index of the last change that left no link there. */
+  TOUCHED('b'),
   /** Folder id and name to Link. */
   LINKS('L'),
   /** Folder id, name, a zero byte and the index at which the name went, to Link. */

@@ -137,6 +137,22 @@ public final class GroupFolder {
     }
   }
 
+  /** Offsets within these ranges that have been punched. Other damage is the scrubber's to find. */
+  List<Long> holesIn(long block, List<Range> ranges) {
+    List<Long> holes = new ArrayList<>();
+    for (Path file : files(block)) {
+      try {
+        holes.addAll(
+            localWorker
+                .disk()
+                .call(() -> Files.exists(file) ? Holes.findIn(file, ranges) : List.<Long>of()));
+      } catch (IOException unreadable) {
+        holes.add(GroupPlanner.ANYWHERE);
+      }
+    }
+    return holes;
+  }
+
   void removeIfEmpty() throws IOException {
     for (Path disk : localWorker.folder().disks()) {
       try {

@@ -39,6 +39,7 @@ final class GroupKeeper {
   private final ReconcileContext context;
   private final GroupFolder folder;
   private final GroupState state;
+  private boolean searchedForHoles;
 
   GroupKeeper(int group, ReconcileContext context) {
     this.group = group;
@@ -94,6 +95,10 @@ final class GroupKeeper {
     long askedAt = System.nanoTime();
     Manifest manifest = context.manifest(group);
     SortedMap<Long, Copy> copies = list();
+    if (manifest.getDeletionHeld() && !searchedForHoles) {
+      searchForHoles(manifest, copies);
+    }
+    searchedForHoles = manifest.getDeletionHeld();
     FolderPlan plan = state.plan(manifest, copies, askedAt, System.nanoTime());
     tellNews();
     returnSpace(plan, copies);
@@ -131,6 +136,16 @@ final class GroupKeeper {
         mend -> mend.copies() > 0 && !dealt.contains(mend.block()) && growth.applyAsLong(mend) > 0;
     mends.stream().filter(surplus).map(Mend::block).forEach(state::mendFailed);
     return mends.stream().filter(surplus.negate()).toList();
+  }
+
+  /** Metadata that is older than the disks may name bytes that were freed since. */
+  private void searchForHoles(Manifest manifest, Map<Long, Copy> copies) {
+    Range.liveByBlock(manifest)
+        .forEach(
+            (block, live) -> {
+              Range file = new Range(0, copies.getOrDefault(block, Copy.NONE).length());
+              state.doubt(block, folder.holesIn(block, Range.common(live, List.of(file))));
+            });
   }
 
   /** Returns false if the group's machines have changed. */

@@ -133,6 +133,13 @@ public final class GroupState {
     suspects = new HashMap<>();
   }
 
+  /** Before {@link #plan}: this round must check the block at these offsets. */
+  synchronized void doubt(long block, List<Long> offsets) {
+    if (!offsets.isEmpty()) {
+      unsettled.computeIfAbsent(block, _ -> new HashSet<>()).addAll(offsets);
+    }
+  }
+
   /** Takes the arguments of {@link GroupPlanner#plan}, outside the lock that heartbeats need. */
   public FolderPlan plan(Manifest manifest, SortedMap<Long, Copy> copies, long askedAt, long now)
       throws RoostException {

@@ -12,26 +12,54 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Linux's hole punching, which zeroes bytes and frees their pages but keeps every offset. */
 final class Holes {
   private static final int O_WRONLY_CLOEXEC = 0x80001;
   private static final int PUNCH_HOLE_KEEP_SIZE = 0x3;
+  private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int SEEK_HOLE = 4;
   private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
   private static final long ERRNO =
       CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
-  private static final MethodHandle OPEN = function("open", ADDRESS, JAVA_INT);
+  private static final MethodHandle OPEN = function("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle FALLOCATE =
-      function("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
-  private static final MethodHandle CLOSE = function("close", JAVA_INT);
+      function("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle CLOSE = function("close", JAVA_INT, JAVA_INT);
+
+  private static final MethodHandle LSEEK =
+      function("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
 
   private Holes() {}
+
+  /** The start of the first hole in each range that has one. The file's end counts as a hole. */
+  static List<Long> findIn(Path file, List<Range> ranges) throws IOException {
+    List<Long> found = new ArrayList<>();
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment state = arena.allocate(CALL_STATE);
+      int descriptor =
+          (int) call(file, OPEN, state, arena.allocateFrom("" + file), O_RDONLY_CLOEXEC);
+      try {
+        for (Range range : ranges) {
+          long hole = call(file, LSEEK, state, descriptor, range.start(), SEEK_HOLE);
+          if (hole < range.end()) {
+            found.add(hole);
+          }
+        }
+      } finally {
+        call(file, CLOSE, state, descriptor);
+      }
+    }
+    return found;
+  }
 
   static void punch(Path file, List<Range> holes) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment state = arena.allocate(CALL_STATE);
-      int descriptor = call(file, OPEN, state, arena.allocateFrom("" + file), O_WRONLY_CLOEXEC);
+      int descriptor =
+          (int) call(file, OPEN, state, arena.allocateFrom("" + file), O_WRONLY_CLOEXEC);
       try {
         for (Range hole : holes) {
           long length = hole.end() - hole.start();
@@ -43,12 +71,12 @@ final class Holes {
     }
   }
 
-  private static int call(
+  private static long call(
       Path file, MethodHandle function, MemorySegment state, Object... arguments)
       throws IOException {
-    int result;
+    long result;
     try {
-      result = (int) function.bindTo(state).invokeWithArguments(arguments);
+      result = ((Number) function.bindTo(state).invokeWithArguments(arguments)).longValue();
     } catch (Throwable e) {
       throw new IllegalStateException("A native call failed", e);
     }
@@ -60,11 +88,12 @@ final class Holes {
     return result;
   }
 
-  private static MethodHandle function(String name, MemoryLayout... arguments) {
+  private static MethodHandle function(
+      String name, MemoryLayout result, MemoryLayout... arguments) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow(name),
-        FunctionDescriptor.of(JAVA_INT, arguments),
+        FunctionDescriptor.of(result, arguments),
         Linker.Option.captureCallState("errno"));
   }
 }

@@ -67,6 +67,7 @@ final class Recorder {
   private @Nullable EndJob end;
   private Command.@Nullable KindCase inFlight;
   private long retryAt;
+  private Optional<String> obstacle = Optional.empty();
 
   Recorder(Context context, long job, TaskTable tasks, Parts parts) {
     this.parts = parts;
@@ -110,6 +111,11 @@ final class Recorder {
 
   boolean ending() {
     return end != null;
+  }
+
+  /** Why the log holds back the job's end. */
+  Optional<String> obstacle() {
+    return obstacle;
   }
 
   /** The first verdict stands. */
@@ -243,6 +249,9 @@ final class Recorder {
       return Optional.empty();
     }
     retryAt = context.now() + Event.Tick.INTERVAL.toNanos();
+    obstacle =
+        Optional.of(failure.getMessage())
+            .filter(_ -> wasEnd && failure.getCode() == ErrorCode.UNAVAILABLE);
     if (PASSING.contains(failure.getCode())) {
       // Safe even if the batch was logged: recording an attempt again changes nothing.
       batch.values().forEach(this::enqueue);

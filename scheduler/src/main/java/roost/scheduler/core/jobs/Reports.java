@@ -42,6 +42,9 @@ final class Reports {
     if (roster.live().isEmpty()) {
       return List.of("No worker is attached to the scheduler");
     }
+    if (job.recorder.obstacle().isPresent()) {
+      return List.of(job.recorder.obstacle().get());
+    }
     if (!job.started() && !job.recorder.ending()) {
       return List.of("Workers are attaching to a new scheduler");
     }

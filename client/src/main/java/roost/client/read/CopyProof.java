@@ -1,0 +1,69 @@
+package roost.client.read;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import roost.client.read.HolderReader.Source;
+import roost.wire.Frames;
+import roost.wire.RackBudget;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.ReadRequest;
+import roost.wire.proto.StatReply;
+import roost.wire.rpc.Rpc;
+
+/** Counts a file's good copies by reading them. The leader knows only of damage that was found. */
+public final class CopyProof {
+  private final HolderReader holders;
+
+  public CopyProof(Rpc rpc) {
+    holders = new HolderReader(rpc, RackBudget.UNLIMITED);
+  }
+
+  public void require(StatReply file) throws IOException {
+    FileData data = file.getEntry().getData();
+    for (int i = 0; i < data.getExtentsCount(); i++) {
+      Extent extent = data.getExtents(i);
+      ReadRequest.Builder range = ReadRequest.newBuilder().setBlock(extent.getBlock());
+      range.setOffset(extent.getOffset()).setStoredLength(Frames.storedLength(extent.getLength()));
+      if (i < data.getTicketsCount()) {
+        range.addTickets(data.getTickets(i));
+      }
+      int copies = 0;
+      for (GroupLocation location : file.getLocationsList()) {
+        if (location.getGroup() == Frames.group(extent.getBlock())) {
+          copies = count(range.build(), location);
+        }
+      }
+      if (copies < Frames.COPIES) {
+        throw new RoostException(
+            ErrorCode.UNAVAILABLE,
+            "%s exists, but some of its bytes have %d good copies of three. Wait for repair, or remove it and save it again"
+                .formatted(file.getEntry().getPath(), copies));
+      }
+    }
+  }
+
+  private int count(ReadRequest range, GroupLocation location) throws IOException {
+    Set<String> machines = new HashSet<>();
+    for (Source holder : holders.nearestFirst(range, location)) {
+      if (machines.size() < Frames.COPIES && serves(holder, range)) {
+        machines.add(holder.worker().getMachine());
+      }
+    }
+    return machines.size();
+  }
+
+  private boolean serves(Source holder, ReadRequest range) throws IOException {
+    try {
+      holders.read(range, List.of(holder), (frames, offset, cameFrom) -> {});
+      return true;
+    } catch (RoostException noCopy) {
+      return false;
+    }
+  }
+}

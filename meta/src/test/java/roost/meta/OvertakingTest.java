@@ -1,0 +1,92 @@
+package roost.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.meta.TestLog.by;
+import static roost.meta.TestLog.createFiles;
+import static roost.meta.TestLog.move;
+import static roost.meta.TestLog.share;
+import static roost.meta.TestLog.toTrash;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import roost.wire.proto.Command;
+import roost.wire.proto.Replaces;
+
+class OvertakingTest {
+  private TestLog log;
+
+  @BeforeEach
+  void start() throws IOException {
+    log = TestLog.withBlock();
+    log.put("/d/old");
+    log.countAll();
+  }
+
+  @Test
+  void aLateRemovalSparesTheFileThatCameAfterItsRepeat() throws IOException {
+    Command late = heldUp(toTrash("/d/old"));
+    log.run(toTrash("/d/old"));
+    log.put("/d/old");
+
+    assertThat(log.apply(late).getOvertaken()).isTrue();
+    assertThat(log.paths()).contains("/d/old");
+  }
+
+  @Test
+  void aLateSaveDoesNotBringBackWhatWasRemovedWithItsFolder() throws IOException {
+    Command late = heldUp(createFiles(log.file("/d/new", 5)));
+    log.put("/d/new");
+    log.run(move("/d", "/e"));
+
+    assertThat(log.apply(late).getOvertaken()).isTrue();
+    assertThat(log.paths()).doesNotContain("/d/new");
+  }
+
+  @Test
+  void aLateReplacementSparesNewerBytes() throws IOException {
+    Command late =
+        heldUp(
+            createFiles(log.file("/d/new", 5).toBuilder().setReplaces(Replaces.ANY_FILE).build()));
+    log.put("/d/new");
+
+    assertThat(log.apply(late).getOvertaken()).isTrue();
+    assertThat(log.link("/d/new").getFile().getSize()).isEqualTo(100);
+  }
+
+  @Test
+  void aLateShareDoesNotFollowALaterChangeOfTheShares() throws IOException {
+    Command late = heldUp(by("admin", share("/d", change -> change.addRead("ann"))));
+    log.run(by("admin", share("/d", change -> change.addRead("ann"))));
+
+    assertThat(log.apply(late).getOvertaken()).isTrue();
+  }
+
+  @Test
+  void aSenderThatStillWaitsGetsItsChangeOnce() throws IOException {
+    Command first = heldUp(toTrash("/d/new"));
+    log.put("/d/new");
+    assertThat(log.apply(first).getOvertaken()).isTrue();
+
+    Command second = first.toBuilder().setWantedAt(log.state.lastIndex()).build();
+    log.apply(second);
+    assertThat(log.paths()).doesNotContain("/d/new");
+    log.put("/d/new");
+    assertThat(log.apply(second).getOvertaken()).isFalse();
+    assertThat(log.paths()).contains("/d/new");
+  }
+
+  @Test
+  void changesToNeighboursHoldNothingBack() throws IOException {
+    Command slow = heldUp(createFiles(log.file("/d/sub/new", 5)));
+    log.put("/d/sub/other");
+    log.run(toTrash("/d/old"));
+
+    log.apply(slow);
+    assertThat(log.paths()).contains("/d/sub/new");
+  }
+
+  private Command heldUp(Command.Builder command) {
+    return log.stamp(command.setWantedAt(log.state.lastIndex()));
+  }
+}

@@ -1,0 +1,62 @@
+package roost.s3;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.BufferUtil;
+import roost.wire.Asker;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/**
+ * Tells whether a request's client has hung up, as it does before it repeats the request. Jetty
+ * doesn't look while a request is being handled. Thread-safe.
+ */
+final class Line implements Asker {
+  private static final int BUFFER_BYTES = 4096;
+
+  private final Request request;
+  private final Response response;
+  private boolean tookNextRequest;
+
+  Line(Request request, Response response) {
+    this.request = request;
+    this.response = response;
+  }
+
+  /** Drops what is left of the request's body. */
+  @Override
+  public synchronized void requireWaiting() throws RoostException {
+    if (hasHungUp()) {
+      throw new RoostException(ErrorCode.FENCED, "The client closed its connection");
+    }
+    warnOfLostRequests();
+  }
+
+  /** A client that sends ahead learns from the closed connection to send those requests again. */
+  synchronized void warnOfLostRequests() {
+    if (tookNextRequest) {
+      response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
+    }
+  }
+
+  private boolean hasHungUp() {
+    EndPoint socket = request.getConnectionMetaData().getConnection().getEndPoint();
+    ByteBuffer buffer = BufferUtil.allocate(BUFFER_BYTES);
+    try {
+      Content.Source.consumeAll(request);
+      int count;
+      while ((count = socket.fill(buffer)) > 0) {
+        tookNextRequest = true;
+        BufferUtil.clear(buffer);
+      }
+      return count < 0;
+    } catch (IOException reset) {
+      return true;
+    }
+  }
+}
