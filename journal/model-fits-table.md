@@ -6,20 +6,24 @@ The check must also work for stored models, and must pass a table that has only 
 | Option | Verdict |
 |---|---|
 | A digest of each column | One withdrawal or correction would refuse the model |
-| Each sample's values in the model | Exact for any subset, but it gives diagnoses to everyone who may read the model, and does nothing for stored models |
 | Predicting known samples again, and comparing | Exact, but only where the scanned files hold the model's variants, which exomes don't. Not built |
-| Sums over many samples | Chosen |
+| Sums over many samples | Built first, because they tell nothing of one person. They [failed both ways](bugs/changed-table-misjudged.md): a sum can't say what lost rows gave to it |
+| Every sample's values | 2 GB on each machine, for 500,000 samples and 1,000 phenotypes |
+| **Some samples' values** | Chosen |
 
-**Phenotypes.** The fit stores each one's kind, and the correlation of its normal ranks with its predictions. Ranks make units, logarithms and `--rank-normal` harmless.
-If the number of samples is within 5% of the fit's, a correlation is refused that has fallen below a quarter, and by two standard errors.
-A smaller subset may honestly have none, as when it leaves out all relatives, so there it must be four standard errors below zero. That rule also serves REGENIE's files.
-For older models, the kind and a rough correlation come from `_summary.txt`, and only a change of sign counts.
+For each column, the fit stores the values of up to 1,024 *witnesses* below the median, as many at it, and as many above. So a rare disease's cases and a small level are among them.
+A scan compares each witness that the table still has with itself. An unchanged column therefore passes, whatever rows have gone. The limits only say how much change is harmless.
 
-**Covariates.** Every model has their means and variances in its recipe. No subset can have more squares than the whole, or a mean that the lost rows can't balance. That catches larger units and other origins.
-A smaller unit looks like a narrow subset, so it shows only while nearly all rows remain, or if it is very much smaller.
-A component with the other sign, or sexes that swap codes, keep both moments. For those, new models store 64 sums with random signs for each column.
+**Phenotypes.** Witnesses hold ranks, which makes units, logarithms and `--rank-normal` harmless. A column is refused if its correlation with them is below a half.
+Predictions that explained a share h of the old column leave 1 − 2rh + h of one with correlation r, so below a half they do harm. New cases of a disease pass.
 
-The thresholds were reasoned, and tried only on `FitTest` and the testers' scripts.
-What can escape: a turned phenotype that the model hardly predicts, and a changed covariate in a table that has lost most of the model's rows.
+**Covariates.** A common shift of up to half a standard deviation passes, as when everyone is a year older. Beyond that, a column passes if at most 5% of the values
+on each side of the median have changed, or if the changes are under a tenth of its spread, as after rounding. More than five values far outside the old range are refused.
 
-**Cost.** The stage that converts predictions now reads the table once on each machine, and sorts each phenotype. A region's scan reads one more line of predictions. This was not timed.
+**Without witnesses.** Stored models have only their recipe's means and variances, and the kind and gain in `_summary.txt`. No subset can have more squares than the whole, or a mean that the lost rows can't balance.
+That catches larger units and other origins. A phenotype is refused if its correlation with its predictions has changed sign. REGENIE's files get that last check alone.
+
+The limits were reasoned, and tried only on `FitTest` and the testers' scripts. A change can escape if only about a dozen witnesses are left.
+
+**Cost.** Whoever may read a model can now read its witnesses' covariates, ranks and diagnoses, as well as everyone's predictions. The manual says so. A column takes at most 25 kB.
+The stage that converts predictions reads the table once on each machine, and the fit's finisher sorts each column. This was not timed.

@@ -41,8 +41,8 @@ import roost.scan.text.SplitStream;
  * covariate.
  */
 final class Conditioning {
-  /** The places of the variants that were found, one on a line. */
-  private static final String PLACES = "_summary.condition";
+  /** The labels of the variants that were found, one on a line. */
+  private static final String LABELS = "_summary.condition";
 
   private static final Locating LOCATING = new Locating("condition");
 
@@ -119,27 +119,27 @@ final class Conditioning {
       if (variant.state() != NamedVariant.State.SOUND) {
         return;
       }
-      String place = variant.place();
+      String label = variant.label();
       List<String> names = variant.names().stream().map(Name::text).toList();
       int before = found.length();
       for (int i = 0; i < wanted.size(); i++) {
         if (names.contains(wanted.get(i))) {
-          found.putVarint(i + 1).putSized(Names.bytes(place));
+          found.putVarint(i + 1).putSized(Names.bytes(label));
         }
       }
-      if (found.length() > before && written.add(place)) {
+      if (found.length() > before && written.add(label)) {
         variant.pieces().addTo(calls, false);
-        write(place, calls.endAsDosages(variant.halved()));
+        write(label, calls.endAsDosages(variant.halved()));
       }
     }
 
-    private void write(String place, double[] bySlot) throws IOException {
+    private void write(String label, double[] bySlot) throws IOException {
       double[] byRow = new double[rows];
       Arrays.fill(byRow, Double.NaN);
       for (int slot = 0; slot < bySlot.length; slot++) {
         byRow[rowOfSlot[slot]] = bySlot[slot];
       }
-      Binary.writeDoubles(byRow, new DataOutputStream(context.create(fileOf(place))));
+      Binary.writeDoubles(byRow, new DataOutputStream(context.create(fileOf(label))));
     }
 
     @Override
@@ -148,8 +148,8 @@ final class Conditioning {
     }
   }
 
-  private static String fileOf(String place) {
-    return "condition-" + Long.toHexString(Names.hash(place));
+  private static String fileOf(String label) {
+    return "condition-" + Long.toHexString(Names.hash(label));
   }
 
   private String handOn(TaskContext context, Finisher.Results results) throws IOException {
@@ -159,18 +159,18 @@ final class Conditioning {
     List<List<String>> matches = given.stream().<List<String>>map(_ -> new ArrayList<>()).toList();
     for (ByteReader note : notes) {
       for (int name = note.getCount(); name > 0; name = note.getCount()) {
-        byte[] place = note.getSized(new Bytes()).copy();
-        matches.get(name - 1).add(Names.raw(place, 0, place.length));
+        byte[] label = note.getSized(new Bytes()).copy();
+        matches.get(name - 1).add(Names.raw(label, 0, label.length));
       }
     }
     for (int name = 0; name < given.size(); name++) {
-      List<String> places = matches.get(name);
-      if (!places.stream().allMatch(VariantNames::hasNoAlt)) {
-        places.removeIf(VariantNames::hasNoAlt);
+      List<String> labels = matches.get(name);
+      if (!labels.stream().allMatch(VariantNames::hasNoAlt)) {
+        labels.removeIf(VariantNames::hasNoAlt);
       }
-      refuseUnlessOne(given.get(name), places);
+      refuseUnlessOne(given.get(name), labels);
     }
-    try (OutputStream out = results.create(PLACES)) {
+    try (OutputStream out = results.create(LABELS)) {
       Names.bytes(String.join("\n", matches.stream().map(List::getFirst).distinct().toList()))
           .writeTo(out);
     }
@@ -178,31 +178,31 @@ final class Conditioning {
     return "";
   }
 
-  private static void refuseUnlessOne(String name, List<String> places) throws BadInputException {
-    if (places.isEmpty()) {
+  private static void refuseUnlessOne(String name, List<String> labels) throws BadInputException {
+    if (labels.isEmpty()) {
       throw new BadInputException(
           "--condition names %s, which is no variant of the input, or one that a file repeats. Give the ID that a scan prints, or CONTIG:POS:REF:ALT."
               .formatted(name));
     }
-    if (places.size() > 1) {
+    if (labels.size() > 1) {
       throw new BadInputException(
           "--condition names %s, which is %d variants, such as %s and %s. Name each by an ID or a CONTIG:POS:REF:ALT that no other has."
               .formatted(
-                  name, places.size(), Names.shown(places.get(0)), Names.shown(places.get(1))));
+                  name, labels.size(), Names.shown(labels.get(0)), Names.shown(labels.get(1))));
     }
   }
 
-  /** For the builder of a shared value in a later stage: each variant's g, by its place. */
+  /** For the builder of a shared value in a later stage: each variant's g, by its label. */
   static Map<String, double[]> covariates(TaskContext context, ScanOptions options)
       throws IOException {
     Map<String, double[]> columns = new LinkedHashMap<>();
     if (options.condition().isEmpty()) {
       return columns;
     }
-    for (String place : Files.readAllLines(context.reference(PLACES), ISO_8859_1)) {
+    for (String label : Files.readAllLines(context.reference(LABELS), ISO_8859_1)) {
       double[] values =
-          Binary.readDoubles(Binary.from(new SplitStream(context.temporaryFile(fileOf(place)))));
-      columns.put(new String(place.getBytes(ISO_8859_1), UTF_8), values);
+          Binary.readDoubles(Binary.from(new SplitStream(context.temporaryFile(fileOf(label)))));
+      columns.put(new String(label.getBytes(ISO_8859_1), UTF_8), values);
     }
     return columns;
   }

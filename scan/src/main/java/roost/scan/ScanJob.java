@@ -92,7 +92,10 @@ public final class ScanJob implements Job {
   /** A stage checks the lists of later ones too, so that a bad one costs no decoding. */
   static void check(TaskContext context, ScanOptions stage, ScanOptions whole) throws IOException {
     if (whole.genes() != null) {
-      var _ = Definitions.of(context, whole.genes(), whole.regions());
+      Definitions sets = Definitions.of(context, whole.genes(), whole.regions());
+      if (whole.table().predictions() != null) {
+        sets.checkContigsForPredictions();
+      }
     }
     Limits.check(stage.readTable(context), Budget.of(context));
     whole.readListedVariants(context);

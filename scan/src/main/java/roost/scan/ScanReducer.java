@@ -40,6 +40,7 @@ import roost.scan.text.ByteWriter;
 import roost.scan.text.Contigs;
 import roost.scan.text.Counts;
 import roost.scan.text.Names;
+import roost.scan.text.Place;
 import roost.scan.vcf.Variant;
 
 /** Joins each position's records into variants, checks them, and hands them on. */
@@ -193,6 +194,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
       chosen.offer(
           new NamedVariant(
               identityOf(key, alleles).place(),
+              identityOf(key, alleles).label(),
               namesOf(key, alleles),
               state,
               LocusKey.isHaploid(key),
@@ -269,13 +271,18 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
 
   private void write(Bytes key, Alleles alleles, List<Listing> listings, boolean repeated)
       throws IOException {
-    LocusKey.print(key, '\t', site.clear()).put('\t').put(Names.bytes(locus.idOf(listings)));
+    LocusKey.print(key, '\t', site.clear())
+        .put('\t')
+        .put(Names.bytes(locus.idOf(alleles, listings)));
     Bytes alt = Names.bytes(alleles.alt());
     site.put('\t').put(Names.bytes(alleles.ref())).put('\t').put(alt).put('\t').put(alt);
     if (predicted && LocusKey.contig(key) == Contigs.OTHER) {
-      Predictions.refuseIfAutosome(LocusKey.place(key).other());
+      Place place = LocusKey.place(key);
+      Predictions.refuseIfAutosome(place.other());
+      rows.goTo(place.chromosome());
+    } else {
+      rows.goTo(LocusKey.contig(key));
     }
-    rows.goTo(LocusKey.contig(key));
     if (repeated) {
       rows.repeatedVariant(site.view(), alleles.end());
       return;

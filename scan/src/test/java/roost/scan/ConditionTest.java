@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import roost.testing.KnownBug;
 
 class ConditionTest extends ScanFixture {
@@ -66,6 +68,24 @@ class ConditionTest extends ScanFixture {
     assertFails("rs9, which is no variant");
     flags = plain + " --condition rs2";
     assertFails("2 variants, such as 1:2:A:C and 1:2:A:G");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "7 one N <DEL> . . END=20,7 two N <DEL> . . END=90",
+    "7 one N <INS> . . END=7;SVLEN=20,7 two N <INS> . . END=7;SVLEN=90",
+    "0 one A C . . .,0 two A C . . ."
+  })
+  void twoVariantsOfOnePlaceAreTwoCovariates(String one, String two) throws IOException {
+    String samples = "A B C D E F G H I";
+    String first = " GT 0/1 0/0 1/1 0/0 0/1 0/0 0/0 0/1 0/0";
+    String second = " GT 0/0 0/0 0/1 0/1 1/1 0/1 0/0 1/1 0/0";
+    flags += " --region 2 --condition one,two";
+    file("d.vcf", vcf(samples, "3 1 one A C . . ." + first, "3 2 two A C . . ." + second));
+    List<List<String>> wanted = rows();
+
+    file("d.vcf", vcf(samples, "3 " + one + first, "3 " + two + second));
+    assertThat(rows()).isEqualTo(wanted);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.api.BadInputException;
 import roost.scan.MemoryJob.Plan;
@@ -535,6 +537,114 @@ class FitTest {
     withFids = true;
     assertThat(scan("--pheno-name Y" + COVARIATES, model, Plan.SIMPLE).summary())
         .containsPattern("new to the model.* 120\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 200})
+  void rowsWithoutGenotypesThatShareAnIidLeaveTheModelItsSamples(int count) throws IOException {
+    PredictionList model = model();
+    withFids = true;
+    Path table = table(true);
+    IntFunction<String> row = i -> "P" + i + " NA12878 2000 1 SITE1 NA NA NA";
+    Files.write(table, IntStream.range(0, count).mapToObj(row).toList(), APPEND);
+    ScanOptions options = Scans.options("--pheno-name Y" + COVARIATES, model);
+
+    assertThat(MemoryJob.run(options, table, files, Plan.SIMPLE).summary())
+        .containsPattern("new to the model.* 120\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {16, 15, 7, 1})
+  void refusesChangedColumnsHoweverManyRowsAreGone(int sixteenths) throws IOException {
+    PredictionList model = model();
+    inTable = i -> i % 16 < sixteenths;
+
+    for (double factor : new double[] {1.4, 1 / 2.54, 0.01, -1}) {
+      assertRefused(
+          () -> scanWith(age, v -> 2014.5 + (v - 2014.5) * factor, model), "AGE has another scale");
+    }
+    double[] y = requireNonNull(phenotypes.get("Y"));
+    assertRefused(() -> scanWith(y, _ -> random.nextGaussian(), model), "Y does not rise");
+    double[] ill = requireNonNull(phenotypes.get("CASE"));
+    assertRefused(() -> scanWith(ill, _ -> random.nextInt(2), model), "CASE does not rise");
+  }
+
+  @Test
+  void acceptsCorrectionsRoundingAndNewCases() throws IOException {
+    Arrays.setAll(age, i -> i % 100 == 50 ? 20_100 : age[i] + random.nextDouble());
+    PredictionList model = model();
+    DoubleUnaryOperator corrected = v -> v > 3000 ? v / 10 : v;
+
+    scanWith(age, corrected, model);
+    scanWith(age, corrected.andThen(v -> Math.rint(v + 1)), model);
+    scanWith(sex, v -> random.nextInt(100) == 0 ? 1 - v : v, model);
+    scanWith(requireNonNull(phenotypes.get("CASE")), v -> random.nextInt(5) == 0 ? 1 : v, model);
+  }
+
+  @Test
+  void refusesAnotherUnitInASmallPartOfTheRows() throws IOException {
+    PredictionList model = model();
+
+    assertRefused(
+        () -> scanWith(age, v -> random.nextInt(35) == 0 ? v * 365 : v, model), "AGE has another");
+  }
+
+  /** The IIDs 3, 4 and 5 have one hash, modulo 5. */
+  @ParameterizedTest
+  @CsvSource({"3,3,true", "2,2,false"})
+  void refusesAnOldModelWhoseFoldsKeptFamiliesTogether(int first, int size, boolean together)
+      throws IOException {
+    StringBuilder text = new StringBuilder("FID IID Y\n");
+    for (int i = 0; i < FITTED; i++) {
+      text.append("F%d %d %s\n".formatted(i / size, first + i % size, random.nextGaussian()));
+      iids.set(i, "F%d_%d".formatted(i / size, first + i % size));
+    }
+    Path table = Files.writeString(folder.resolve("pheno.tsv"), text);
+    batch("a.vcf", 0, FITTED);
+    String flags = "--pheno-name Y";
+    MemoryJob job =
+        MemoryJob.run(new FitJob(), Scans.options(flags).toArgs(), table, files, Plan.SIMPLE);
+    for (String name : job.names()) {
+      Files.write(folder.resolve(name), job.bytes(name));
+    }
+    ScanOptions options =
+        Scans.options(
+            flags, PredictionList.of(folder + "/pred.list", job.file("pred.list"), List.of("Y")));
+    ThrowingCallable scan = () -> MemoryJob.run(options, table, files, Plan.SIMPLE);
+    assertThatCode(scan).doesNotThrowAnyException();
+
+    Files.delete(folder.resolve("table.bin"));
+    if (together) {
+      assertRefused(scan, "numbered within families");
+    } else {
+      assertThatCode(scan).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void refusesASetOnAFittedContigUnderAnotherName() throws IOException {
+    PredictionList model = model();
+    Files.writeString(folder.resolve("sets.txt"), "GENE NC_000001.11 1 1:5000:A:C");
+    Files.writeString(folder.resolve("anno.txt"), "");
+    Files.writeString(folder.resolve("masks.txt"), "M NULL");
+    String flags = "--pheno-name Y --sets sets.txt --aaf-bins 0.5" + COVARIATES;
+
+    assertRefused(() -> scan(flags, model, Plan.SIMPLE), "NC_000001.11");
+  }
+
+  @Test
+  void anAlternateLocusTakesItsChromosomesPredictions() throws IOException {
+    PredictionList model = model();
+    files.remove("new.vcf");
+    String flags = "--pheno-name Y" + COVARIATES + " --region ";
+    double[] wanted = statistics(Scans.rows(scan(flags + "2", model, Plan.SIMPLE).table("")));
+    String alternate = "chr2_KI270776v1_alt";
+    files.replaceAll(
+        (_, text) ->
+            new String(text, UTF_8).replace("\n2\t", "\n" + alternate + "\t").getBytes(UTF_8));
+
+    assertThat(statistics(Scans.rows(scan(flags + alternate, model, SCATTERED).table(""))))
+        .containsExactly(wanted);
   }
 
   @Test

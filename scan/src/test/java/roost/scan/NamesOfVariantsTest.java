@@ -138,6 +138,62 @@ class NamesOfVariantsTest extends ScanFixture {
     assertThat(variantsAndCarriers()).isEqualTo("1 1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"AT,rs2", "AT,.", "A,rs2"})
+  void aRecordWithoutAltLendsNoIdPastAnotherRefOrRsId(String ref, String id) throws IOException {
+    file("a.vcf", vcf("A B C", "1 100 rs1 " + ref + " . . . . GT 0/0 0/0 0/0"));
+    file("b.vcf", vcf("D E F", "1 100 " + id + " A G . . . GT 0/1 0/0 0/0"));
+    file("c.vcf", vcf("A B C D E F", OTHER));
+
+    assertThat(firstColumns(7)).contains("1 100 " + id + " A G G 6");
+    assertThat(extracted("rs1", "rs900")).containsExactly("A>C");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A,. A G", "A,probe7 A G", "AT,. AT GT", "TA,. TA TG"})
+  void aRecordWithoutAltLendsItsIdWhereNothingSpeaksAgainstIt(String ref, String site)
+      throws IOException {
+    file("a.vcf", vcf("A B C", "1 100 rs1 " + ref + " . . . . GT 0/0 0/0 0/0"));
+    file("b.vcf", vcf("D E F", "1 100 " + site + " . . . GT 0/1 0/0 0/0"));
+
+    assertThat(extracted("rs1")).containsExactly("A>G");
+  }
+
+  @Test
+  void anIdThatListsBothIndelsOfARepeatDoesNotTurnOneIntoTheOther() throws IOException {
+    records("1 100 chr1_100_AT_A;chr1_100_A_AT AT A . . ." + RARE_ALT, OTHER);
+
+    assertThat(extracted("chr1_100_A_AT", "rs900")).containsExactly("A>C");
+    assertThat(extracted("chr1_100_AT_A")).containsExactly("AT>A");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1:100:A:G,T C",
+    "1:100-C-T,A G",
+    "1_100_AC_GT,A G",
+    "1_99_AC_GT,C T",
+    "1:100:N:A,C A",
+    "1:100:N:<DEL>,C <DEL>",
+    "1_100_A_C_G,A G",
+    "1_100_A_AT,AT A",
+    "1_100_AT_A,GA G"
+  })
+  void anIdOutlivesAChangeInTheSpellingOfItsAlleles(String id, String alleles) throws IOException {
+    for (String info : List.of(".", "PR")) {
+      records("1 100 %s %s . . %s%s".formatted(id, alleles, info, RARE_ALT), OTHER);
+      assertThat(extracted(id, "rs900")).hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1:100:T:G,'A C,T',A>C", "1:100:N:C,'A C,T',A>C", "1_100_AC_GT,'AC GT,AT',AC>GT"})
+  void suchAnIdStillNamesNoOtherAlt(String id, String alleles, String meant) throws IOException {
+    records("1 100 " + id + " " + alleles + TWO_ALTS);
+
+    assertThat(extracted(id)).containsExactly(meant);
+  }
+
   @Test
   void categoriesAreComparedAsLevelsAre() throws IOException {
     records("1 100 rs1 A C . . ." + RARE_ALT, OTHER);

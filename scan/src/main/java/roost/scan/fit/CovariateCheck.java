@@ -2,61 +2,48 @@ package roost.scan.fit;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
 import java.util.stream.IntStream;
 import roost.api.BadInputException;
 import roost.scan.table.Covariates;
 import roost.scan.table.Table;
 
 /**
- * Tells from a model's own samples if a covariate still means what it did. The table may have lost
- * any of them, so a change is what no such loss explains. See journal/model-fits-table.md.
- *
- * <p>Values are in the fit's standard deviations from its mean, so their mean square was 1.
+ * Tells from a model's own samples if a covariate still means what it did. Values are in the fit's
+ * standard deviations from its mean. See journal/model-fits-table.md.
  */
 final class CovariateCheck {
-  private static final int SUMS = 64;
-
   /** Lets ages be brought up to date. */
-  private static final double SHIFT_OF_NUMBERS = 0.5;
+  static final double MOST_SHIFT = 0.5;
 
-  private static final double SHIFT_OF_LEVELS = 0.1;
-  private static final double MOST_VARIANCE_RATIO = 2;
+  /** What storing a value as a float may change, with room to spare. */
+  private static final double ROUNDING = 1e-4;
 
-  /** How many times the others' variance the lost samples may have had. */
-  private static final double SPREAD_OF_LOST = 100;
+  private static final double CORRECTED_SHARE = 0.05;
 
-  /** The mean square of the changes that corrections may bring. */
-  private static final double MOST_CHANGE = 0.3;
+  /** If most values have moved, as rounded ones do: by how much of their spread. */
+  private static final double MOST_DRIFT = 0.1;
 
-  /** Over five times a sketch's relative error. */
-  private static final double SKETCH_MARGIN = 2;
+  /** The share that may then have been corrected as well. */
+  private static final double CORRECTED_BESIDE_DRIFT = 0.02;
 
-  private final double[] values;
-  private final boolean isLevel;
-  private final double kept;
-  private final double mean;
-  private final double square;
+  private CovariateCheck() {}
 
   /**
+   * NaN where there is none.
+   *
    * @param rows the table's row for each of the model's samples, or {@link Table#NO_ROW}
    */
-  CovariateCheck(Recipe.Spread fitted, Covariates covariates, int[] rows) throws BadInputException {
+  static double[] values(Recipe.Spread fitted, Covariates covariates, int[] rows)
+      throws BadInputException {
     int[] listed = IntStream.range(0, rows.length).filter(i -> rows[i] != Table.NO_ROW).toArray();
     double[] raw =
         covariates.column(fitted.name(), Arrays.stream(listed).map(i -> rows[i]).toArray());
-    values = new double[rows.length];
-    int count = 0;
+    double[] values = new double[rows.length];
+    Arrays.fill(values, Double.NaN);
     for (int i = 0; i < raw.length; i++) {
-      if (!Double.isNaN(raw[i])) {
-        values[listed[i]] = (raw[i] - fitted.mean()) / fitted.deviation();
-        count++;
-      }
+      values[listed[i]] = (raw[i] - fitted.mean()) / fitted.deviation();
     }
-    isLevel = !fitted.name().level().isEmpty();
-    kept = (double) count / rows.length;
-    mean = Arrays.stream(values).sum() / Math.max(1, count);
-    square = Arrays.stream(values).map(value -> value * value).sum() / Math.max(1, count);
+    return values;
   }
 
   static void refuseChanged(
@@ -64,57 +51,55 @@ final class CovariateCheck {
       throws BadInputException {
     List<Recipe.Spread> spreads = recipe.spreads();
     for (int i = 0; i < spreads.size(); i++) {
-      CovariateCheck now = new CovariateCheck(spreads.get(i), covariates, rows);
-      if (now.hasGrownOrMoved()
-          || now.hasShrunk()
-          || (i < fitted.sketches().size() && now.differsFrom(fitted.sketches().get(i)))) {
+      Covariates.Name name = spreads.get(i).name();
+      double[] now = values(spreads.get(i), covariates, rows);
+      if (i < fitted.covariates().size()
+          ? isRecoded(fitted.covariates().get(i).beside(now))
+          : new CovariateMoments(now, !name.level().isEmpty()).showAChange()) {
         throw new BadInputException(
             "Covariate %s has another scale or coding than when the model %s was fitted, so the model can't predict new samples. Run roost fit again, or give the column as it was."
-                .formatted(spreads.get(i).name().covariate(), model));
+                .formatted(name.covariate(), model));
       }
     }
   }
 
-  private boolean hasGrownOrMoved() {
-    double shift = Math.abs(mean) - (isLevel ? SHIFT_OF_LEVELS : SHIFT_OF_NUMBERS);
-    return kept * square + (shift > 0 ? squaresToBalance(shift) : 0) > MOST_VARIANCE_RATIO;
+  private static boolean isRecoded(Witnesses.Pairs pairs) {
+    double[] changes = new double[pairs.then().length];
+    Arrays.setAll(changes, i -> pairs.now()[i] - pairs.then()[i]);
+    double shift = Witnesses.median(changes);
+    Arrays.setAll(changes, i -> Math.abs(changes[i] - shift));
+    return Math.abs(shift) > MOST_SHIFT
+        || leavesItsRange(pairs)
+        || !(areCorrections(changes, pairs.then()) || areSlight(changes, pairs.then()));
   }
 
-  /** A minority may be as narrow as it likes, and a withdrawn site leaves its column constant. */
-  private boolean hasShrunk() {
-    double variance = square - mean * mean;
-    double balance = squaresToBalance(mean);
-    double ofLost =
-        (1 - kept) * SPREAD_OF_LOST * variance + (balance < MOST_VARIANCE_RATIO ? balance : 0);
-    return !isLevel
-        && kept > 0.5
-        && variance > 1e-12 * square
-        && kept * square + ofLost < 1 / MOST_VARIANCE_RATIO;
+  /** One site's new unit changes few values, but corrections don't go so far out. */
+  private static boolean leavesItsRange(Witnesses.Pairs pairs) {
+    double limit = 2 * (1 + Arrays.stream(pairs.then()).map(Math::abs).max().orElse(0));
+    return Arrays.stream(pairs.now()).filter(v -> Math.abs(v) > limit).count() > Witnesses.FEW;
   }
 
-  /** The least that the lost samples gave to the mean square, if the others have this mean. */
-  private double squaresToBalance(double shift) {
-    return kept * shift * kept * shift / (1 - kept);
+  private static boolean areCorrections(double[] changes, double[] then) {
+    return Arrays.stream(Witnesses.sides(then))
+        .allMatch(
+            side ->
+                Arrays.stream(side).filter(i -> changes[i] > ROUNDING).count()
+                    <= Math.max(Witnesses.FEW, CORRECTED_SHARE * side.length));
   }
 
-  /** Finds what leaves the mean and variance alone, such as a component with the other sign. */
-  private boolean differsFrom(double[] fitted) {
-    double[] now = sketch();
-    double change =
-        IntStream.range(0, SUMS)
-            .mapToDouble(i -> (now[i] - fitted[i]) * (now[i] - fitted[i]))
-            .sum();
-    double ofLost = kept == 1 ? 0 : Math.max(0, 1 - kept * square);
-    return change / values.length > SKETCH_MARGIN * ofLost + MOST_CHANGE;
-  }
-
-  /** Sums with fixed random signs. Two columns' sketches are about as far apart as they are. */
-  double[] sketch() {
-    Random signs = new Random(SUMS);
-    double[] sums = new double[SUMS];
-    for (int i = 0; i < values.length; i++) {
-      sums[i % SUMS] += signs.nextBoolean() ? values[i] : -values[i];
+  private static boolean areSlight(double[] changes, double[] then) {
+    double median = Witnesses.median(then);
+    double changed = 0;
+    double spread = 0;
+    for (int[] side : Witnesses.sides(then)) {
+      changed += trimmedSquares(Arrays.stream(side).mapToDouble(i -> changes[i]).toArray());
+      spread += trimmedSquares(Arrays.stream(side).mapToDouble(i -> then[i] - median).toArray());
     }
-    return sums;
+    return changed <= MOST_DRIFT * MOST_DRIFT * spread;
+  }
+
+  private static double trimmedSquares(double[] values) {
+    long kept = (long) ((1 - CORRECTED_BESIDE_DRIFT) * values.length);
+    return Arrays.stream(values).map(value -> value * value).sorted().limit(kept).sum();
   }
 }

@@ -4,12 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import roost.api.Bytes;
 import roost.api.Finisher;
@@ -109,8 +106,12 @@ public final class Fit {
   public void writeCommonFiles(TaskContext context, Finisher.Results results) throws IOException {
     new Model(table().covariates().names(), recipe, variants(), sorted(context).names())
         .write(results.create(Model.FILE));
-    fittedTable(FitReport.of(results.notes()), sorted(context).rows())
-        .write(results.create(PredictionList.MODELS_TABLE));
+    FittedTable.write(
+        table(),
+        recipe,
+        sorted(context).rows(),
+        results.create(PredictionList.MODELS_TABLE),
+        context::progress);
     try (OutputStream out = results.create(PredictionList.MODELS_LIST)) {
       for (Phenotype phenotype : table().phenotypes()) {
         Bytes.of(PredictionList.modelsLine(phenotype.name())).writeTo(out);
@@ -122,20 +123,6 @@ public final class Fit {
         out.write(sites);
       }
     }
-  }
-
-  private FittedTable fittedTable(List<FitReport> reports, int[] rows) throws IOException {
-    Map<String, FittedPhenotype> phenotypes = new LinkedHashMap<>();
-    for (FitReport report : reports) {
-      Phenotype phenotype = table().phenotypes().get(report.phenotype());
-      boolean linear = phenotype.kind() == Phenotype.Kind.LINEAR;
-      phenotypes.put(phenotype.name(), new FittedPhenotype(linear, report.agreement(), true));
-    }
-    List<double[]> sketches = new ArrayList<>();
-    for (Recipe.Spread spread : recipe.spreads()) {
-      sketches.add(new CovariateCheck(spread, table().covariates(), rows).sketch());
-    }
-    return new FittedTable(phenotypes, sketches);
   }
 
   private static byte[] sitesOf(String part, TaskContext context) throws IOException {

@@ -12,16 +12,13 @@ import roost.scan.text.ByteWriter;
  * @param share the h that was best
  * @param gain the share of the held-out squared error or deviance that the predictions remove
  */
-public record FitReport(
-    int phenotype, double share, double gain, int passes, boolean converged, Agreement agreement) {
+public record FitReport(int phenotype, double share, double gain, int passes, boolean converged) {
   void write(ByteWriter note) {
     note.putVarint(phenotype)
         .putLong(Double.doubleToLongBits(share))
         .putLong(Double.doubleToLongBits(gain))
         .putVarint(passes)
-        .put(converged ? 1 : 0)
-        .putVarint(agreement.samples())
-        .putLong(Double.doubleToLongBits(agreement.correlation()));
+        .put(converged ? 1 : 0);
   }
 
   /** All that the reducers noted, in the table's order. */
@@ -35,8 +32,7 @@ public record FitReport(
                 Double.longBitsToDouble(in.getLong()),
                 Double.longBitsToDouble(in.getLong()),
                 in.getCount(),
-                in.get() != 0,
-                new Agreement(in.getCount(), Double.longBitsToDouble(in.getLong()))));
+                in.get() != 0));
       }
     }
     reports.sort(Comparator.comparingInt(FitReport::phenotype));

@@ -9,6 +9,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,16 +19,26 @@ import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.Split;
 import roost.api.TaskContext;
+import roost.scan.fit.FittedPhenotype.Summarised;
+import roost.scan.fit.FittedPhenotype.Witnessed;
 import roost.scan.table.Phenotype;
+import roost.scan.table.PredictedSamples;
 import roost.scan.table.PredictionList;
+import roost.scan.table.Table;
+import roost.scan.text.Names;
 import roost.scan.text.SplitStream;
 
 /**
- * What a model keeps of its table, to tell if a later one has changed: only sums over many samples.
+ * What a model keeps of its table, to tell if a later one has changed.
  *
- * @param sketches a {@link CovariateCheck#sketch} for each step of the recipe, or none
+ * @param samples the {@link #digestOf digest} of those that the witnesses are numbered among
+ * @param covariates for each step of the recipe, or none
  */
-record FittedTable(Map<String, FittedPhenotype> phenotypes, List<double[]> sketches) {
+record FittedTable(
+    long samples, Map<String, FittedPhenotype> phenotypes, List<Witnesses> covariates) {
+  /** A file's samples, the table's row for each, and one line of their predictions. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Predicted(List<String> samples, int[] rows, double[] values) {}
 
   private static final Pattern OLD_PHENOTYPE =
       Pattern.compile(
@@ -38,21 +49,34 @@ record FittedTable(Map<String, FittedPhenotype> phenotypes, List<double[]> sketc
 
   private static final double GAINS_ROUNDING = 0.0005;
 
-  void write(OutputStream file) throws IOException {
+  /**
+   * @param rows the table's row for each of the model's samples
+   */
+  static void write(Table table, Recipe recipe, int[] rows, OutputStream file, Runnable progress)
+      throws IOException {
     try (DataOutputStream out = Binary.to(file)) {
       out.writeLong(Model.MAGIC);
-      out.writeInt(phenotypes.size());
-      for (Map.Entry<String, FittedPhenotype> each : phenotypes.entrySet()) {
-        out.writeUTF(each.getKey());
-        out.writeBoolean(each.getValue().linear());
-        out.writeInt(each.getValue().agreement().samples());
-        out.writeDouble(each.getValue().agreement().correlation());
+      out.writeLong(digestOf(Arrays.stream(rows).mapToObj(table::fullId).toList()));
+      out.writeInt(table.phenotypes().size());
+      for (Phenotype phenotype : table.phenotypes()) {
+        Witnessed fitted = Witnessed.of(phenotype, rows);
+        out.writeUTF(phenotype.name());
+        out.writeBoolean(fitted.linear());
+        fitted.ranks().write(out);
+        progress.run();
       }
-      out.writeInt(sketches.size());
-      for (double[] sketch : sketches) {
-        Binary.writeDoubles(sketch, out);
+      out.writeInt(recipe.spreads().size());
+      for (Recipe.Spread spread : recipe.spreads()) {
+        Witnesses.of(CovariateCheck.values(spread, table.covariates(), rows)).write(out);
+        progress.run();
       }
     }
+  }
+
+  static long digestOf(List<String> samples) {
+    return samples.stream()
+        .mapToLong(name -> Names.hash(PredictedSamples.asWord(name)))
+        .reduce(0, (digest, name) -> 31 * digest + name);
   }
 
   /** Read once on each machine. It is empty for REGENIE's predictions. */
@@ -79,21 +103,18 @@ record FittedTable(Map<String, FittedPhenotype> phenotypes, List<double[]> sketc
   }
 
   private static FittedTable read(Split file) throws IOException {
-    FittedTable table = new FittedTable(new HashMap<>(), new ArrayList<>());
     try (DataInputStream in = Model.open(file)) {
+      FittedTable table = new FittedTable(in.readLong(), new HashMap<>(), new ArrayList<>());
       for (int left = in.readInt(); left > 0; left--) {
-        table.phenotypes.put(
-            in.readUTF(),
-            new FittedPhenotype(
-                in.readBoolean(), new Agreement(in.readInt(), in.readDouble()), true));
+        table.phenotypes.put(in.readUTF(), new Witnessed(in.readBoolean(), Witnesses.read(in)));
       }
       for (int left = in.readInt(); left > 0; left--) {
-        table.sketches.add(Binary.readDoubles(in));
+        table.covariates.add(Witnesses.read(in));
       }
+      return table;
     } catch (EOFException _) {
       throw Model.changed(file.path());
     }
-    return table;
   }
 
   /** A squared correlation is at least about the loss that the predictions remove from a sample. */
@@ -106,25 +127,31 @@ record FittedTable(Map<String, FittedPhenotype> phenotypes, List<double[]> sketc
       double gain = Double.parseDouble(found.group("gain")) / 100 - GAINS_ROUNDING;
       Agreement agreement = new Agreement(samples, gain > 0 ? Math.sqrt(gain * loss) : 0);
       phenotypes.put(
-          found.group("name"),
-          new FittedPhenotype(found.group("kind").equals("linear"), agreement, false));
+          found.group("name"), new Summarised(found.group("kind").equals("linear"), agreement));
     }
-    return new FittedTable(phenotypes, List.of());
+    return new FittedTable(0, phenotypes, List.of());
   }
 
   private static double deviance(double share) {
     return -2 * (share * StrictMath.log(share) + (1 - share) * StrictMath.log(1 - share));
   }
 
-  /** Refuses the predictions at a path, for these rows, if they were made for other values. */
-  void check(Phenotype phenotype, int[] rows, double[] predictions, String path)
+  /** Refuses the predictions at a path if they were made for other values, or correct nothing. */
+  void check(Table table, Phenotype phenotype, Predicted given, String path)
       throws BadInputException {
     FittedPhenotype fitted = phenotypes.get(phenotype.name());
     if (fitted != null) {
-      fitted.checkKind(phenotype, rows, path);
+      fitted.checkKind(phenotype, given.rows(), path);
     }
-    Agreement now = Agreement.of(phenotype, rows, predictions);
-    if (fitted == null ? FittedPhenotype.isBelow(now, 0) : fitted.contradicts(now)) {
+    if (fitted instanceof Summarised) {
+      OldFolds.refuseIfFamiliesShareThem(table, given.rows(), path);
+    }
+    // A user may give --loco a file from which some samples have been cut.
+    boolean edited = fitted instanceof Witnessed && digestOf(given.samples()) != samples;
+    double[] values = FittedPhenotype.values(phenotype, given.rows());
+    if ((fitted == null || edited)
+        ? Agreement.of(values, given.values()).isBelowZero()
+        : fitted.isReplacedBy(values, given.values())) {
       throw new BadInputException(
           "Phenotype %s does not rise with its predictions in %s, so it was turned round or replaced after the model was fitted. Fit the model again, or give the column as it was."
               .formatted(phenotype.name(), path));

@@ -68,12 +68,13 @@ public final class NewSamples {
   /** Refuses covariates from which the model would predict these samples wrongly. */
   public void checkCovariates(TaskContext context, PredictionList list) throws IOException {
     if (count() > 0) {
+      FittedTable fitted = FittedTable.of(context, list);
+      if (!fitted.covariates().isEmpty()
+          && fitted.samples() != FittedTable.digestOf(model.samples())) {
+        throw Model.changed(list.beside(PredictionList.MODELS_TABLE));
+      }
       CovariateCheck.refuseChanged(
-          model.recipe(),
-          FittedTable.of(context, list),
-          table.covariates(),
-          modelsRows,
-          list.beside(""));
+          model.recipe(), fitted, table.covariates(), modelsRows, list.beside(""));
     }
   }
 

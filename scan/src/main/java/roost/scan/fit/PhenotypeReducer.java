@@ -120,20 +120,11 @@ public final class PhenotypeReducer implements Reducer<Parcel, Bytes>, AutoClose
         LevelOne.Fitted best =
             new LevelOne(places, columns, scaling, outcome, curvature, progress).fit();
         fitted = best;
-        ContigSums sums = predict(best.weights());
-        double[] whole = new double[places.samples()];
-        Arrays.setAll(whole, sample -> sums.prediction(ContigSums.LINES, places.placeOf(sample)));
-        Agreement agreement = Agreement.of(phenotype, places.rows(), whole);
         new FitReport(
-                index,
-                Ridge.share(best.share()),
-                best.gain(),
-                best.passes(),
-                best.converged(),
-                agreement)
+                index, Ridge.share(best.share()), best.gain(), best.passes(), best.converged())
             .write(note);
         try (OutputStream out = context.create(fileName(PredictionList.MODELS_SUFFIX))) {
-          fit.writePredictions(sums, out, context);
+          fit.writePredictions(predict(best.weights()), out, context);
         }
       }
     }

@@ -75,12 +75,15 @@ public final class Places {
   }
 
   private static Sample sample(int row, Table table, MessageDigest sha) {
-    byte[] hash = sha.digest(table.uniqueId(row).getBytes(UTF_8));
-    int fold = Integer.remainderUnsigned(ByteBuffer.wrap(hash).getInt(), FOLDS);
-    return new Sample(row, fold, table.iid(row).getBytes(UTF_8));
+    return new Sample(row, foldOfId(table.uniqueId(row), sha), table.iid(row).getBytes(UTF_8));
   }
 
-  private static MessageDigest sha256() {
+  static int foldOfId(String id, MessageDigest sha) {
+    byte[] hash = sha.digest(id.getBytes(UTF_8));
+    return Integer.remainderUnsigned(ByteBuffer.wrap(hash).getInt(), FOLDS);
+  }
+
+  static MessageDigest sha256() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

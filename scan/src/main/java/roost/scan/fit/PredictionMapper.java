@@ -159,7 +159,8 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
     for (Phenotype phenotype : table.phenotypes()) {
       if (phenotype.name().equals(list.phenotypes().get(place))) {
         int[] rows = table.rowsOfPredicted(samples, list.isModel(), path);
-        FittedTable.of(context, list).check(phenotype, rows, predictions, path);
+        FittedTable.of(context, list)
+            .check(table, phenotype, new FittedTable.Predicted(samples, rows, predictions), path);
       }
     }
   }

@@ -23,6 +23,7 @@ import roost.scan.selection.Neighbourhoods;
 import roost.scan.selection.Regions;
 import roost.scan.selection.VariantNames;
 import roost.scan.shuffle.LocusKey;
+import roost.scan.table.Predictions;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.Names;
 
@@ -169,7 +170,8 @@ public final class Definitions {
       Bytes place = Bytes.of(set.place());
       ByteWriter cells = LocusKey.print(place, '\t', new ByteWriter());
       cells.put('\t').put(Names.bytes(set.name()));
-      made[set.number()] = SetKey.of(before / work, rank, LocusKey.contig(place), cells.view());
+      made[set.number()] =
+          SetKey.of(before / work, rank, LocusKey.place(place).chromosome(), cells.view());
       before += set.names() + WORK_PER_SET;
     }
     return made;
@@ -218,7 +220,14 @@ public final class Definitions {
   }
 
   IntStream contigs() {
-    return sets.stream().mapToInt(set -> LocusKey.contig(Bytes.of(set.place())));
+    return sets.stream().mapToInt(set -> LocusKey.place(Bytes.of(set.place())).chromosome());
+  }
+
+  /** Refuses a set whose CHROM would get it predictions that hold its own effect. */
+  public void checkContigsForPredictions() throws BadInputException {
+    for (Listed set : sets) {
+      Predictions.refuseIfAutosome(LocusKey.place(Bytes.of(set.place())).other());
+    }
   }
 
   Masks masks() {

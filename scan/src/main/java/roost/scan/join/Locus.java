@@ -28,6 +28,7 @@ import roost.scan.shuffle.VariantId;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.Counts;
+import roost.scan.text.Names;
 
 /** Puts the records at one position together into variants. It is reused for the next position. */
 public final class Locus {
@@ -298,9 +299,11 @@ public final class Locus {
   }
 
   /** The ID that a variant is printed with, as a raw string. */
-  public String idOf(List<Listing> listings) {
+  public String idOf(Alleles alleles, List<Listing> listings) {
+    List<String> ids = ownIds(alleles, listings);
+    ids.addAll(borrowedIds(alleles, listings, ids));
     String id = VariantId.NONE;
-    for (String other : idsOf(listings)) {
+    for (String other : ids) {
       id = VariantId.preferred(id, other);
     }
     return id;
@@ -316,20 +319,47 @@ public final class Locus {
   }
 
   private VariantIdentity identity(Bytes key, Alleles alleles, List<Listing> records) {
-    Predicate<Listing> isOwn = record -> record.layout().alleles().hasNoAlt() == alleles.hasNoAlt();
+    List<String> own = ownIds(alleles, records);
     return new VariantIdentity(
         key,
         alleles,
         records.stream().noneMatch(Listing::isCertain),
-        Set.copyOf(idsOf(records.stream().filter(isOwn).toList())),
-        Set.copyOf(idsOf(records.stream().filter(isOwn.negate()).toList())));
+        records.stream().anyMatch(record -> record.layout().origin() != Origin.NONE),
+        Set.copyOf(own),
+        Set.copyOf(borrowedIds(alleles, records, own)));
   }
 
-  private List<String> idsOf(List<Listing> listings) {
+  private List<String> ownIds(Alleles alleles, List<Listing> records) {
+    return idsOf(records, record -> isOwn(record, alleles));
+  }
+
+  private static boolean isOwn(Listing record, Alleles alleles) {
+    return record.layout().alleles().hasNoAlt() == alleles.hasNoAlt();
+  }
+
+  /** A record without ALT counts for every variant here, but another REF or rsID is another's. */
+  private List<String> borrowedIds(Alleles alleles, List<Listing> records, List<String> own) {
+    List<String> ids =
+        idsOf(records, record -> !isOwn(record, alleles) && hasRefOf(record, alleles, records));
+    ids.removeIf(id -> VariantId.listsRsId(id) && own.stream().anyMatch(VariantId::listsRsId));
+    return ids;
+  }
+
+  /** In shortest form, or as one of the variant's records was written. */
+  private static boolean hasRefOf(Listing noAlt, Alleles alleles, List<Listing> records) {
+    String ref = noAlt.layout().alleles().ref();
+    if (noAlt.turned() || noAlt.layout().origin() != Origin.NONE || ref.equals(alleles.ref())) {
+      return true;
+    }
+    long origin = Origin.of(Names.bytes(ref));
+    return records.stream().anyMatch(record -> record.layout().origin() == origin);
+  }
+
+  private List<String> idsOf(List<Listing> listings, Predicate<Listing> wanted) {
     List<String> ids = new ArrayList<>();
     RecordValue.Layout last = null;
     for (Listing listing : listings) {
-      if (!isSame(listing.layout(), last)) {
+      if (!isSame(listing.layout(), last) && wanted.test(listing)) {
         last = listing.layout();
         ids.add(idOf(listing));
       }

@@ -7,10 +7,11 @@ import roost.scan.selection.Name;
  * A joined variant, for a stage that chooses by name. It is valid until the next.
  *
  * @param place as CONTIG:POS:REF:ALT
+ * @param label no other variant has it, not even one of the same place
  * @param halved whether g counts half, as on Y and MT
  */
 public record NamedVariant(
-    String place, List<Name> names, State state, boolean halved, Pieces pieces) {
+    String place, String label, List<Name> names, State state, boolean halved, Pieces pieces) {
   /** Only a sound one's pieces may be read. */
   public enum State {
     SOUND,

@@ -56,11 +56,11 @@ public final class Regions {
         .copy();
   }
 
-  /** The {@link Contigs codes} of those that they touch. */
+  /** The {@link Place#chromosome chromosomes} that they touch. */
   public IntStream contigs() {
     return everywhere
         ? IntStream.rangeClosed(1, Contigs.OTHER)
-        : spans.stream().mapToInt(span -> span.first().contig());
+        : spans.stream().mapToInt(span -> span.first().chromosome());
   }
 
   public boolean areEverywhere() {

@@ -4,13 +4,16 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import roost.api.Bytes;
 import roost.scan.selection.Name.Allele;
 import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.MisplacedIds;
 import roost.scan.shuffle.SpeltPlace;
 import roost.scan.shuffle.VariantId;
+import roost.scan.vcf.Variant;
 
 /** Decides which names mean a joined variant, for sets, annotations, --extract and --condition. */
 public final class VariantIdentity {
@@ -28,20 +31,33 @@ public final class VariantIdentity {
   private record Claimed(Name name, Claim claim) {}
 
   private final SpeltPlace place;
-  private final boolean hasAlt;
+  private final Alleles alleles;
+
+  /** At POS 0, the ID that all its records have. */
+  private final String probe;
+
   private final boolean provisional;
+  private final boolean shortened;
   private final Map<String, Claimed> claims = new LinkedHashMap<>();
 
   /**
    * @param provisional whether every batch only guesses which allele is REF
+   * @param shortened whether a record has written it with more bases
    * @param ids those of its own records
-   * @param borrowedIds those of the records without ALT that count for it
+   * @param borrowedIds those of the records without ALT that may be it
    */
   public VariantIdentity(
-      Bytes key, Alleles alleles, boolean provisional, Set<String> ids, Set<String> borrowedIds) {
+      Bytes key,
+      Alleles alleles,
+      boolean provisional,
+      boolean shortened,
+      Set<String> ids,
+      Set<String> borrowedIds) {
     place = VariantNames.place(key, alleles.ref(), alleles.alt());
-    hasAlt = !alleles.hasNoAlt();
-    this.provisional = provisional && hasAlt;
+    this.shortened = shortened;
+    this.alleles = alleles;
+    probe = ids.isEmpty() ? VariantId.NONE : ids.iterator().next();
+    this.provisional = provisional && !alleles.hasNoAlt();
     claim(place(), Allele.ALT, provisional ? Claim.GUESSED_PLACE : Claim.EXACT);
     if (this.provisional && !alleles.isIndel()) {
       claim(place.turnedRound().toString(), Allele.REF, Claim.TURNED_PLACE);
@@ -56,22 +72,32 @@ public final class VariantIdentity {
     }
     List<String> names = VariantId.names(id);
     Claim plain = own ? Claim.ID : Claim.BORROWED_ID;
-    boolean listsEachAlt =
+    List<SpeltAlleles> listed =
         names.size() > 1
-            && names.stream().map(SpeltAlleles::in).anyMatch(each -> each != null && isThis(each));
+            ? names.stream().map(SpeltAlleles::in).filter(Objects::nonNull).toList()
+            : List.of();
+    boolean listsEachAlt = listed.stream().anyMatch(this::isThis);
+    // Beside the exact name, the turned one is a repeat's other indel.
+    boolean mayBeTurned =
+        provisional || listed.stream().noneMatch(each -> each.shortest().equals(place));
     if (names.size() > 1) {
       claim(VariantNames.usual(id), unlessKnown(Allele.RARER), plain);
     }
     for (String name : names) {
       String text = VariantNames.usual(name);
       SpeltAlleles spelt = SpeltAlleles.in(name);
-      if (spelt == null || !hasAlt) {
+      if (spelt == null || alleles.hasNoAlt()) {
         claim(text, unlessKnown(Allele.RARER), plain);
       } else if (isThis(spelt)) {
         boolean fits = provisional || spelt.has(place.ref(), place.alt());
-        claim(text, alleleOf(spelt), own && fits ? Claim.EXACT : plain);
-      } else if (!isAnotherAlt(spelt, listsEachAlt)) {
-        claim(text, alleleOf(spelt), plain);
+        if (fits || mayBeTurned) {
+          claim(text, alleleOf(spelt), own && fits ? Claim.EXACT : plain);
+        }
+      } else {
+        SpeltAlleles respelt = spelt.asSpeltBeside(place, provisional);
+        if ((isThis(respelt) && !listsEachAlt) || !isAnotherAlt(respelt, listsEachAlt)) {
+          claim(text, alleleOf(respelt), plain);
+        }
       }
     }
   }
@@ -83,11 +109,17 @@ public final class VariantIdentity {
   /** An ID of another position is otherwise one from before a liftover or a left-aligning. */
   private boolean isAnotherAlt(SpeltAlleles spelt, boolean listsEachAlt) {
     SpeltPlace other = spelt.shortest();
-    return spelt.covers(place)
+    // A longer record that holds only a part of the ID's changes holds another haplotype.
+    boolean isPart = !shortened && eitherWay(spelt::fallsInto);
+    return (eitherWay(spelt::covers) && !isPart)
         || (listsEachAlt && Math.abs(other.position() - place.position()) < MisplacedIds.NEAR)
         || (other.ref().equals(place.ref())
             && !other.alt().equals(place.alt())
             && !mayBeShiftedInsertion(other));
+  }
+
+  private boolean eitherWay(Predicate<SpeltPlace> test) {
+    return test.test(place) || (provisional && test.test(place.turnedRound()));
   }
 
   private boolean mayBeShiftedInsertion(SpeltPlace other) {
@@ -115,6 +147,15 @@ public final class VariantIdentity {
   /** As CONTIG:POS:REF:ALT. */
   public String place() {
     return place.toString();
+  }
+
+  /** The place, and whatever else tells it from other variants there. */
+  public String label() {
+    return (place.position() == 0 ? probe + "@" : "")
+        + place
+        + (alleles.end() == Variant.NO_END ? "" : ";END=" + alleles.end())
+        + (alleles.inserted() == 0 ? "" : ";SVLEN=" + alleles.inserted())
+        + (alleles.content().isEmpty() ? "" : ";" + alleles.content());
   }
 
   /** Takes all the variants at its position. */

@@ -97,7 +97,7 @@ public final class VariantId {
     return SEPARATOR.splitAsStream(id).toList();
   }
 
-  private static boolean listsRsId(String id) {
+  public static boolean listsRsId(String id) {
     return RS_ID.matcher(id).find();
   }
 }

@@ -33,6 +33,9 @@ public record PredictionList(
   /** What can't be in a file's name, or in a word of the list. */
   private static final Pattern UNSAFE = Pattern.compile("[\\p{Cntrl} /%]");
 
+  /** Says that the command pins a model's table with its list, as that of format 5 did not. */
+  private static final String PINS_TABLE = "with table";
+
   /** Leaves room for a suffix. */
   private static final int MOST_NAME_BYTES = 240;
 
@@ -114,7 +117,8 @@ public record PredictionList(
   }
 
   List<String> toArgs() {
-    return ArgLists.join(List.of(List.of(path, Boolean.toString(isModel)), phenotypes, files));
+    return ArgLists.join(
+        List.of(List.of(path, PINS_TABLE, Boolean.toString(isModel)), phenotypes, files));
   }
 
   static @Nullable PredictionList fromArgs(List<String> args) {
@@ -123,7 +127,16 @@ public record PredictionList(
     }
     ArgLists lists = new ArgLists(args);
     List<String> fixed = lists.next();
-    return new PredictionList(
-        fixed.getFirst(), lists.next(), lists.next(), Boolean.parseBoolean(fixed.getLast()));
+    PredictionList list =
+        new PredictionList(
+            fixed.getFirst(), lists.next(), lists.next(), Boolean.parseBoolean(fixed.getLast()));
+    if (!list.isModel
+        && list.path.equals(list.beside(MODELS_LIST))
+        && !fixed.contains(PINS_TABLE)) {
+      throw new IllegalArgumentException(
+          "Your roost command is too old to have %s checked against the table. Upgrade it, or give --model."
+              .formatted(list.path));
+    }
+    return list;
   }
 }

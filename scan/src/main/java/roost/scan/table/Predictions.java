@@ -110,7 +110,7 @@ public final class Predictions {
   public static void refuseIfAutosome(String otherContig) throws BadInputException {
     if (AUTOSOME.matcher(otherContig).matches()) {
       throw new BadInputException(
-          "The contig %s is one of the chromosomes 1 to 22, and predictions know those only as 1 or chr1 and so on. Rename the contigs, as with bcftools annotate --rename-chrs."
+          "The contig %s is one of the chromosomes 1 to 22, and predictions know those only as 1 or chr1 and so on. Rename it in any file of sets, and in the genotypes, as with bcftools annotate --rename-chrs."
               .formatted(otherContig));
     }
   }

@@ -195,14 +195,15 @@ final class SampleIds {
   }
 
   /**
-   * The row of a listed sample. Where IIDs are unique, a FID that only fills the column fits any.
+   * The row of a listed sample. If its IID is unique, a FID that only fills the column fits any.
    */
   int rowOfListed(String family, String id) {
     int first = rowOfKey(id);
     boolean byIid =
         first != Table.NO_ROW
-            && repeated.isEmpty()
-            && (isFiller(family, id) || isFiller(family(first), id));
+            && !isRepeated(id)
+            && (!isOfOtherFamily(family, id)
+                || (isFiller(family, id) && isFiller(family(first), id)));
     return byIid ? first : rowInFamily(family, id);
   }
 

@@ -3,6 +3,8 @@ package roost.scan.text;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Comparator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import roost.api.Bytes;
 
 /**
@@ -12,6 +14,10 @@ import roost.api.Bytes;
  * @param other the name of a contig that is no human one, with a character for each byte
  */
 public record Place(int contig, String other, long position) implements Comparable<Place> {
+  /** An alternate locus or a patch, as UCSC names them for GRCh38 and GRCh37. */
+  private static final Pattern PART_OF_AUTOSOME =
+      Pattern.compile("(?i)(?:chr)?([1-9]|1\\d|2[0-2])_.+_(?:alt|fix|hap\\d)");
+
   private static final Comparator<Place> ORDER =
       Comparator.comparingInt(Place::contig)
           .thenComparing(Place::other)
@@ -39,5 +45,11 @@ public record Place(int contig, String other, long position) implements Comparab
   @Override
   public int compareTo(Place other) {
     return ORDER.compare(this, other);
+  }
+
+  /** Its contig's code, or that of the autosome of which the contig is another copy of a part. */
+  public int chromosome() {
+    Matcher part = PART_OF_AUTOSOME.matcher(other);
+    return part.matches() ? Integer.parseInt(part.group(1)) : contig;
   }
 }
