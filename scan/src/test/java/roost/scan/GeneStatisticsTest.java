@@ -1,7 +1,6 @@
 package roost.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static roost.scan.GeneCohort.CLINIC;
 import static roost.scan.GeneCohort.GENES;
@@ -27,7 +26,6 @@ import org.apache.commons.math3.linear.SingularValueDecomposition;
 import org.apache.commons.math3.special.Gamma;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import roost.api.BadInputException;
 import roost.scan.MemoryJob.Plan;
 
 /** Holds gene tests to the scan of single variants, and to plain matrices. -Dseed=N varies it. */
@@ -61,6 +59,10 @@ class GeneStatisticsTest extends ScanFixture {
 
   @Test
   void aBurdenIsTestedAsTheScanTestsAVariant() throws IOException {
+    assertBurdensAreAsVariants();
+  }
+
+  private void assertBurdensAreAsVariants() throws IOException {
     // Without SITE, the fit on a gene that the clinic lacks is far from that on all samples.
     for (String design :
         List.of("Y AGE,SITE", "CASE AGE,SITE", "CASE AGE", "Y AGE --loco", "CASE SITE --loco")) {
@@ -107,14 +109,26 @@ class GeneStatisticsTest extends ScanFixture {
   }
 
   @Test
-  void aCovariateThatASetsSumsWouldLoseIsRefused() {
+  void aBurdenThatIsAGroupWithoutCasesIsMonomorphic() throws IOException {
+    assertOneBurdenIsAsItsVariant(
+        "CLINIC",
+        i -> i % 20 == 19 && i > 50,
+        i -> i < 50 ? "1" : "0",
+        i -> i < 50 ? "0/1" : "0/0");
+  }
+
+  @Test
+  void farOutValuesOutsideASetCostItNoCovariate() throws IOException {
     // Dates stand for ten ages in the clinic, which lacks some of the sets.
-    table = table.replaceAll("(\nS120\\d \\S+ \\S+) \\S+", "$1 195703120");
-    for (String phenotype : List.of("Y", "CASE")) {
-      assertThatThrownBy(() -> rowsOf(phenotype, "--covar-name AGE"))
-          .isInstanceOf(BadInputException.class)
-          .hasMessageContainingAll("outside a set's samples", phenotype);
-    }
+    Arrays.fill(cohort.age, CLINIC, CLINIC + 10, 195_703_120);
+    assertBurdensAreAsVariants();
+  }
+
+  @Test
+  void norDoThoseOfSamplesWithoutThePhenotype() throws IOException {
+    Arrays.fill(cohort.age, 0, 10, 195_703_120);
+    Arrays.fill(cohort.linear, 0, 10, Double.NaN);
+    assertBurdensAreAsVariants();
   }
 
   private void assertOneBurdenIsAsItsVariant(
@@ -130,8 +144,10 @@ class GeneStatisticsTest extends ScanFixture {
     }
     table = text.toString();
     files.clear();
-    file("a.vcf", vcf(names.toString(), record(1, calls.toString())));
-    Files.writeString(folder.resolve("sets.txt"), "G 1 1 1:1:A:C");
+    // A scan without any tested row would fail.
+    String other = record(2, "GT" + " 0/1 0/0 0/0 0/0 0/0 0/0 0/0".repeat(2000));
+    file("a.vcf", vcf(names.toString(), record(1, calls.toString()), other));
+    Files.writeString(folder.resolve("sets.txt"), "G 1 1 1:1:A:C\nH 1 2 1:2:A:C");
     List<String> gene = rowsOf("CASE", "--covar-name " + covariates).getFirst();
     flags = "--pheno-name CASE --covar-name " + covariates;
     assertAlike(gene, Scans.rows(run(Plan.SIMPLE).table("")).getFirst(), 0.3);

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import jdk.incubator.vector.FloatVector;
 import roost.scan.stats.Exponential;
 import roost.scan.stats.Saddlepoint;
+import roost.scan.stats.Stride;
 
 /** The cumulant function of U: its quadratic part from V, and the rest from a draw. */
 final class DrawnCumulants implements Saddlepoint.Cumulants {
@@ -56,8 +57,21 @@ final class DrawnCumulants implements Saddlepoint.Cumulants {
       doubt.add(
           terms.dot(off, off), heaviest[groupOf(terms)] * far * far * far * Math.max(ratio, far));
     }
-    stride = Math.min(1, ratio);
-    strideError = Math.min(1, doubt.figure() / cubes);
+    double longest = ratio > 1 ? Stride.longest(oddWeight(), estimate.variance) : 1;
+    stride = Math.min(longest, ratio);
+    // A draw may have missed the few who have one copy.
+    boolean isSure = longest == 1 || draw.listsAllCarriers() || Double.isInfinite(draw.size());
+    strideError = isSure ? Math.min(1, doubt.figure() / cubes) : 1;
+  }
+
+  private double oddWeight() {
+    double sum = 0;
+    for (Terms terms : draw.terms) {
+      for (int i = 0; i < terms.length; i++) {
+        sum += Stride.isOdd(terms.genotype[i]) ? terms.weight[i] * terms.called[i] : 0;
+      }
+    }
+    return sum;
   }
 
   private static int groupOf(Terms terms) {

@@ -7,6 +7,7 @@ import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Tier;
 import roost.scan.stats.Saddlepoint;
+import roost.scan.stats.Shortcuts;
 import roost.scan.stats.Vectors;
 import roost.scan.sums.CarrierLister;
 
@@ -86,6 +87,9 @@ final class QuickTest {
     }
     result.setScore(score, variance, slopes + sums.calledLevels);
     if (!Reporting.isNormal(result.statistic())) {
+      if (!Shortcuts.mayGive(log10P)) {
+        return false;
+      }
       result.setLog10P(log10P);
       if (Reporting.needsEffect(log10P, maxLog10P)) {
         seeksCarriers = true;

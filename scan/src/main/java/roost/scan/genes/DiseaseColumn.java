@@ -1,19 +1,26 @@
 package roost.scan.genes;
 
+import java.nio.DoubleBuffer;
 import java.util.Arrays;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import roost.scan.genes.GroupSums.Score;
+import roost.scan.stats.CaseControlTest;
 import roost.scan.stats.Exponential;
 import roost.scan.stats.FewCarriers;
+import roost.scan.stats.RawCovariates;
+import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
+import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Saddlepoint;
-import roost.scan.stats.SubsetFirth;
+import roost.scan.stats.Shortcuts;
 import roost.scan.stats.Vectors;
 import roost.scan.sums.Design;
 
 /**
- * A case/control column's corrected P, and Firth's effect. Each comes from the carriers alone where
- * its error figure allows, and otherwise from all of the set's samples. Not thread-safe.
+ * A case/control column's corrected P, and Firth's effect. They come from the carriers alone where
+ * their error figures allow, and otherwise from the full fits that single variants get. Not
+ * thread-safe.
  */
 final class DiseaseColumn {
   /** A third of the stated accuracy of log₁₀ P. */
@@ -29,50 +36,67 @@ final class DiseaseColumn {
   /** The share of the information that the covariates may take, once they move too. */
   private static final double MOST_SHARED = 0.1;
 
-  /** A sample with less weight may be in a group without cases. */
-  private static final double CERTAIN = 1e-12;
-
   /** The share of the information that such carriers may add. */
   private static final double MOST_REVIVED = 0.05;
 
   private static final int MOST_STEPS = 100;
 
-  private final GeneStudy study;
+  private final RawCovariates covariates;
   private final Design design;
+  private final ToDoubleFunction<double[]> mostPredicted;
   private final GroupSums sums;
   private final Runnable progress;
-  private final Terms terms = new Terms();
 
-  DiseaseColumn(GeneStudy study, GroupSums sums, Runnable progress) {
-    this.study = study;
+  /** Takes a bound on what some coefficients predict for any slot. */
+  DiseaseColumn(
+      RawCovariates covariates,
+      ToDoubleFunction<double[]> mostPredicted,
+      GroupSums sums,
+      Runnable progress) {
+    this.covariates = covariates;
+    this.mostPredicted = mostPredicted;
     this.sums = sums;
     this.progress = progress;
-    design = study.covariates().design();
+    design = covariates.design();
   }
 
-  double log10P(Subject subject, Gene.Column column, Score score) {
+  /** Without {@code withEffect}, only the result's P counts. */
+  Outcome test(
+      Subject subject, Gene.Column column, Score score, boolean withEffect, Result result) {
+    result.setScore(score.score(), score.variance(), 0);
+    if (Reporting.isNormal(score.z()) || testQuickly(subject, column, score, withEffect, result)) {
+      return Outcome.TESTED;
+    }
+    int[] slots = subject.model().slotsOf(subject.gene());
+    return new CaseControlTest(covariates, withEffect ? 0 : Double.NEGATIVE_INFINITY, progress)
+        .test(
+            subject.model().disease(slots, subject.values()),
+            slots,
+            copiesOf(subject, column, slots),
+            result);
+  }
+
+  private boolean testQuickly(
+      Subject subject, Gene.Column column, Score score, boolean withEffect, Result result) {
+    // An exact P needs the carriers of the rarer allele.
+    if (subject.fit().samples - score.carriers() <= FewCarriers.MOST) {
+      return false;
+    }
+    Terms terms = termsOf(subject, column, score);
+    result.setLog10P(quickLog10P(subject, column, score, terms));
+    return Shortcuts.mayGive(result.log10P())
+        && (!withEffect || setQuickEffect(subject, column, score, terms, result));
+  }
+
+  /** NaN if its error figure is too large. */
+  private double quickLog10P(Subject subject, Gene.Column column, Score score, Terms terms) {
     if (score.carriers() <= FewCarriers.MOST) {
       FewCarriers few = new FewCarriers();
       forCarriers(subject, column, (i, g) -> few.add(g, sums.odds[i] > 0, Math.abs(sums.odds[i])));
       return few.log10P(0);
     }
-    double[] slopes = takeCarriers(subject, column, score);
     Saddlepoint.Tails tails = new Saddlepoint(terms, score.variance()).tails(score.score());
-    if (tails.error() <= P_ERROR - P_ERROR_SHARE * tails.log10P()) {
-      return tails.log10P();
-    }
-    progress.run();
-    int[] slots = subject.model().slotsOf(subject.gene());
-    double[] copies = copiesOf(subject, column, slots);
-    double[] shift = subject.fit().shift;
-    terms.clear();
-    for (int i = 0; i < slots.length; i++) {
-      double move = shift.length == 0 ? 0 : design.predict(slots[i], shift);
-      terms.add(
-          copies[i] - design.predict(slots[i], slopes),
-          Odds.moved(subject.values()[slots[i]], move));
-    }
-    return new Saddlepoint(terms, score.variance()).tails(score.score()).log10P();
+    return tails.error() <= P_ERROR - P_ERROR_SHARE * tails.log10P() ? tails.log10P() : Double.NaN;
   }
 
   @FunctionalInterface
@@ -92,15 +116,26 @@ final class DiseaseColumn {
     }
   }
 
-  /** Makes the carriers' terms, and returns the column's regression on the covariates. */
-  private double[] takeCarriers(Subject subject, Gene.Column column, Score score) {
+  private Terms termsOf(Subject subject, Gene.Column column, Score score) {
     double[] coefficients = new double[score.whitened().length];
     subject.fit().equations.solve(score.whitened(), coefficients);
-    terms.clear();
+    DoubleBuffer copies = DoubleBuffer.allocate(score.carriers());
+    DoubleBuffer adjusted = DoubleBuffer.allocate(score.carriers());
+    DoubleBuffer odds = DoubleBuffer.allocate(score.carriers());
     forCarriers(
-        subject, column, (i, g) -> terms.add(g - sums.rows.predict(i, coefficients), sums.odds[i]));
-    terms.setRest(score.variance(), study.mostPredicted(coefficients));
-    return coefficients;
+        subject,
+        column,
+        (i, g) -> {
+          copies.put(g);
+          adjusted.put(g - sums.rows.predict(i, coefficients));
+          odds.put(sums.odds[i]);
+        });
+    return new Terms(
+        copies.array(),
+        adjusted.array(),
+        odds.array(),
+        score.variance(),
+        mostPredicted.applyAsDouble(coefficients));
   }
 
   private double[] copiesOf(Subject subject, Gene.Column column, int[] slots) {
@@ -110,25 +145,9 @@ final class DiseaseColumn {
     return copies;
   }
 
-  /** Sets BETA and SE of a result that has its P. */
-  void setEffect(Subject subject, Gene.Column column, Score score, Result result) {
-    var _ = takeCarriers(subject, column, score);
-    if (!setQuickEffect(subject, column, score, result)) {
-      int[] slots = subject.model().slotsOf(subject.gene());
-      Result firth =
-          SubsetFirth.fit(
-              study.covariates(),
-              slot -> subject.values()[slot] > 0,
-              subject.model().offsets(slots, subject.values()),
-              slots,
-              copiesOf(subject, column, slots),
-              progress);
-      result.setEffect(firth.beta(), firth.standardError(), score.score());
-    }
-  }
-
   /** Moves the log odds along the adjusted genotype, and then asks what the covariates would do. */
-  private boolean setQuickEffect(Subject subject, Gene.Column column, Score score, Result result) {
+  private boolean setQuickEffect(
+      Subject subject, Gene.Column column, Score score, Terms terms, Result result) {
     double beta = 0;
     double information = score.variance();
     double step = Double.POSITIVE_INFINITY;
@@ -140,7 +159,7 @@ final class DiseaseColumn {
       double skew = 0;
       double squares = 0;
       information = terms.restVariance;
-      for (int i = 0; i < terms.size; i++) {
+      for (int i = 0; i < terms.odds.length; i++) {
         double a = terms.adjusted[i];
         double before = Math.abs(terms.odds[i]);
         double after = before * Exponential.of(beta * a);
@@ -155,8 +174,8 @@ final class DiseaseColumn {
       beta += Math.clamp(step, -1, 1);
     }
 
-    double[] pull = covariateSums(subject, column, beta, true);
-    double[] shared = covariateSums(subject, column, beta, false);
+    double[] pull = covariateSums(subject, column, terms, beta, true);
+    double[] shared = covariateSums(subject, column, terms, beta, false);
     double correction = -Vectors.dot(shared, pull) / information;
     double taken = Vectors.dot(shared, shared) / information;
     // The penalty gives everyone's leverage half a case, which the carriers get more of as they
@@ -190,7 +209,7 @@ final class DiseaseColumn {
         subject,
         column,
         (i, g) -> {
-          if (sums.weights[i] < CERTAIN) {
+          if (!Odds.varies(sums.odds[i])) {
             byLevel[design.level(carriers[i])] += g * g * Exponential.of(Math.abs(beta) * g) / 2;
           }
         });
@@ -199,7 +218,7 @@ final class DiseaseColumn {
     }
     int[] sizes = new int[byLevel.length];
     for (int slot : subject.model().slotsOf(subject.gene())) {
-      sizes[design.level(slot)] += Odds.weight(subject.values()[slot]) < CERTAIN ? 1 : 0;
+      sizes[design.level(slot)] += Odds.varies(subject.values()[slot]) ? 0 : 1;
     }
     return IntStream.range(0, sizes.length)
         .mapToDouble(level -> byLevel[level] / Math.max(1, sizes[level]))
@@ -212,7 +231,7 @@ final class DiseaseColumn {
    * @param ofScore whether to the covariates' score, or to their information shared with the effect
    */
   private double[] covariateSums(
-      Subject subject, Gene.Column column, double beta, boolean ofScore) {
+      Subject subject, Gene.Column column, Terms terms, double beta, boolean ofScore) {
     Gene gene = subject.gene();
     double[] changes = new double[gene.slots().length];
     double[] vector = new double[sums.rows.terms()];

@@ -48,7 +48,7 @@ public final class GeneText {
 
   void write(Gene gene, NullFit model, GeneTester.Tested tested) throws IOException {
     int samples = tested.fit().samples;
-    boolean redundant = model.hasRedundantCovariates(tested.fit());
+    boolean redundant = tested.hasRedundantCovariates();
     Cauchy all = new Cauchy();
     text.clear();
     for (int i = 0; i < gene.rows().size(); i++) {

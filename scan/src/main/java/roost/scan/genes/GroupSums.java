@@ -1,13 +1,11 @@
 package roost.scan.genes;
 
 import java.util.Arrays;
+import roost.scan.stats.Called;
 import roost.scan.stats.Vectors;
 
 /** One phenotype's sums over each of a gene's groups, and from those any column's score. */
 final class GroupSums {
-  /** A column is monomorphic if the covariates leave less than this share of its Σg²w. */
-  private static final double MONOMORPHIC = 1e-9;
-
   /**
    * A column's score U, and its variance V for a residual variance of 1.
    *
@@ -27,7 +25,12 @@ final class GroupSums {
       double[] whitened,
       double error) {
     boolean varies() {
-      return carriers > 0 && variance > MONOMORPHIC * squares;
+      return carriers > 0 && variance > Called.MONOMORPHIC * squares;
+    }
+
+    /** With a score of 0, and another variance. */
+    Score withoutEvidence(double left) {
+      return new Score(carriers, 0, left, left, left, new double[whitened.length], error);
     }
 
     double z() {

@@ -8,11 +8,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import roost.api.BadInputException;
 import roost.api.TaskContext;
 import roost.scan.fit.Binary;
 import roost.scan.rows.Budget;
 import roost.scan.rows.Slots;
+import roost.scan.stats.Equations;
 import roost.scan.stats.RawCovariates;
 import roost.scan.sums.SampleLists;
 import roost.scan.table.Phenotype;
@@ -127,10 +127,10 @@ public final class ModelFitter {
       outcomes = phenotype.values(rows);
       if (linear) {
         fitted = outcomes.clone();
-        plain = regressions.subtractFit(fitted);
+        plain = subtractFit(fitted);
         unit = standardise();
       } else {
-        plain = regressions.leastSquares(outcomes);
+        plain = subtractFit(outcomes.clone());
         double share = Arrays.stream(outcomes).average().orElse(0);
         double level = StrictMath.log(share / (1 - share));
         fitted = regressions.logOdds(outcomes, _ -> level, phenotype.rank());
@@ -140,7 +140,7 @@ public final class ModelFitter {
 
     /** A second fit takes out what rounding left. A perfect one leaves zeros. */
     private double standardise() {
-      double squares = regressions.subtractFit(fitted).squares;
+      double squares = subtractFit(fitted).squares;
       boolean perfect = !(squares > PERFECT * Arrays.stream(outcomes).map(y -> y * y).sum());
       double spread = Math.sqrt(squares / Math.max(1, usable.length - plain.equations.rank()));
       Arrays.setAll(fitted, i -> perfect ? 0 : fitted[i] / spread);
@@ -149,7 +149,7 @@ public final class ModelFitter {
 
     NullFit.Fitted fit(int line, TaskContext context) {
       try {
-        refuseLostDigits();
+
         Predictions.Line predictions =
             Predictions.lines(List.of(phenotype), line, context.memory() / 8, context).get(0);
         double[] values = valuesWith(predictions);
@@ -161,7 +161,8 @@ public final class ModelFitter {
         }
         context.progress();
         int lostRank = phenotype.rank() - plain.equations.rank();
-        return new NullFit.Fitted(unit, lostRank, regressions.sums(linear, values), bySlot);
+        return new NullFit.Fitted(
+            unit, phenotype.rank(), lostRank, regressions.sums(linear, values), bySlot);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -173,7 +174,7 @@ public final class ModelFitter {
         double[] offsets = predictions.of(rows);
         if (linear) {
           Arrays.setAll(values, i -> fitted[i] - offsets[i]);
-          regressions.subtractFit(values);
+          subtractFit(values);
         } else {
           values = regressions.logOdds(outcomes, i -> fitted[i] + offsets[i], phenotype.rank());
         }
@@ -184,17 +185,27 @@ public final class ModelFitter {
       return values;
     }
 
-    /** Sums can't tell a covariate that hardly varies from one that is redundant. */
-    private void refuseLostDigits() throws BadInputException {
-      int kept = plain.equations.keptSlopes();
-      if (usable.length > 0
+    /**
+     * Sums can't tell a covariate that hardly varies among the usable from one that is redundant.
+     */
+    private boolean hasLostDigits(Equations equations) {
+      int kept = equations.keptSlopes();
+      return usable.length > 0
           && kept < covariates.columns()
-          && plain.equations.rank() < phenotype.rank()
-          && kept < covariates.slopesAmong(usable, () -> {})) {
-        throw new BadInputException(
-            "A covariate varies thousands of times more among the samples that lack %s than among those that have it, so gene tests can't adjust for it. Make its far-out values missing."
-                .formatted(phenotype.name()));
-      }
+          && equations.rank() < phenotype.rank()
+          && kept < covariates.slopesAmong(usable, () -> {});
+    }
+
+    /** Leaves the residuals in the array. */
+    private SetFit subtractFit(double[] values) {
+      SetFit fit = regressions.subtractFit(values);
+      return hasLostDigits(fit.equations)
+          ? covariates.among(
+              usable,
+              Regressions.weightsOf(true, values),
+              () -> {},
+              own -> new Regressions(own, usable).subtractFit(values))
+          : fit;
     }
   }
 }

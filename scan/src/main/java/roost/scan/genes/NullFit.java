@@ -7,11 +7,16 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 import roost.scan.fit.Binary;
+import roost.scan.stats.Equations;
 import roost.scan.stats.RawCovariates;
+import roost.scan.stats.Trait;
 import roost.scan.text.DoubleStore;
 
 /** One phenotype's model without genotypes, on all of its samples or a gene's. Thread-safe. */
@@ -20,20 +25,28 @@ final class NullFit {
    * The model on all samples, as the first stage leaves it.
    *
    * @param unit a residual of 1, on the phenotype's own scale
-   * @param lostRank the columns that only its samples without genotypes keep from being redundant
+   * @param rank the columns that are not redundant among its rows of the table
+   * @param lostRank those that only its samples without genotypes keep from being so
    * @param values by slot: the residual, or for a disease the {@link Odds}. NaN where not usable
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Fitted(double unit, int lostRank, SampleSums sums, float[] values) {
+  record Fitted(double unit, int rank, int lostRank, SampleSums sums, float[] values) {
     void write(DataOutput out) throws IOException {
       out.writeDouble(unit);
+      out.writeInt(rank);
       out.writeInt(lostRank);
       sums.write(out);
       Binary.writeFloats(values, out);
     }
   }
 
-  private record Pattern(long uncovered, boolean exact) {}
+  private enum Kind {
+    STEP,
+    EXACT,
+    UNWEIGHTED
+  }
+
+  private record Pattern(long uncovered, Kind kind) {}
 
   /** A disease is fully predicted if its weights add up to less. */
   private static final double SEPARATED = 1e-3;
@@ -53,10 +66,12 @@ final class NullFit {
   private final RawCovariates covariates;
   private final boolean predicted;
   private final Usable usable;
+  private final int rank;
   private final int lostRank;
   private final SampleSums sums;
   private final SetFit whole;
   private final SequencedMap<Pattern, SetFit> recent = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<Long, Integer> slopesByPattern = new ConcurrentHashMap<>();
   private final long mostRecent;
 
   /** Reads what {@link Fitted} wrote. */
@@ -70,6 +85,7 @@ final class NullFit {
     predicted = study.isPredicted();
     DataInputStream in = new DataInputStream(new ByteArrayInputStream(written));
     unit = in.readDouble();
+    rank = in.readInt();
     lostRank = in.readInt();
     sums = new SampleSums(covariates.design(), in);
     values = store.add(Binary.readFloats(in));
@@ -80,7 +96,7 @@ final class NullFit {
 
   /** The fit on a gene's samples. For a disease it is one step towards that, which mostly does. */
   SetFit on(Gene gene, float[] fetched) {
-    return gene.pattern() == 0 ? whole : cached(gene, false, () -> step(gene, fetched));
+    return gene.pattern() == 0 ? whole : cached(gene, Kind.STEP, () -> step(gene, fetched));
   }
 
   private SetFit step(Gene gene, float[] fetched) {
@@ -107,20 +123,22 @@ final class NullFit {
     return new Regressions(covariates, slots).sums(linear, picked(slots, fetched));
   }
 
-  private static double[] picked(int[] slots, float[] fetched) {
+  static double[] picked(int[] slots, float[] fetched) {
     return Arrays.stream(slots).mapToDouble(slot -> fetched[slot]).toArray();
   }
 
   /** A disease's full fit on a gene's samples. */
   SetFit exactlyOn(Gene gene, float[] fetched) {
-    return gene.pattern() == 0 ? whole : cached(gene, true, () -> refit(slotsOf(gene), fetched));
+    return gene.pattern() == 0
+        ? whole
+        : cached(gene, Kind.EXACT, () -> refit(slotsOf(gene), fetched));
   }
 
   private SetFit refit(int[] slots, float[] fetched) {
     Regressions regressions = new Regressions(covariates, slots);
     double[] odds = picked(slots, fetched);
     double[] before = Arrays.stream(odds).map(Odds::logOf).toArray();
-    double[] moves = regressions.logOdds(odds, i -> before[i], whole.equations.rank());
+    double[] moves = regressions.logOdds(odds, i -> before[i], rank);
     for (int i = 0; i < slots.length; i++) {
       odds[i] = Odds.of(odds[i] > 0, moves[i]);
       moves[i] -= before[i];
@@ -128,9 +146,39 @@ final class NullFit {
     return SetFit.settled(regressions.sums(false, odds), regressions.leastSquares(moves).shift);
   }
 
+  /**
+   * The values by slot after a full fit on a gene's samples, which a linear phenotype doesn't need.
+   */
+  float[] valuesOn(Gene gene, float[] fetched) {
+    if (linear || gene.pattern() == 0) {
+      return fetched;
+    }
+    int[] slots = slotsOf(gene);
+    double[] odds = picked(slots, fetched);
+    double[] logOdds =
+        new Regressions(covariates, slots).logOdds(odds, i -> Odds.logOf(odds[i]), rank);
+    float[] refitted = fetched.clone();
+    for (int i = 0; i < slots.length; i++) {
+      refitted[slots[i]] = (float) Odds.of(odds[i] > 0, logOdds[i]);
+    }
+    return refitted;
+  }
+
+  /** The normal equations of a gene's samples, without weights. */
+  Equations unweightedOn(Gene gene) {
+    return cached(
+            gene,
+            Kind.UNWEIGHTED,
+            () -> {
+              int[] slots = slotsOf(gene);
+              return new Regressions(covariates, slots).leastSquares(new double[slots.length]);
+            })
+        .equations;
+  }
+
   /** Which of them a machine has kept changes no result. */
-  private SetFit cached(Gene gene, boolean exact, Supplier<SetFit> make) {
-    Pattern pattern = new Pattern(gene.pattern(), exact);
+  private SetFit cached(Gene gene, Kind kind, Supplier<SetFit> make) {
+    Pattern pattern = new Pattern(gene.pattern(), kind);
     synchronized (recent) {
       SetFit known = recent.get(pattern);
       if (known != null) {
@@ -154,8 +202,16 @@ final class NullFit {
     return slots.stream().toArray();
   }
 
+  /** This disease, for full fits on some slots. */
+  SetDisease disease(int[] slots, float[] fetched) {
+    return new SetDisease(
+        Trait.ofDisease(index, study.traits().get(index).name(), sums.samples, rank),
+        fetched,
+        offsets(slots, fetched));
+  }
+
   /** What the covariates leave of some slots' log odds, which serves any fit as its predictions. */
-  IntToDoubleFunction offsets(int[] slots, float[] fetched) {
+  private IntToDoubleFunction offsets(int[] slots, float[] fetched) {
     if (!predicted) {
       return _ -> 0;
     }
@@ -166,9 +222,30 @@ final class NullFit {
     return slot -> bySlot[slot];
   }
 
-  /** The covariates that the fit on all samples keeps. */
-  int slopes() {
-    return whole.equations.keptSlopes();
+  /**
+   * By the table's own values, the covariates that aren't redundant among the samples that have
+   * weight.
+   *
+   * @param pattern as in {@link Gene}
+   */
+  int slopesWithout(BitSet uncovered, long pattern, float[] fetched, Runnable progress) {
+    Integer slopes = slopesByPattern.get(pattern);
+    if (slopes == null) {
+      int[] slots =
+          usable.slots().stream()
+              .filter(slot -> !uncovered.get(slot) && (linear || Odds.varies(fetched[slot])))
+              .toArray();
+      slopes = covariates.slopesAmong(slots, progress);
+      if (slopesByPattern.size() > Math.max(2, mostRecent)) {
+        slopesByPattern.keySet().retainAll(Set.of(0L));
+      }
+      slopesByPattern.put(pattern, slopes);
+    }
+    return slopes;
+  }
+
+  int rank() {
+    return rank;
   }
 
   boolean isPerfect(SetFit fit) {

@@ -12,7 +12,15 @@ final class Odds {
 
   private static final double HIGHEST = StrictMath.exp(DEPTH);
 
+  /** A sample with less weight may be in a group without cases. */
+  private static final double CERTAIN = 1e-12;
+
   private Odds() {}
+
+  /** Whether it could have had the other outcome. */
+  static boolean varies(double signed) {
+    return weight(signed) >= CERTAIN;
+  }
 
   static double of(boolean isCase, double logOdds) {
     double excess = Math.abs(logOdds) - DEPTH;

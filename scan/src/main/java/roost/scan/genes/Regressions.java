@@ -31,10 +31,13 @@ final class Regressions {
 
   /** Takes a model's residuals, or for a disease its {@link Odds}. */
   SampleSums sums(boolean linear, double[] values) {
-    double[] weights = new double[slots.length];
-    Arrays.setAll(weights, i -> linear ? 1 : Odds.weight(values[i]));
+
     double[] residuals = linear ? values : Arrays.stream(values).map(Odds::residual).toArray();
-    return new SampleSums(design, slots, weights, residuals);
+    return new SampleSums(design, slots, weightsOf(linear, values), residuals);
+  }
+
+  static double[] weightsOf(boolean linear, double[] values) {
+    return Arrays.stream(values).map(value -> linear ? 1 : Odds.weight(value)).toArray();
   }
 
   /**

@@ -143,6 +143,24 @@ public final class Basis {
     return new Design(columns, levels);
   }
 
+  /** A design with the slots of another, of which these samples are some. The rest get 0. */
+  Design designWithin(Design all, int[] slots) {
+    char[] allLevels = new char[all.slots()];
+    for (int slot = 0; slot < allLevels.length; slot++) {
+      allLevels[slot] = (char) all.level(slot);
+    }
+    // One column at a time, and at the cost of this basis, so that the heap holds no third copy.
+    columns.replaceAll(
+        column -> {
+          double[] spread = new double[allLevels.length];
+          for (int i = 0; i < slots.length; i++) {
+            spread[slots[i]] = column[i];
+          }
+          return spread;
+        });
+    return new Design(columns, allLevels);
+  }
+
   private double dot(double[] left, double[] right) {
     return Vectors.dot(weights, left, right);
   }

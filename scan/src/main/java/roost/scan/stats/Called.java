@@ -28,18 +28,28 @@ public final class Called {
   }
 
   Called(TraitSlots trait, Calls calls, SampleLists lists, CarrierLister lister) {
-    slots = trait.usable(calls.calledSlots(lists));
-    copies = copiesOf(slots, lister.of(calls.carriers()));
-    boolean countsRef = calls.countsRef();
+    this(trait.usable(calls.calledSlots(lists)), lister.of(calls.carriers()), calls.countsRef());
+  }
+
+  private Called(int[] slots, Listed carriers, boolean countsRef) {
+    this(slots, copiesOf(slots, carriers), countsRef);
+  }
+
+  /** Takes the copies over. A sum over a gene may pass two, and then has no other allele. */
+  Called(int[] slots, double[] copies, boolean countsRef) {
+    this.slots = slots;
+    this.copies = copies;
+    boolean isAllele = true;
     long surplus = 0;
     double squares = 0;
     for (double counted : copies) {
       double alt = countsRef ? 2 - counted : counted;
       squares += alt * alt;
+      isAllele &= counted <= 2;
       surplus += Math.round((counted - 1) * UNITS_PER_COPY);
     }
     altSquares = squares;
-    boolean turned = surplus == 0 ? countsRef : surplus > 0;
+    boolean turned = isAllele && (surplus == 0 ? countsRef : surplus > 0);
     if (turned) {
       Arrays.setAll(copies, i -> 2 - copies[i]);
     }

@@ -1,5 +1,6 @@
 package roost.scan.stats;
 
+import java.util.BitSet;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierLister;
@@ -26,9 +27,17 @@ public final class CaseControlTest {
 
   /** Takes a variant at which cases and controls are called. */
   public Outcome test(FittedDisease disease, Calls calls, Result result) {
-    Called called = new Called(disease, calls, covariates.lists, lister);
+    return test(
+        disease, new Called(disease, calls, covariates.lists, lister), calls.lists(), result);
+  }
+
+  /** The same for any genotype of some usable slots. It takes the copies over. */
+  public Outcome test(FittedDisease disease, int[] slots, double[] copies, Result result) {
+    return test(disease, new Called(slots, copies, false), covariates.everyList, result);
+  }
+
+  private Outcome test(FittedDisease disease, Called called, BitSet lists, Result result) {
     result.tier = Result.Tier.FULL;
-    return new FullTest(disease, called, maxLog10P, result)
-        .run(calls.lists(), covariates, progress);
+    return new FullTest(disease, called, maxLog10P, result).run(lists, covariates, progress);
   }
 }

@@ -1,23 +1,35 @@
 package roost.scan.stats;
 
-/** The cumulant function of U = Σa(Y − μ), with a term for every sample. */
-final class ExactCumulants implements Saddlepoint.Cumulants {
+/** The cumulant function of U = Σa(Y − μ), with a term for each of some samples. */
+public final class ExactCumulants implements Saddlepoint.Cumulants {
   private final double[] adjusted;
-  private final LogisticModel model;
+  private final double[] logOdds;
+
+  /** Of the less likely outcome. */
+  private final double[] chances;
+
   private final double stride;
 
-  /** Takes each sample's a. */
-  ExactCumulants(double[] adjusted, LogisticModel model) {
+  /** Takes each sample's genotype, its a and its log odds. */
+  public ExactCumulants(double[] copies, double[] adjusted, double[] logOdds) {
     this.adjusted = adjusted;
-    this.model = model;
+    this.logOdds = logOdds;
+    chances = new double[adjusted.length];
+    double odd = 0;
+    double squares = 0;
     double cubes = 0;
     double fourths = 0;
     for (int i = 0; i < adjusted.length; i++) {
+      double odds = Exponential.of(-Math.abs(logOdds[i]));
+      chances[i] = odds / (1 + odds);
+      double weight = chances[i] * (1 - chances[i]);
       double a = Math.abs(adjusted[i]);
-      cubes += model.weights[i] * a * a * a;
-      fourths += model.weights[i] * a * a * a * a;
+      odd += Stride.isOdd(copies[i]) ? weight : 0;
+      squares += weight * a * a;
+      cubes += weight * a * a * a;
+      fourths += weight * a * a * a * a;
     }
-    stride = Math.min(1, fourths / cubes);
+    stride = Math.min(Stride.longest(odd, squares), fourths / cubes);
   }
 
   @Override
@@ -38,10 +50,9 @@ final class ExactCumulants implements Saddlepoint.Cumulants {
     double slope = 0;
     double curvature = 0;
     for (int i = 0; i < adjusted.length; i++) {
-      double a = model.logOdds[i] > 0 ? -adjusted[i] : adjusted[i];
-      double miss = Math.abs(model.residuals[i]);
-      double chance = miss <= 0.5 ? miss : model.weights[i] / miss;
-      double tilted = t * a - Math.abs(model.logOdds[i]);
+      double a = logOdds[i] > 0 ? -adjusted[i] : adjusted[i];
+      double chance = chances[i];
+      double tilted = t * a - Math.abs(logOdds[i]);
       double odds = Exponential.of(tilted);
       double inverse = 1 / (1 + odds);
       logs.addLogOf((1 + odds) * (1 - chance));

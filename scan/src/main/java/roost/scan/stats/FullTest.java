@@ -107,7 +107,8 @@ final class FullTest {
         FewCarriers.log10P(called.copies, model)
             .orElseGet(
                 () ->
-                    new Saddlepoint(new ExactCumulants(adjusted, model), variance)
+                    new Saddlepoint(
+                            new ExactCumulants(called.copies, adjusted, model.logOdds), variance)
                         .tails(score)
                         .log10P());
     if (Reporting.needsEffect(result.log10P, maxLog10P)) {

@@ -33,7 +33,7 @@ public final class RawCovariates {
   private final List<Column> columns;
   private final int roomKib;
   private final Semaphore room;
-  private final BitSet everyList = new BitSet();
+  final BitSet everyList = new BitSet();
   private final Map<Pattern, Integer> slopesByPattern = new ConcurrentHashMap<>();
   private final long mostPatterns;
 
@@ -67,6 +67,23 @@ public final class RawCovariates {
 
   public Column column(int index) {
     return columns.get(index);
+  }
+
+  /** Lends the same covariates, with a design that is made for some weighted slots alone. */
+  public <T> T among(
+      int[] slots, double[] weights, Runnable progress, Function<RawCovariates, T> work) {
+    return withRoom(
+        3L * Double.BYTES * design.slots() * columns.size(),
+        progress,
+        () ->
+            work.apply(
+                new RawCovariates(designFor(slots, weights, progress), lists, columns, 0, 0)));
+  }
+
+  private Design designFor(int[] slots, double[] weights, Runnable progress) {
+    RawRegression raw = new RawRegression(design, columns, slots, progress);
+    raw.weigh(weights);
+    return raw.basis().designWithin(design, slots);
   }
 
   /** Lends a regression that is made from some slots' values alone, once there is room for it. */

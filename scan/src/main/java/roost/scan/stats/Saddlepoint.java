@@ -9,7 +9,7 @@ public final class Saddlepoint {
     /** The error figure of the logarithm of a tail whose saddlepoint is here. */
     double errorAt(double t);
 
-    /** How far U moves when the outcome changes of a sample that matters to its tails. */
+    /** See {@link Stride}. */
     double stride();
   }
 

@@ -34,11 +34,23 @@ public record CaseControlJudge(Cohort cohort, String phenotype) {
     if (truth.isSeparated()) {
       return unless(row, "PERFECT_FIT");
     }
-    if (!(Math.abs(row.statistic() - truth.z()) <= 0.02 + 0.01 * Math.abs(truth.z()))) {
+    if (!Double.isNaN(row.statistic())) {
+      return miss(row, row.statistic(), truth);
+    }
+    // A burden has no Z. Near 1.95, it may be on either side.
+    String asNormal = miss(row, Math.clamp(row.beta() / row.error(), -1.94999, 1.94999), truth);
+    if (asNormal.isEmpty() || Math.abs(truth.z()) < 1.9) {
+      return asNormal;
+    }
+    return miss(row, Math.copySign(Math.max(1.95, Math.abs(truth.z())), truth.z()), truth);
+  }
+
+  private static String miss(Row row, double z, LogisticOracle truth) {
+    if (!(Math.abs(z - truth.z()) <= 0.02 + 0.01 * Math.abs(truth.z()))) {
       return row + " should have Z " + truth.z();
     }
-    if (Math.abs(row.statistic()) < 1.95) {
-      return missOfNormalRow(row, truth);
+    if (Math.abs(z) < 1.95) {
+      return missOfNormalRow(row, z, truth);
     }
     double[] range = truth.log10PRange();
     if (!(row.log10P() >= 1.03 * range[0] - 0.15 && row.log10P() <= 0.97 * range[1] + 0.15)) {
@@ -53,13 +65,13 @@ public record CaseControlJudge(Cohort cohort, String phenotype) {
     return row.note().equals(note) ? "" : row + " should be " + note;
   }
 
-  private static String missOfNormalRow(Row row, LogisticOracle truth) {
-    if (!(Math.abs(row.log10P() - LogisticOracle.log10Normal(row.statistic())) < 1e-4)) {
+  private static String missOfNormalRow(Row row, double z, LogisticOracle truth) {
+    if (!(Math.abs(row.log10P() - LogisticOracle.log10Normal(z)) < 1e-4)) {
       return row + " should have the normal P";
     }
     double error = Math.min(truth.error(), NO_INFORMATION);
     return Math.abs(Math.min(row.error(), NO_INFORMATION) - error) <= 0.05 * error
-            && Math.abs(row.beta() - row.statistic() * row.error()) <= 1e-4 * Math.abs(row.beta())
+            && Math.abs(row.beta() - z * row.error()) <= 1e-4 * Math.abs(row.beta())
         ? ""
         : row + " should have the score test's effect, with SE " + truth.error();
   }

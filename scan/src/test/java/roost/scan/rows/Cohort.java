@@ -114,7 +114,7 @@ final class Cohort {
     return this;
   }
 
-  Table table(Path folder, List<String> chosen, TableRoom room) throws IOException {
+  String tableText() {
     StringBuilder text = new StringBuilder("IID\t" + String.join("\t", columns.keySet()) + "\n");
     for (int row = 0; row < samples; row++) {
       text.append('S').append(row);
@@ -123,7 +123,11 @@ final class Cohort {
       }
       text.append('\n');
     }
-    Path file = Files.writeString(folder.resolve("table.tsv"), text);
+    return text.toString();
+  }
+
+  Table table(Path folder, List<String> chosen, TableRoom room) throws IOException {
+    Path file = Files.writeString(folder.resolve("table.tsv"), tableText());
     TableOptions options =
         new TableOptions(
             "table",

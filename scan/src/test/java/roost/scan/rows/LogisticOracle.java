@@ -184,7 +184,10 @@ final class LogisticOracle {
     double[] weighted = each(i -> chances[i] * (1 - chances[i]) * a[i] * a[i]);
     double stride =
         dot(weighted, each(i -> a[i] * a[i])) / dot(weighted, each(i -> Math.abs(a[i])));
-    double log10P = saddlepoint(a, Math.max(u - Math.min(1, stride) / 2, u / 2));
+    boolean inTwos =
+        IntStream.range(0, a.length)
+            .allMatch(i -> chances[i] * (1 - chances[i]) < 1e-6 * variance || data.g[i] % 2 == 0);
+    double log10P = saddlepoint(a, Math.max(u - Math.min(inTwos ? 2 : 1, stride) / 2, u / 2));
     return new double[] {log10P, log10P};
   }
 

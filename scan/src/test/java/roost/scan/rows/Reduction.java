@@ -37,17 +37,36 @@ final class Reduction {
       String note) {
     static Row parse(String line) {
       String[] cells = line.split("\t", -1);
-      String[] p = (cells[10] + "e0").split("e", -1);
+
       return new Row(
           Integer.parseInt(cells[1]),
           Integer.parseInt(cells[6]),
           number(cells[7]),
           number(cells[8]),
           number(cells[9]),
-          Math.log10(number(p[0])) + number(p[1]),
+          log10(cells[10]),
           number(cells[11]),
           number(cells[12]),
           cells[13]);
+    }
+
+    /** From a gene's row, which has no Z. */
+    static Row ofBurden(String[] cells) {
+      return new Row(
+          Integer.parseInt(cells[1]),
+          Integer.parseInt(cells[5]),
+          number(cells[9]),
+          number(cells[10]),
+          Double.NaN,
+          log10(cells[11]),
+          Double.NaN,
+          number(cells[7]),
+          cells[15]);
+    }
+
+    private static double log10(String cell) {
+      String[] parts = (cell + "e0").split("e", -1);
+      return Math.log10(number(parts[0])) + number(parts[1]);
     }
 
     private static double number(String cell) {

@@ -51,6 +51,9 @@ final class TierCheck {
 
   final Map<Tier, Integer> tiers = new EnumMap<>(Tier.class);
 
+  /** The rows whose P is 1e-5 or less. */
+  int hits;
+
   /** The variants whose rows differ by more than the stated accuracy. */
   final List<Integer> differing = new ArrayList<>();
 
@@ -74,6 +77,10 @@ final class TierCheck {
                 return;
               }
               tiers.merge(quick.tier(), 1, Integer::sum);
+              if (quick.log10P() <= -5) {
+                hits++;
+                assertThat(quick.tier()).as("Variant %d", variant).isEqualTo(Tier.FULL);
+              }
               if (quick.tier() != Tier.FULL) {
                 Result full = new Result();
                 Outcome outcome =

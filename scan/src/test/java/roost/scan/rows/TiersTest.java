@@ -94,7 +94,7 @@ class TiersTest {
   @EnumSource
   void mostRowsNeedOnlyADraw(Hardship hardship) throws IOException {
     TierCheck check = check(cohort(hardship), folder);
-    assertThat(check.tiers).doesNotContainKey(Tier.FULL);
+    assertThat(check.tiers.getOrDefault(Tier.FULL, 0)).isEqualTo(check.hits);
     assertThat(check.tiers.get(Tier.DRAWN)).isGreaterThanOrEqualTo(VARIANTS / 2);
   }
 

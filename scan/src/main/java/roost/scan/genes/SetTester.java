@@ -1,0 +1,342 @@
+package roost.scan.genes;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import roost.scan.genes.GroupSums.Score;
+import roost.scan.stats.Called;
+import roost.scan.stats.Equations;
+import roost.scan.stats.PValues;
+import roost.scan.stats.RawCovariates;
+import roost.scan.stats.Reporting;
+import roost.scan.stats.Result;
+import roost.scan.stats.Result.Outcome;
+import roost.scan.stats.Vectors;
+import roost.scan.sums.Design;
+import roost.scan.text.Contigs;
+
+/** Makes a set's rows from its sums, with one design of the covariates. Not thread-safe. */
+final class SetTester {
+  /**
+   * A column with its P, and if it is a burden its effect.
+   *
+   * @param widened the variance that would give a normal score that P, if that is larger
+   */
+  private record Column(
+      Score score, Outcome outcome, Result result, double cotangent, double widened) {
+    double log10P() {
+      return result.log10P();
+    }
+  }
+
+  /** Half of the stated accuracy of Z. */
+  private static final double Z_ERROR = 0.01;
+
+  private static final double Z_ERROR_SHARE = 0.005;
+
+  /** A fifth of the stated accuracies of SKAT's log₁₀ P. */
+  private static final double LINEAR_SKAT_ERROR = 0.002;
+
+  private static final double DISEASE_SKAT_ERROR = 0.02;
+
+  /** Stands for the V of carriers who could have had no other outcome. */
+  private static final double NO_INFORMATION = 1e-16;
+
+  /** With less V, the weights may hide whether the covariates explain a column. */
+  private static final double LEAST_CLEAR_VARIANCE = 1e-6;
+
+  private final Design whole;
+  private final GroupSums sums;
+  private final DiseaseColumn disease;
+  private double[] covariance = {};
+
+  /**
+   * Takes a bound on what some coefficients of the covariates predict for any slot. NaN rules out
+   * the shortcuts that need it.
+   */
+  SetTester(
+      GeneStudy study,
+      RawCovariates covariates,
+      ToDoubleFunction<double[]> mostPredicted,
+      Runnable progress) {
+    whole = study.covariates().design();
+    sums = new GroupSums(new CarrierRows(covariates.design(), study.budget().task() / 8));
+    disease = new DiseaseColumn(covariates, mostPredicted, sums, progress);
+  }
+
+  void take(Gene gene) {
+    sums.take(gene);
+  }
+
+  /** Takes the gene that was taken. */
+  List<Score> scoresOf(Subject subject) {
+    boolean linear = subject.model().linear;
+    sums.sum(subject.gene(), linear, subject.values(), subject.fit());
+    List<Score> scores = new ArrayList<>(subject.gene().columns().size());
+    for (Gene.Column column : subject.gene().columns()) {
+      Score score = sums.scoreOf(column, linear, subject.fit());
+      boolean isClear =
+          linear
+              || score.carriers() == 0
+              || (score.varies() && score.variance() > LEAST_CLEAR_VARIANCE);
+      scores.add(isClear ? score : judgedWithoutWeights(subject, column, score));
+    }
+    return scores;
+  }
+
+  /** As with single variants, no weight has a say in whether a column is monomorphic. */
+  private Score judgedWithoutWeights(Subject subject, Gene.Column column, Score score) {
+    Gene gene = subject.gene();
+    Equations equations = subject.model().unweightedOn(gene);
+    double[] products = equations.newVector();
+    int slopes = whole.layout().slopes();
+    double squares = 0;
+    for (int at = 0; at < column.groups().length; at++) {
+      int group = column.groups()[at];
+      for (int i = gene.groupStart(group); i < gene.groupEnds()[group]; i++) {
+        int slot = gene.slots()[i];
+        double copies = Float.isNaN(subject.values()[slot]) ? 0 : column.values()[at];
+        squares += copies * copies;
+        products[slopes + whole.level(slot)] += copies;
+        for (int j = 0; j < slopes; j++) {
+          products[j] += copies * whole.covariate(slot, j);
+        }
+      }
+    }
+    equations.whiten(products);
+    if (squares - Vectors.dot(products, products) <= Called.MONOMORPHIC * squares) {
+      return score.withoutEvidence(0);
+    }
+    return score.varies() ? score : score.withoutEvidence(NO_INFORMATION);
+  }
+
+  /** Takes the scores that were made last. */
+  List<RowResult> rowsOf(Subject subject, List<Score> scores) {
+    Rows rows = new Rows(subject, scores);
+    List<RowResult> results = new ArrayList<>();
+    Map<List<Object>, RowResult> alike = new HashMap<>();
+    for (Gene.Row row : subject.gene().rows()) {
+      List<Object> columns = List.of(row.burden(), IntBuffer.wrap(row.parts()));
+      results.add(alike.computeIfAbsent(columns, _ -> rows.test(row)));
+    }
+    return results;
+  }
+
+  /** Whether a fit of one step will do. */
+  static boolean areAccurate(Subject subject, List<Score> scores) {
+    return whyUntestable(subject) == Outcome.NO_CASE_OR_CONTROL
+        || scores.stream().allMatch(SetTester::isAccurate);
+  }
+
+  private static boolean isAccurate(Score score) {
+    return score.error() == 0 || score.error() <= Z_ERROR + Z_ERROR_SHARE * Math.abs(score.z());
+  }
+
+  private static @Nullable Outcome whyUntestable(Subject subject) {
+    SetFit fit = subject.fit();
+    if (!subject.model().linear && (fit.cases == 0 || fit.cases == fit.samples)) {
+      return Outcome.NO_CASE_OR_CONTROL;
+    }
+    if (subject.freedom() < 2) {
+      return Outcome.TOO_FEW_SAMPLES;
+    }
+    return subject.model().isPerfect(fit) ? Outcome.PERFECT_FIT : null;
+  }
+
+  /** One subject's rows, which share their columns. */
+  private final class Rows {
+    private final Subject subject;
+    private final boolean linear;
+    private final List<Score> scores;
+    private final @Nullable Column[] columns;
+    private final BitSet burdens = new BitSet();
+
+    Rows(Subject subject, List<Score> scores) {
+      this.subject = subject;
+      this.scores = scores;
+      linear = subject.model().linear;
+      columns = new Column[scores.size()];
+      subject.gene().rows().forEach(row -> burdens.set(row.burden()));
+    }
+
+    RowResult test(Gene.Row row) {
+      Score score = scores.get(row.burden());
+      int[] live =
+          IntStream.range(0, row.parts().length)
+              .filter(part -> scores.get(row.parts()[part]).varies())
+              .toArray();
+      Outcome why = whyUntestable(subject);
+      if (why != null || !score.varies() || live.length == 0) {
+        boolean isConstant = why == null || (why == Outcome.PERFECT_FIT && !score.varies());
+        return RowResult.untested(
+            isConstant ? Outcome.MONOMORPHIC : requireNonNull(why), score.carriers());
+      }
+      if (column(row.burden()).outcome() != Outcome.TESTED) {
+        return RowResult.untested(column(row.burden()).outcome(), score.carriers());
+      }
+
+      double burden = column(row.burden()).log10P();
+      double skat = live.length == 1 ? column(row.parts()[live[0]]).log10P() : skat(row, live);
+      Cauchy acatV = new Cauchy();
+      for (int part : live) {
+        Column column = column(row.parts()[part]);
+        double frequency = subject.gene().columns().get(row.parts()[part]).frequency();
+        double weight = weightOf(frequency);
+        acatV.add(
+            column.log10P(), column.cotangent(), weight * weight * frequency * (1 - frequency));
+      }
+      Result effect = column(row.burden()).result();
+      int contig = subject.gene().contig();
+      double scale = subject.model().unit * (contig == Contigs.Y || contig == Contigs.MT ? 2 : 1);
+      double combined = acatV.log10P();
+      return new RowResult(
+          Outcome.TESTED,
+          score.carriers(),
+          scale * effect.beta(),
+          scale * effect.standardError(),
+          burden,
+          skat,
+          combined,
+          new Cauchy().add(burden).add(skat).add(combined).log10P());
+    }
+
+    private Column column(int place) {
+      if (columns[place] == null) {
+        columns[place] = linear ? linearColumn(scores.get(place)) : diseaseColumn(place);
+      }
+      return requireNonNull(columns[place]);
+    }
+
+    private Column linearColumn(Score score) {
+      double spread = spreadLeft(score);
+      Result result = new Result();
+      result.setScore(score.score() / (spread * spread), score.variance() / (spread * spread), 0);
+      result.setLog10P(PValues.log10StudentT(score.z() / spread, subject.freedom() - 1));
+      return new Column(
+          score, Outcome.TESTED, result, Cauchy.cotangentOf(result.log10P()), score.variance());
+    }
+
+    private Column diseaseColumn(int place) {
+      Score score = scores.get(place);
+      Gene gene = subject.gene();
+      Result result = new Result();
+      Outcome outcome =
+          disease.test(subject, gene.columns().get(place), score, burdens.get(place), result);
+      double widened = score.variance();
+      if (outcome != Outcome.TESTED) {
+        result.setLog10P(0);
+      }
+      if (!Reporting.isNormal(score.z())) {
+        double deviate = PValues.normalDeviate(Math.min(result.log10P(), -1e-9));
+        widened = score.score() * score.score() / (deviate * deviate);
+      }
+      return new Column(score, outcome, result, Cauchy.cotangentOf(result.log10P()), widened);
+    }
+
+    /** The residuals' standard deviation, with the column in the model. */
+    private double spreadLeft(Score score) {
+      double squares = subject.fit().squares;
+      double left = Math.max(squares - score.z() * score.z(), 1e-14 * squares);
+      return Math.sqrt(left / (subject.freedom() - 1));
+    }
+
+    private double skat(Gene.Row row, int[] live) {
+      setCovariance(row, live);
+      double[] factors = new double[live.length];
+      Arrays.fill(factors, 1);
+      double scale = linear ? subject.fit().squares / subject.freedom() : widen(row, live, factors);
+      double statistic = 0;
+      for (int j = 0, at = 0; j < live.length; j++) {
+        int place = row.parts()[live[j]];
+        double weight = weightOf(subject.gene().columns().get(place).frequency());
+        double weighted = weight * scores.get(place).score();
+        statistic += weighted * weighted;
+        factors[j] *= weight;
+        for (int k = 0; k <= j; k++) {
+          covariance[at++] *= factors[j] * factors[k];
+        }
+      }
+      return Skat.log10P(
+          statistic / scale,
+          covariance,
+          live.length,
+          linear ? LINEAR_SKAT_ERROR : DISEASE_SKAT_ERROR);
+    }
+
+    /** Sets what each column's deviation is raised by, and returns what all variances are. */
+    private double widen(Gene.Row row, int[] live, double[] factors) {
+      double total = 0;
+      for (int j = 0, at = 0; j < live.length; j++, at++) {
+        Column column = column(row.parts()[live[j]]);
+        factors[j] = Math.sqrt(Math.max(1, column.widened() / column.score().variance()));
+        double sum = 0;
+        for (int k = 0; k < j; k++) {
+          sum += covariance[at++] * factors[k];
+        }
+        total += factors[j] * (2 * sum + factors[j] * covariance[at]);
+      }
+      return scores.get(row.plain()).varies()
+          ? Math.max(1, column(row.plain()).widened() / total)
+          : 1;
+    }
+
+    /** GᵀWG, less what the covariates explain. */
+    private void setCovariance(Gene.Row row, int[] live) {
+      int entries = Skat.at(live.length, 0);
+      if (covariance.length < entries) {
+        covariance = new double[entries];
+      }
+      double[][] byTerm = new double[sums.rows.terms()][live.length];
+      int[] placeOfPart = new int[row.parts().length];
+      Arrays.fill(placeOfPart, -1);
+      double[] line = new double[live.length];
+      for (int j = 0; j < live.length; j++) {
+        placeOfPart[live[j]] = j;
+        Score score = scores.get(row.parts()[live[j]]);
+        Arrays.fill(line, 0, j, 0);
+        for (int term = 0; term < byTerm.length; term++) {
+          double own = score.whitened()[term];
+          double[] others = byTerm[term];
+          others[j] = own;
+          for (int k = 0; k < j; k++) {
+            line[k] -= own * others[k];
+          }
+        }
+        line[j] = score.variance();
+        System.arraycopy(line, 0, covariance, Skat.at(j, 0), j + 1);
+      }
+      for (Gene.Overlap overlap : row.overlaps()) {
+        addOverlap(overlap, placeOfPart);
+      }
+    }
+
+    private void addOverlap(Gene.Overlap overlap, int[] placeOfPart) {
+      double weight = sums.weightOf(overlap.group());
+      for (int a = 1; a < overlap.parts().length; a++) {
+        int j = placeOfPart[overlap.parts()[a]];
+        for (int b = 0; j >= 0 && b < a; b++) {
+          int k = placeOfPart[overlap.parts()[b]];
+          if (k >= 0) {
+            covariance[Skat.at(j, k)] += weight * overlap.values()[a] * overlap.values()[b];
+          }
+        }
+      }
+    }
+  }
+
+  /** (1 − f)²⁴, the density of Beta(1, 25) but for a constant. */
+  private static double weightOf(double frequency) {
+    double cube = (1 - frequency) * (1 - frequency) * (1 - frequency);
+    double sixth = cube * cube;
+    return (sixth * sixth) * (sixth * sixth);
+  }
+}
