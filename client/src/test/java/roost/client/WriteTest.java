@@ -31,6 +31,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.WriteRequest;
+import roost.wire.rpc.RpcServer;
 
 class WriteTest extends ClusterTestBase {
   @ParameterizedTest
@@ -41,6 +42,16 @@ class WriteTest extends ClusterTestBase {
     assertThat(cluster.meta.data("/f").getExtentsList())
         .extracting(Extent::getBlock)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aWorkerWithOtherKeysIsPassedOver() throws IOException {
+    worker(0).close();
+    try (RpcServer misfit = new RpcServer(worker(0).info.getAddress(), "another secret")) {
+      misfit.start();
+      FakeCluster.write(client, "/file", FakeCluster.bytes(1 << 20));
+      assertThat(FakeCluster.read(client, "/file")).isEqualTo(FakeCluster.bytes(1 << 20));
+    }
   }
 
   @Test

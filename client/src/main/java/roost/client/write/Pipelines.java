@@ -35,6 +35,10 @@ final class Pipelines {
 
   private static final Duration ALONE_AFTER_BEING_LATE = Duration.ofSeconds(2);
   private static final int MOST_REFUSALS = 4;
+
+  /** More than a rack. If so many refuse the connection, the fault is the client's. */
+  private static final int MOST_MISFITS = 50;
+
   private static final long REFUSAL_PAUSE_MILLIS = 100;
   private static final long ROOM_PAUSE_MILLIS = 2000;
 
@@ -119,6 +123,7 @@ final class Pipelines {
     int refusals = 0;
     long deadline = System.nanoTime() + PATIENCE_WITH_LOST_HEADS_NANOS;
     boolean refused = false;
+    int misfits = 0;
     while (refusals < MOST_REFUSALS && System.nanoTime() - deadline < 0) {
       if (refusals > 0 && !refused) {
         // From here, however long the first head took to refuse.
@@ -127,7 +132,11 @@ final class Pipelines {
       }
       List<String> avoid = suspects.names();
       WorkerInfo head = chooseHead(wanted, avoid, tried);
+      if (head == null && misfits == tried.size() && failure != null) {
+        throw failure;
+      }
       if (head == null) {
+        misfits = 0;
         // Everyone has been asked. One may be back by now, perhaps at another address.
         Pause.millis(++refusals * REFUSAL_PAUSE_MILLIS);
         workers.forget();
@@ -140,7 +149,9 @@ final class Pipelines {
       } catch (RoostException e) {
         Pause.failIfInterrupted();
         tried.add(head.getName());
-        switch (e.code()) {
+        // A few workers may have other keys or settings, and then count as dead.
+        boolean misfit = e.isRefusedConnection() && ++misfits <= MOST_MISFITS;
+        switch (misfit ? ErrorCode.UNREACHABLE : e.code()) {
           case DENIED, INVALID -> throw e;
           case UNREACHABLE, CONNECTION_LOST -> {
             blame(head.getName());
