@@ -13,3 +13,11 @@ and the share that reached P = 1e-5, as a multiple of the right share.
 
 The warning starts above a skewness of 1 or an excess kurtosis of 3, where the excess is about fivefold. At 0.5 it would also name many small samples of normal traits.
 Skewness alone would miss the last line.
+
+It also starts at half of either limit, plus three standard errors. So a large cohort is warned from about a twofold excess, and a small normal sample still isn't.
+
+## Why it is only a warning
+
+A linear row is defined as least squares with Student's P, and is checked against PLINK 2 to five digits, for skewed phenotypes too. No P can be both that and calibrated. A saddlepoint on the residuals, or ranks by default, would be another test, and a refusal would turn away ordinary traits such as triglycerides. `TableChoicesTest.aSkewedPhenotypeGivesNoFalseHits` shows the excess, as a known bug.
+
+The same holds for two limits of `roost fit`. Its predictions are REGENIE's method to 0.001, which shrinks BETA in large families and fits noise with a dozen cases. Only another method, such as a mixed model, would not.

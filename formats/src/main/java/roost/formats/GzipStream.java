@@ -1,6 +1,7 @@
 package roost.formats;
 
 import com.fulcrumgenomics.jlibdeflate.LibdeflateDecompressor;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -10,7 +11,7 @@ import java.nio.file.Path;
 import java.util.zip.Inflater;
 import roost.api.Split;
 
-/** The content of a local gzip or BGZF file, with the checks that a job's input gets. */
+/** The content of a gzip or BGZF file, with the checks that a job's input gets. */
 public final class GzipStream extends InputStream {
   private record LocalFile(String path, FileChannel channel, long fileSize) implements Split {
     @Override
@@ -39,7 +40,7 @@ public final class GzipStream extends InputStream {
     }
   }
 
-  private final FileChannel channel;
+  private final Closeable channel;
   private final LibdeflateDecompressor decompressor = new LibdeflateDecompressor();
   private final Inflater inflater = new Inflater(true);
   private final GzipSource source;
@@ -51,10 +52,22 @@ public final class GzipStream extends InputStream {
    * @param name the file's name in errors
    */
   public GzipStream(Path file, String name) throws IOException {
-    long size = Files.size(file);
-    channel = FileChannel.open(file);
-    StoredBytes stored =
-        new StoredBytes(new LocalFile(name, channel, size), new byte[StoredBytes.CAPACITY], 0);
+    this(name, Files.size(file), FileChannel.open(file));
+  }
+
+  /** Reads the split's whole file. */
+  public GzipStream(Split file) throws IOException {
+    this(file, () -> {});
+  }
+
+  private GzipStream(String name, long size, FileChannel channel) throws IOException {
+    this(new LocalFile(name, channel, size), channel);
+  }
+
+  private GzipStream(Split file, Closeable channel) throws IOException {
+    this.channel = channel;
+    long size = file.fileSize();
+    StoredBytes stored = new StoredBytes(file, new byte[StoredBytes.CAPACITY], 0);
     source =
         new GzipSource(
             stored,

@@ -367,7 +367,7 @@ class FitTest {
     assertThat(turned.table("")).isEqualTo(plain.table(""));
     assertThat(turned.summary()).doesNotContain("may be the model's");
 
-    for (byte[] doubtful : List.of(unlike, named("rs2", alike))) {
+    for (byte[] doubtful : List.of(unlike, named("rs1", unlike), named("rs2", alike))) {
       files.put("new.vcf", doubtful);
       assertThat(scan(flags, model, Plan.SIMPLE).summary())
           .containsPattern("that no new sample has.* 7\n")
@@ -387,6 +387,38 @@ class FitTest {
     batch("new.vcf", FITTED, SAMPLES);
     files.replaceAll((_, text) -> respelt(text, "A C . . .", "AC A . . PR"));
     assertThat(scan(flags, model, Plan.SIMPLE).table("")).isEqualTo(plain.table(""));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AX-1, exm1, 200, 3", "., ., 10, 3", "rs1, rs1, 200, 1"})
+  void anIndelThatIsTurnedRoundKeepsItsWeight(String id, String newId, int size, int oneIn)
+      throws IOException {
+    double[] calls = contigs.getFirst().getFirst();
+    Arrays.setAll(calls, i -> i % (i < FITTED ? 3 : oneIn) == 0 ? 1 : 0);
+    PredictionList model = model();
+    int end = Math.min(SAMPLES, FITTED + size);
+    batch("new.vcf", FITTED, end);
+    String flags = "--pheno-name Y --region 2" + COVARIATES;
+    String plain = scan(flags, model, Plan.SIMPLE).table("");
+    Path variants = folder.resolve("variants.tsv");
+    Files.write(variants, named(id, respelt(Files.readAllBytes(variants), "A C", "A AC")));
+    files.replaceAll((_, text) -> respelt(text, "A C . . .", "A AC . . PR"));
+    Arrays.setAll(calls, i -> 2 - calls[i]);
+    batch("new.vcf", FITTED, end);
+    files.computeIfPresent(
+        "new.vcf", (_, text) -> named(newId, respelt(text, "A C . . .", "AC A . . PR")));
+
+    assertThat(scan(flags, model, Plan.SIMPLE).table("")).isEqualTo(plain);
+  }
+
+  @Test
+  void refusesANewSampleWhosePredictionIsOutOfAllRange() throws IOException {
+    PredictionList model = model();
+    age[SAMPLES - 1] = 1957031200;
+
+    assertThatThrownBy(() -> scan("--pheno-name Y" + COVARIATES, model, Plan.SIMPLE))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll(iids.getLast(), "covariates");
   }
 
   @Test

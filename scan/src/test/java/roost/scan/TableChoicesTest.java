@@ -1,5 +1,6 @@
 package roost.scan;
 
+import roost.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -89,7 +90,29 @@ class TableChoicesTest extends ScanFixture {
   }
 
   @Test
-  void aCovariateThatIsCollinearAmongTheGenotypedIsDroppedAndNamed() throws IOException {
+  void aMildSkewIsNamedWhereChanceCannotExplainIt() throws IOException {
+    List<String> ids = IntStream.range(0, 3000).mapToObj(i -> "S" + i).toList();
+    file("a.vcf", vcf(String.join(" ", ids), record(1, "GT" + " 0/0 0/1 1/1".repeat(1000))));
+    table =
+        IntStream.range(0, ids.size())
+            .mapToObj(i -> ids.get(i) + " " + Math.exp(i / 1300.0))
+            .collect(Collectors.joining("\n", "IID Y\n", "\n"));
+
+    assertThat(run(MemoryJob.Plan.SIMPLE).summary()).contains("too skewed", "skewness 0.8");
+  }
+
+  @Test
+@KnownBug("Least squares gives rare variants too small a P if the phenotype is skewed")
+void aSkewedPhenotypeGivesNoFalseHits() throws IOException {
+List<String> ids = IntStream.range(0, 200).mapToObj(i -> "S" + i).toList();
+// One null singleton in 200 belongs to the sample with the highest value.
+file("a.vcf", vcf(String.join(" ", ids), record(1, "GT" + " 0/0".repeat(199) + " 0/1")));
+table = IntStream.range(0, ids.size()).mapToObj(i -> ids.get(i) + " " + Math.exp(i / 8.0)).collect(Collectors.joining("\n", "IID Y\n", "\n"));
+
+assertThat(Scans.number(rows().getFirst(), Scans.P)).isGreaterThan(-3);
+}
+
+@Test void aCovariateThatIsCollinearAmongTheGenotypedIsDroppedAndNamed() throws IOException {
     table = "IID Y X Z\nA 1.5 1 2\nB 2 4 8\nC 4 2 4\nD 3 7 14\nE 7.5 3 6\nF 5 5 10\nG 1 1 5\n";
     flags += " --covar-name X";
     List<String> without = results();

@@ -74,15 +74,27 @@ final class Cells {
     return BASES.matcher(get("REF")).matches() && BASES.matcher(get("ALT")).matches();
   }
 
-  /** CONTIG:POS:REF:ALT, as in every cohort on the same build. */
+  /** CONTIG:POS:REF:ALT. */
   String place() {
     return String.join(":", contig(), position(), get("REF"), get("ALT"));
   }
 
   /** The place, and whatever else tells variants apart there. */
   String fullName() {
+    return place() + details();
+  }
+
+  /** The same with a SNP's alleles in alphabetical order, since PLINK's REF varies by cohort. */
+  String nameInAnyCohort() {
+    String ref = get("REF");
+    String alt = get("ALT");
+    boolean turned = isOfBases() && ref.length() == alt.length() && ref.compareTo(alt) > 0;
+    return turned ? String.join(":", contig(), position(), alt, ref) + details() : fullName();
+  }
+
+  private String details() {
     String end = get("END").equals(".") ? "" : ":" + get("END");
-    return place() + end + (position().equals("0") ? ":" + get("ID").replace(' ', '_') : "");
+    return end + (position().equals("0") ? ":" + get("ID").replace(' ', '_') : "");
   }
 
   /** An ID may list several names. Of two rsIDs, nothing says which is this allele's. */

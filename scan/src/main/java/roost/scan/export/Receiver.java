@@ -62,7 +62,7 @@ public enum Receiver {
   String nameOf(Cells row) {
     return switch (this) {
       case SSF, PHEWEB -> row.place();
-      case METAL -> row.fullName();
+      case METAL -> row.nameInAnyCohort();
       case LDSC -> Objects.requireNonNullElse(row.rsid(), row.fullName());
     };
   }

@@ -13,7 +13,6 @@ import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import roost.api.Bytes;
 import roost.api.Split;
-import roost.scan.selection.VariantNames;
 import roost.scan.shuffle.LocusKey;
 import roost.scan.shuffle.VariantId;
 import roost.scan.text.ByteWriter;
@@ -27,14 +26,14 @@ public final class ModelVariants {
   static final int ABSENT = -1;
   static final ModelVariants NONE = new ModelVariants();
 
-  /** Fewer samples' frequency would fit almost any variant. */
-  private static final int FEWEST_TO_COMPARE = 30;
-
   /** How far frequencies may differ, in standard errors. */
   private static final double MOST_ERRORS = 4;
 
   /** The fixation index between batches of like ancestry. */
   private static final double DRIFT = 0.002;
+
+  /** The same between continents. */
+  private static final double FAR_DRIFT = 0.1;
 
   /** A variant's cells, as {@link Names raw} text. */
   record Site(String contig, String position, String id, String ref, String alt, String end) {
@@ -121,21 +120,21 @@ public final class ModelVariants {
     return numbers.getOrDefault(site.identity(), ABSENT);
   }
 
-  /** Whether an allele has the frequency of an indel's ALT, and no ID says that it is another. */
+  /**
+   * Whether an allele may be an indel's ALT. Only rsIDs tell variants apart, since each array has
+   * its own names. A repeat's insertion and deletion share one, so the frequency must fit as well.
+   */
   boolean resembles(int number, String id, CallDecoder.AlleleCount allele) {
+    String own = idsOfIndels.getOrDefault(number, VariantId.NONE);
+    boolean namedAlike = !id.equals(VariantId.NONE) && VariantId.shareAName(id, own);
+    if (!namedAlike && VariantId.listsRsId(id) && VariantId.listsRsId(own)) {
+      return false;
+    }
     double expected = means[number] / 2;
     double alleles = 2.0 * allele.samples();
-    double error = Math.sqrt(expected * (1 - expected) * (1 / alleles + DRIFT));
-    return allele.samples() >= FEWEST_TO_COMPARE
-        && Math.abs(allele.copies() / alleles - expected) <= MOST_ERRORS * error
-        && !nameTwoVariants(id, idsOfIndels.getOrDefault(number, VariantId.NONE));
-  }
-
-  /** An ID that spells a place turns round with its alleles. */
-  private static boolean nameTwoVariants(String id, String other) {
-    return VariantId.areOfOneKind(id, other)
-        && !VariantId.shareAName(id, other)
-        && VariantNames.placeIn(id) == null;
+    double error =
+        Math.sqrt(expected * (1 - expected) * (1 / alleles + (namedAlike ? FAR_DRIFT : DRIFT)));
+    return Math.abs(allele.copies() / alleles - expected) <= MOST_ERRORS * error;
   }
 
   double mean(int number) {

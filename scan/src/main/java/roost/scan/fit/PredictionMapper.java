@@ -1,14 +1,13 @@
 package roost.scan.fit;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.Emitter;
 import roost.api.Mapper;
@@ -21,7 +20,6 @@ import roost.scan.table.PredictionFile;
 import roost.scan.table.PredictionList;
 import roost.scan.table.Table;
 import roost.scan.table.TableFile;
-import roost.scan.text.SplitStream;
 
 /**
  * Turns a few phenotypes' predictions into {@link PredictionFile}s, once for the whole cluster.
@@ -41,10 +39,15 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
       return Stream.concat(model.samples().stream(), scorer.names().stream()).toList();
     }
 
-    void complete(int line, double[] values) {
+    void complete(int line, double[] values) throws BadInputException {
       for (int sample = 0; sample < scorer.names().size(); sample++) {
-        values[model.samples().size() + sample] =
-            sums.prediction(line, scorer.places().placeOf(sample));
+        double value = sums.prediction(line, scorer.places().placeOf(sample));
+        if (!(Math.abs(value) <= PredictionFile.LARGEST)) {
+          throw new BadInputException(
+              "The model can't predict the new sample %s, whose covariates lie far beyond those that it was fitted on. Correct them, or run roost fit again."
+                  .formatted(scorer.names().get(sample)));
+        }
+        values[model.samples().size() + sample] = value;
       }
     }
   }
@@ -107,26 +110,22 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
   }
 
   /** In other files than a model's own, an NA in any line leaves its sample out. */
-  private void fetch(Split file, OutputStream out) throws IOException {
+  private InputStream open(Split file) throws IOException {
     if (list.isModel()
         && file.path().endsWith(PredictionList.MODELS_SUFFIX)
         && lines.cardinality() < ContigSums.LINES) {
       BitSet withWhole = (BitSet) lines.clone();
       withWhole.set(ContigSums.LINES);
-      new LocoExcerpt(file).copy(withWhole, out);
-    } else {
-      Binary.from(new SplitStream(file)).transferTo(out);
+      return new LocoExcerpt(file, withWhole);
     }
+    return Binary.from(TableFile.unpacked(file));
   }
 
   private void convert(int phenotype, @Nullable Additions additions) throws IOException {
     String path = list.files().get(phenotype);
     context.status("Reading " + path);
-    Path local = context.workFolder().resolve("predictions");
-    try (OutputStream out = Files.newOutputStream(local)) {
-      fetch(Model.file(context, path), out);
-    }
-    try (LocoText text = new LocoText(new TableFile(path, local))) {
+
+    try (LocoText text = new LocoText(path, open(Model.file(context, path)))) {
       List<String> header = text.readHeader();
       List<String> samples = additions == null ? header : additions.samples(header, path);
       PredictionFile.Writer out =
@@ -150,7 +149,6 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
       out.finish();
       checkPhenotype(phenotype, samples.subList(0, header.size()), ofHighest);
     }
-    Files.delete(local);
   }
 
   private void checkPhenotype(int place, List<String> samples, double[] predictions)

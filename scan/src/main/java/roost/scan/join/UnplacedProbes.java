@@ -12,13 +12,14 @@ import java.util.TreeMap;
 import roost.api.Bytes;
 import roost.api.FileId;
 import roost.scan.shuffle.RecordValue;
+import roost.scan.text.CheckedBytes;
 
 /**
  * The records at a contig's POS 0, by their ID. An array may have thousands there, so their
  * genotypes wait in a file.
  */
 public final class UnplacedProbes implements AutoCloseable {
-  private record Stored(FileId file, long headerDigest, long start, int length) {}
+  private record Stored(FileId file, long headerDigest, long start, int length, int checksum) {}
 
   private final Path path;
   private final RandomAccessFile values;
@@ -33,7 +34,9 @@ public final class UnplacedProbes implements AutoCloseable {
   /** All are added before any is loaded. */
   public void add(Bytes value, FileId file, long headerDigest) throws IOException {
     byId.computeIfAbsent(RecordValue.idOf(value), _ -> new ArrayList<>())
-        .add(new Stored(file, headerDigest, end, value.length()));
+        .add(
+            new Stored(
+                file, headerDigest, end, value.length(), CheckedBytes.checksum(value.copy(), end)));
     values.write(value.array(), value.offset(), value.length());
     end += value.length();
   }
@@ -50,6 +53,7 @@ public final class UnplacedProbes implements AutoCloseable {
       byte[] value = new byte[record.length()];
       values.seek(record.start());
       values.readFully(value);
+      CheckedBytes.verify(value, record.start(), record.checksum());
       into.add(Bytes.of(value), record.file(), record.headerDigest());
     }
   }

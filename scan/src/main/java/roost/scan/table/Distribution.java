@@ -12,6 +12,9 @@ public final class Distribution {
 
   private static final double MOST_KURTOSIS = 3;
 
+  /** Half as much of either doubles the false hits, and counts once chance can't explain it. */
+  private static final double STANDARD_ERRORS = 3;
+
   /** Fewer values say too little about their shape. */
   private static final int LEAST_VALUES = 30;
 
@@ -40,6 +43,10 @@ public final class Distribution {
         .toArray();
   }
 
+  private static boolean exceeds(double found, double most, double variance) {
+    return found > Math.min(most, most / 2 + STANDARD_ERRORS * Math.sqrt(variance));
+  }
+
   /** A line for the summary, if the values are too far from normal. */
   static Optional<String> warning(double[] values, boolean ranked) {
     if (values.length < LEAST_VALUES) {
@@ -57,7 +64,8 @@ public final class Distribution {
     }
     double skewness = cubes / values.length;
     double kurtosis = fourths / values.length - 3;
-    if (!(Math.abs(skewness) > MOST_SKEWNESS || kurtosis > MOST_KURTOSIS)) {
+    if (!(exceeds(Math.abs(skewness), MOST_SKEWNESS, 6.0 / values.length)
+        || exceeds(kurtosis, MOST_KURTOSIS, 24.0 / values.length))) {
       return Optional.empty();
     }
     return Optional.of(

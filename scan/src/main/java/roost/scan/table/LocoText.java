@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -20,16 +21,17 @@ import roost.scan.text.Names;
  * samples, and a line for each of the contigs 1 to 23.
  */
 public final class LocoText implements Closeable {
-  private final TableFile file;
+  private final String name;
   private final TableFile.Text text;
   private final BufferedReader in;
   private final BitSet seen = new BitSet();
   private int samples;
   private int lineNumber = 1;
 
-  public LocoText(TableFile file) throws IOException {
-    this.file = file;
-    text = file.open();
+  /** Reads the stream itself, since a copy on the local disk would have no checksum. */
+  public LocoText(String name, InputStream content) throws IOException {
+    this.name = name;
+    text = TableFile.textOf(content, name);
     in = text.reader();
   }
 
@@ -39,8 +41,8 @@ public final class LocoText implements Closeable {
     String header = text.decoded() ? raw : Cells.decode(raw.getBytes(ISO_8859_1), 0, raw.length());
     StringTokenizer words = new StringTokenizer(header, " \t\f\0");
     if (!words.hasMoreTokens() || !words.nextToken().equals("FID_IID")) {
-      throw file.error(
-          1, "it does not start with FID_IID. Give the .loco files of REGENIE's step 1");
+      throw TableFile.error(
+          name, 1, "it does not start with FID_IID. Give the .loco files of REGENIE's step 1");
     }
     List<String> names = Collections.list(words).stream().map(String::valueOf).toList();
     samples = names.size();
@@ -78,7 +80,8 @@ public final class LocoText implements Closeable {
       }
     }
     if (count != samples || contig == 0) {
-      throw file.error(
+      throw TableFile.error(
+          name,
           lineNumber,
           "it has %d predictions for %d samples. Check that the file is whole"
               .formatted(count, samples));
@@ -89,7 +92,8 @@ public final class LocoText implements Closeable {
   private int contigOf(String label) throws BadInputException {
     int contig = Contigs.code(Bytes.of(label));
     if (contig > Contigs.X || seen.get(contig)) {
-      throw file.error(
+      throw TableFile.error(
+          name,
           lineNumber,
           "it starts with '%s'. Each line must start with another of 1 to 23"
               .formatted(Spelling.shown(label)));
@@ -102,7 +106,8 @@ public final class LocoText implements Closeable {
     double value = Decimals.parse(bytes, from, to);
     if (!(Math.abs(value) <= PredictionFile.LARGEST)
         && !Spelling.isMissing(Names.raw(bytes, from, to))) {
-      throw file.error(
+      throw TableFile.error(
+          name,
           lineNumber,
           "'%s' is no prediction. Correct it, or write NA".formatted(Names.shown(bytes, from, to)));
     }

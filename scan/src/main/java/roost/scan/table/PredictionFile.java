@@ -23,7 +23,7 @@ public final class PredictionFile {
   static final double SCALE = 1e7;
 
   /** They are in standard deviations or log odds. */
-  static final double LARGEST = 200;
+  public static final double LARGEST = 200;
 
   private static final int TRAILER_BYTES = Long.BYTES + 2 * Integer.BYTES + Contigs.X;
 

@@ -13,7 +13,9 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Map;
 import roost.api.BadInputException;
+import roost.api.Split;
 import roost.formats.GzipStream;
+import roost.scan.text.SplitStream;
 
 /**
  * A table's file: its text, and its name in errors.
@@ -46,13 +48,26 @@ public record TableFile(String name, Path local) {
   record Text(BufferedReader reader, boolean decoded) {}
 
   Text open() throws IOException {
-    InputStream stored = isGzip() ? new GzipStream(local, name) : Files.newInputStream(local);
+    return textOf(
+        isGzip(Files.newInputStream(local))
+            ? new GzipStream(local, name)
+            : Files.newInputStream(local),
+        name);
+  }
+
+  /** The content of a stored file, plain or gzip. */
+  public static InputStream unpacked(Split file) throws IOException {
+    return isGzip(new SplitStream(file)) ? new GzipStream(file) : new SplitStream(file);
+  }
+
+  static Text textOf(InputStream stored, String name) throws IOException {
     try {
       InputStream in = new BufferedInputStream(stored, BUFFER_BYTES);
       String signature = signature(in);
       for (Map.Entry<String, String> format : NOT_TEXT.entrySet()) {
         if (signature.startsWith(format.getKey())) {
           throw error(
+              name,
               "it is %s. Save it as CSV or tab-separated text, plain or gzip"
                   .formatted(format.getValue()));
         }
@@ -74,8 +89,8 @@ public record TableFile(String name, Path local) {
     return new TableFile(name, local).open().reader();
   }
 
-  private boolean isGzip() throws IOException {
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(local))) {
+  private static boolean isGzip(InputStream stored) throws IOException {
+    try (InputStream in = new BufferedInputStream(stored)) {
       return signature(in).startsWith("1f8b");
     }
   }
@@ -88,10 +103,18 @@ public record TableFile(String name, Path local) {
   }
 
   BadInputException error(String cause) {
+    return error(name, cause);
+  }
+
+  static BadInputException error(String name, String cause) {
     return new BadInputException("%s: %s.".formatted(name, cause));
   }
 
   BadInputException error(long line, String cause) {
+    return error(name, line, cause);
+  }
+
+  static BadInputException error(String name, long line, String cause) {
     return new BadInputException("%s, line %d: %s.".formatted(name, line, cause));
   }
 }

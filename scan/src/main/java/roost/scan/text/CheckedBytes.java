@@ -61,14 +61,19 @@ public final class CheckedBytes {
   public void read(long index, byte[] block) {
     long at = index * (blockBytes + Integer.BYTES);
     MemorySegment.copy(mapped, JAVA_BYTE, at, block, 0, blockBytes);
-    if (checksum(block, start + at) != mapped.get(JAVA_INT_UNALIGNED, at + blockBytes)) {
+    verify(block, start + at, mapped.get(JAVA_INT_UNALIGNED, at + blockBytes));
+  }
+
+  /** Raises {@link UncheckedIOException} unless a block that was read back has its checksum. */
+  public static void verify(byte[] block, long position, int checksum) {
+    if (checksum(block, position) != checksum) {
       throw new UncheckedIOException(
           new IOException("This worker's disk damaged a temporary file of the scan"));
     }
   }
 
   /** With the position, so that a sound block in the wrong place fails too. */
-  private static int checksum(byte[] block, long position) {
+  public static int checksum(byte[] block, long position) {
     CRC32C crc = new CRC32C();
     crc.update(block, 0, block.length);
     return (int) crc.getValue() ^ Long.hashCode(position);

@@ -77,6 +77,14 @@ class TableExportTest {
   }
 
   @Test
+  void metalGetsOneMarkerForASnpWhicheverAlleleIsRef() throws IOException {
+    export(Receiver.METAL, HEADER + "1 10 . A G G 90 0.5 0.25 2 0.01 0.4 72 .\n");
+    export(Receiver.METAL, HEADER + "1 10 . G A A 90 -0.5 0.25 -2 0.01 0.4 72 .\n");
+
+    assertThat(text()).contains("\n1 10 1:10:A:G G A 0.4 0.5", "\n1 10 1:10:A:G A G 0.4 -0.5");
+  }
+
+  @Test
   void eachProgramGetsItsColumnsAndOneRowForEachName() throws IOException {
     String rows =
         """

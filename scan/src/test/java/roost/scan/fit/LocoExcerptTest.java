@@ -18,8 +18,10 @@ class LocoExcerptTest {
 
   private static String excerpt(List<String> lines, int number) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    new LocoExcerpt(MemorySplit.whole("/Y.loco", (HEADER + String.join("", lines)).getBytes(UTF_8)))
-        .copy(BitSet.valueOf(new long[] {1L << number}), out);
+    new LocoExcerpt(
+            MemorySplit.whole("/Y.loco", (HEADER + String.join("", lines)).getBytes(UTF_8)),
+            BitSet.valueOf(new long[] {1L << number}))
+        .transferTo(out);
     return out.toString(UTF_8);
   }
 
