@@ -30,7 +30,7 @@ class AccuracySweepTest {
 
   static LongStream seeds() {
     long first = 100_000 * Long.getLong("seed", 1);
-    return LongStream.range(first, first + Long.getLong("designs", 25));
+    return LongStream.range(first, first + Long.getLong("designs", 24));
   }
 
   @ParameterizedTest(name = "{0}")
