@@ -1,6 +1,5 @@
 package roost.scan;
 
-import roost.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scan.MemoryJob.Plan;
+import roost.testing.KnownBug;
 
 /** What depends on both the table and the samples that have genotypes. */
 class TableChoicesTest extends ScanFixture {
@@ -102,17 +102,21 @@ class TableChoicesTest extends ScanFixture {
   }
 
   @Test
-@KnownBug("Least squares gives rare variants too small a P if the phenotype is skewed")
-void aSkewedPhenotypeGivesNoFalseHits() throws IOException {
-List<String> ids = IntStream.range(0, 200).mapToObj(i -> "S" + i).toList();
-// One null singleton in 200 belongs to the sample with the highest value.
-file("a.vcf", vcf(String.join(" ", ids), record(1, "GT" + " 0/0".repeat(199) + " 0/1")));
-table = IntStream.range(0, ids.size()).mapToObj(i -> ids.get(i) + " " + Math.exp(i / 8.0)).collect(Collectors.joining("\n", "IID Y\n", "\n"));
+  @KnownBug("Least squares gives rare variants too small a P if the phenotype is skewed")
+  void aSkewedPhenotypeGivesNoFalseHits() throws IOException {
+    List<String> ids = IntStream.range(0, 200).mapToObj(i -> "S" + i).toList();
+    // One null singleton in 200 belongs to the sample with the highest value.
+    file("a.vcf", vcf(String.join(" ", ids), record(1, "GT" + " 0/0".repeat(199) + " 0/1")));
+    table =
+        IntStream.range(0, ids.size())
+            .mapToObj(i -> ids.get(i) + " " + Math.exp(i / 8.0))
+            .collect(Collectors.joining("\n", "IID Y\n", "\n"));
 
-assertThat(Scans.number(rows().getFirst(), Scans.P)).isGreaterThan(-3);
-}
+    assertThat(Scans.number(rows().getFirst(), Scans.P)).isGreaterThan(-3);
+  }
 
-@Test void aCovariateThatIsCollinearAmongTheGenotypedIsDroppedAndNamed() throws IOException {
+  @Test
+  void aCovariateThatIsCollinearAmongTheGenotypedIsDroppedAndNamed() throws IOException {
     table = "IID Y X Z\nA 1.5 1 2\nB 2 4 8\nC 4 2 4\nD 3 7 14\nE 7.5 3 6\nF 5 5 10\nG 1 1 5\n";
     flags += " --covar-name X";
     List<String> without = results();
