@@ -16,6 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.leader.Shortage;
 import roost.meta.leader.TrashKeeper;
+import roost.meta.namespace.TrashGain;
+import roost.meta.namespace.TrashListing;
 import roost.scheduler.space.Outlook;
 import roost.wire.Frames;
 import roost.wire.RoostException;
@@ -35,6 +37,9 @@ class TrashKeeperTest {
   private TrashKeeper keeper = new TrashKeeper();
   private long inOfficeMillis;
   private long recovery;
+  private long leastBytes;
+  private boolean roomIsComing;
+  private Duration timeToReport = Duration.ZERO;
 
   TrashKeeperTest() throws IOException {}
 
@@ -113,6 +118,85 @@ class TrashKeeperTest {
     discard("/a", "/b");
 
     assertThat(forSpace(50, false, 0)).containsExactly("/b");
+  }
+
+  @Test
+  void nothingIsTakenOrAwaitedThatIsTooLittleToHelp() throws IOException {
+    leastBytes = 250;
+    discard("/a", "/b");
+    assertThat(outlook(5000, 0)).isEqualTo(Outlook.Trash.NOTHING);
+    discard("/c");
+    assertThat(forSpace(5000, true, 1)).containsExactly("/a", "/b", "/c");
+  }
+
+  @Test
+  void aTrickleOfRemovalsKeepsNobodyWaitingForEver() throws IOException {
+    long freed = TIME_TO_FREE.toMillis();
+    discard("/a");
+    assertThat(outlook(200, 0)).isEqualTo(Outlook.Trash.GIVING);
+    discard("/b");
+    assertThat(outlook(200, freed)).isEqualTo(Outlook.Trash.GIVING);
+    discard("/c");
+    assertThat(outlook(200, 2 * freed)).isEqualTo(Outlook.Trash.NOTHING);
+    assertThat(outlook(200, 2 * freed + 35_000)).isEqualTo(Outlook.Trash.NOTHING);
+    discard("/d");
+    assertThat(forSpace(200, true, 2 * freed + 35_001)).containsExactly("/c", "/d");
+  }
+
+  @Test
+  void roomThatIsOnItsWayIsAwaitedOnceInPlaceOfAPurge() throws IOException {
+    timeToReport = Duration.ofSeconds(8);
+    discard("/a");
+    assertThat(forSpace(50, true, 0)).isEmpty();
+    assertThat(outlook(50, 7000)).isEqualTo(Outlook.Trash.GIVING);
+    roomIsComing = true;
+    assertThat(outlook(50, 8000)).isEqualTo(Outlook.Trash.GIVING);
+    assertThat(forSpace(50, true, 8000 + TIME_TO_FREE.toMillis())).isEmpty();
+    assertThat(forSpace(50, true, 16_000 + TIME_TO_FREE.toMillis())).containsExactly("/a");
+  }
+
+  @Test
+  void aShortageSaysWhatWouldHelpAndWhetherThatIsComing() throws IOException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    cluster.workers.values().forEach(worker -> worker.freeBytes = 1000);
+    cluster.run(2);
+    assertThat(cluster.leader.shortage().leastBytes())
+        .isEqualTo(2L * TestCluster.BLOCK_BYTES - 1000);
+    assertThat(cluster.leader.shortage().isEnding()).isFalse();
+    cluster.workers.values().forEach(worker -> worker.garbageBytes = 1L << 40);
+    cluster.run(2);
+    assertThat(cluster.leader.shortage().isEnding()).isTrue();
+    assertThat(cluster.leader.shortageOfJob(1).isEnding()).isTrue();
+  }
+
+  @Test
+  void onlyWhatNoSnapshotShowsCountsAsRoom() throws IOException {
+    log.put("/in/file", "/in/whole/a", "/in/mixed/old", "/in/mixed/deep/old");
+    log.run(by("ann", TestLog.snapshot("/in", "/freeze")));
+    log.put("/in/mixed/new", "/in/mixed/deep/new", "/in/mixed/fresh/a");
+    discard("/in/file", "/in/whole");
+    assertThat(outlook(5000, 0)).isEqualTo(Outlook.Trash.NOTHING);
+
+    discard("/in/mixed", "/a", "/b");
+    assertThat(TrashGain.heldBytes(log.store)).isEqualTo(400);
+    List<Long> lengths = new ArrayList<>();
+    for (RemovedPart part : log.trash("/")) {
+      TrashListing.forEachExtent(
+          log.store, part.getId(), extent -> lengths.add(extent.getLength()));
+    }
+    assertThat(lengths).as("what a repair may count on").hasSize(5);
+    assertThat(forSpace(350, true, 1)).containsExactly("/in/mixed", "/a");
+  }
+
+  @Test
+  void aDrainedWorkerNeedsNoRoom() throws IOException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    cluster.writeEverywhere(1);
+    cluster.setDraining(true, "r1w1");
+    assertThat(cluster.leader.shortage().movesNeedRoom()).isTrue();
+    cluster.run(600);
+    assertThat(cluster.blocksOn("r1w1")).isZero();
+    assertThat(cluster.leader.shortage().movesNeedRoom()).isFalse();
   }
 
   @Test
@@ -278,7 +362,7 @@ class TrashKeeperTest {
     return run(
         keeper.forSpace(
             log.store,
-            new Shortage(lacking, false, TIME_TO_FREE),
+            new Shortage(lacking, leastBytes, roomIsComing, false, timeToReport, TIME_TO_FREE),
             writing,
             Trust.of(log.store, recovery),
             millis));

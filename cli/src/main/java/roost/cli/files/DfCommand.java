@@ -45,7 +45,7 @@ public final class DfCommand implements Callable<Integer> {
             .mapToLong(WorkerState::getFreeBytes)
             .sum();
     Totals trash = workers.getRemoved();
-    long free = onDisks / Frames.COPIES + trash.getBytes();
+    long free = onDisks / Frames.COPIES + trash.getBytes() - workers.getRemovedButFrozenBytes();
     if (json) {
       JsonWriter line = out.jsonLine().beginObject();
       DuCommand.addTo(line.name("stored").beginObject(), stored).endObject();

@@ -16,10 +16,22 @@ import roost.wire.proto.WorkerInfo;
  * How much space the workers lack. See journal/owners-and-trash.md for the thresholds.
  *
  * @param bytes of files, without their copies. 0 if there is room enough
+ * @param leastBytes a purge of less would let nobody go on
+ * @param isEnding whether the workers are about to free enough anyway
  * @param movesNeedRoom whether a repair or a drain is due, which needs room as a write does
+ * @param timeToReport how long they may take to report the garbage of a recent purge
  * @param timeToFree how long the workers may take to free the space of a purged file
  */
-public record Shortage(long bytes, boolean movesNeedRoom, Duration timeToFree) {
+public record Shortage(
+    long bytes,
+    long leastBytes,
+    boolean isEnding,
+    boolean movesNeedRoom,
+    Duration timeToReport,
+    Duration timeToFree) {
+  /** A heartbeat's answer, a manifest, a measurement and another heartbeat, with slack. */
+  private static final Duration TIME_TO_REPORT = Duration.ofSeconds(8);
+
   /** What a busy worker writes while purged files are being freed. */
   private static final long LOW_BYTES = 16L << 30;
 
@@ -41,11 +53,41 @@ public record Shortage(long bytes, boolean movesNeedRoom, Duration timeToFree) {
                 || staying.stream().noneMatch(roster::mayBeBackSoon));
     List<Long> lacking = onlySpaceHelps ? now : mostAreLow ? soon : List.of();
     boolean moves =
-        staying.size() < all.size()
-            || (mostAreLow && all.stream().anyMatch(name -> roster.status(name) == Status.SILENT));
+        all.stream()
+            .filter(
+                name ->
+                    topology.draining().contains(name)
+                        || (mostAreLow && roster.status(name) == Status.SILENT))
+            .anyMatch(roster::holdsData);
+    int lowAfterwards =
+        lacking(roster, working, name -> roster.garbageBytes(name).orElse(0)).size();
     long bytes = lacking.stream().mapToLong(Long::longValue).sum() / Frames.COPIES;
     return new Shortage(
-        roster.awaitsAny(Vitals.FIRST_CONTACT_MILLIS) ? 0 : bytes, moves, timeToFree);
+        roster.awaitsAny(Vitals.FIRST_CONTACT_MILLIS) ? 0 : bytes,
+        onlySpaceHelps ? leastForABlock(roster, working) : blockBytes(roster),
+        lowAfterwards < lacking.size() && 2 * lowAfterwards <= staying.size(),
+        moves,
+        TIME_TO_REPORT,
+        timeToFree);
+  }
+
+  /** Three workers need the reserve, and at least one of those lacks it now. */
+  private static long leastForABlock(Roster roster, List<String> workers) {
+    return workers.stream()
+        .mapToLong(
+            name ->
+                roster.reserveBytes()
+                    - roster.freeBytes(name)
+                    - roster.garbageBytes(name).orElse(0))
+        .sorted()
+        .skip(Frames.COPIES - 1)
+        .filter(lack -> lack > 0)
+        .findFirst()
+        .orElse(blockBytes(roster));
+  }
+
+  private static long blockBytes(Roster roster) {
+    return roster.reserveBytes() / 2;
   }
 
   /**
@@ -61,7 +103,19 @@ public record Shortage(long bytes, boolean movesNeedRoom, Duration timeToFree) {
     long tenth =
         staying.stream().filter(roster::isWorking).mapToLong(roster::capacityBytes).sum() / 10;
     long wanted = Math.max(heldBytes, tenth) / Frames.COPIES;
-    return new Shortage(Math.max(bytes, wanted), movesNeedRoom, timeToFree);
+    long garbage =
+        staying.stream()
+            .filter(roster::isWorking)
+            .mapToLong(name -> roster.garbageBytes(name).orElse(0))
+            .sum();
+    // A job asks only once it has been stuck for a while, so the reports are in.
+    return new Shortage(
+        Math.max(bytes, wanted),
+        leastBytes,
+        garbage / Frames.COPIES >= wanted,
+        movesNeedRoom,
+        Duration.ZERO,
+        timeToFree);
   }
 
   private static List<String> staying(Topology topology) {

@@ -3,10 +3,13 @@ package roost.meta.leader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.Trust;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FolderTotals;
+import roost.meta.namespace.TrashGain;
 import roost.meta.namespace.TrashGiving;
 import roost.meta.namespace.TrashListing;
 import roost.scheduler.space.Outlook;
@@ -15,12 +18,14 @@ import roost.wire.proto.Purge;
 import roost.wire.proto.Removed;
 import roost.wire.proto.RemovedPage;
 import roost.wire.proto.RemovedRequest;
+import roost.wire.proto.Totals;
 import roost.wire.proto.Upkeep;
 
 /**
  * Chooses what leaves the trash: all that is a day old, and the oldest of the rest when space is
- * short and wanted. After taking some for space, it waits for the workers to free that before it
- * takes more. Not thread-safe.
+ * short and wanted. It takes nothing unless that can help, or while enough is on its way. After a
+ * round of taking, it waits for the workers to free that. Not thread-safe. See
+ * journal/waiting-for-space.md.
  */
 public final class TrashKeeper {
   public static final Duration KEPT_FOR = Duration.ofDays(1);
@@ -30,6 +35,14 @@ public final class TrashKeeper {
 
   /** How long it stays true that the trash has nothing to give. A stuck job asks each second. */
   private static final long SPENT_MILLIS = 3000;
+
+  /**
+   * After so many rounds in a row have left the need unmet, those who wait for more are refused.
+   */
+  private static final int MOST_SHORT_ROUNDS = 2;
+
+  /** Longer than the scheduler takes to judge a stuck job. */
+  private static final long REFUSING_MILLIS = 40_000;
 
   public static final int LOOKED_AT_PER_ENTRY = 200;
 
@@ -45,6 +58,16 @@ public final class TrashKeeper {
   private long freedByMillis;
   private long spentUntilMillis;
   private boolean begun;
+  private OptionalLong reportsDueMillis = OptionalLong.empty();
+
+  // Of the rounds that have followed each other closely.
+  private int shortRounds;
+  private boolean awaitedOthersRoom;
+
+  /** A look at all the trash that found less than this. */
+  private record Look(Optional<Totals> trash, long bytes, long atMillis) {}
+
+  private @Nullable Look fruitless;
 
   /** How far the trash's clock should go on now, mostly 0. Call it after {@link #expired}. */
   public long tick(long monotonicMillis) {
@@ -83,6 +106,7 @@ public final class TrashKeeper {
     if (!trust.mayDelete()) {
       // The workers delete nothing, so no purge returns space, and none is worth waiting for.
       bytesToTake = 0;
+      reportsDueMillis = OptionalLong.empty();
       freedByMillis = monotonicMillis;
       spentUntilMillis = monotonicMillis + SPENT_MILLIS;
       return Purge.getDefaultInstance();
@@ -93,22 +117,26 @@ public final class TrashKeeper {
     begun = true;
     JobRecords jobs = new JobRecords(view);
     boolean wanted = writing || shortage.movesNeedRoom() || jobs.oldestRunning() != Long.MAX_VALUE;
-    if (wanted && !isTaking() && !isFreeing(monotonicMillis) && FolderTotals.areComplete(view)) {
-      bytesToTake = shortage.bytes();
-      nextToTake = oldestId;
+    if ((wanted || reportsDueMillis.isPresent())
+        && !isTaking()
+        && !isFreeing(monotonicMillis)
+        && FolderTotals.areComplete(view)) {
+      considerRound(view, shortage, monotonicMillis);
     }
     Purge.Builder purge = Purge.newBuilder().setRecursive(true);
     if (isTaking()) {
       RemovedPage page = page(view, nextToTake, LOOKED_AT_PER_ENTRY);
       for (Removed removed : page.getRemovedList()) {
-        if (isTaking() && removed.getTotals().getBytes() > 0 && !jobs.pins(removed.getPart())) {
+        long gain = isTaking() ? gainOf(view, jobs, removed) : 0;
+        if (gain > 0) {
           purge.addParts(removed.getPart());
-          bytesToTake -= removed.getTotals().getBytes();
+          bytesToTake -= gain;
           freedByMillis = monotonicMillis + shortage.timeToFree().toMillis();
         }
       }
       nextToTake = page.getNextId();
       if (nextToTake == 0 && isTaking()) {
+        shortRounds++;
         bytesToTake = 0;
         spentUntilMillis = monotonicMillis + SPENT_MILLIS;
       }
@@ -116,9 +144,70 @@ public final class TrashKeeper {
     return purge.build();
   }
 
+  private void considerRound(View view, Shortage shortage, long now) throws RoostException {
+    if (now - freedByMillis > REFUSING_MILLIS) {
+      shortRounds = 0;
+      awaitedOthersRoom = false;
+    }
+    long worthwhile =
+        shortRounds < MOST_SHORT_ROUNDS
+            ? Math.min(shortage.leastBytes(), shortage.bytes())
+            : shortage.bytes();
+    long due = reportsDueMillis.orElse(now + shortage.timeToReport().toMillis());
+    reportsDueMillis = OptionalLong.empty();
+    if (shortage.bytes() == 0) {
+      return;
+    }
+    if (!canGive(view, Math.max(1, worthwhile), now)) {
+      spentUntilMillis = now + SPENT_MILLIS;
+    } else if (now < due) {
+      reportsDueMillis = OptionalLong.of(due);
+    } else if (shortage.isEnding() && !awaitedOthersRoom) {
+      // Not twice in a row: that room may never come, or always be taken by others.
+      awaitedOthersRoom = true;
+      freedByMillis = now + shortage.timeToFree().toMillis();
+    } else {
+      awaitedOthersRoom = false;
+      bytesToTake = shortage.bytes();
+      nextToTake = oldestId;
+    }
+  }
+
+  private boolean canGive(View view, long bytes, long now) throws RoostException {
+    Optional<Totals> trash = TrashListing.totals(view);
+    if (trash.map(Totals::getBytes).orElse(0L) < bytes
+        || (fruitless != null
+            && fruitless.trash.equals(trash)
+            && fruitless.bytes <= bytes
+            && now - fruitless.atMillis < SPENT_MILLIS)) {
+      return false;
+    }
+    JobRecords jobs = new JobRecords(view);
+    long found = 0;
+    long next = oldestId;
+    do {
+      RemovedPage page = page(view, next, LOOKED_AT_PER_ENTRY);
+      for (Removed removed : page.getRemovedList()) {
+        found += gainOf(view, jobs, removed);
+        if (found >= bytes) {
+          return true;
+        }
+      }
+      next = page.getNextId();
+    } while (next != 0);
+    fruitless = new Look(trash, bytes, now);
+    return false;
+  }
+
+  private static long gainOf(View view, JobRecords jobs, Removed removed) throws RoostException {
+    return removed.getTotals().getBytes() == 0 || jobs.pins(removed.getPart())
+        ? 0
+        : TrashGain.bytes(view, removed.getPart().getId());
+  }
+
   /** Call it after {@link #forSpace}. */
   public Outlook.Trash outlook(long monotonicMillis) {
-    if (isTaking() || isFreeing(monotonicMillis)) {
+    if (isTaking() || isFreeing(monotonicMillis) || reportsDueMillis.isPresent()) {
       return Outlook.Trash.GIVING;
     }
     return timing && monotonicMillis >= spentUntilMillis

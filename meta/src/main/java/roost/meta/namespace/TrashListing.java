@@ -3,6 +3,7 @@ package roost.meta.namespace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -44,13 +45,15 @@ public final class TrashListing {
         .reduce(known, (_, later) -> later);
   }
 
-  /** Visits the extents of every file of a whole removal. */
+  /** Visits the extents that a whole removal's expiry frees. */
   public static void forEachExtent(View view, long id, Consumer<Extent> action) throws IOException {
-    Tree.current(view, Trash.FOLDER)
-        .walk(
-            new FilePath(List.of(Trash.name(id))),
-            true,
-            (_, link) -> link.getFile().getExtentsList().forEach(action));
+    TrashGain gain = new TrashGain(view, Long.MAX_VALUE);
+    List<FilePath> places = new ArrayList<>();
+    gain.forEachFreed(gain.removal(id), part -> places.add(part.place()));
+    for (FilePath place : places) {
+      Tree.current(view, Trash.FOLDER)
+          .walk(place, true, (_, link) -> link.getFile().getExtentsList().forEach(action));
+    }
   }
 
   /** The work for a page is bounded, so one may be empty though more follow. */

@@ -11,6 +11,7 @@ import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
 import roost.meta.namespace.Attic;
 import roost.meta.namespace.FolderTotals;
+import roost.meta.namespace.TrashGain;
 import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
 import roost.wire.RoostException;
@@ -37,6 +38,7 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
       WorkerList.Builder workers = current.callWithLog(Controller::workers).toBuilder();
       workers.setUnwitnessedSaves(current.unwitnessedSaves());
       TrashListing.totals(snapshot).ifPresent(workers::setRemoved);
+      workers.setRemovedButFrozenBytes(TrashGain.heldBytes(snapshot));
       if (FolderTotals.areComplete(snapshot)) {
         workers.setStored(FolderTotals.read(snapshot, Tree.ROOT).getTotals());
         workers.setFrozen(FolderTotals.read(snapshot, Attic.FOLDER).getTotals());

@@ -81,6 +81,24 @@ class FullHomeTest extends SpaceScenario {
   }
 
   @Test
+  void aPartitionThatFillsASecondHomeIsNotPassedOnAgain() {
+    script.submit(spec().setMaps(3).setReduces(1));
+    Set<String> filled = new HashSet<>();
+
+    eachSecond(
+        20,
+        () -> {
+          filled.add(home());
+          // Its size shows only as it grows.
+          partitionBytes = filled.size() * DISK_BYTES * 3 / 5;
+          isFull(home());
+        });
+
+    assertThat(filled).hasSize(2);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
   void aPartitionPassesAnyNumberOfHomesThatOthersHaveFilled() {
     script.submit(spec().setMaps(3).setReduces(1));
     Set<String> full = new HashSet<>();
@@ -127,8 +145,9 @@ class FullHomeTest extends SpaceScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, 6", "5, 12"})
-  void aShuffleThatFitsOnlyOnAllWorkersIsSpreadAgainAfterARestart(int fitBesideLogs, int fitOnB2) {
+  @CsvSource({"6, 6, true", "6, 6, false", "5, 12, true"})
+  void aShuffleThatFitsOnlyOnAllWorkersIsSpreadAgainAfterARestart(
+      int fitBesideLogs, int fitOnB2, boolean measured) {
     script.attach(Script.hello("b2"));
     script.submit(spec().setMaps(3).setReduces(24));
     partitions = 24;
@@ -141,7 +160,7 @@ class FullHomeTest extends SpaceScenario {
                   int spare = fit - partitionsOn(home).size();
                   if (spare < 0) {
                     isFull(home);
-                  } else {
+                  } else if (measured || !home.equals("b2")) {
                     hasRoom(home, spare * partitionBytes);
                   }
                 });

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
 import roost.scheduler.space.Outlook.Trash;
@@ -100,12 +102,16 @@ class JoiningWorkerTest extends SpaceScenario {
     assertAllFourReduce();
   }
 
-  @Test
-  void refusalsFromBeforeItCameDoNotFailTheJob() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusalsFromBeforeItCameDoNotFailTheJob(boolean expected) {
     script.submit(spec().setMaps(1).setReduces(PARTITIONS));
     measure(Trash.NOTHING, 0, 0, 0);
-    script.failForSpace(script.only(MAP), DISK_BYTES / 2);
-    script.pass(Duration.ofSeconds(8));
+    expect(Trash.NOTHING, expected ? LATE : "a1");
+    for (int tries = 0; tries < (expected ? 2 : 1); tries++) {
+      script.failForSpace(script.only(MAP), DISK_BYTES / 2);
+      script.pass(Duration.ofSeconds(8));
+    }
     script.attach(hello(LATE));
 
     script.failForSpace(script.only(MAP), DISK_BYTES / 2);

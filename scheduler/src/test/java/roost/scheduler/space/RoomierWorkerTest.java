@@ -56,7 +56,12 @@ class RoomierWorkerTest extends SpaceScenario {
     assertThat(script.proposed).isEmpty();
     assertThat(script.roomWantedFor).isEmpty();
 
-    eachSecond(10, () -> failOnHolders(0, DISK_BYTES));
+    failMaps(DISK_BYTES);
+    script.pass(Duration.ofNanos(Arbiter.MOMENT_NANOS));
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.roomWantedFor).isEmpty();
+    failMaps(DISK_BYTES);
+    script.pass(Duration.ofSeconds(1));
     assertThat(trash == Trash.NOTHING ? script.proposed.size() : script.roomWantedFor.size())
         .isPositive();
   }

@@ -318,13 +318,16 @@ public final class Supervisor {
   private boolean fits(Attempt candidate, int rank) {
     int slotsTaken = 0;
     int alone = 0;
+    boolean outranksAll = true;
     for (Attempt other : attempts.values()) {
       if (other.runner != null) {
         slotsTaken += other.launch.getAtOnce() || other.rank < rank ? 0 : 1;
         alone += other.alone ? 1 : 0;
+        outranksAll &= other.rank < rank;
       }
     }
-    return !overMemory
+    // Once it runs, the others give way to it. They would not while it waits.
+    return (!overMemory || outranksAll)
         && (candidate.launch.getAtOnce() || slotsTaken < slots)
         && (!candidate.alone || alone < MOST_ALONE);
   }

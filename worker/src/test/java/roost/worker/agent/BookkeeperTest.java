@@ -24,6 +24,7 @@ class BookkeeperTest {
   @CsvSource({
     "it filled the disk and tidied up, 10, 300, 900, SPACE, 290",
     "what others gave back is not its own, 10, 900, 20, SPACE, 20",
+    "it was seen low but not full, 50, 900, 900, SPACE, 850",
     "the disk never ran low, 300, 900, 900, TASK, 0",
     "a well filled disk stood still, 100, 101, 900, TASK, 0"
   })
@@ -38,6 +39,22 @@ class BookkeeperTest {
         .returns(blame, AttemptFailure::getBlame)
         .returns(own, AttemptFailure::getLocalBytes);
     assertThat(sent).singleElement().returns(last, event -> event.getSpace().getRoomiestBytes());
+  }
+
+  @Test
+  void anotherDiskOfTheWorkerIsSeenFullThoughTheTaskTidiesItUp() {
+    Path other = Path.of("other");
+    SpaceLedger two =
+        new SpaceLedger(
+            List.of(Path.of("work"), other),
+            disk -> new SpaceLedger.Gauge(1000, disk.equals(other) ? free : 1000));
+    two.watch();
+    free = 1000;
+    assertThat(
+            new Bookkeeper(two, List.of(), sent::add)
+                .review(AttemptFailure.newBuilder().setUnprovenBytes(5000).build()))
+        .returns(Blame.SPACE, AttemptFailure::getBlame)
+        .returns(1000L, AttemptFailure::getLocalBytes);
   }
 
   @Test

@@ -248,6 +248,24 @@ class SupervisorTest {
   }
 
   @Test
+  void aTaskThatFillsTheMemoryAloneGivesWayToHigherPriority() {
+    admit(1, "jar1");
+    launch(map(0));
+    runner(0).memoryShare = 1.5;
+    tick(2);
+    RunnerJob.Builder high = RunnerJob.newBuilder();
+    high.getJobBuilder().setId(2).getSpecBuilder().setPriority(Priority.HIGH);
+    supervisor.admit(new RunnableJob(high.build(), "jar2"));
+
+    launch(map(1), map(7).toBuilder().setJob(2).build());
+    assertThat(runners.getLast().tasksRun()).containsExactly(7);
+    assertThat(runner(0).tasksRun()).containsExactly(0);
+    tick(1);
+    succeed(runner(0), map(0));
+    assertThat(onlyFailure().getMessage()).contains("gave way");
+  }
+
+  @Test
   void anotherJarGetsItsTurnBetweenTheTasksOfARunnerThatFillsTheMemory() {
     admit(1, "jar1");
     admit(2, "jar2");
