@@ -309,3 +309,12 @@ Models that did not write the changes read them.
 | `SpaceScenario` | It has no assertions, but tells the scheduler more than before |
 | `KeptShuffleTest.damagedMissingAndSwappedFilesChangeNoRecord` | **Mixed,** by two readers. A file may be mapped late only if its mirror is harmed too. But any barred mirror waives that, and a harmed `state` or a moved log now also excuses a late map |
 | The fault runner's `Stage.recordReruns` | **Looser** for jobs in stages as first written, since ended stages diluted the share of reruns. Another model then made it judge each stage by its own maps, which nobody else has read |
+
+## The loosened tests of full disks
+
+| Test | What it has again |
+|---|---|
+| `FullHomeTest` | A partition that fills a second home is not passed on, and its job fails within the same 20 s. A worker that returns unmeasured gets partitions |
+| `JoiningWorkerTest` | Two refusals before the worker comes, in a new case where that worker is expected. The case with one refusal and an unexpected worker stays |
+| `RoomierWorkerTest` | The verdict comes within 1 s of a refusal, and not before. **That is the roomiest worker's second refusal, 5 s after its first.** The old test demanded it at the first, which would fail a job whose tasks met there once |
+| `BookkeeperTest` | `DiskWatchTest`'s other disk that is seen full, and the 50 and 300 thousandths of `aDiskThatGotItsRoomBackMustHaveRunLow` |

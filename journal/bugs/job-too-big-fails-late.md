@@ -13,9 +13,12 @@ The first attempt failed 5 s later. From there on, four things delayed the verdi
 - A write whose pipelines kept breaking on full disks ended as a fault of the cluster, which is no refusal.
 
 **Fix.** An attempt's progress says how much output it has written, and how long it has lacked room. A refusal of blocks stands while the ledgers show no room for three copies of what that attempt had written.
-While it stands, the job's time runs, from the start of the writer's wait, and other attempts don't spare it. Waiting alone never fails a job, and now shows in its status. Pipelines that break on full disks end as a lack of space.
+While it stands, the job's time runs, from the start of the writer's wait, and other attempts don't spare it. Pipelines that break on full disks end as a lack of space.
 
-**Tests.** `SpaceTest.oneRefusalOfBlocksSpeaksForTheAttemptsThatStillWrite` and the three after it, and `WriteTest.pipelinesThatBreakOnFullDisksAreALackOfSpace`.
+**That was not enough:** one run of two still failed. Other jobs returned crumbs of room, on which the writers lived for 10 s with no refusal. And attempts that had been stopped took a third of the job's bytes out of its account.
+So writers that keep waiting now count as a refusal, if the ledgers show no such room and the trash is giving none. A task counts with the most that any of its attempts wrote. A wait also shows in the job's status.
+
+**Tests.** `SpaceTest.oneRefusalOfBlocksSpeaksForTheAttemptsThatStillWrite` and the five after it, and `WriteTest.pipelinesThatBreakOnFullDisksAreALackOfSpace`.
 
 **Wrong guesses.** The hundreds of broken pipelines looked like the cause, and so did heads that lend open blocks on full workers. In the log that I read, the broken blocks were mostly new, and placed on figures a second old. I left the lending alone.
 

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -76,6 +77,9 @@ public final class Arbiter {
     for (Tenant job : jobs) {
       prospectsByJob.computeIfAbsent(job, _ -> new Prospects(now)).noteRooms(rooms, now);
       newestJob = Math.max(newestJob, Runs.jobOf(job.run()));
+      job.refusals()
+          .noteWriters(
+              trash == Outlook.Trash.GIVING ? OptionalLong.empty() : job.waitingOutputBytes(), now);
     }
     if (jobs.stream().anyMatch(job -> job.refusals().isStuck())) {
       new Round(jobs, trash, now).judgeAll();

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -21,6 +22,10 @@ public final class Refusals {
       Comparator.comparingLong(AttemptFailure::getWrittenBytes);
 
   private static final String EVERY_TASK = "every task";
+  private static final String WRITERS = "its writers";
+
+  /** Writers that get on for no longer than this have only found a crumb of room. */
+  private static final long CRUMB_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Two refusals this far apart may be chance, once. After that the task is just slow. */
   private static final long UNRELATED_NANOS = Duration.ofMinutes(1).toNanos();
@@ -103,9 +108,24 @@ public final class Refusals {
     prolong(stuckTasks, EVERY_TASK, now);
   }
 
+  /**
+   * Call it each second. On the room that others return, a writer can go on waiting for long
+   * without being refused.
+   *
+   * @param waitingBytes see {@link Tenant#waitingOutputBytes}
+   */
+  void noteWriters(OptionalLong waitingBytes, long now) {
+    if (waitingBytes.isPresent() && !ledgers.couldStore(waitingBytes.getAsLong())) {
+      prolong(stuckTasks, WRITERS, now);
+    } else if (now - stuckTasks.getOrDefault(WRITERS, Spell.NOT_BEGUN).last > CRUMB_NANOS) {
+      stuckTasks.remove(WRITERS);
+    }
+  }
+
   /** Whether a task whose blocks were refused could not even get as far again. */
   public boolean blocksStillLackRoom() {
-    return stuckTasks.containsKey(EVERY_TASK) && !ledgers.couldStore(refusedOutputBytes);
+    return stuckTasks.containsKey(WRITERS)
+        || (stuckTasks.containsKey(EVERY_TASK) && !ledgers.couldStore(refusedOutputBytes));
   }
 
   private void remember(Refusal refusal) {

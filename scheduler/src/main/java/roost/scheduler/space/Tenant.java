@@ -1,5 +1,6 @@
 package roost.scheduler.space;
 
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** A running job, as the {@link Arbiter} sees it. */
@@ -13,6 +14,9 @@ public interface Tenant {
 
   /** All copies of what it has written to files, with those of running and refused attempts. */
   long storedBytes();
+
+  /** The most that an attempt has written which now waits for room. Empty if none does. */
+  OptionalLong waitingOutputBytes();
 
   /** How many of its tasks have ever been done. */
   int tasksDone();

@@ -154,15 +154,41 @@ class SpaceTest extends SpaceScenario {
   }
 
   @Test
-  void aJobWhoseWritersWaitForRoomSaysSoAndDoesNotFail() {
+  void aJobWhoseWritersWaitForTheTrashSaysSoAndDoesNotFail() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.GIVING, 0, 0, 0);
+    Run writer = script.only(MAP);
+    eachSecond(20, () -> writes(writer, DISK_BYTES / 4, 9000));
+    expect(Trash.NOTHING);
+    eachSecond(3, () -> writes(writer, DISK_BYTES / 4, 9000));
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.core.report(JOB).getWaitingList()).anyMatch(why -> why.contains("are full"));
+    eachSecond(3, () -> writes(writer, DISK_BYTES / 4, 0));
+    assertThat(script.core.report(JOB).getWaitingList()).isEmpty();
+  }
+
+  @Test
+  void writersThatLiveOnCrumbsOfRoomAreRefusedButBriefWaitsDoNotAddUp() {
     script.submit(spec().setMaps(1).setReduces(0));
     measure(Trash.NOTHING, 0, 0, 0);
     Run writer = script.only(MAP);
-    eachSecond(20, () -> writes(writer, DISK_BYTES / 4, 9000));
+    for (int waits = 0; waits < 5; waits++) {
+      eachSecond(3, () -> writes(writer, DISK_BYTES / 4, 500));
+      eachSecond(4, () -> writes(writer, DISK_BYTES / 4, 0));
+    }
     assertThat(script.proposed).isEmpty();
-    assertThat(script.core.report(JOB).getWaitingList()).anyMatch(why -> why.contains("are full"));
-    writes(writer, DISK_BYTES / 4, 0);
-    assertThat(script.core.report(JOB).getWaitingList()).isEmpty();
+    eachSecond(7, () -> writes(writer, DISK_BYTES / 4, 500));
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void whatAStoppedAttemptHadWrittenIsStillTheJobs() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    writes(script.only(MAP), DISK_BYTES / 4, 0);
+    script.fail(script.only(MAP), Blame.CLUSTER, "stopped");
+    script.pass(Duration.ofSeconds(1));
+    eachSecond(15, () -> failMaps(1));
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
 
   private void refuseOneOfThreeWriters(long waitedMillis) {

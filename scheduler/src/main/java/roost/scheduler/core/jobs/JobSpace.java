@@ -3,6 +3,7 @@ package roost.scheduler.core.jobs;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import roost.scheduler.core.events.Action;
@@ -39,7 +40,7 @@ final class JobSpace implements Tenant {
   private final long temporaryBytes;
 
   private int tasksDone;
-  private String complaint = "";
+  private String complaint = "The workers have no room for the job's output";
 
   JobSpace(Context context, Roster roster, Job job, long temporaryBytes) {
     this.context = context;
@@ -168,7 +169,10 @@ final class JobSpace implements Tenant {
   @Override
   public long storedBytes() {
     Map<String, Long> byTask = refusals.abandonedBytes();
-    running().forEach(each -> byTask.merge(each.task.toString(), each.outputBytes(), Math::max));
+    job.tasks.sets.stream()
+        .flatMap(taskSet -> taskSet.tasks.stream())
+        .filter(task -> task.mostOutputBytes > 0 && !task.done())
+        .forEach(task -> byTask.merge(task.toString(), task.mostOutputBytes, Math::max));
     long unfinished = byTask.values().stream().mapToLong(Long::longValue).sum();
     return Frames.COPIES * (temporaryBytes + outputBytes() + unfinished);
   }
@@ -177,8 +181,12 @@ final class JobSpace implements Tenant {
     return job.tasks.sets.stream().flatMap(taskSet -> taskSet.running().stream());
   }
 
-  boolean writersAwaitRoom() {
-    return running().anyMatch(each -> each.roomWait().isPositive());
+  @Override
+  public OptionalLong waitingOutputBytes() {
+    return running()
+        .filter(each -> each.roomWait().isPositive())
+        .mapToLong(Attempt::outputBytes)
+        .max();
   }
 
   @Override

@@ -52,7 +52,7 @@ final class Reports {
     if (job.space.refusals().isStuck()) {
       reasons.add(
           line("The disks are full. Remove files or add workers. " + job.space.complaint()));
-    } else if (job.space.writersAwaitRoom()) {
+    } else if (job.space.waitingOutputBytes().isPresent()) {
       reasons.add("The disks are full. Tasks wait for room that is being freed");
     }
     for (TaskSet taskSet : job.tasks.sets) {

@@ -68,6 +68,7 @@ public final class Attempt implements Occupant {
   public void progress(AttemptProgress progress, long now) {
     status = progress.getStatus();
     outputBytes = progress.getOutputBytes();
+    task.mostOutputBytes = Math.max(task.mostOutputBytes, outputBytes);
     roomWait = Duration.ofMillis(progress.getRoomWaitMillis());
     if (progress.getFraction() > fraction) {
       fraction = Math.min(1, progress.getFraction());

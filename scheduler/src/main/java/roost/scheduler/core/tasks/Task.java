@@ -33,6 +33,9 @@ public final class Task {
   /** It has been refused for space, so it goes to roomy workers, and to their roomiest disks. */
   public boolean lackedRoom;
 
+  /** The most that any attempt has written to files, without the copies. */
+  public long mostOutputBytes;
+
   /** Kept output that it adopted was damaged. More may be, and one rerun must be enough. */
   public boolean adoptsNothing;
 
