@@ -133,7 +133,7 @@ The set-up is the same. The benchmark now goes on without a machine that vanishe
 Every step ran and was right, and the five scans of the second night's input have one digest.
 
 - **One VM was sick.** A loop of 0.6 core-seconds took 5.8 s there, since its tunnels and its host took the rest. Its workers kept reporting. In the later night, all but eight of 5,709 maps had ended by 15 s, and the last at 84 s.
-  I infer that those were its maps. Why no backup overtook them is unknown, and is the first thing to find out. So this run says nothing on whether [evener homes](even-homes.md) helped.
+  I infer that those were its maps. Why no backup overtook them is not proven. By reading, `Stragglers` holds an adopting map against the time to read all its input, or waits 90 s, and these were within both. So this run says nothing on whether [evener homes](even-homes.md) helped.
 - I destroyed that VM about half a minute into the second first night. With that death and the planned one, the night took 163 s, which is 1.33 times one read and the best so far. Its runners and connections were warm: it used 29,000 core-seconds, and the cold one 48,000.
 - **The leader's death** cost 0.5 s of a night with no maps, whose tail may have hidden more. Clients waited up to 5.5 s. It was not tried amid a first night's maps.
 - **False verdicts are fewer, but not gone.** No repair began in the first two nights, and the load moved no group. A few workers still counted as cut off for seconds, and 146 maps ran again in the first night.
