@@ -336,6 +336,19 @@ class TreeTest extends ClusterTestBase {
   }
 
   @Test
+  void aFailedGetNamesTheDamagedFileAndNotItsNeighbour() throws IOException {
+    write(client, "/t/sound", bytes(1000));
+    write(client, "/t/damaged", bytes(1000));
+    for (FakeWorker holder : cluster.members(1)) {
+      holder.flipBit(Frames.blockId(1, 1), 1500);
+    }
+    assertFails(
+        ErrorCode.INTERNAL,
+        "Cannot get " + target.resolve("damaged"),
+        () -> client.get("/t", target));
+  }
+
+  @Test
   void aGetThatSavedSomeFilesDoesNotPromiseThatNothingChanged() throws IOException {
     write(client, "/t/a", bytes(0));
     write(client, "/t/f", bytes(1000));

@@ -152,6 +152,20 @@ class BackupTest {
   }
 
   @Test
+  void aDrainedWorkerThatIsSwitchedOffHoldsUpNoResume() throws Exception {
+    try (TestCluster cluster = TestCluster.start(scratch, "--racks=1", "--workers-per-rack=4")) {
+      Path kept = put(cluster, "kept");
+      cluster.ok("drain", "r1w4");
+      cluster.backUpAndRestore();
+      TestCluster.kill(cluster.processes(List.of("r1w4")));
+      cluster.awaitInOutput("silent", "status");
+
+      cluster.ok("meta", "resume");
+      assertHolds(cluster, "/kept", kept);
+    }
+  }
+
+  @Test
   void aHoldForAnOldCopyEndsWhenTheHoldersComeAfterAll() throws Exception {
     Path backup = scratch.resolve("backup.gz");
     String[] flags = {"--racks=2", "--workers-per-rack=2", "--delete-delay=1", "--repair-delay=5"};

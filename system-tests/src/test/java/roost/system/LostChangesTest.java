@@ -1,12 +1,14 @@
 package roost.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static roost.system.TestCluster.signal;
 
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +18,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.client.RoostClient;
 import roost.folders.Trees;
+import roost.wire.MetaClient;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.ChangeObject;
+import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
 
 /** All five metadata nodes go back to old folders, while the workers run on. */
 class LostChangesTest {
@@ -104,6 +111,29 @@ class LostChangesTest {
 
       assertThat(cluster.roost("ls", "/last").exitCode()).isEqualTo(3);
       cluster.awaitInOutput("they delete nothing", "status");
+    }
+  }
+
+  @Test
+  void withoutAWitnessNeitherADeleteNorItsRepeatIsAcknowledged() throws Exception {
+    try (TestCluster cluster = TestCluster.start(scratch, "--racks=4", "--workers-per-rack=1");
+        RoostClient client = cluster.client()) {
+      client.create("/file").close();
+      TestCluster.kill(cluster.processes(WORKERS));
+      MetaClient hasty =
+          new MetaClient(client.meta().rpc(), client.meta().members(), Duration.ofSeconds(5));
+      ChangeObject delete =
+          ChangeObject.newBuilder()
+              .setPath("/file")
+              .setDeleteFile(Empty.getDefaultInstance())
+              .build();
+
+      for (int tries = 0; tries < 2; tries++) {
+        assertThatThrownBy(() -> hasty.mutate(Command.newBuilder().setChangeObject(delete)))
+            .hasMessageContaining("may or may not have happened");
+      }
+      assertThat(hasty.call(MetaMethods.WORKERS, Empty.getDefaultInstance()).getUnwitnessedSaves())
+          .isPositive();
     }
   }
 

@@ -1,5 +1,6 @@
 package roost.system;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -52,6 +53,38 @@ class StoredClusterTest {
       cluster.ok("rm", "--purge", "-r", "/again");
       cluster.ok("get", "/", scratch.resolve("after-a-restart"));
       run("diff", "-r", "expected", "after-a-restart");
+    }
+  }
+
+  @Test
+  void snapshotsRightsTrashAndModelsOfFormat5OutlastTheUpgrade() throws Exception {
+    run("tar", "-xf", Path.of("stored/format-5.tar.xz").toAbsolutePath().toString());
+    moveToAnAddressOfItsOwn();
+    try (TestCluster cluster = TestCluster.start(scratch)) {
+      assertReportsAreAsStored(cluster);
+      TestCluster.await(() -> cluster.roost("upgrade", "finish").exitCode() == 0);
+      assertReportsAreAsStored(cluster);
+
+      cluster.ok("restore", "/files/several-blocks");
+      assertThat(cluster.ok("cat", "/files/several-blocks").out())
+          .isEqualTo(Files.readString(scratch.resolve("expected/freezes/early/several-blocks")));
+      cluster.ok(
+          "scan",
+          "--input=/families/vcf",
+          "--pheno=/families/pheno.tsv",
+          "--pheno-name=PHENO1",
+          "--covar-name=COV1",
+          "--model=/model",
+          "--output=/again");
+      assertThat(cluster.ok("cat", "/again").out()).isEqualTo(cluster.ok("cat", "/adjusted").out());
+    }
+  }
+
+  private void assertReportsAreAsStored(TestCluster cluster) throws IOException {
+    for (String report : List.of("snapshot", "group", "share /files", "quota /files")) {
+      String[] words = report.split(" ", -1);
+      assertThat(cluster.ok((Object[]) words).out())
+          .isEqualTo(Files.readString(scratch.resolve(words[0] + ".report")));
     }
   }
 

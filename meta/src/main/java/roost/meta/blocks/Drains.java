@@ -26,7 +26,7 @@ public final class Drains {
       throws RoostException {
     boolean draining = order.getDraining();
     for (String name : order.getWorkersList()) {
-      WorkerRecord gone = draining ? null : departed(name, topology, format);
+      WorkerRecord gone = departed(name, topology, format);
       WorkerRecord worker = gone != null ? gone : topology.require(name);
       if (worker.getInfo().getDraining() != draining) {
         groups.update(
