@@ -9,6 +9,9 @@
 **Fix.** The leader tells unchecked groups from unheld ones. `fsck --files` reads their files, and `fsck` and `meta resume` say that workers are still looking.
 While deletion is held, a worker asks the file system for holes in the live ranges, and checks those ranges first.
 
+`meta resume` reports such blocks and goes on. My first form refused them as missing, which left the testers' scripts without a verdict.
+That refusal is there for workers that were not started, and none of those can bring back what all holders have freed. It also asked for `--anyway` over the part of a dead upload.
+
 **Rejected.** Reporting before the mends would make every emptied worker list all its blocks as damaged in each heartbeat. Reading everything after a restore would take days.
 
 **Left.** A freed file that covers no whole page leaves zeros and no hole. A read or the scrubber finds it.

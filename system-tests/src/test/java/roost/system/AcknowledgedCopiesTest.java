@@ -51,7 +51,7 @@ class AcknowledgedCopiesTest {
       cluster.ok("rm", "--purge", "/ann/purged");
       TestCluster.await(() -> holdersOf("purgedpurged", cluster).isEmpty());
       cluster.restore(backup);
-      cluster.ok("meta", "resume", "--anyway");
+      assertThat(cluster.ok("meta", "resume").out()).contains("were freed since");
 
       assertThat(cluster.roost("fsck", "--files").out()).isEqualTo("/ann/purged\n");
       shell.run(keys + check("complete_upload NoSuchUpload"));

@@ -59,6 +59,11 @@ public final class MetaResumeCommand implements Callable<Integer> {
           relocate.getInventoriesCount(),
           health.getBlocks() - health.getMissing(),
           health.getBlocks());
+      if (health.getFreed() > 0) {
+        System.out.printf(
+            "%d blocks lack bytes that were freed since. `roost fsck --files` lists the files that are unreadable.%n",
+            health.getFreed());
+      }
       if (!absent.isEmpty()) {
         System.out.println(Terminal.printable("No answer from " + String.join(", ", absent) + "."));
       }
@@ -68,7 +73,7 @@ public final class MetaResumeCommand implements Callable<Integer> {
             "Workers are still looking for %d blocks. Ask again shortly"
                 .formatted(health.getUnchecked()));
       }
-      if (!anyway && (!absent.isEmpty() || health.getMissing() > 0)) {
+      if (!anyway && (!absent.isEmpty() || health.getMissing() > health.getFreed())) {
         throw new RoostException(
             ErrorCode.UNAVAILABLE,
             "Start every worker, also those added after the backup. Blocks that stay missing are"
@@ -115,12 +120,16 @@ public final class MetaResumeCommand implements Callable<Integer> {
 
   private static Health settledHealth(RoostClient client) throws IOException {
     Health health = client.health();
-    for (int i = 1;
-        i < (health.getUnchecked() > 0 ? CHECKS_WHILE_LOOKING : HEALTH_CHECKS)
-            && health.getMissing() > 0;
-        i++) {
+    for (int i = 1; i < checksFor(health); i++) {
       health = client.health();
     }
     return health;
+  }
+
+  private static int checksFor(Health health) {
+    if (health.getUnchecked() > 0) {
+      return CHECKS_WHILE_LOOKING;
+    }
+    return health.getMissing() > health.getFreed() ? HEALTH_CHECKS : 0;
   }
 }

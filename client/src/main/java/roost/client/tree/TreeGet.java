@@ -212,10 +212,19 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
       ranges.add(FileRange.whole(file.data()));
     }
     String draftName = DRAFT_PREFIX + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    int saved = 0;
     try (RangeScan scan = scope.scan(ranges)) {
-      for (int i = 0; i < run.size(); i++) {
-        Path target = run.get(i).target();
-        save(scan.reader(i), target.resolveSibling(draftName), target);
+      for (; saved < run.size(); saved++) {
+        Path target = run.get(saved).target();
+        save(scan.reader(saved), target.resolveSibling(draftName), target);
+      }
+    } catch (RoostException e) {
+      if (run.size() == 1 || e.code() == ErrorCode.ALREADY_EXISTS) {
+        throw e;
+      }
+      // Small files are read together, so the fault may lie in a later one.
+      for (Wanted file : run.subList(saved, run.size())) {
+        copy(List.of(file), scope);
       }
     }
   }

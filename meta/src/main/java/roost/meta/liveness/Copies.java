@@ -111,6 +111,9 @@ public final class Copies {
           count(health, 1, Math.min(most, copies));
           if (copies == 0) {
             health.addDamagedEverywhere(block);
+            if (holders.stream().allMatch(holder -> roster.hasPunched(holder, block))) {
+              health.setFreed(health.getFreed() + 1);
+            }
           }
           others--;
         }

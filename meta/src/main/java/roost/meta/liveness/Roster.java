@@ -288,6 +288,11 @@ public final class Roster {
     return isLive(worker) ? report(worker).getLostDisksList() : List.of();
   }
 
+  /** Whether the worker has freed bytes of this block that the metadata still names. */
+  public boolean hasPunched(String worker, long block) {
+    return report(worker).getPunchedBlocksList().contains(block);
+  }
+
   /** What a worker kept, at its last report, of groups that it was no holder of. */
   public List<Long> strayBlocks(String worker) {
     return report(worker).getStrayBlocksList();

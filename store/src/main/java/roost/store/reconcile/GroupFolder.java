@@ -137,7 +137,7 @@ public final class GroupFolder {
     }
   }
 
-  /** Offsets within these ranges that have been punched. Other damage is the scrubber's to find. */
+  /** Offsets within these ranges that have been punched. */
   List<Long> holesIn(long block, List<Range> ranges) {
     List<Long> holes = new ArrayList<>();
     for (Path file : files(block)) {
@@ -147,7 +147,8 @@ public final class GroupFolder {
                 .disk()
                 .call(() -> Files.exists(file) ? Holes.findIn(file, ranges) : List.<Long>of()));
       } catch (IOException unreadable) {
-        holes.add(GroupPlanner.ANYWHERE);
+        // A read or the scrubber finds that.
+
       }
     }
     return holes;

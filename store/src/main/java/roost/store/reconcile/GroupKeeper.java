@@ -143,8 +143,11 @@ final class GroupKeeper {
     Range.liveByBlock(manifest)
         .forEach(
             (block, live) -> {
-              Range file = new Range(0, copies.getOrDefault(block, Copy.NONE).length());
-              state.doubt(block, folder.holesIn(block, Range.common(live, List.of(file))));
+              Copy copy = copies.getOrDefault(block, Copy.NONE);
+              // Any other copy is mended anyway.
+              if (!live.isEmpty() && !copy.unfinished() && copy.length() >= live.getLast().end()) {
+                state.foundHoles(block, folder.holesIn(block, live));
+              }
             });
   }
 

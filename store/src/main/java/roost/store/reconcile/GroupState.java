@@ -37,6 +37,7 @@ public final class GroupState {
   private final int group;
   private final GroupPlanner planner;
   private final Set<Long> damaged = new TreeSet<>();
+  private final Set<Long> punched = new TreeSet<>();
   private @Nullable Assignment assignment;
   private @Nullable GroupCopy complete;
   private List<Long> keptForOthers = List.of();
@@ -92,6 +93,7 @@ public final class GroupState {
   public synchronized void report(Heartbeat.Builder heartbeat) {
     if (complete != null) {
       heartbeat.addComplete(complete.toBuilder().setBytes(liveBytes)).addAllDamagedBlocks(damaged);
+      punched.stream().filter(damaged::contains).forEach(heartbeat::addPunchedBlocks);
       damaged.forEach(
           block -> heartbeat.putDamagedBytes(block, liveBytesByBlock.getOrDefault(block, 0L)));
     }
@@ -133,9 +135,10 @@ public final class GroupState {
     suspects = new HashMap<>();
   }
 
-  /** Before {@link #plan}: this round must check the block at these offsets. */
-  synchronized void doubt(long block, List<Long> offsets) {
+  /** Before {@link #plan}: this round must check a finished copy at these offsets. */
+  synchronized void foundHoles(long block, List<Long> offsets) {
     if (!offsets.isEmpty()) {
+      punched.add(block);
       unsettled.computeIfAbsent(block, _ -> new HashSet<>()).addAll(offsets);
     }
   }
@@ -233,6 +236,7 @@ public final class GroupState {
   /** Every range of the block's {@link Mend} is good and durable. */
   public synchronized void mended(long block) {
     planner.mended(block);
+    punched.remove(block);
     unsettled.remove(block);
     news |= damaged.remove(block);
   }
