@@ -14,8 +14,12 @@
 The first design made `0/0` a sighting too, which cost nothing and refused the job before its reduces. A model tester defeated it with `bcftools norm -m-any` and one site of two ALTs,
 which leaves a few `0/0`. A share needs counts.
 
-`--region` reads only its own keys, so the strand is judged on those. A narrower region is widened to 30 kb for that, which holds about seven SNPs of a usual array:
-enough for a batch that is flipped throughout, and often not for one that is half flipped. Closing that gap needs a whole scan's tallies to be kept with its genotypes.
+`--region` reads only its own keys, widened to 30 kb, which holds about seven SNPs of a usual array. Wherever it joins an A/T or C/G SNP, over nine in ten of those must agree.
+A half-flipped batch then passes once in 128 regions of seven SNPs. Under the earlier rule, a majority, it passed in 29 of 128. A sound cohort that shares no other SNP there is refused.
+
+Two stages before the scan, which compared a provisional cohort across the whole genome, closed both gaps in the in-memory tests. They were taken out again.
+Only the maps know whether a REF is provisional, so every follow-up got another stage over all its input, and its report then showed twice the input as reused.
+They can return once a job's report counts its input once. Keeping a sample of sites with each split would need no stage, but would grow with the number of files.
 
 ## Thresholds
 
@@ -31,17 +35,20 @@ These come from reasoning about the inputs, and were not fitted to real arrays.
 
 ## Opposite indels that both have `PR`
 
-A model tester showed that two PLINK batches give such an indel two rows of half the samples, and proposed joining them where the rsID is equal. They stay apart, and are counted:
-dbSNP gives a repeat's insertion and deletion one rsID, and each row is right for its own samples.
+A model tester showed that two PLINK batches give such an indel two rows of half the samples, and proposed joining them where the rsID is equal. That alone is not enough,
+since dbSNP gives a repeat's insertion and deletion one rsID. They are joined if their [frequencies agree too](bugs/opposite-indels-two-rows.md).
 
 ## Unplaced probes
 
 Putting the ID in the key at POS 0 would need no memory, but rows would then be sorted by ID before REF. So they share one key, and the reducer groups them in a file.
 
+## Builds without contig lengths
+
+A SNP's two places go to different reducers. Each keeps the rsIDs with the least hashes among SNPs that some batch lacks, and the finisher compares the least 2,048 of all.
+An array that has 1% of an imputed batch's SNPs then shares about 20 with it. Each pair of batches is judged by the strand's threshold, with at least three moved SNPs.
+Only rsIDs with the same alleles and chromosome count: tools number other IDs anew in each file, and an ID that spells a place outlives a liftover.
+
 ## What is still not noticed
 
-A batch on another build with no `##contig` lengths, if it shares almost no positions; a batch on the other strand without `PR`; and files of single persons if a tenth of their calls are `0/0`.
-All three show in the summary, as variants absent from a batch or as disagreements on REF.
-
-Widening alone still let a sparse array on the other strand pass. So a region now needs evidence for the strand, and not merely none against it, wherever it joins an A/T or C/G SNP.
-That can refuse a sound cohort whose batches share no other SNP in 30 kb. Keeping a whole scan's counts with the kept output would end that.
+Without rsIDs or contig lengths, a sparse batch on another build is just a batch with other sites, as another array is. Only a reference genome could tell them apart, and the scan has none.
+The same holds for a batch that is on the other strand at its A/T and C/G SNPs alone. `--region` judges by that region only.

@@ -6,6 +6,6 @@ Found by the project's own review.
 
 **Cause.** Skipped files were judged by name alone.
 
-**Fix.** The map opens each skipped file that is no index, checksum or leftover, and refuses a VCF, a BCF, or an archive that names genotype files (`HiddenGenotypes`). It looks at the first MiB, so an archive that starts with more than that of other files still passes.
+**Fix.** The map opens each skipped file that is no index, checksum or leftover, and refuses a VCF, a BCF, or an archive that names genotype files (`HiddenGenotypes`). It looks at the first MiB, and [through an archive](archive-hid-a-batch.md).
 
 **Test.** `SkippedFilesTest`. **Cost.** A request to the scheduler and a read of up to 1 MiB for each such file, in every scan.

@@ -11,7 +11,7 @@ public final class FileStart {
   /** Enough for a block of bzip2, which gives nothing until it is whole. */
   private static final int BYTES = 1 << 20;
 
-  private static final int MOST_LAYERS = 4;
+  static final int MOST_LAYERS = 4;
 
   /** Two random bytes are equal once in 256 pairs; those of text or numbers, in under 100. */
   private static final int FEWEST_PAIRS_PER_EQUAL = 128;

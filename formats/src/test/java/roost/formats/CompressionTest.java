@@ -31,6 +31,7 @@ import org.tukaani.xz.LZMA2Options;
 import org.tukaani.xz.XZInputStream;
 import org.tukaani.xz.XZOutputStream;
 import roost.api.BadInputException;
+import roost.testing.KnownBug;
 
 class CompressionTest {
   private static byte[] compress(String format, String text) throws IOException {
@@ -207,5 +208,11 @@ class CompressionTest {
   @Test
   void textMayStartLikeOrc() throws IOException {
     assertThat(lines("ORC1\t7\n".getBytes(UTF_8), 100)).containsExactly("ORC1\t7");
+  }
+
+  @Test
+  @KnownBug("Brotli under another name passes for lines of text")
+  void refusesBrotliUnderAnyName() {
+    assertRefused(HexFormat.of().parseHex("0b0180610a0a03"), "--whole-file");
   }
 }

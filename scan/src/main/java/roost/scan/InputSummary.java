@@ -46,7 +46,7 @@ final class InputSummary {
     lists = matched.lists();
     extracted = options.readListedVariants(context);
     counters = new TreeMap<>(results.counters());
-    Conflicts conflicts = new Conflicts();
+    Conflicts conflicts = new Conflicts(1);
     for (byte[] note : results.notes()) {
       ByteReader in = new ByteReader().open(note, 0);
       conflicts.addWritten(in);

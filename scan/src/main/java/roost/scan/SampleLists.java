@@ -47,6 +47,8 @@ final class SampleLists implements Batches {
   private final BitSet inBoth = new BitSet();
   private final BitSet genotyped = new BitSet();
   private final int strangers;
+  private final int[] batchOfList;
+  private final int batches;
 
   /** Writes what {@link #of} reads. */
   static void write(List<Listed> lists, OutputStream out) throws IOException {
@@ -91,6 +93,10 @@ final class SampleLists implements Batches {
       throw e.getCause();
     }
     strangers = strangerIds.size();
+    long[] hashes = matched.stream().mapToLong(list -> list.batch).distinct().sorted().toArray();
+    batches = hashes.length;
+    batchOfList =
+        matched.stream().mapToInt(list -> Arrays.binarySearch(hashes, list.batch)).toArray();
     int[] lastSeen = new int[table.rows()];
     Arrays.fill(lastSeen, -1);
     for (int list = 0; list < paths.length; list++) {
@@ -188,7 +194,12 @@ final class SampleLists implements Batches {
 
   @Override
   public long batch(int list) {
-    return matched.get(list).batch;
+    return batchOfList[list];
+  }
+
+  @Override
+  public int count() {
+    return batches;
   }
 
   /** The table's rows that some file has. */

@@ -159,7 +159,8 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
     }
     Optional<String> unread = files.whyLost(path);
     if (unread.isEmpty() && files.mayHideGenotypes(path)) {
-      unread = HiddenGenotypes.whyLost(path, context.inputFile(context.source()));
+      unread =
+          HiddenGenotypes.whyLost(path, context.inputFile(context.source()), context::progress);
       context.progress();
     }
     if (unread.isPresent()) {
@@ -171,7 +172,7 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
   /** Only its content shows that such a .bed is to be skipped. */
   private void skipRegions(Split split, Emitter<Bytes, Bytes> out) throws IOException {
     if (split.start() == 0) {
-      Optional<String> unread = HiddenGenotypes.whyLost(PlinkNames.BED, split);
+      Optional<String> unread = HiddenGenotypes.whyLost(PlinkNames.BED, split, context::progress);
       if (unread.isPresent()) {
         out.post(new Notice.Bad(context.source(), BadFile.whole(unread.get())).encode());
       }

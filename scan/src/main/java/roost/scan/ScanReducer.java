@@ -67,7 +67,8 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
   private final VariantSink rows;
   private final Seen listsSeen;
   private final Seen classesSeen;
-  private final Conflicts conflicts = new Conflicts();
+  private final Conflicts conflicts;
+  private final SampleLists lists;
   private final Counts<VariantCount> counts = new Counts<>(VariantCount.class);
   private final ByteWriter site = new ByteWriter();
 
@@ -88,7 +89,9 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     regions = new Regions(options.regions());
     predicted = options.table().predictions() != null;
     extracted = options.readListedVariants(context);
-    locus = new Locus(matched.lists());
+    lists = matched.lists();
+    conflicts = new Conflicts(context.tasks());
+    locus = new Locus(lists);
     listsSeen = new Seen(matched.lists().rows().size());
     classesSeen = new Seen(classes.count());
   }
@@ -122,14 +125,15 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     for (Bytes value : values) {
       locus.add(value, context.source(), context.label());
     }
-    locus.compareStrands(conflicts.strands(), alleles -> shown(key, alleles));
+    conflicts.evidence().compare(key, locus, lists);
     if (!regions.contain(key)) {
       return;
     }
     if (!regions.areEverywhere()) {
-      locus.demandStrandEvidence(conflicts.strands(), alleles -> shown(key, alleles));
+      conflicts.evidence().demandStrand(key, locus);
     }
     for (Map.Entry<Alleles, List<Listing>> variant : join(key).entrySet()) {
+      conflicts.evidence().addJoined(key, variant.getValue(), locus, lists);
       test(key, variant.getKey(), variant.getValue());
     }
   }
@@ -264,9 +268,8 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     }
   }
 
-  private String shown(Bytes key, Alleles alleles) {
-    Bytes place = LocusKey.print(key, ':', site.clear()).view();
-    return Names.shown(place.array(), 0, place.length()) + " " + alleles;
+  private static String shown(Bytes key, Alleles alleles) {
+    return LocusKey.shown(key) + " " + alleles;
   }
 
   private void write(Bytes key, Alleles alleles, List<Listing> listings, boolean repeated)

@@ -32,6 +32,11 @@ class NamesOfVariantsTest extends ScanFixture {
     return String.join(" ", rows.get(rows.size() - 2).subList(6, 8));
   }
 
+  private void assertConditionsOn(String name, String place) throws IOException {
+    flags = "--pheno-name Y --condition " + name;
+    assertThat(run().summary()).contains("Covariates: " + place);
+  }
+
   private List<String> extracted(String... names) throws IOException {
     flags = "--pheno-name Y --extract list";
     save("list", String.join("\n", names));
@@ -58,8 +63,7 @@ class NamesOfVariantsTest extends ScanFixture {
     gene(name);
     assertThat(variantsAndCarriers()).isEqualTo("1 1");
     assertThat(extracted(name)).containsExactly("A>C");
-    flags = "--pheno-name Y --condition " + name;
-    assertThat(run().summary()).contains("Covariates: 1:100:A:C\n");
+    assertConditionsOn(name, "1:100:A:C\n");
   }
 
   @ParameterizedTest
@@ -89,8 +93,7 @@ class NamesOfVariantsTest extends ScanFixture {
     gene(name);
     assertThat(variantsAndCarriers()).isEqualTo("1 1");
     assertThat(extracted(name)).hasSize(1);
-    flags = "--pheno-name Y --condition " + name;
-    assertThat(run().summary()).contains("Covariates: 1:100:C:");
+    assertConditionsOn(name, "1:100:C:");
   }
 
   @Test
@@ -124,8 +127,7 @@ class NamesOfVariantsTest extends ScanFixture {
     file("c.vcf", vcf("A B C D E F", OTHER));
     gene("probe7");
     assertThat(variantsAndCarriers()).isEqualTo("1 2");
-    flags = "--pheno-name Y --condition probe7";
-    assertThat(run().summary()).contains("Covariates: 1:100:A:C\n");
+    assertConditionsOn("probe7", "1:100:A:C\n");
   }
 
   @Test

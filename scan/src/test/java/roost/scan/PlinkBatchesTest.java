@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import roost.testing.KnownBug;
 
 /** Batches whose REF, strand or positions are not sure. Each has two samples. */
 class PlinkBatchesTest extends ScanFixture {
@@ -160,6 +161,28 @@ class PlinkBatchesTest extends ScanFixture {
   }
 
   @Test
+  void aMajorityOfNeighboursConfirmsNoHalfFlippedBatch() {
+    flags += " --region 1:1-1";
+    batch("A B", 6, position -> position == 1 ? ". A T . . ." : ". A G . . .");
+    batch(
+        "C D",
+        6,
+        position -> (position == 1 ? ". T A" : position < 4 ? ". T C" : ". A G") + " . . PR");
+    assertFails("strand", "wider --region");
+  }
+
+  @Test
+  @KnownBug("A region judges a batch's strand only by the SNPs nearby")
+  void aRegionHasItsStrandJudgedByTheWholeGenome() throws IOException {
+    flags += " --region 1:3-3";
+    batch("A B", "3 . A T . . .", "9 . A G . . .", "800000 . A G . . .", "900000 . A G . . .");
+    batch("C D", "3 . T A . . PR", "9 . A G . . PR", "800000 . T C . . PR", "900000 . T C . . PR");
+    assertFails("strand", "2 of 3 SNPs", "/in/C.vcf");
+    batch("C D", "3 . T A . . PR", "900000 . A G . . PR");
+    assertThat(variants()).isEqualTo(". A T 4 0.5");
+  }
+
+  @Test
   void aRegionWithoutEvidenceJoinsNoSnpThatHidesItsStrand() {
     flags += " --region 1:3-3";
     batch("A B", "3 . A T . . .", "900000 . A G . . .");
@@ -202,5 +225,16 @@ class PlinkBatchesTest extends ScanFixture {
             "p4 A . 2 0; p2 A G 2 0.25; p3 A G 4 0.5; p5 A T 2 0.25; p6 A T 2 0.25; p1 C T 2 0.25");
     assertThat(firstColumns(2)).containsOnly("1 0");
     assertThat(counted("Positions whose rows disagree")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"C CA, CA C", "CA C, C CA"})
+  void oppositeIndelsAreOneIfTheirIdAndFrequencyAre(String rare, String common) throws IOException {
+    batch("A B", "1 rs1 " + rare + " . . PR");
+    file("C.vcf", vcf("C D", "1 1 rs1 " + common + " . . PR GT 1/1 0/1"));
+    assertThat(variants()).isEqualTo("rs1 " + rare + " 4 0.25");
+    batch("A B", "1 rs2 " + rare + " . . PR");
+    batch("E F", "1 rs2 " + rare + " . . PR");
+    assertThat(rows()).hasSize(2);
   }
 }

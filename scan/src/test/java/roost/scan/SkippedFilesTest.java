@@ -17,6 +17,8 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -336,5 +338,39 @@ class SkippedFilesTest extends ScanFixture {
   void pedigreesAndStatisticsAreOnlyCounted(String name, String line) throws IOException {
     file(name, (line + "\n").repeat(3));
     assertThat(counted("Files skipped")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tar", "zip"})
+  void anArchiveIsKnownByItsLastMemberToo(String kind) throws IOException {
+    assertRefusedUnlessExcluded("batch2.bin", afterAReport(kind, "b.vcf"));
+    assertRefusedUnlessExcluded("batch2.bin", gzip(afterAReport(kind, "b.ped.gz")));
+    flags = "--pheno-name Y";
+    files.put("notes.bin", gzip(afterAReport(kind, "notes.txt")));
+    assertThat(counted("Files skipped")).isEqualTo(1);
+  }
+
+  private static byte[] afterAReport(String kind, String member) throws IOException {
+    byte[] report = new byte[3 << 19];
+    new Random(1).nextBytes(report);
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    if (kind.equals("zip")) {
+      try (ZipOutputStream out = new ZipOutputStream(file)) {
+        out.putNextEntry(new ZipEntry("report.pdf"));
+        out.write(report);
+        out.putNextEntry(new ZipEntry(member));
+      }
+    } else {
+      try (TarArchiveOutputStream out = new TarArchiveOutputStream(file)) {
+        for (String name : List.of("report.pdf", member)) {
+          TarArchiveEntry entry = new TarArchiveEntry(name);
+          entry.setSize(report.length);
+          out.putArchiveEntry(entry);
+          out.write(report);
+          out.closeArchiveEntry();
+        }
+      }
+    }
+    return file.toByteArray();
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -140,7 +142,6 @@ class UnsoundCohortsTest extends ScanFixture {
   }
 
   @Test
-  @KnownBug("Batches on two genome builds pass if they have no contig lengths")
   void theSameIdsAtShiftedPositionsAreRefused() {
     for (int shift : new int[] {0, 5000}) {
       String[] records = new String[30];
@@ -151,7 +152,6 @@ class UnsoundCohortsTest extends ScanFixture {
   }
 
   @Test
-  @KnownBug("One-person VCFs pass if over a tenth of their calls are 0/0")
   void onePersonFilesWithSomeReferenceCallsAreRefused() {
     for (int person = 0; person < 6; person++) {
       int first = 1 + person;
@@ -163,10 +163,69 @@ class UnsoundCohortsTest extends ScanFixture {
   }
 
   @Test
-  @KnownBug("A code for missing that lies among a column's real values is fitted as a number")
   void aCodeAmongRealValuesIsRefused() {
     table = "IID Y\nA 71.5\nB 99\nC 104.2\nD 99\nE 87.5\nF 99\n";
     records(record(1, CALLS + " 0/0 0/1 0/1"));
     assertFails("--missing-code");
+  }
+
+  private void batch(String samples, int count, IntFunction<String> site) {
+    String[] records = new String[count];
+    Arrays.setAll(records, i -> site.apply(i + 1) + " . . . " + CALLS);
+    file(samples.charAt(0) + ".vcf", vcf(samples, records));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,50000", "NA,0", "NC_000001.11,0"})
+  void aSparseBatchWithOtherPlacesShowsAmongDenseOnes(String contig, int shift) {
+    batch("A B C", 6000, i -> "1 %d rs%d A C".formatted(i, i));
+    batch("G H I", 6000, i -> "1 %d rs%d A C".formatted(i, i));
+    batch("D E F", 60, i -> "%s %d rs%d C A".formatted(contig, shift + 100 * i, 100 * i));
+    assertFails("build", "/in/D.vcf");
+  }
+
+  @Test
+  void strayProbesAndIdsReusedOnOtherChromosomesProveNoOtherBuild() throws IOException {
+    batch("A B C", 500, i -> "1 %d rs%d A C".formatted(i, i));
+    batch("D E F", 500, i -> "1 %d rs%d A C".formatted(i <= 8 ? 9000 + i : i, i));
+    batch("B C D", 500, i -> "2 %d rs%d A C".formatted(i, i));
+    assertThat(rows()).hasSize(1008);
+  }
+
+  @Test
+  void aBatchOnTheOtherStrandIsRefusedWithoutPrToo() throws IOException {
+    batch("A B C", 40, i -> "1 " + i + " . A C");
+    batch("D E F", 40, i -> "1 " + i + (i <= 2 ? " . T G" : " . A C"));
+    assertThat(rows()).hasSize(42);
+    batch("D E F", 40, i -> "1 " + i + (i <= 20 ? " . T G" : " . A C"));
+    assertFails("strand", "20 of 40 SNPs", "/in/D.vcf");
+  }
+
+  @Test
+  void onePersonFilesOfTwoArraysAreRead() throws IOException {
+    for (int person = 0; person < 6; person++) {
+      int own = person;
+      String[] records = new String[40];
+      Arrays.setAll(records, i -> record(1 + i + own % 2 * 30, i % 6 == own ? "GT 0/0" : "GT 0/1"));
+      file(person + ".vcf", vcf(Character.toString('A' + person), records));
+    }
+    assertThat(rows()).hasSize(70);
+  }
+
+  @Test
+  void mergingOnePersonFilesHidesNothing() {
+    records(
+        IntStream.rangeClosed(1, 100)
+            .mapToObj(i -> record(i, "GT 0/1 1/1 ./. ./. ./. " + (i % 2 == 0 ? "0/0" : "./.")))
+            .toArray(String[]::new));
+    assertFails("joint-call");
+  }
+
+  @Test
+  @KnownBug("An indel that one batch has not left-aligned gets two rows")
+  void anIndelInTwoAlignmentsHasOneRow() throws IOException {
+    batch("A B C", 1, _ -> "1 100 rs1 CA C");
+    batch("D E F", 1, _ -> "1 101 rs1 AA A");
+    assertThat(rows()).hasSize(1);
   }
 }

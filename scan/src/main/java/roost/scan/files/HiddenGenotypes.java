@@ -3,14 +3,18 @@ package roost.scan.files;
 import static java.nio.charset.StandardCharsets.UTF_16;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import roost.api.Split;
 import roost.formats.ArchiveMembers;
 import roost.formats.FileStart;
 import roost.scan.text.Names;
+import roost.scan.text.SplitStream;
 
 /** Knows genotypes by their content, in a file whose name doesn't show them. */
 public final class HiddenGenotypes {
@@ -32,7 +36,7 @@ public final class HiddenGenotypes {
 
   private static final Pattern BGEN = Pattern.compile("(?s).{7}\\x00.{8}bgen");
   private static final Pattern MEMBER =
-      Pattern.compile("(?i)\\.(vcf|bcf|bgen|pgen|bim)(?!.*\\.(log|md5)$)");
+      Pattern.compile("(?i)\\.(vcf|bcf|bgen|pgen|bim|(t?ped|traw|gen|haps)\\b)(?!.*\\.(log|md5)$)");
 
   /** Any suffix may follow an archive's, as after encryption or splitting. */
   private static final Pattern ARCHIVE =
@@ -60,10 +64,14 @@ public final class HiddenGenotypes {
   /** A larger file may hold what it signs. */
   private static final int MOST_SIGNATURE_BYTES = 8 << 10;
 
+  /** Every scan looks through it again. */
+  private static final long MOST_ARCHIVE_BYTES = 1L << 30;
+
   private HiddenGenotypes() {}
 
   /** What is wrong, if skipping the file would lose genotypes. */
-  public static Optional<String> whyLost(String path, Split file) throws IOException {
+  public static Optional<String> whyLost(String path, Split file, Runnable progress)
+      throws IOException {
     FileStart seen = FileStart.of(file);
     if (seen.isSealed()) {
       return Optional.of(
@@ -94,6 +102,27 @@ public final class HiddenGenotypes {
     if (ENCRYPTED_NAME.matcher(path).find() || (looksEncrypted && !isDenseByNature(path, file))) {
       return Optional.of(
           "it seems to be encrypted, or compressed in an unknown way, and any genotypes in it would be lost; decrypt or unpack it");
+    }
+    return members.isEmpty()
+        ? Optional.empty()
+        : whyArchiveIsLost(members, seen.isCut(), file, progress);
+  }
+
+  private static Optional<String> whyArchiveIsLost(
+      List<String> first, boolean cut, Split file, Runnable progress) throws IOException {
+    Predicate<String> suspect = MEMBER.asPredicate().or(ARCHIVE.asPredicate());
+    List<String> members = new ArrayList<>(first.stream().filter(suspect).toList());
+    Consumer<String> keepOne =
+        name -> {
+          if (members.isEmpty() && suspect.test(name)) {
+            members.add(name);
+          }
+        };
+    if (cut
+        && members.isEmpty()
+        && !ArchiveMembers.walk(new SplitStream(file), MOST_ARCHIVE_BYTES, keepOne, progress)) {
+      return Optional.of(
+          "it is an archive that is too large or too damaged to look through, and any genotypes in it would be lost; unpack it");
     }
     if (members.stream().anyMatch(MEMBER.asPredicate())) {
       return Optional.of(

@@ -1,11 +1,13 @@
 package roost.scan.join;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
 import roost.scan.join.Locus.Listing;
 import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.Origin;
+import roost.scan.shuffle.VariantId;
 import roost.scan.text.Names;
 
 /**
@@ -34,6 +37,7 @@ final class Joining {
   private final NavigableMap<Alleles, List<Listing>> noAlts = new TreeMap<>();
   private final FailedRecords failed;
   private final Function<Listing, String> ids;
+  private final Function<Listing, Frequency> frequencies;
   private final Function<List<Listing>, Listing> unite;
 
   /** Provisional records without ALT whose only allele proved to be an ALT, by the true REF. */
@@ -51,7 +55,9 @@ final class Joining {
       NavigableMap<Alleles, List<Listing>> variants,
       FailedRecords failed,
       Function<List<Listing>, Listing> unite,
-      Function<Listing, String> ids) {
+      Function<Listing, String> ids,
+      Function<Listing, Frequency> frequencies) {
+    this.frequencies = frequencies;
     this.variants = variants;
     this.failed = failed;
     this.ids = ids;
@@ -85,6 +91,7 @@ final class Joining {
       }
     }
     List.copyOf(variants.keySet()).forEach(this::joinIfOppositeSnps);
+    List.copyOf(variants.keySet()).forEach(this::joinIfOppositeIndels);
     homozygous.forEach(this::shareOut);
     variants.putAll(alone);
     return new Outcome(flipped + pairs.turnedRound(), doubtful.size());
@@ -136,6 +143,43 @@ final class Joining {
     addUnlisted(withoutAlt, smaller, true);
     variants.remove(larger);
     flipped += own.size() + withoutAlt.size();
+  }
+
+  /**
+   * A repeat's insertion and deletion may share an rsID. But they are one variant if the REF of
+   * each is as common as the ALT of the other, which leaves no room for a third allele. The rarer
+   * is ALT.
+   */
+  private void joinIfOppositeIndels(Alleles insertion) {
+    Alleles deletion = insertion.turnedRound();
+    if (!insertion.isIndel()
+        || !insertion.alt().startsWith(insertion.ref())
+        || mayBeRightWayRound(insertion)
+        || mayBeRightWayRound(deletion)
+        || !Collections.disjoint(batchesListing(insertion), batchesListing(deletion))
+        || !shareAnId(recordsOf(insertion), recordsOf(deletion))) {
+      return;
+    }
+    Frequency asAlt = frequencyOf(insertion);
+    Frequency asRef = frequencyOf(deletion).ofOtherAllele();
+    if (asAlt.isLike(asRef)) {
+      Alleles kept = asAlt.plus(asRef).share() <= 0.5 ? insertion : deletion;
+      List<Listing> turning = requireNonNull(variants.remove(kept.turnedRound()));
+      turning.forEach(record -> requireNonNull(variants.get(kept)).add(record.turnedRound()));
+      flipped += turning.size();
+    }
+  }
+
+  private boolean shareAnId(List<Listing> some, List<Listing> others) {
+    List<String> own =
+        some.stream().map(ids).filter(not(VariantId.NONE::equals)).distinct().toList();
+    return others.stream()
+        .map(ids)
+        .anyMatch(id -> own.stream().anyMatch(one -> VariantId.shareAName(one, id)));
+  }
+
+  private Frequency frequencyOf(Alleles variant) {
+    return recordsOf(variant).stream().map(frequencies).reduce(Frequency.NONE, Frequency::plus);
   }
 
   private boolean isCertain(Alleles variant) {

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
@@ -54,6 +53,10 @@ public final class Locus {
       return !layout.provisional();
     }
 
+    int slot() {
+      return (int) (batch % Batches.SLOTS);
+    }
+
     boolean hasOtherBatchIn(Set<Long> batches) {
       return batches.size() > (batches.contains(batch) ? 1 : 0);
     }
@@ -85,6 +88,7 @@ public final class Locus {
   private final FailedRecords failed = new FailedRecords();
   private final ByteWriter stored = new ByteWriter();
   private final ByteReader in = new ByteReader();
+  private final Piece counted = new Piece();
 
   /** Those of the variant to which the last record was added. The next is mostly of it too. */
   private List<Listing> latest = List.of();
@@ -163,18 +167,27 @@ public final class Locus {
             other.start() + length);
   }
 
-  /** Call it before {@link #join}. */
-  public void compareStrands(Strands strands, Function<Alleles, String> shown) {
-    if (hasProvisional) {
-      strands.compare(variants, shown);
-    }
+  /** The records as their files have them, until {@link #join}. */
+  Map<Alleles, List<Listing>> records() {
+    return variants;
   }
 
-  /** Call it before {@link #join}. */
-  public void demandStrandEvidence(Strands strands, Function<Alleles, String> shown) {
-    if (hasProvisional) {
-      strands.demandEvidence(variants, shown);
+  boolean hasProvisional() {
+    return hasProvisional;
+  }
+
+  Frequency frequencyOf(Listing record) {
+    int samples = lists.samples(record.list());
+    ByteReader coded = genotypes(record);
+    int uncalled = counted.open(coded, samples);
+    char[] units = new char[counted.listMissing(coded, 0, new int[uncalled], 0)];
+    counted.listCarriers(coded, 0, new int[units.length], units, 0);
+    long sum = 0;
+    for (char own : units) {
+      sum += own;
     }
+    Frequency found = new Frequency(sum, samples - uncalled);
+    return record.flipped() ? found.ofOtherAllele() : found;
   }
 
   /** The variants in output order, each with the records that count for it. Call it once. */
@@ -184,7 +197,9 @@ public final class Locus {
         || !echoes.isEmpty()
         || !traces.isEmpty()
         || (hasProvisional && variants.firstKey().isIndel())) {
-      joined = new Joining(variants, failed, this::united, this::idOf).join(echoes, traces);
+      joined =
+          new Joining(variants, failed, this::united, this::idOf, this::frequencyOf)
+              .join(echoes, traces);
     }
     return variants;
   }
@@ -355,7 +370,7 @@ public final class Locus {
     return records.stream().anyMatch(record -> record.layout().origin() == origin);
   }
 
-  private List<String> idsOf(List<Listing> listings, Predicate<Listing> wanted) {
+  List<String> idsOf(List<Listing> listings, Predicate<Listing> wanted) {
     List<String> ids = new ArrayList<>();
     RecordValue.Layout last = null;
     for (Listing listing : listings) {
@@ -367,7 +382,7 @@ public final class Locus {
     return ids;
   }
 
-  private String idOf(Listing listing) {
+  String idOf(Listing listing) {
     int at = listing.start() + listing.layout().idAt();
     return VariantId.decode(in.open(stored.view().array(), at));
   }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
@@ -15,13 +16,22 @@ import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 
 /**
- * Finds the provisional batches that are on the other strand. Their A/T and C/G SNPs would pass for
- * swapped and be turned round, so the other SNPs are the evidence. Reducers count it and the
+ * Finds the batches that are on the other strand. If provisional, their A/T and C/G SNPs would pass
+ * for swapped and be turned round, so the other SNPs are the evidence. Reducers count it and the
  * finisher judges the sums, so the verdict doesn't depend on how the keys are shared out.
  */
-public final class Strands {
-  /** Batches share this many tallies by their hash, which bounds a reducer's note. */
-  private static final int BATCH_SLOTS = 512;
+final class Strands {
+  /**
+   * Whose records are compared with whose. Each has its own tallies, so that two batches of one
+   * array don't drown out the few SNPs that they share with a sequenced one.
+   */
+  private static final int AMONG_PROVISIONAL = 0;
+
+  private static final int PROVISIONAL_WITH_CERTAIN = Batches.SLOTS;
+  private static final int AMONG_CERTAIN = 2 * Batches.SLOTS;
+
+  /** Records without PR are never turned round, so a few can't make a row wrong. */
+  private static final int FEWEST_CERTAIN = 4;
 
   private record Example(FileId file, String variant) {
     void write(ByteWriter out) {
@@ -39,51 +49,75 @@ public final class Strands {
     private long complements;
     private @Nullable Example first;
 
-    /** More than the stray probes that a sound batch has: all of 2, 4 of 20, or 1% of many. */
-    boolean isMany() {
-      return complements > 1 + Math.sqrt((double) compared) / 2 + compared / 100.0;
+    void add(boolean isComplement, Listing record, Alleles snp, Function<Alleles, String> shown) {
+      compared++;
+      if (isComplement && complements++ == 0) {
+        first = new Example(record.file(), shown.apply(snp));
+      }
     }
   }
 
   /** How many records have a pair of alleles, either way round. */
   private record Support(int records, boolean certain, boolean severalBatches) {}
 
-  /**
-   * Each slot has one tally against records without PR and one against those with it, so that two
-   * batches of one array don't drown out the few SNPs that they share with a sequenced one.
-   */
-  private final Map<Integer, Tally> tallies = new TreeMap<>();
+  private final Tally[] tallies =
+      Stream.generate(Tally::new).limit(3L * Batches.SLOTS).toArray(Tally[]::new);
 
   /** By tally, the first joined SNP that is right only if the strands agree. */
   private final Map<Integer, Example> needsEvidence = new TreeMap<>();
+
+  /** More than the stray probes that a sound batch has: all of 2, 4 of 20, or 1% of many. */
+  static boolean areMany(long odd, double compared) {
+    return odd > 1 + Math.sqrt(compared) / 2 + compared / 100;
+  }
 
   /** Takes one position's records, before they are joined. */
   void compare(Map<Alleles, List<Listing>> variants, Function<Alleles, String> shown) {
     variants.forEach(
         (snp, records) -> {
-          if (!snp.showsStrand()) {
-            return;
-          }
-          Support same = support(snp, variants);
-          Support other = support(snp.complement(), variants);
-          if (other.records() == 0 && !same.severalBatches()) {
-            return;
-          }
-          boolean byCertain = same.certain() || other.certain();
-          boolean outvoted = byCertain ? !same.certain() : other.records() >= same.records();
-          for (Listing record : records) {
-            if (!record.isCertain()) {
-              Tally tally = tally(tallyNumber(record, byCertain));
-              tally.compared++;
-              if (outvoted && !lists(record.batch(), snp.complement(), variants)) {
-                tally.complements++;
-                if (tally.first == null) {
-                  tally.first = new Example(record.file(), shown.apply(snp));
-                }
-              }
+          if (snp.showsStrand()) {
+            int certain = certain(records);
+            compareCertain(snp, certain, variants, shown);
+            if (certain < records.size()) {
+              compareProvisional(snp, variants, shown);
             }
           }
         });
+  }
+
+  private void compareCertain(
+      Alleles snp,
+      int same,
+      Map<Alleles, List<Listing>> variants,
+      Function<Alleles, String> shown) {
+    int other =
+        variants.size() == 1 ? 0 : certain(eitherWayRound(snp.complement(), variants).toList());
+    for (Listing record : variants.getOrDefault(snp, List.of())) {
+      if (record.isCertain() && same + other > 1) {
+        tallies[AMONG_CERTAIN + record.slot()].add(
+            other >= same && !lists(record.batch(), snp.complement(), variants),
+            record,
+            snp,
+            shown);
+      }
+    }
+  }
+
+  private void compareProvisional(
+      Alleles snp, Map<Alleles, List<Listing>> variants, Function<Alleles, String> shown) {
+    Support same = support(snp, variants);
+    Support other = support(snp.complement(), variants);
+    if (other.records() == 0 && !same.severalBatches()) {
+      return;
+    }
+    boolean byCertain = same.certain() || other.certain();
+    boolean outvoted = byCertain ? !same.certain() : other.records() >= same.records();
+    for (Listing record : variants.getOrDefault(snp, List.of())) {
+      if (!record.isCertain()) {
+        tallies[provisionalTally(record, byCertain)].add(
+            outvoted && !lists(record.batch(), snp.complement(), variants), record, snp, shown);
+      }
+    }
   }
 
   /** Takes a position of a scan that reads too few others for silence to mean agreement. */
@@ -95,13 +129,21 @@ public final class Strands {
           .forEach(
               record ->
                   needsEvidence.computeIfAbsent(
-                      tallyNumber(record, same.certain()),
+                      provisionalTally(record, same.certain()),
                       _ -> new Example(record.file(), shown.apply(snp))));
     }
   }
 
-  private static int tallyNumber(Listing record, boolean byCertain) {
-    return 2 * Math.floorMod(record.batch(), BATCH_SLOTS) + (byCertain ? 1 : 0);
+  private static int provisionalTally(Listing record, boolean byCertain) {
+    return (byCertain ? PROVISIONAL_WITH_CERTAIN : AMONG_PROVISIONAL) + record.slot();
+  }
+
+  private static int certain(List<Listing> records) {
+    int count = 0;
+    for (Listing record : records) {
+      count += record.isCertain() ? 1 : 0;
+    }
+    return count;
   }
 
   private static Support support(Alleles snp, Map<Alleles, List<Listing>> variants) {
@@ -121,26 +163,24 @@ public final class Strands {
         .flatMap(alleles -> variants.getOrDefault(alleles, List.of()).stream());
   }
 
-  private Tally tally(int number) {
-    return tallies.computeIfAbsent(number, _ -> new Tally());
-  }
+  void write(ByteWriter out) {
+    int[] used = IntStream.range(0, tallies.length).filter(i -> tallies[i].compared > 0).toArray();
+    out.putVarint(used.length);
+    for (int number : used) {
+      Tally tally = tallies[number];
+      out.putVarint(number).putVarint(tally.compared).putVarint(tally.complements);
 
-  public void write(ByteWriter out) {
-    out.putVarint(tallies.size());
-    tallies.forEach(
-        (number, tally) -> {
-          out.putVarint(number).putVarint(tally.compared).putVarint(tally.complements);
-          if (tally.first != null) {
-            tally.first.write(out);
-          }
-        });
+      if (tally.first != null) {
+        tally.first.write(out);
+      }
+    }
     out.putVarint(needsEvidence.size());
     needsEvidence.forEach((number, snp) -> snp.write(out.putVarint(number)));
   }
 
-  public void addWritten(ByteReader in) {
+  void addWritten(ByteReader in) {
     for (int left = in.getCount(); left > 0; left--) {
-      Tally tally = tally(in.getCount());
+      Tally tally = tallies[in.getCount()];
       tally.compared += in.getVarint();
       long complements = in.getVarint();
       tally.complements += complements;
@@ -154,22 +194,26 @@ public final class Strands {
     }
   }
 
-  /** Names a file and a SNP of each batch whose strand matters, and which no majority confirms. */
-  public void findUnconfirmed(BiConsumer<FileId, String> findings) {
+  /**
+   * Names a file and a SNP of each batch whose strand matters, unless over nine in ten confirm it.
+   */
+  void findUnconfirmed(BiConsumer<FileId, String> findings) {
     needsEvidence.forEach(
         (number, snp) -> {
-          Tally tally = tally(number);
-          if (tally.compared <= 2 * tally.complements) {
+          if (tallies[number].compared <= 10 * tallies[number].complements) {
             findings.accept(snp.file(), "Variant " + snp.variant());
           }
         });
   }
 
   /** Names a file of each batch that is on the other strand, with the evidence. */
-  public void judge(BiConsumer<FileId, String> findings) {
-    for (Tally tally : tallies.values()) {
+  void judge(BiConsumer<FileId, String> findings) {
+    for (int number = 0; number < tallies.length; number++) {
+      Tally tally = tallies[number];
       Example first = tally.first;
-      if (first != null && tally.isMany()) {
+      if (first != null
+          && areMany(tally.complements, (double) tally.compared)
+          && (number < AMONG_CERTAIN || tally.complements >= FEWEST_CERTAIN)) {
         findings.accept(
             first.file(),
             "%d of %d SNPs are the complements of another batch's, such as %s"

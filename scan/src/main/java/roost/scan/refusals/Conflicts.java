@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import roost.api.BadInputException;
 import roost.api.FileId;
 import roost.api.TaskContext;
-import roost.scan.join.Strands;
+import roost.scan.join.BatchEvidence;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 
@@ -18,10 +18,15 @@ import roost.scan.text.ByteWriter;
 public final class Conflicts {
   private final FileFindings countedTwice = new FileFindings();
   private final FileFindings gvcfs = new FileFindings();
-  private final Strands strands = new Strands();
+  private final BatchEvidence evidence;
 
-  public Strands strands() {
-    return strands;
+  /** For one of so many tasks. */
+  public Conflicts(int tasks) {
+    evidence = new BatchEvidence(tasks);
+  }
+
+  public BatchEvidence evidence() {
+    return evidence;
   }
 
   /** Two files hold one usable sample and variant. */
@@ -34,7 +39,7 @@ public final class Conflicts {
     gvcfs.add(Stream.of(file), example);
   }
 
-  /** Whether no fault is certain yet. The strands are judged only at the end. */
+  /** Whether no fault is certain yet. The evidence is judged only at the end. */
   public boolean isEmpty() {
     return countedTwice.isEmpty() && gvcfs.isEmpty();
   }
@@ -42,13 +47,13 @@ public final class Conflicts {
   public void write(ByteWriter out) {
     countedTwice.write(out);
     gvcfs.write(out);
-    strands.write(out);
+    evidence.write(out);
   }
 
   public void addWritten(ByteReader in) {
     countedTwice.addWritten(in);
     gvcfs.addWritten(in);
-    strands.addWritten(in);
+    evidence.addWritten(in);
   }
 
   public void refuseAny(TaskContext context) throws IOException {
@@ -64,17 +69,28 @@ public final class Conflicts {
               .formatted(countedTwice.count("pair"), countedTwice.lines(context)));
     }
     FileFindings otherStrand = new FileFindings();
-    strands.judge((file, evidence) -> otherStrand.add(Stream.of(file), () -> evidence));
+    evidence.findOtherStrands((file, snps) -> otherStrand.add(Stream.of(file), () -> snps));
     FileFindings unconfirmed = new FileFindings();
-    strands.findUnconfirmed((file, snp) -> unconfirmed.add(Stream.of(file), () -> snp));
+    evidence.findUnconfirmedStrands((file, snp) -> unconfirmed.add(Stream.of(file), () -> snp));
     if (!otherStrand.isEmpty()) {
       faults.add(
-          "A batch with provisional REF alleles (PR) seems to be on the other strand, or on another genome build. Its A/T and C/G SNPs would be joined the wrong way round. Put it on the reference's forward strand, or use --exclude, then scan again."
+          "A batch seems to be on the other strand, or on another genome build. Its SNPs would get rows of their own, or be joined the wrong way round. Put it on the reference's forward strand, or use --exclude, then scan again."
               + otherStrand.lines(context));
     } else if (!unconfirmed.isEmpty()) {
       faults.add(
-          "A batch with provisional REF alleles (PR) shares an A/T or C/G SNP with another, and no SNP nearby shows that they are on the same strand. Scan a wider --region."
+          "A batch with provisional REF alleles (PR) shares an A/T or C/G SNP with another, and the SNPs nearby don't show that they are on the same strand. Scan a wider --region."
               + unconfirmed.lines(context));
+    }
+    FileFindings otherBuild = new FileFindings();
+    evidence.findOtherBuilds((file, snp) -> otherBuild.add(Stream.of(file), () -> snp));
+    if (!otherBuild.isEmpty()) {
+      faults.add(
+          "Two batches have many of the same rsIDs at other places, so they seem to be on two genome builds, or to name their contigs differently. Lift one over or rename its contigs, or use --exclude, then scan again."
+              + otherBuild.lines(context));
+    }
+    if (evidence.showsSamplesCalledAlone()) {
+      faults.add(
+          "The files of one person each list different sites, mostly those where that person has a variant. Samples without a variant would count as missing. First joint-call the samples, then scan again.");
     }
     if (faults.length() > 0) {
       throw new BadInputException(faults.toString());

@@ -24,9 +24,12 @@ public final class VariantSitesOnly {
     long variants = counters.applyAsLong(VariantCount.VARIANTS.counter());
     // Splitting a record by ALT leaves stray 0/0 calls, as do a caller's rejected candidates.
     // With PR, though, ALT may be the common allele throughout.
-    boolean onlyStrays =
+    boolean hardlyAny =
         reference * MOST_CARRIERS_FOR_EACH_REFERENCE < carriers
-            && (2 * missing > carriers || (2 * absent > variants && absent >= MANY_RECORDS))
+            && (2 * missing > carriers || (2 * absent > variants && absent >= MANY_RECORDS));
+    boolean merged = 2 * reference < carriers && missing > carriers + reference;
+    boolean onlyStrays =
+        (hardlyAny || merged)
             && read.applyAsLong(ReadCount.RECORDS) >= MANY_RECORDS
             && read.applyAsLong(ReadCount.PROVISIONAL_RECORDS) == 0;
     if (onlyStrays || (reference == 0 && carriers > 0 && missing + absent > 0)) {

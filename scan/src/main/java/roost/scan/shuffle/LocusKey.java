@@ -61,6 +61,12 @@ public final class LocusKey {
     return out.put(separator).putDecimal(position(key));
   }
 
+  /** For a message. */
+  public static String shown(Bytes key) {
+    Bytes place = print(key, ':', new ByteWriter()).view();
+    return Names.shown(place.array(), 0, place.length());
+  }
+
   public static Place place(Bytes key) {
     int name = key.offset() + 1;
     int end = key.offset() + key.length() - POSITION_BYTES - 1;

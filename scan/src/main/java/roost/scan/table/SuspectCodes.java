@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds the numbers of one column that seem to be codes for missing: far outliers made of nines,
- * and what keeps a column from being case/control. See journal/bugs/codes-for-missing.md.
+ * {@link Piles}, and what keeps a column from being case/control. See
+ * journal/bugs/codes-for-missing.md.
  */
 final class SuspectCodes {
   private static final int MOST_DIGITS = 12;
@@ -75,13 +76,17 @@ final class SuspectCodes {
    */
   NavigableSet<Double> among(Values values, boolean zeroIsMissing) {
     NavigableSet<Double> codes = besideCasesAndControls(values, zeroIsMissing);
+    double[] all = values.toArray();
+    codes.addAll(Piles.belowZero(all));
     if (!nines.isEmpty()) {
-      double[] all = values.toArray();
+
       double[] ordinary =
           DoubleStream.of(all)
               .filter(value -> !Double.isNaN(value) && !isNines(value) && !isCompanion(value))
               .toArray();
-      nines.stream().filter(code -> isFar(code, all, ordinary)).forEach(codes::add);
+      nines.stream()
+          .filter(code -> isFar(code, all, ordinary) || Piles.isAt(code, all))
+          .forEach(codes::add);
       if (nines.stream().anyMatch(code -> codes.contains(code) || count(code, all) == 0)) {
         DoubleStream.of(all)
             .filter(SuspectCodes::isCompanion)

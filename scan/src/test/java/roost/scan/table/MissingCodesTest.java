@@ -1,11 +1,13 @@
 package roost.scan.table;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -122,5 +124,46 @@ class MissingCodesTest extends TableFixture {
     assertFails("--missing-code Y=-8888.");
     columns("Y 1 2 9 7 1");
     assertFails("--missing-code Y=7.");
+  }
+
+  private void measured(int seed, int rows, double mean, double spread, double step, String more) {
+    SplittableRandom random = new SplittableRandom(seed);
+    columns(
+        IntStream.range(0, rows)
+            .mapToObj(_ -> " " + Math.round(random.nextGaussian(mean, spread) / step) / (1 / step))
+            .collect(joining("", "Y", more)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "80,15,0.1,99,25",
+    "80,15,1,99,70",
+    "7,1.2,1,-1,6",
+    "7,1.5,0.5,-3,12",
+    "2,0.6,1,-3,12"
+  })
+  void refusesACodeThatPilesUpAmongRealValues(
+      double mean, double spread, double step, int code, int cells) {
+    measured(1, 1000, mean, spread, step, (" " + code).repeat(cells));
+    assertFails("--missing-code Y=" + code + ".");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "99,15,1",
+    "99,15,0.1",
+    "99,0.4,1",
+    "99,30,9",
+    "3,2,1",
+    "12,5,1",
+    "15,10,5",
+    "2,1.5,1"
+  })
+  void takesMeasurementsThatPassThroughACode(double mean, double spread, double step)
+      throws IOException {
+    for (int seed = 0; seed < 40; seed++) {
+      measured(seed, 20 + seed * seed / 4, mean, spread, step, "");
+      assertThat(phenotype().kind()).isEqualTo(Phenotype.Kind.LINEAR);
+    }
   }
 }

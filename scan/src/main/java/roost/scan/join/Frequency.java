@@ -1,0 +1,32 @@
+package roost.scan.join;
+
+import roost.scan.genotype.Units;
+
+/** An allele's {@link Piece#UNITS_PER_COPY units} among so many called samples. */
+record Frequency(long units, long called) {
+  static final Frequency NONE = new Frequency(0, 0);
+
+  /** By so much may batches differ beyond chance, and with it. */
+  private static final double DRIFT = 0.05;
+
+  private static final double MOST_APART = 0.2;
+
+  Frequency plus(Frequency other) {
+    return new Frequency(units + other.units, called + other.called);
+  }
+
+  Frequency ofOtherAllele() {
+    return new Frequency(called * Units.BOTH_COPIES - units, called);
+  }
+
+  double share() {
+    return (double) units / (called * Units.BOTH_COPIES);
+  }
+
+  /** False if either has no call. */
+  boolean isLike(Frequency other) {
+    double both = plus(other).share();
+    double error = Math.sqrt(both * (1 - both) * (0.5 / called + 0.5 / other.called));
+    return Math.abs(share() - other.share()) <= Math.min(MOST_APART, DRIFT + 3 * error);
+  }
+}

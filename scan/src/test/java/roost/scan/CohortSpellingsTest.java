@@ -1,0 +1,218 @@
+package roost.scan;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import roost.scan.BinaryFiles.Marker;
+import roost.scan.MemoryJob.Plan;
+import roost.scan.text.SampleName;
+
+/**
+ * One cohort gives the same rows in any batches, formats, orders of alleles and spellings of ids.
+ * All these files are ordinary, so a refusal fails the test too. Set roost.seeds for more.
+ */
+class CohortSpellingsTest extends ScanFixture {
+  private enum Kind {
+    VCF,
+    BED,
+    PGEN,
+    BGEN
+  }
+
+  private static final int PEOPLE = 60;
+  private static final List<String> ALLELES =
+      List.of("A C", "G A", "T C", "C G", "T A", "C CA", "GT G");
+
+  private final List<SampleName> people = new ArrayList<>();
+  private final List<Marker> markers = new ArrayList<>();
+  private final Random random = new Random();
+  private boolean numberedInFamilies;
+  private boolean tableHasFids;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("roost.seeds", 30));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everySelectionGivesThePlainCohortsRows(int seed) throws IOException {
+    random.setSeed(new SplittableRandom(seed).nextLong());
+    makeCohort();
+    List<Integer> order = new ArrayList<>(IntStream.range(0, PEOPLE).boxed().toList());
+    writeVcf("all", markers, people.stream().map(this::vcfId).toList(), false);
+    List<String> expected = selections(Marker::id, Plan.SIMPLE);
+
+    files.clear();
+    Collections.shuffle(order, random);
+    for (int from = 0, to; from < PEOPLE; from = to) {
+      to = Math.min(PEOPLE, from + random.nextInt(1, 30));
+      for (String contig : List.of("1", "2")) {
+        List<Integer> batch = new ArrayList<>(order.subList(from, to));
+        Collections.shuffle(batch, random);
+        // The first batch knows the true alleles, and the rsIDs.
+        write("b" + from + "/chr" + contig, contig, batch, from == 0);
+      }
+    }
+    assertThat(selections(this::anyName, new Plan(700, 3, 2))).isEqualTo(expected);
+  }
+
+  private void makeCohort() {
+    numberedInFamilies = random.nextInt(3) == 0;
+    tableHasFids = numberedInFamilies || random.nextBoolean();
+    StringBuilder text = new StringBuilder(tableHasFids ? "FID IID Y\n" : "IID Y\n");
+    for (int i = 0; i < PEOPLE; i++) {
+      SampleName person =
+          new SampleName("F" + i / 3, numberedInFamilies ? "" + (1 + i % 3) : "S_" + i);
+      people.add(person);
+      if (i % 17 > 0) {
+        text.append(
+            "%s%s %s\n"
+                .formatted(
+                    tableHasFids ? person.family() + " " : "", person.id(), random.nextGaussian()));
+      }
+    }
+    table = text.toString();
+    for (int i = 0; i < 16; i++) {
+      String[] alleles = any(ALLELES).split(" ", -1);
+      String calls =
+          Stream.generate(() -> "" + "0000000000011123".charAt(random.nextInt(16)))
+              .limit(PEOPLE)
+              .collect(joining());
+      markers.add(
+          new Marker(
+              "" + (1 + i / 8), 100 + 10 * i, "rs" + (1 + i), alleles[0], alleles[1], calls));
+    }
+  }
+
+  private List<String> selections(Function<Marker, String> naming, Plan plan) throws IOException {
+    List<String> names = markers.subList(2, 8).stream().map(naming).toList();
+    Files.write(folder.resolve("list"), names);
+    Files.write(folder.resolve("gone"), people.subList(1, 6).stream().map(this::listed).toList());
+    Files.writeString(folder.resolve("sets.txt"), "G 1 1 " + String.join(",", names));
+    Files.write(folder.resolve("anno.txt"), names.stream().map(name -> name + " G LoF").toList());
+    Files.writeString(folder.resolve("masks.txt"), "M LoF");
+    List<String> tables = new ArrayList<>();
+    for (String choice :
+        List.of(
+            "--remove gone",
+            "--extract list",
+            "--region 2",
+            "--condition " + naming.apply(markers.getLast()),
+            "--sets sets.txt --aaf-bins 0.4")) {
+      flags = "--pheno-name Y --dosage DS " + choice;
+      tables.add(run(plan).table(""));
+    }
+    return tables;
+  }
+
+  private void write(String stem, String contig, List<Integer> batch, boolean certain) {
+    List<Marker> own =
+        markers.stream()
+            .filter(m -> m.contig().equals(contig))
+            .map(m -> respelt(m, batch, certain))
+            .toList();
+    List<String> ids = batch.stream().map(people::get).map(this::vcfId).toList();
+    List<String> pairs = batch.stream().map(people::get).map(this::pair).toList();
+    switch (any(certain ? List.of(Kind.VCF, Kind.PGEN) : List.of(Kind.values()))) {
+      case VCF -> writeVcf(stem, own, ids, !certain);
+      case BED -> {
+        files.put(stem + ".bed", BinaryFiles.bed(own));
+        writeSideFiles(stem, own, pairs, true);
+      }
+      case PGEN -> {
+        files.put(stem + ".pgen", BinaryFiles.pgen(own, !certain));
+        writeSideFiles(stem, own, pairs, random.nextBoolean());
+      }
+      case BGEN -> {
+        int sources = random.nextInt(3);
+        files.put(stem + ".bgen", BinaryFiles.bgen(own, sources == 0 ? List.of() : ids));
+        if (sources < 2) {
+          file(stem + ".sample", "ID_1 ID_2\n0 0\n" + String.join("\n", pairs));
+        }
+      }
+    }
+  }
+
+  private void writeSideFiles(String stem, List<Marker> own, List<String> pairs, boolean old) {
+    file(
+        stem + (old ? ".bim" : ".pvar"),
+        (old ? "" : "#CHROM ID CM POS ALT REF\n") + BinaryFiles.bim(own));
+    file(
+        stem + (old ? ".fam" : ".psam"),
+        old
+            ? pairs.stream().map(pair -> pair + " 0 0 0 -9\n").collect(joining())
+            : "#FID IID\n" + String.join("\n", pairs));
+  }
+
+  private void writeVcf(String stem, List<Marker> own, List<String> ids, boolean provisional) {
+    List<String> spellings = List.of("0/0", "0/1", "1/1", "./.");
+    String[] records = new String[own.size()];
+    for (int i = 0; i < records.length; i++) {
+      Marker m = own.get(i);
+      String calls =
+          IntStream.range(0, ids.size())
+              .map(m::call)
+              .mapToObj(spellings::get)
+              .collect(joining(" "));
+      records[i] =
+          "%s %d %s %s %s . . %s GT %s"
+              .formatted(
+                  m.contig(),
+                  m.position(),
+                  m.id(),
+                  m.ref(),
+                  m.alt(),
+                  provisional ? "PR" : ".",
+                  calls);
+    }
+    file(stem + ".vcf", vcf(String.join(" ", ids), records));
+  }
+
+  private Marker respelt(Marker m, List<Integer> batch, boolean certain) {
+    String calls = batch.stream().map(person -> "" + m.call(person)).collect(joining());
+    String id = certain ? m.id() : any(List.of(".", "probe" + m.position(), anyName(m)));
+    Marker own =
+        new Marker(
+            any(List.of("", "chr", "0")) + m.contig(), m.position(), id, m.ref(), m.alt(), calls);
+    return certain || random.nextBoolean() ? own : own.turnedRound();
+  }
+
+  private String anyName(Marker m) {
+    String place = String.join(":", m.contig(), "" + m.position(), m.ref(), m.alt());
+    return any(List.of(m.id(), place, "chr" + place));
+  }
+
+  private String vcfId(SampleName person) {
+    return numberedInFamilies || (tableHasFids && random.nextBoolean())
+        ? person.joined()
+        : person.id();
+  }
+
+  private String listed(SampleName person) {
+    return (numberedInFamilies || random.nextBoolean() ? person.family() + " " : "") + person.id();
+  }
+
+  private String pair(SampleName person) {
+    return (numberedInFamilies || random.nextBoolean()
+            ? person.family()
+            : any(List.of("0", "plate", person.id())))
+        + " "
+        + person.id();
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
