@@ -185,6 +185,14 @@ public final class MetaState implements StateMachine {
     return reply;
   }
 
+  /** Applies an entry as if it came next, and changes nothing but the transaction. */
+  static void rehearse(long term, byte[] entry, Transaction store, Topology topology) {
+    MetaState understudy = new MetaState(_ -> {});
+    understudy.topology = topology;
+    ClusterRecord last = cluster(store);
+    var _ = understudy.apply(term, last.getLastIndex() - last.getIndexOffset() + 1, entry, store);
+  }
+
   /** Its index may have gone to the witnesses already: see {@link LossWatch#forecast}. */
   private void passOver(Command command, long term, long index, Transaction store) {
     if (command.getFormat() >= Witnessed.SINCE_FORMAT) {

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.meta.namespace.FolderTotals;
+import roost.meta.namespace.Tree;
 import roost.meta.tables.Table;
 import roost.wire.Frames;
 import roost.wire.proto.AttemptId;
@@ -148,6 +150,18 @@ class EntryWorkTest {
     log.run(by("bob", delete(deep)));
 
     assertThat(log.paths()).hasSize(1001);
+  }
+
+  @Test
+  void anAdminRestoresADeepFileWithItsFolders() throws IOException {
+    String deep = "/ann" + "/d".repeat(8000) + "/f";
+    log.run(by("ann", object(deep)));
+    log.run(by("ann", TestLog.toTrash("/ann/d")));
+
+    log.run(by("admin", TestLog.restore(log.trash(deep).getFirst(), deep)));
+
+    assertThat(log.link(deep.replace("/f", "")).getOwner()).isEqualTo("ann");
+    assertThat(FolderTotals.read(log.store, Tree.ROOT).getTotals().getFolders()).isEqualTo(8001);
   }
 
   private Command.Builder object(String path) {

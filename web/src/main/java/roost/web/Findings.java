@@ -34,6 +34,9 @@ final class Findings {
     if (!overview.getWorkers().getWriteObstacle().isEmpty()) {
       overview.addProblems(overview.getWorkers().getWriteObstacle() + ".");
     }
+    if (!overview.getWorkers().getFailingChore().isEmpty()) {
+      overview.addProblems(overview.getWorkers().getFailingChore() + ".");
+    }
     if (!overview.getWorkers().getRepairObstacle().isEmpty()) {
       overview.addWarnings(overview.getWorkers().getRepairObstacle() + ".");
     }

@@ -75,7 +75,9 @@ public final class StatusCommand implements Callable<Integer> {
           .forEach(at -> System.out.println("  " + WebAddresses.url(at, config.tls())));
     }
     List<String> states = rows.stream().map(Row::state).toList();
-    return census.workerList() != null
+    WorkerList workers = census.workerList();
+    return workers != null
+            && workers.getFailingChore().isEmpty()
             && List.of(LEADER, READY, DRAINING, DRAINED).containsAll(states)
         ? 0
         : 1;
@@ -111,6 +113,9 @@ public final class StatusCommand implements Callable<Integer> {
     }
     if (!workers.getRepairObstacle().isEmpty()) {
       parts.add(workers.getRepairObstacle());
+    }
+    if (!workers.getFailingChore().isEmpty()) {
+      parts.add(workers.getFailingChore());
     }
     if (workers.getRepairing() > 0) {
       parts.add("repairing: " + workers.getRepairing() + " groups on the move");

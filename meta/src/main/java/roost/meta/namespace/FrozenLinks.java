@@ -6,13 +6,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import roost.consensus.Transaction;
@@ -117,12 +117,44 @@ final class FrozenLinks {
    * snapshot.
    */
   static List<Long> sharing(View view, NavigableSet<Long> ofFolder, Link link) {
-    Set<Long> younger = ofFolder.tailSet(link.getBorn(), false);
-    if (younger.isEmpty() || link.getSnapshot() != 0) {
+    return sharing(
+        view,
+        ofFolder.tailSet(link.getBorn(), false).stream().mapToLong(Long::longValue).toArray(),
+        link);
+  }
+
+  /** With arrays in rising order, as each change does this for every folder on its way. */
+  private static List<Long> sharing(View view, long[] ofFolder, Link link) {
+    if (ofFolder.length == 0
+        || ofFolder[ofFolder.length - 1] <= link.getBorn()
+        || link.getSnapshot() != 0) {
       return List.of();
     }
-    Set<Long> served = holders(view, identity(link));
-    return younger.stream().filter(snapshot -> !served.contains(snapshot)).toList();
+    long[] served = sortedHolders(view, identity(link));
+    List<Long> sharing = new ArrayList<>();
+    int next = 0;
+    for (long snapshot : ofFolder) {
+      while (next < served.length && served[next] < snapshot) {
+        next++;
+      }
+      if (snapshot > link.getBorn() && (next == served.length || served[next] != snapshot)) {
+        sharing.add(snapshot);
+      }
+    }
+    return sharing;
+  }
+
+  private static long[] sortedHolders(View view, long identity) {
+    List<FrozenCopy> copies = copies(view, identity);
+    long[] holders = new long[copies.stream().mapToInt(FrozenCopy::getSnapshotsCount).sum()];
+    int count = 0;
+    for (FrozenCopy copy : copies) {
+      for (int i = 0; i < copy.getSnapshotsCount(); i++) {
+        holders[count++] = copy.getSnapshots(i);
+      }
+    }
+    Arrays.sort(holders);
+    return holders;
   }
 
   /** Begins this entry's snapshot, and returns what it shows. */
@@ -137,7 +169,7 @@ final class FrozenLinks {
    * identity.
    */
   Link preserve(long folder, String name, Link stored, LongSupplier newIdentity) {
-    List<Long> snapshots = sharing(store, holders(store, folder), stored);
+    List<Long> snapshots = sharing(store, sortedHolders(store, folder), stored);
     if (snapshots.isEmpty()) {
       return stored;
     }

@@ -394,6 +394,11 @@ public final class Namespace {
     Rights.of(store, actor).requireNotGivenAway(link.getOwner(), path);
   }
 
+  /** Names a new folder above an entry that {@link #arrive} will name, which saves the totals. */
+  void putParent(FilePath path, Link.Builder folder) throws RoostException {
+    var _ = link(path, folder, FolderKind.PLAIN);
+  }
+
   void put(FilePath path, Link.Builder link) throws RoostException {
     byte[] key = link(path, link, FolderKind.PLAIN);
     if (link.hasFolder() && link.getRemoval().hasFolder()) {

@@ -307,9 +307,10 @@ public final class Rights {
   static List<Link> wayTo(View view, long folder, String hint) {
     List<Long> ids = new ArrayList<>(FolderShares.above(view, folder)).reversed();
     List<Link> way = new ArrayList<>();
+    List<String> names = List.of(hint.split("/"));
     if (ids.contains(Tree.ROOT)) {
       for (long id : Stream.concat(ids.stream().skip(1), Stream.of(folder)).toList()) {
-        Link stored = linkTo(view, id, FolderTotals.read(view, id), List.of(hint.split("/")));
+        Link stored = linkTo(view, id, FolderTotals.read(view, id), names);
         way.add(way.isEmpty() ? stored : below(way.getLast(), stored));
       }
     }

@@ -122,13 +122,16 @@ public final class Trash {
     if (former.size() != was.names().size() - 1) {
       return;
     }
-    for (int depth = 1; depth <= former.size() && to.isBelow(was.prefix(depth)); depth++) {
+    int firstMissing = Rights.of(store, actor).way(to).size();
+    for (int depth = firstMissing;
+        depth <= former.size() && to.isBelow(was.prefix(depth));
+        depth++) {
       Link old = former.get(depth - 1);
       FilePath path = was.prefix(depth);
-      if (!old.getOwner().isEmpty() && Tree.current(store).find(path) == null) {
+      if (!old.getOwner().isEmpty()) {
         long folder = names.newHiddenFolder();
         boolean given = actor.format() >= Rights.GUESTS_SINCE_FORMAT && old.getGranted() != 0;
-        names.put(
+        names.putParent(
             path,
             actor.as(old.getOwner()).newLink().setFolder(folder).setGranted(given ? index : 0));
         if (FolderShares.of(store, old.getFolder()).getWritersList().contains(old.getOwner())) {

@@ -30,6 +30,7 @@ final class Leadership {
   /** {@code onTick} runs a few times a second, and perhaps once more after the term has ended. */
   void lead(long raftTerm, Runnable onTick) {
     follow();
+    proposer.rehearsals().lead(raftTerm);
     Controller controller =
         new Controller(
             state.topology(),

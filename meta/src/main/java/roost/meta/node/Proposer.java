@@ -9,16 +9,23 @@ import roost.meta.EntryLimits;
 import roost.meta.FormatGate;
 import roost.meta.MetaState;
 import roost.meta.Overtaking;
+import roost.meta.Rehearsals;
 import roost.meta.blocks.ReceiptCheck;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
 import roost.wire.access.Receipts;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Remove;
 import roost.wire.proto.Reply;
 
-/** Checks commands' sizes and receipts, stamps them, and logs them. */
-record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaState state) {
+/** Checks commands' sizes and receipts, stamps them, rehearses them, and logs them. */
+record Proposer(
+    ReplicatedLog log,
+    InstantSource clock,
+    Receipts receipts,
+    MetaState state,
+    Rehearsals rehearsals) {
   CompletableFuture<Reply> propose(Command.Builder command) {
     try {
       admit(command);
@@ -39,13 +46,47 @@ record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaS
   }
 
   CompletableFuture<Reply> logAdmitted(Command.Builder command, LongConsumer onMajority) {
-    byte[] entry;
+    command.setRecovery(log.lastRecovery()).setTimeMillis(clock.millis());
     try {
-      command.setRecovery(log.lastRecovery()).setTimeMillis(clock.millis());
-      entry = FormatGate.entry(command.setFormat(state.activeFormat()).build());
+      return rehearseAndLog(command.setFormat(state.activeFormat()).build(), onMajority);
     } catch (RoostException refusal) {
       return refused(refusal);
     }
+  }
+
+  private CompletableFuture<Reply> rehearseAndLog(Command stamped, LongConsumer onMajority)
+      throws RoostException {
+    byte[] entry = FormatGate.entry(stamped);
+    try {
+      rehearsals.check(stamped, entry);
+    } catch (RoostException refusal) {
+      return refusal.code() == ErrorCode.NOT_LEADER
+          ? CompletableFuture.failedFuture(refusal)
+          : refuseForGood(stamped, refusal);
+    }
+    return logEntry(entry, onMajority);
+  }
+
+  /**
+   * Another copy of the command may pass its rehearsal. So a removal of no path, which fails, takes
+   * the command's id, and whichever of the two comes first in the log gives the answer.
+   */
+  private CompletableFuture<Reply> refuseForGood(Command command, RoostException reason)
+      throws RoostException {
+    if (command.getId().isEmpty()) {
+      return refused(reason);
+    }
+    byte[] blank =
+        FormatGate.entry(command.toBuilder().setRemove(Remove.getDefaultInstance()).build());
+    return logEntry(blank, _ -> {})
+        .thenApply(
+            reply ->
+                reply.hasFailure()
+                    ? reply.toBuilder().setFailure(reason.failure()).build()
+                    : reply);
+  }
+
+  private CompletableFuture<Reply> logEntry(byte[] entry, LongConsumer onMajority) {
     return log.propose(entry, onMajority)
         .thenApply(reply -> dated(Values.parse(Reply.parser(), reply).toBuilder()));
   }

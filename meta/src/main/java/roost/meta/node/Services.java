@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import roost.consensus.ReplicatedLog;
 import roost.meta.MetaConfig;
 import roost.meta.MetaState;
+import roost.meta.Rehearsals;
 import roost.meta.audit.ReadRecorder;
 import roost.meta.leader.Controller;
 import roost.scheduler.SchedulerHost;
@@ -29,7 +30,11 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
     this.state = state;
     Proposer proposer =
         new Proposer(
-            log, InstantSource.system(), new Receipts(config.security().credential()), state);
+            log,
+            InstantSource.system(),
+            new Receipts(config.security().credential()),
+            state,
+            new Rehearsals(state, log::readLocal));
     leadership =
         new Leadership(
             proposer,

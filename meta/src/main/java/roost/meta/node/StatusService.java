@@ -37,6 +37,7 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
     try (View.Snapshot snapshot = log.readLocal()) {
       WorkerList.Builder workers = current.callWithLog(Controller::workers).toBuilder();
       workers.setUnwitnessedSaves(current.unwitnessedSaves());
+      workers.setFailingChore(current.failingChore());
       TrashListing.totals(snapshot).ifPresent(workers::setRemoved);
       workers.setRemovedButFrozenBytes(TrashGain.heldBytes(snapshot));
       if (FolderTotals.areComplete(snapshot)) {

@@ -38,6 +38,7 @@ import roost.wire.proto.GroupStep;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.RemovedPart;
+import roost.wire.proto.Reply;
 import roost.wire.proto.RoomReply;
 import roost.wire.proto.RoomRequest;
 import roost.wire.proto.Upkeep;
@@ -230,6 +231,10 @@ final class Term implements AutoCloseable {
     return index -> witnesses.foretell(panel, forecast.apply(index));
   }
 
+  String failingChore() {
+    return proposer.rehearsals().failingChore();
+  }
+
   long unwitnessedSaves() {
     return witnesses.unwitnessed();
   }
@@ -329,15 +334,16 @@ final class Term implements AutoCloseable {
       }
     }
     long start = System.nanoTime();
-    proposer.await(
-        Command.newBuilder()
-            .setUpkeep(
-                Upkeep.newBuilder()
-                    .setReap(reapBudget.next())
-                    .setRecordFreed(true)
-                    .setCount(COUNTED_PER_ENTRY)));
+    Reply reply =
+        proposer.await(
+            Command.newBuilder()
+                .setUpkeep(
+                    Upkeep.newBuilder()
+                        .setReap(reapBudget.next())
+                        .setRecordFreed(true)
+                        .setCount(COUNTED_PER_ENTRY)));
     reapBudget.took(Duration.ofNanos(System.nanoTime() - start));
-    return true;
+    return !reply.hasFailure();
   }
 
   private boolean collectTrash() throws RoostException, InterruptedException {
