@@ -1,5 +1,7 @@
 # A cold start with a metadata node dead
 
+This describes release `3ae707c4`. The feature was unsound, and has been [taken out](no-start-of-four.md).
+
 ## The problem
 
 After a power cut no member trusts its folder, so an election [needed all five](untrusted-folders.md). One dead machine stopped the cluster until an operator came.

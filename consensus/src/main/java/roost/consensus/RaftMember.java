@@ -2,7 +2,6 @@ package roost.consensus;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.logging.LogManager;
@@ -14,7 +13,6 @@ import roost.consensus.raft.Member;
 import roost.wire.RoostException;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.MemberStatus;
-import roost.wire.proto.WorkerState;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
 
@@ -90,11 +88,6 @@ public final class RaftMember implements ReplicatedLog, AutoCloseable {
   @Override
   public long lastRecovery() {
     return member.lastRecovery();
-  }
-
-  @Override
-  public void offerNotaries(List<WorkerState> workers) {
-    member.offerNotaries(workers);
   }
 
   @Override

@@ -1,10 +1,8 @@
 package roost.consensus;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import roost.wire.RoostException;
-import roost.wire.proto.WorkerState;
 
 /** One member's handle on the replicated state. Thread-safe. */
 public interface ReplicatedLog {
@@ -38,12 +36,6 @@ public interface ReplicatedLog {
 
   /** The random mark of the last recovery that an operator forced on this history, or 0. */
   long lastRecovery();
-
-  /**
-   * Lets a leader pick its {@link roost.consensus.notary notaries} among these workers. Only once
-   * every member and worker reads format 5. It may wait for the name service.
-   */
-  void offerNotaries(List<WorkerState> workers);
 
   /** The NOT_LEADER error that sends a caller on to the leader, as far as it is known. */
   RoostException notLeader();

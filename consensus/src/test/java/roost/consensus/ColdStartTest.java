@@ -1,48 +1,37 @@
 package roost.consensus;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import roost.consensus.raft.Divergence;
+import roost.consensus.admission.History;
 import roost.wire.methods.MemberMethods;
-import roost.wire.proto.Attestation;
 import roost.wire.proto.Empty;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.RecoverReply;
 
-/** Starts of four members, which may or may not lack what the fifth has. */
+/** Starts of four members, on folders in which release 3ae707c4 has left a panel of notaries. */
 class ColdStartTest {
   private TestGroup group;
   private TestNotaries notaries;
-  private Map<String, Attestation> attestedAtBackup;
-  private List<String> leader;
+  private List<String> three;
   private List<String> lagging;
-  private List<String> current;
 
   @BeforeEach
   void start(@TempDir Path root) throws IOException {
     notaries = new TestNotaries();
     group = new TestGroup(root, 5).startAll();
     group.write(10);
-    notaries.sitFor(group);
+    group.assertAllHoldAcknowledged();
     group.stopAll();
-    group.backUp(group.names);
-    attestedAtBackup = Map.copyOf(notaries.kept);
-    group.startAll();
-    leader = List.of(group.leader().name);
-    lagging = group.allBut(leader).subList(0, 2);
-    current = group.allBut(leader).subList(2, 4);
+    notaries.sitFor(group);
+    three = group.names.subList(0, 3);
+    lagging = group.allBut(three);
   }
 
   @AfterEach
@@ -52,102 +41,56 @@ class ColdStartTest {
   }
 
   @Test
-  void fourGoOnWithWhatOnlyOneOfThemHasAndTheFifthRejoins() throws IOException {
-    writeOnThreeAndStop();
-    group.restore(current.subList(0, 1));
-    notaries.down.add("w1");
-
-    group.start(group.allBut(leader));
-
-    group.assertAllHoldAcknowledged();
-    assertThat(group.leader().member.lastRecovery()).isZero();
+  void fourWaitForWhatOnlyTheFifthHasAfterADismissal() throws IOException {
+    // They know of nothing that the lagging two lack.
+    group.start(lagging);
+    MemberStatus old = group.node(lagging.getFirst()).status();
+    notaries.names.forEach(
+        name -> notaries.kept.put(name, History.of(old.getLineage()).attest(old.getLastEntry())));
+    group.stopAll();
+    notaries.down.addAll(notaries.names);
+    assertThat(recoverThree().getDismissedList()).isNotEmpty();
     group.write(10);
-    group.startAll().assertAllHoldAcknowledged();
-  }
-
-  @Test
-  void fourWaitIfOnlyTheFifthHasTheLastWrites() throws IOException {
-    notaries.down.addAll(List.of("w3", "w4"));
-    writeOnThreeAndStop();
-    group.restore(current);
+    group.stopAll();
+    group.wipe(three.subList(1, 3));
     notaries.down.clear();
-    notaries.down.add("w1");
 
-    group.start(group.allBut(leader));
+    List<String> four = group.allBut(three.subList(0, 1));
+    group.start(four);
 
-    for (String name : group.allBut(leader)) {
-      awaitAdvice(name, "Worker w2 knows of changes");
+    for (String name : four) {
+      awaitAdvice(name, "a to start");
       assertThat(group.node(name).member.notLeader().failure().getNeedsOperator()).isTrue();
     }
     group.startAll().assertAllHoldAcknowledged();
   }
 
   @Test
-  void aMemberKeepsWhatAStartOverlookedAfterTooManyFaults() throws IOException {
-    writeOnThreeAndStop();
-    group.restore(group.allBut(leader));
-    notaries.kept.putAll(attestedAtBackup);
-    group.start(group.allBut(leader));
-    group.awaitCaughtUp();
+  void threeKeepThePanelUpToDateUntilItHasRetired() throws IOException {
+    assertThat(recoverThree().getDismissedList()).isEmpty();
+    notaries.awaitRetirement(group);
 
-    group.start(leader);
-
-    TestNode returned = group.node(leader.getFirst());
-    assertThat(returned.failure)
-        .succeedsWithin(Duration.ofMinutes(1))
-        .isInstanceOf(Divergence.class);
-    try (View.Snapshot state = returned.member.readLocal()) {
-      assertThat(TestNode.commands(state)).isEqualTo(group.acknowledged);
-    }
+    assertThat(notaries.kept).hasSizeGreaterThanOrEqualTo(2);
   }
 
   @Test
-  void threeWithoutTheirNotariesShowNothingUntilAFourthHasIt() throws IOException {
-    CompletableFuture<byte[]> proposal = proposeWithoutNotaries();
+  void afterThatThreeNeedNoWorker() throws IOException {
+    notaries.down.addAll(notaries.names);
+    notaries.awaitRetirement(group.startAll());
 
-    for (String name : group.allBut(lagging)) {
-      try (View.Snapshot state = group.node(name).member.readLocal()) {
-        assertThat(TestNode.commands(state)).doesNotContain("held back");
-      }
-    }
-    assertThat(proposal.state()).isNotEqualTo(Future.State.SUCCESS);
-    group.wipe(lagging);
-    group.start(lagging.subList(0, 1));
+    group.stop(group.followers().subList(0, 2));
+    group.write(10);
+
     group.assertAllHoldAcknowledged();
   }
 
-  @Test
-  void anOperatorLetsThreeGoOnWithoutTheirNotaries() throws IOException {
-    var _ = proposeWithoutNotaries();
-
+  private RecoverReply recoverThree() throws IOException {
+    group.start(three);
+    three.forEach(name -> awaitAdvice(name, "d, e to start"));
     RecoverReply reply =
-        group.call(leader.getFirst(), MemberMethods.RECOVER, Empty.getDefaultInstance());
-    assertThat(reply.getDismissedList()).contains("w1", "w2", "w3");
-
-    group.write(10);
-    group.assertAllHoldAcknowledged();
-  }
-
-  private CompletableFuture<byte[]> proposeWithoutNotaries() {
-    group.stop(lagging);
-    leader = List.of(group.leader().name);
-    notaries.down.addAll(List.of("w1", "w2", "w3"));
-    CompletableFuture<Long> onMajority = new CompletableFuture<>();
-    long before = group.leader().status().getLastEntry().getIndex();
-    CompletableFuture<byte[]> proposal =
-        group.leader().member.propose("held back".getBytes(UTF_8), onMajority::complete);
-    group.acknowledged.add("held back");
-    awaitAdvice(leader.getFirst(), "the workers w1, w2, w3");
-    assertThat(onMajority).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(before + 1);
-    assertThat(group.node(leader.getFirst()).propose("refused")).isCompletedExceptionally();
-    return proposal;
-  }
-
-  private void writeOnThreeAndStop() {
-    group.stop(lagging);
-    group.write(10);
-    group.assertAllHoldAcknowledged();
-    group.stopAll();
+        group.call(three.getFirst(), MemberMethods.RECOVER, Empty.getDefaultInstance());
+    group.awaitCaughtUp();
+    return reply;
   }
 
   private void awaitAdvice(String name, String cause) {
@@ -156,8 +99,8 @@ class ColdStartTest {
         () -> {
           MemberStatus status = group.node(name).status();
           return status.getNeedsOperator()
-              && status.getWaitingFor().contains(cause)
-              && status.getWaitingFor().contains("`roost meta recover`");
+              && status.getWaitingFor().startsWith(cause)
+              && status.getWaitingFor().endsWith("`roost meta recover`");
         });
   }
 }

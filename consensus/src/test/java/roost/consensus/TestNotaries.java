@@ -4,22 +4,27 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import roost.consensus.notary.Panels;
+import roost.consensus.storage.BufferedTransaction;
+import roost.consensus.storage.MemberFolder;
+import roost.consensus.storage.RocksStore;
 import roost.wire.Attestations;
 import roost.wire.RoostException;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Attestation;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NotaryCall;
+import roost.wire.proto.Panel;
 import roost.wire.proto.Roster;
-import roost.wire.proto.Seating;
-import roost.wire.proto.WorkerInfo;
-import roost.wire.proto.WorkerState;
 import roost.wire.rpc.RpcServer;
 
 /** Four notaries on loopback, which keep their attestations in memory. */
 final class TestNotaries implements AutoCloseable {
+  private static final byte[] ROSTER_KEY = {0, 'r'};
+
   final List<String> names = List.of("w1", "w2", "w3", "w4");
   final Set<String> down = ConcurrentHashMap.newKeySet();
   final Map<String, Attestation> kept = new ConcurrentHashMap<>();
@@ -39,34 +44,39 @@ final class TestNotaries implements AutoCloseable {
         : kept.getOrDefault(call.getTo(), Attestation.getDefaultInstance());
   }
 
-  /** Returns once every member has logged their seating. */
-  void sitFor(TestGroup group) {
-    List<WorkerState> workers = names.stream().map(this::worker).toList();
-    group.awaitTrue(
-        "the notaries to sit",
-        () -> {
-          TestNode leader = group.leader();
-          leader.member.offerNotaries(workers);
-          Seating seating = seatingOf(leader);
-          return seating.getSitting().getNeeded() > 0
-              && !seating.hasOutgoing()
-              && kept.size() == names.size();
-        });
-    group.assertAllHoldAcknowledged();
-  }
-
-  private static Seating seatingOf(TestNode node) {
-    try (View.Snapshot state = node.member.readLocal()) {
-      return Roster.parseFrom(state.get(new byte[] {0, 'r'})).getSeating();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  /** Puts their seating in the folders of stopped members, as release 3ae707c4 left it. */
+  void sitFor(TestGroup group) throws IOException {
+    Panel.Builder panel = Panel.newBuilder().setNeeded(2);
+    names.forEach(name -> panel.addNotariesBuilder().setName(name).setAddress(server.address()));
+    for (String member : group.names) {
+      try (MemberFolder folder = MemberFolder.open(group.folder(member), group.names);
+          RocksStore store = new RocksStore(folder.current().state());
+          View.Snapshot state = store.snapshot()) {
+        Roster.Builder roster = rosterIn(state).toBuilder();
+        roster.getSeatingBuilder().setSitting(panel);
+        BufferedTransaction change = new BufferedTransaction(state);
+        change.put(ROSTER_KEY, roster.build().toByteArray());
+        store.commit(change);
+        store.flush();
+      }
     }
   }
 
-  private WorkerState worker(String name) {
-    WorkerInfo.Builder worker =
-        WorkerInfo.newBuilder().setName(name).setMachine(name).setRack(name);
-    return WorkerState.newBuilder().setWorker(worker.setAddress(server.address())).build();
+  void awaitRetirement(TestGroup group) {
+    group.awaitTrue(
+        "the notaries to retire",
+        () -> {
+          try (View.Snapshot state = group.leader().member.readLocal()) {
+            return Panels.namedBy(rosterIn(state).getSeating())
+                .equals(List.of(Panel.getDefaultInstance()));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  private static Roster rosterIn(View state) throws IOException {
+    return Roster.parseFrom(Objects.requireNonNullElse(state.get(ROSTER_KEY), new byte[0]));
   }
 
   @Override

@@ -14,8 +14,8 @@ import roost.wire.proto.NotaryCall;
 
 /**
  * Keeps the furthest position that a metadata leader has attested, for a start without one of the
- * metadata nodes. It needs no leader, so it serves before the worker has registered. Thread-safe.
- * See journal/cold-start.md.
+ * metadata nodes. Only release 3ae707c4 makes such starts. It needs no leader, so it serves before
+ * the worker has registered. Thread-safe. See journal/cold-start.md.
  */
 final class Notary {
   static final String FILE = "attested";

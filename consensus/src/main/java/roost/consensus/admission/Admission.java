@@ -69,11 +69,6 @@ public final class Admission {
       return recoverable && leader.isEmpty();
     }
 
-    /** Whether more than a majority is there, so that the notaries' word can do for the rest. */
-    public boolean mayBeProvedNeedless(int members) {
-      return needOperator() && foreign.isEmpty() && members - absent.size() > quorum(members);
-    }
-
     public String reason() {
       if (!leader.isEmpty()) {
         return "its link to " + leader + ", which leads";
@@ -129,7 +124,7 @@ public final class Admission {
     MemberStatus best = Collections.max(present, BEST_LOG_LAST);
     List<String> rivals =
         present.stream()
-            .filter(member -> !mayFollow(member, best, absent.isEmpty()))
+            .filter(member -> !mayFollow(member, best))
             .map(MemberStatus::getName)
             .sorted()
             .toList();
@@ -138,14 +133,14 @@ public final class Admission {
         : new AwaitChoice(best.getName(), rivals);
   }
 
-  /** An absent member may hold changes that followed a recovery's first entry. */
-  private static boolean mayFollow(MemberStatus member, MemberStatus best, boolean allPresent) {
+  /** An absent member that has changes after a recovery's first entry keeps them, as a rival. */
+  private static boolean mayFollow(MemberStatus member, MemberStatus best) {
     History logged = History.of(best.getLineage()).upTo(best.getLastEntry());
     History own = History.of(member.getLineage());
     History.Fate fate = own.fateUnder(logged, member.getLastEntry());
     return fate == History.Fate.CONTINUED
         || fate == History.Fate.GIVEN_UP
-        || (allPresent && own.addsNothingTo(logged, member.getLastEntry()));
+        || own.addsNothingTo(logged, member.getLastEntry());
   }
 
   public static int quorum(int members) {

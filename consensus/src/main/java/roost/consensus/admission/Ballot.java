@@ -9,24 +9,19 @@ import java.util.concurrent.CompletableFuture;
 /** One round of an election that needs every vote. Thread-safe. */
 public final class Ballot {
   private final Map<String, Long> electorate;
-  private final boolean proven;
+
   private final Set<String> awaited;
   private final CompletableFuture<Boolean> unanimous = new CompletableFuture<>();
 
-  Ballot(String candidate, Map<String, Long> electorate, boolean proven) {
+  Ballot(String candidate, Map<String, Long> electorate) {
     this.electorate = electorate;
-    this.proven = proven;
+
     awaited = new HashSet<>(electorate.keySet());
     awaited.remove(candidate);
   }
 
   public Map<String, Long> electorate() {
     return electorate;
-  }
-
-  /** Whether the notaries have vouched for the candidate's log. */
-  public boolean isProven() {
-    return proven;
   }
 
   /** A vote from an incarnation that started after the electorate was fixed is a refusal. */

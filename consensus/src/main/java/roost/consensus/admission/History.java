@@ -23,7 +23,7 @@ public record History(List<Start> starts) {
   public enum Kind {
     /** All members. */
     FULL,
-    /** All but one, with the notaries' word that nothing is missing. */
+    /** All but one, on the notaries' word. Only release 3ae707c4 makes such a start. */
     PROVEN,
     /** A majority, on an operator's order. */
     FORCED

@@ -12,7 +12,7 @@ public final class Standing {
   private volatile boolean voter;
   private Map<String, Long> electorate = Map.of();
   private @Nullable Round round;
-  private boolean proven;
+
   private volatile Mandate mandate = new Mandate(-1, Map.of());
 
   private record Round(long term, boolean preVote, Ballot ballot) {}
@@ -36,11 +36,6 @@ public final class Standing {
     voter = true;
   }
 
-  /** It counts as dead again, until another admission. */
-  public void resign() {
-    voter = false;
-  }
-
   /**
    * Whether this member may consider a request for its vote. A ballot must open a new term: Raft
    * would repeat a vote for the same name, and a candidate that has forgotten winning a term would
@@ -54,14 +49,8 @@ public final class Standing {
   }
 
   /** From now on, this member's elections need all these votes. None means ordinary elections. */
-  public void standBefore(Map<String, Long> newElectorate) {
-    standBefore(newElectorate, false);
-  }
-
-  /** The same, where the notaries may have vouched for this member's log. */
-  public synchronized void standBefore(Map<String, Long> newElectorate, boolean vouchedFor) {
-    if (!electorate.equals(newElectorate) || proven != vouchedFor) {
-      proven = vouchedFor;
+  public synchronized void standBefore(Map<String, Long> newElectorate) {
+    if (!electorate.equals(newElectorate)) {
       electorate = newElectorate;
       round = null;
     }
@@ -77,7 +66,7 @@ public final class Standing {
         || round.preVote() != preVote
         // Pre-votes repeat a term, and may be asked again.
         || (preVote && round.ballot().won().isDone())) {
-      round = new Round(term, preVote, new Ballot(name, electorate, proven));
+      round = new Round(term, preVote, new Ballot(name, electorate));
     }
     return round.ballot();
   }

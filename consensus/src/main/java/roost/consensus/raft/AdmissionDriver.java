@@ -23,7 +23,6 @@ import roost.wire.proto.JoinRequest;
 import roost.wire.proto.MemberChange;
 import roost.wire.proto.MemberMove;
 import roost.wire.proto.MemberStatus;
-import roost.wire.proto.Seating;
 
 /** Carries out {@link Admission}'s decisions: gets this member admitted, and the group a leader. */
 final class AdmissionDriver {
@@ -44,7 +43,7 @@ final class AdmissionDriver {
   private final Arrears arrears = new Arrears();
   private volatile Set<String> excused = Set.of();
   private volatile Wait wait = new Wait("the other members to answer", false);
-  private @Nullable ColdStart coldStart;
+
   private @Nullable TermIndex admission;
   private CompletableFuture<?> loggingMove = CompletableFuture.completedFuture(true);
 
@@ -86,14 +85,7 @@ final class AdmissionDriver {
     boolean serves = (caughtUp || leader) && stuck.isEmpty();
     String reason =
         stuck.map(Wait::reason).orElse(settled ? entriesFrom(role.leader()) : wait.reason());
-    MemberStatus.Builder status = MemberStatus.newBuilder();
-    if (role.leader().isEmpty()) {
-      Seating seating = ratis.lastSeating();
-      // With none, the log proves nothing.
-      status.setSeating(
-          lastEntry.equals(ratis.lastEntry()) ? seating : Seating.getDefaultInstance());
-    }
-    return status
+    return MemberStatus.newBuilder()
         .setName(peers.self())
         .setLeader(leader)
         .setCaughtUp(serves)
@@ -147,11 +139,7 @@ final class AdmissionDriver {
   }
 
   Admission.Step decide(Set<String> without) throws IOException {
-    return decide(seek(), without);
-  }
-
-  private Admission.Step decide(List<MemberStatus> answers, Set<String> without) {
-    return Admission.decide(peers.names(), peers.group(), answers, without);
+    return Admission.decide(peers.names(), peers.group(), seek(), without);
   }
 
   private List<MemberStatus> seek() throws IOException {
@@ -172,16 +160,7 @@ final class AdmissionDriver {
     Role role = engine.role();
     settleAddresses(role);
     String leader = role.leader();
-    List<MemberStatus> answers = leader.isEmpty() ? seek() : List.of();
-    Admission.Step step =
-        leader.isEmpty() ? decide(answers, excused) : new Admission.Follow(leader);
-    if (step instanceof Admission.AwaitMembers members
-        && members.mayBeProvedNeedless(peers.names().size())
-        && decide(answers, Set.copyOf(members.absent())) instanceof Admission.Restart restart) {
-      goOnIfProven(members, restart, answers);
-      return;
-    }
-    coldStart = null;
+    Admission.Step step = leader.isEmpty() ? decide(excused) : new Admission.Follow(leader);
     boolean candidate =
         step instanceof Admission.Restart restart && restart.candidate().equals(peers.self());
     if (!candidate) {
@@ -203,47 +182,6 @@ final class AdmissionDriver {
         }
       }
     }
-  }
-
-  private void goOnIfProven(
-      Admission.AwaitMembers members, Admission.Restart restart, List<MemberStatus> answers)
-      throws IOException {
-    if (coldStart == null || !coldStart.isOf(restart.electorate())) {
-      coldStart = new ColdStart(peers, restart.electorate());
-    }
-    ColdStart start = coldStart;
-    MemberStatus best =
-        answers.stream()
-            .filter(member -> member.getName().equals(restart.candidate()))
-            .findAny()
-            .orElseThrow();
-    Optional<String> doubt = start.doubt(best);
-    String absent = members.absent().getFirst();
-    await(
-        doubt
-            .map(why -> members.reason() + ". " + why)
-            .orElse(
-                absent
-                    + " for a few seconds. Nothing is missing, so the others then go on without it"),
-        doubt.isPresent());
-    if (doubt.isPresent() || !start.isDue() || !restart.candidate().equals(peers.self())) {
-      standing.standBefore(Map.of());
-      return;
-    }
-    if (!start.hasOwnTerm()) {
-      LOG.warn(
-          "{} goes on without {}, as the notaries show that nothing is missing",
-          peers.self(),
-          absent);
-      // As a voter it could win the new term in an ordinary election, of which two would not hear.
-      standing.resign();
-      admission = null;
-      long latest = answers.stream().mapToLong(MemberStatus::getTerm).max().orElseThrow();
-      engine.with(
-          ratis -> ratis.skipTerms(latest - best.getTerm() + Divergence.termsForRecovery()));
-      start.noteOwnTerm();
-    }
-    standing.standBefore(restart.electorate(), true);
   }
 
   /** Under a leader only the log says where members are, so the leader logs where it found them. */

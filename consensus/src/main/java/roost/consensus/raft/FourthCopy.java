@@ -114,23 +114,18 @@ final class FourthCopy {
     return line;
   }
 
-  /** Whether enough of a panel took their last call. */
-  synchronized boolean answers(Panel panel) {
-    return withState(panel, State.ANSWERING).size() >= panel.getNeeded();
-  }
-
   /** The failing notaries, if a majority has entries that can't commit without them. */
   synchronized List<String> awaited() {
-    List<String> failing = withState(sitting, State.FAILING);
+    List<String> failing = failingOf(sitting);
     boolean stuck =
         release.onMajority() > release.limit()
             && sitting.getNotariesCount() - failing.size() < sitting.getNeeded();
     return stuck && !over ? failing : List.of();
   }
 
-  private List<String> withState(Panel panel, State state) {
+  private List<String> failingOf(Panel panel) {
     return lines.values().stream()
-        .filter(line -> line.state == state && panel.getNotariesList().contains(line.notary))
+        .filter(line -> line.failing && panel.getNotariesList().contains(line.notary))
         .map(line -> line.notary.getName())
         .sorted()
         .toList();
@@ -166,16 +161,10 @@ final class FourthCopy {
     return index;
   }
 
-  private enum State {
-    UNTRIED,
-    ANSWERING,
-    FAILING
-  }
-
   /** The calls to one notary, one at a time. */
   private final class Line {
     private final NotaryInfo notary;
-    private volatile State state = State.UNTRIED;
+    private volatile boolean failing;
     private long attested = RaftLog.INVALID_LOG_INDEX;
     private long refreshDueNanos = System.nanoTime();
 
@@ -231,10 +220,10 @@ final class FourthCopy {
         peers.callNotary(notary, NotaryCall.newBuilder().setAttestation(told));
       } catch (RoostException | RuntimeException e) {
         LOG.debug("{} did not attest index {}: {}", notary.getName(), index, e.getMessage());
-        state = State.FAILING;
+        failing = true;
         return false;
       }
-      state = State.ANSWERING;
+      failing = false;
       attested = index;
       refreshDueNanos = System.nanoTime() + REFRESH.toNanos();
       change(() -> release.attested(notary, index));

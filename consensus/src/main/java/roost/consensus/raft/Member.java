@@ -24,7 +24,6 @@ import roost.wire.methods.MemberMethods;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.Software;
-import roost.wire.proto.WorkerState;
 import roost.wire.rpc.Nonces;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
@@ -244,11 +243,6 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   @Override
   public long lastRecovery() {
     return engine.history().lastRecovery();
-  }
-
-  @Override
-  public void offerNotaries(List<WorkerState> workers) {
-    panel.chooseAmong(workers);
   }
 
   @Override

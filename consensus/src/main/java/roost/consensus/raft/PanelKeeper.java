@@ -4,31 +4,25 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.consensus.notary.PanelChoice;
 import roost.consensus.notary.Panels;
 import roost.wire.proto.MemberChange;
-import roost.wire.proto.NotaryInfo;
 import roost.wire.proto.Panel;
 import roost.wire.proto.Seating;
-import roost.wire.proto.WorkerInfo;
-import roost.wire.proto.WorkerState;
 
-/** Seats the panel of notaries that a leader's log names, and logs the way to a better one. */
+/**
+ * Retires the panel of notaries that a leader of release 3ae707c4 has left in the log. Members of
+ * that release trust it, so it is kept up to date until its leaving has committed.
+ */
 final class PanelKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(PanelKeeper.class);
-
-  private record Wish(long term, Panel panel) {}
 
   private final Peers peers;
   private final Replica replica;
   private final Engine engine;
   private final Proposer proposer;
-  private final Hosts hosts = new Hosts();
-  private volatile Wish wish = new Wish(-1, Panel.getDefaultInstance());
+
   private volatile long dismissedInTerm = -1;
   private long seatedTerm = -1;
 
@@ -42,17 +36,6 @@ final class PanelKeeper {
     this.replica = replica;
     this.engine = engine;
     this.proposer = proposer;
-  }
-
-  /** It may wait for the name service. */
-  void chooseAmong(List<WorkerState> workers) {
-    long term = engine.role().term();
-    Predicate<WorkerInfo> besideMember =
-        hosts.besideAny(peers.names().stream().map(peers::address).toList());
-    wish =
-        new Wish(
-            term,
-            PanelChoice.among(workers, besideMember, replica.roster().getSeating().getSitting()));
   }
 
   /** What this member waits for, if it leads and lacks both a fourth member and its notaries. */
@@ -97,8 +80,7 @@ final class PanelKeeper {
       seating = engine.with(Ratis::lastSeating);
       seatedTerm = copy.term();
     }
-    Wish latest = wish;
-    Panel wanted = latest.term() == copy.term() ? latest.panel() : seating.getSitting();
+
     Optional<Seating> next = Optional.empty();
     if (dismissedInTerm == copy.term()) {
       dismissedInTerm = -1;
@@ -107,21 +89,17 @@ final class PanelKeeper {
     } else if (role.proof() != null && logging.isDone() && peers.group() != 0) {
       next =
           seating.equals(replica.roster().getSeating())
-              ? Panels.next(seating, copy.answers(wanted) ? wanted : seating.getSitting())
+              ? Panels.next(seating, Panel.getDefaultInstance())
               : Optional.of(seating);
     }
     seating = next.orElse(seating);
-    copy.seat(
-        seating.getSitting(),
-        Stream.concat(Panels.namedBy(seating).stream(), Stream.of(wanted)).toList());
+    copy.seat(seating.getSitting(), Panels.namedBy(seating));
     next.ifPresent(this::log);
   }
 
   private void log(Seating next) {
     if (next.getChangeCase() == Seating.ChangeCase.CHANGE_NOT_SET) {
-      LOG.info(
-          "The notaries are {}",
-          next.getSitting().getNotariesList().stream().map(NotaryInfo::getName).toList());
+      LOG.info("The notaries are retired");
     }
     logging = proposer.propose(Replica.entry(MemberChange.newBuilder().setSeating(next).build()));
   }

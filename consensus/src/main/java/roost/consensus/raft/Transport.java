@@ -219,10 +219,9 @@ final class Transport implements ServerFactory, RaftServerRpc {
   }
 
   private History.Kind kindOf(Ballot ballot) {
-    if (ballot.electorate().size() == peers.names().size()) {
-      return History.Kind.FULL;
-    }
-    return ballot.isProven() ? History.Kind.PROVEN : History.Kind.FORCED;
+    return ballot.electorate().size() == peers.names().size()
+        ? History.Kind.FULL
+        : History.Kind.FORCED;
   }
 
   private void requireTermOf(RequestVoteRequestProto request) throws IOException {

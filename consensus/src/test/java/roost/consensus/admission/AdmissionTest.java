@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import roost.testing.KnownBug;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.RaftAnswer;
@@ -79,7 +78,6 @@ class AdmissionTest {
   }
 
   @Test
-  @KnownBug("A recovery that was cut short passes for a rival history while any member is absent")
   void norIsItWhenThreeRecoverAgain() {
     LogPosition parted = member("a", 1, 5).getLastEntry();
     History cut = History.UNMARKED.then(1, parted, History.Kind.FORCED);
@@ -169,13 +167,13 @@ class AdmissionTest {
   @Test
   void aBallotNeedsEveryVoteFromTheSurveyedIncarnations() {
     Map<String, Long> electorate = Map.of("a", 1L, "b", 2L, "c", 3L);
-    Ballot won = new Ballot("a", electorate, false);
+    Ballot won = new Ballot("a", electorate);
     won.grant("b", 2);
     assertThat(won.won()).isNotDone();
     won.grant("c", 3);
     assertThat(won.won()).isCompletedWithValue(true);
 
-    Ballot restarted = new Ballot("a", electorate, false);
+    Ballot restarted = new Ballot("a", electorate);
     restarted.grant("b", 2);
     restarted.grant("c", 4);
     assertThat(restarted.won()).isCompletedWithValue(false);
@@ -200,7 +198,7 @@ class AdmissionTest {
     assertThat(leader.counts(5, "b", answer)).isFalse();
     assertThat(leader.counts(5, "b", answer.toBuilder().setVoter(true).build())).isTrue();
 
-    leader.elected(5, new Ballot("a", Map.of("a", 1L, "b", 2L), false));
+    leader.elected(5, new Ballot("a", Map.of("a", 1L, "b", 2L)));
     assertThat(leader.counts(5, "b", answer)).isTrue();
     assertThat(leader.counts(6, "b", answer)).isFalse();
     assertThat(leader.counts(5, "b", answer.toBuilder().setIncarnation(3).build())).isFalse();

@@ -41,7 +41,10 @@ class PanelSearchTest {
     NO_INCOMING_ENTRY,
     NO_OUTGOING_ENTRY,
     A_CHANGE_MAY_TURN_ELSEWHERE,
-    NO_WAIT_FOR_THE_LAST_SEATING
+    NO_WAIT_FOR_THE_LAST_SEATING,
+    // The release had both of these, which is why four no longer start by themselves.
+    AN_OPERATOR_MAY_DISMISS_THE_PANEL,
+    THREE_MAY_RECOVER_FROM_OLD_FOLDERS
   }
 
   @Test
@@ -126,6 +129,15 @@ class PanelSearchTest {
         next.add(log(last.then(term, last.seating)));
         seatingsAfter(last, rule).forEach(seating -> next.add(log(last.then(term, seating))));
       }
+      if (room && rule == Rule.AN_OPERATOR_MAY_DISMISS_THE_PANEL) {
+        next.add(log(last.then(term, Seating.getDefaultInstance())));
+      }
+      if (room && rule == Rule.THREE_MAY_RECOVER_FROM_OLD_FOLDERS) {
+        // What the recovery itself gives up is no loss.
+        Entry old = logged.getFirst();
+        List<Entry> logs = List.of(old, old, followers.get(2), followers.get(3));
+        next.add(new State(logged, logs, old, notaries).log(old.then(term + 1, old.seating)));
+      }
       Entry onThree = followers.get(2);
       if (onThree.position.getTerm() == term && !committed.contains(onThree)) {
         // A commit may be under way when a seating is logged, and a panel sits just before that.
@@ -196,7 +208,7 @@ class PanelSearchTest {
       notaries.forEach((name, entry) -> answers.put(name, History.UNMARKED.attest(entry.position)));
       MemberStatus status =
           MemberStatus.newBuilder().setLastEntry(best.position).setSeating(best.seating).build();
-      return Panels.doubt(status, answers).isEmpty();
+      return ReleasedProof.doubt(status, answers).isEmpty();
     }
   }
 }

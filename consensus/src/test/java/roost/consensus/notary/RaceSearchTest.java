@@ -206,7 +206,7 @@ class RaceSearchTest {
       }
       MemberStatus.Builder best = MemberStatus.newBuilder().setLastEntry(before);
       best.getSeatingBuilder().setSitting(PANEL);
-      return Panels.doubt(best.build(), answers).isEmpty();
+      return ReleasedProof.doubt(best.build(), answers).isEmpty();
     }
 
     boolean started() {

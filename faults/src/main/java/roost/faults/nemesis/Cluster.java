@@ -140,14 +140,16 @@ public final class Cluster implements AutoCloseable {
         : Result.of(Outcome.FAILED, "only " + serving + " workers have caught up");
   }
 
-  /** Whether no member leads, and one gives this cause for calling an operator. */
-  Result awaitsOperator(String cause) {
+  /** Whether no member leads, and one calls an operator for lack of this one alone. */
+  Result awaitsOnly(Machine absent) {
     List<MemberStatus> members = metas().stream().map(this::status).toList();
     boolean waits =
         members.stream().allMatch(member -> member.getFollows().isEmpty())
             && members.stream()
                 .anyMatch(
-                    member -> member.getNeedsOperator() && member.getWaitingFor().contains(cause));
+                    member ->
+                        member.getNeedsOperator()
+                            && member.getWaitingFor().startsWith(absent.name + " to start"));
     return Result.unless(
         !waits, members.stream().map(MemberStatus::getWaitingFor).toList().toString());
   }

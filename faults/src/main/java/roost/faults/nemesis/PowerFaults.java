@@ -11,6 +11,7 @@ import roost.faults.history.Result;
 
 /** Power cuts. Each strikes every machine at once, and drops whatever was not synced. */
 final class PowerFaults {
+
   private PowerFaults() {}
 
   /** Amid a job. The clients close files all the time, so it is also just after a close. */
@@ -33,7 +34,7 @@ final class PowerFaults {
 
   /**
    * The last changes reach only three members. After the cut one of those stays dead, another has
-   * an old or empty folder, and the four must go on by themselves.
+   * an old or empty folder, and a recovery by the four must lose nothing.
    */
   static void cutLeavingOneDead(Stage stage) throws InterruptedException {
     List<Machine> holders = cutWithChangesOnThree(stage);
@@ -59,7 +60,7 @@ final class PowerFaults {
     List<Machine> holders = cutWithChangesOnThree(stage);
     DiskFaults.rollBack(holders.subList(1, 3));
     each(stage.allBut(holders.subList(0, 1)), Machine::start);
-    History.Action asksForHelp = () -> stage.cluster().awaitsOperator("knows of changes");
+    History.Action asksForHelp = () -> stage.cluster().awaitsOnly(holders.getFirst());
     stage.history().require("the nodes name the command", Stage.PROGRESS, asksForHelp);
     stage.endure(holders.getFirst() + " alone has the last changes", 15);
     stage.history().require("the nodes still wait", Duration.ZERO, asksForHelp);
@@ -80,6 +81,23 @@ final class PowerFaults {
 
   private static void startWithout(Stage stage, List<Machine> dead) throws InterruptedException {
     each(stage.allBut(dead), Machine::start);
+    Cluster cluster = stage.cluster();
+    stage
+        .history()
+        .require(
+            "the nodes name the command",
+            Stage.PROGRESS,
+            () -> cluster.awaitsOnly(dead.getFirst()));
+    stage
+        .history()
+        .require("meta recover works", Stage.PROGRESS, () -> cluster.cli.run("meta", "recover"));
+    // A worker may be dead too.
+    stage
+        .history()
+        .require(
+            "meta resume works",
+            Stage.PROGRESS,
+            () -> cluster.cli.run("meta", "resume", "--anyway"));
     stage
         .history()
         .require(

@@ -106,7 +106,7 @@ final class Term implements AutoCloseable {
   }
 
   void start() {
-    Thread.ofPlatform().daemon().name("meta-notaries").start(() -> repeat(this::offerNotaries));
+
     Thread.ofPlatform().daemon().name("meta-upkeep").start(() -> repeat(this::upkeep));
     Thread.ofPlatform().daemon().name("meta-reaper").start(() -> repeat(this::reap));
     Thread.ofPlatform().daemon().name("meta-trash").start(() -> repeat(this::collectTrash));
@@ -317,13 +317,6 @@ final class Term implements AutoCloseable {
 
   private boolean ping() {
     controller.pingOverdue(rpc::silence);
-    return false;
-  }
-
-  private boolean offerNotaries() {
-    if (proposer.state().activeFormat() >= 5 && call(Controller::isReadyToPlace)) {
-      proposer.log().offerNotaries(call(leader -> leader.peers(0)).getWorkersList());
-    }
     return false;
   }
 

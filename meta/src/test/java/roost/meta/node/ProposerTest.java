@@ -67,9 +67,6 @@ class ProposerTest implements ReplicatedLog {
   }
 
   @Override
-  public void offerNotaries(java.util.List<roost.wire.proto.WorkerState> workers) {}
-
-  @Override
   public RoostException notLeader() {
     return new RoostException(ErrorCode.NOT_LEADER, "");
   }
