@@ -15,6 +15,11 @@ import roost.scan.vcf.Variant;
 class UnplacedProbesTest {
   private record OneBatch() implements Batches {
     @Override
+    public int count() {
+      return 1;
+    }
+
+    @Override
     public int numberOf(long headerDigest) {
       return 0;
     }
