@@ -18,3 +18,5 @@ Matching such a listed IID anyway would remove a namesake from another study, so
 The same change reads a `.pgen` with a `.bim` and a `.fam`, a first FID that starts with `#`, and a `.sample` headed `FID IID`. It counts negative positions and names an empty list. A `.psam`'s SID is still not read: two samples that differ only in it are refused.
 
 **Test.** `SampleFilesTest`. **Cost.** Kept genotypes are decoded again. A `.sample` that doesn't fit is now an error even if the BGEN has ids.
+
+`CohortSpellingsTest` writes one cohort in random batches, formats, orders of alleles and spellings of ids, and demands the same bytes. CI runs the first 30 seeds. Of 200, three failed. With seeds 102 and 117, one number differed in its sixth digit, which is within the stated accuracy. Seed 160 met the known refusal of a `--region` that has no SNP to show the strand.
