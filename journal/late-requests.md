@@ -16,6 +16,6 @@ A try that is held back is not remembered, and a sender that still waits sends i
 
 A link shows when a name came, but nothing shows when one went. So other changes write their index to one of 65,536 rows, by the path's hash. A check reads the row of each folder on the way.
 
-**Cost.** A change reads two more rows for each name in its path. Rivals for one name take turns, and each loser logs one more entry.
+**Cost.** A change reads two more rows for each name in its path. Rivals for one name get through one at a time, and each loser logs one more entry.
 
 **Limits.** Saves of over 128 names are not checked. They replace nothing. If the endpoint never sees the client's close, as behind a cut link, the request counts as wanted. Older clients send no index.

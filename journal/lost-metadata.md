@@ -37,7 +37,7 @@ Workers are now told of the `Witnessed` index, which stands still at the start o
 | Option | Verdict |
 |---|---|
 | A registration carries the worker's index, and waits | Not built. It was my first plan, but other workers' registrations, the reaper and a skip of ids move the log on too |
-| Each index carries a mark of its history | Not built. It would close the gap that is left, but changes a worker's file, three messages and the witnesses' watermark |
+| Each index carries a mark of its history | [Built later](bugs/loss-outgrown.md), in format 6. It closes the gap that is described below, and changes a worker's file, three messages and the witnesses' watermark |
 | The index stands still until a save, a move, or the workers' reports | The scenario's failures fell from 25 of 600 seeds to 3 of 1,500. In two, a save came before any report. In the third a resume did, and had to be given twice |
 | **The same, where a save before any report doesn't count, and a resume waits for reports** | Chosen |
 

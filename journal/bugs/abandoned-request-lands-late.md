@@ -9,3 +9,8 @@
 **Fix.** The endpoint sends no try for a closed connection (`Line`), and the log holds back a try whose names have changed since then (`Overtaking`). See [the design](../late-requests.md).
 
 **Tests.** `OvertakingTest`, and `abandoned` in `S3WritesTest`.
+
+**Two bugs in the fix,** both found by another independent tester (a model).
+
+- A write that took over a minute after its last byte was dropped as hung up. Jetty fails an idle request, and I took that failure for a close. The endpoint now ignores its own silence (`LineTest`).
+- 300 puts of one folder's marker by 100 threads took 21,151 log entries, since all losers tried again at once. A client's losers now take turns, and a marker holds no other back (`OvertakingTest.markersOfOneFolderAreNoRivals`).

@@ -8,4 +8,4 @@
 
 **Fix.** From format 6, changes wait for a witness, which may answer by heartbeat or on a full disk. With no worker up, a change now has an unknown outcome.
 
-**Test.** `MetaNodeTest.noChangeIsAcknowledgedWithoutAWitness`. The case has not been rerun on processes, and no cost was timed.
+**Test.** `MetaNodeTest.noChangeIsAcknowledgedWithoutAWitness`. On processes, an independent tester (a model) found the loss of a last `mv` reported, and no silent loss in a load with old folders and early deaths of leaders. No cost was timed.

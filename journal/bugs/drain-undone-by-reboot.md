@@ -8,4 +8,4 @@
 
 **Fix.** Format 6 keeps the record. Format 5 only hides the worker.
 
-**Test.** `DrainTest.aDrainOutlastsASlowReboot`. The case has not been rerun on processes, and no cost was timed.
+**Test.** `DrainTest.aDrainOutlastsASlowReboot`. The tester's script holds. No cost was timed.

@@ -8,4 +8,4 @@
 
 **Fix.** From format 6, an index carries the mark of its term (`Reigns`).
 
-**Test.** `IdsTest.norDoesOneThatHasSavedSinceAnotherWorkerReported`. The case has not been rerun on processes, and no cost was timed.
+**Test.** `IdsTest.norDoesOneThatHasSavedSinceAnotherWorkerReported`. On processes, an independent tester (a model) found the loss of a last `mv` reported, and no silent loss in a load with old folders and early deaths of leaders. No cost was timed.

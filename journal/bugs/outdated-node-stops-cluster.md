@@ -8,4 +8,4 @@
 
 **Fix.** Only a majority of refusals is final.
 
-**Test.** `MetaClientTest.aMemberWithOtherKeysDoesNoMoreHarmThanADeadOne`. The case has not been rerun on processes, and no cost was timed.
+**Test.** `MetaClientTest.aMemberWithOtherKeysDoesNoMoreHarmThanADeadOne`. The tester's script holds. No cost was timed.

@@ -49,11 +49,12 @@ public final class Overtaking {
         || paths.stream().anyMatch(path -> cameAfter(since, path, view));
   }
 
-  /** Follows a command that succeeded. A new file needs no note, since its link has its index. */
+  /** Follows a command that succeeded. A new name needs no note, since its link has its index. */
   static void note(Command command, long index, Transaction store) {
     boolean leavesLinks =
-        command.hasCreateFiles()
-            && command.getCreateFiles().getFilesList().stream().noneMatch(NamedFile::hasPart);
+        command.getChangeObject().hasMarkFolder()
+            || (command.hasCreateFiles()
+                && command.getCreateFiles().getFilesList().stream().noneMatch(NamedFile::hasPart));
     if (command.getFormat() >= SINCE_FORMAT && !leavesLinks) {
       byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(index).array();
       for (FilePath path : pathsOf(command)) {

@@ -10,7 +10,9 @@ import static roost.meta.TestLog.toTrash;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
 import roost.wire.proto.Replaces;
 
 class OvertakingTest {
@@ -74,6 +76,16 @@ class OvertakingTest {
     log.put("/d/new");
     assertThat(log.apply(second).getOvertaken()).isFalse();
     assertThat(log.paths()).contains("/d/new");
+  }
+
+  @Test
+  void markersOfOneFolderAreNoRivals() throws IOException {
+    ChangeObject mark =
+        ChangeObject.newBuilder().setPath("/d").setMarkFolder(Empty.getDefaultInstance()).build();
+    Command slow = heldUp(Command.newBuilder().setChangeObject(mark));
+    log.run(Command.newBuilder().setChangeObject(mark));
+
+    assertThat(log.apply(slow).getOvertaken()).isFalse();
   }
 
   @Test

@@ -26,6 +26,8 @@ final class Line implements Asker {
   Line(Request request, Response response) {
     this.request = request;
     this.response = response;
+    // Jetty asks only while nothing is being read or sent, so the silence is the endpoint's own.
+    request.addIdleTimeoutListener(_ -> false);
   }
 
   /** Drops what is left of the request's body. */

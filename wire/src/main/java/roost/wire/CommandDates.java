@@ -3,6 +3,9 @@ package roost.wire;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
@@ -23,9 +26,15 @@ final class CommandDates {
   /** Among rivals for one name, each round has a winner. */
   private static final int MOST_ROUNDS = 10_000;
 
+  private static final Duration LONGEST_QUEUE = Duration.ofSeconds(10);
+
   private record Reading(long logMillis, long logIndex, long takenNanos) {}
 
   private final Rpc rpc;
+
+  /** Of rivals that are sent together only one gets through, so they take turns. */
+  private final Lock turns = new ReentrantLock(true);
+
   private volatile @Nullable Reading latest;
 
   CommandDates(Rpc rpc) {
@@ -61,6 +70,16 @@ final class CommandDates {
     return reading;
   }
 
+  /** Goes on without one in the end, or each rival would wait out a silent member in its turn. */
+  private boolean awaitTurn() {
+    try {
+      return turns.tryLock(LONGEST_QUEUE.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
   private final class Tries implements MetaClient.Attempt<Reply> {
     private final Command.Builder draft;
     private final Asker asker;
@@ -79,18 +98,31 @@ final class CommandDates {
         dated = null;
         reply = send(address);
       }
-      for (int round = 0; reply.getOvertaken(); round++) {
-        if (round == MOST_ROUNDS) {
-          throw new RoostException(
-              ErrorCode.UNAVAILABLE, "Others keep changing this name. Try again");
-        }
-        reply = send(address);
+      if (reply.getOvertaken()) {
+        reply = sendInTurn(address);
       }
       if (reply.getOutdated()) {
         throw new RoostException(
             ErrorCode.UNAVAILABLE, "The command was held up for so long that it can't be repeated");
       }
       return reply;
+    }
+
+    private Reply sendInTurn(String address) throws IOException {
+      boolean hasTurn = awaitTurn();
+      try {
+        for (int round = 0; round < MOST_ROUNDS; round++) {
+          Reply reply = send(address);
+          if (!reply.getOvertaken()) {
+            return reply;
+          }
+        }
+      } finally {
+        if (hasTurn) {
+          turns.unlock();
+        }
+      }
+      throw new RoostException(ErrorCode.UNAVAILABLE, "Others keep changing this name. Try again");
     }
 
     private Reply send(String address) throws IOException {
