@@ -11,7 +11,7 @@
 - The leader finds the blocks of a completion or a job's output, and holds the command back until each has three good copies (`Publications`). Their repair skips the repair delay.
   A job says what it waits for, and fails if repair has had no room for two minutes.
 - Uploads that were open at a restore or a recovery can't be completed, and the leader ends them. Counting copies would not do, since a worker has the block and only the bytes are gone.
-- For the same reason, a repeated put reads the stored file from three machines (`CopyProof`).
+- For the same reason, a repeated put or completion reads the stored file from three machines (`CopyProof`).
 
 **Rejected.** Ending the uploads inside the entry that logs the loss is unbounded work, and needs a format. Storing a repeat's bytes in place of the old needs the right to remove, and would make scans decode the file again.
 Running a job's tasks again would need their shuffle, which may have died with the same worker.

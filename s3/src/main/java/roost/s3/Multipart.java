@@ -101,6 +101,7 @@ record Multipart(Saver saver) {
       if (file == null || !cameAs(file, choice)) {
         throw e;
       }
+      call.client().requireCopies(call.namespace().statFile(file.getPath()));
     }
     Xml xml = about("CompleteMultipartUploadResult", call).add("ETag", Stored.etag(file));
     xml.add("Location", Target.encodePath(call.target().path()));

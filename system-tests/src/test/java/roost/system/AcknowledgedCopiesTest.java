@@ -36,6 +36,9 @@ class AcknowledgedCopiesTest {
 
       cluster.startNodes();
       shell.run(keys + check("complete_upload"));
+
+      TestCluster.kill(cluster.processes(List.of("r1w1", "r1w2")));
+      shell.run(keys + check("complete_upload ServiceUnavailable"));
     }
   }
 

@@ -42,7 +42,7 @@ public final class CopyProof {
       if (copies < Frames.COPIES) {
         throw new RoostException(
             ErrorCode.UNAVAILABLE,
-            "%s exists, but some of its bytes have %d good copies of three. Wait for repair, or remove it and save it again"
+            "%s exists, but some of its bytes have %d good copies of three. Wait for repair. If `roost fsck --files` names it, remove it and save it again"
                 .formatted(file.getEntry().getPath(), copies));
       }
     }
