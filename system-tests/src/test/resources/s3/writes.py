@@ -13,20 +13,20 @@ import signal
 import socket
 import subprocess
 import sys
-import time
 import urllib.error
 import urllib.parse
 import urllib.request
 import zlib
 
 from boto3.s3.transfer import TransferConfig
-from botocore.auth import S3SigV4Auth
+from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
 from checks import connect, listed, refusal
 
 s3 = connect()
+KEYS = Credentials(os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"])
 PART = 5 << 20
 IN_PARTS = TransferConfig(multipart_threshold=PART, multipart_chunksize=PART)
 
@@ -66,8 +66,7 @@ def http(url, method="GET", body=None, headers=None):
 def signed(method, name, body=b"", headers=None):
     """For what an older boto3 won't send."""
     request = AWSRequest(method, f"{os.environ['AWS_ENDPOINT_URL']}/roost/ann/{name}", headers, body)
-    keys = Credentials(os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"])
-    S3SigV4Auth(keys, "s3", "any").add_auth(request)
+    S3SigV4Auth(KEYS, "s3", "any").add_auth(request)
     return request.url, method, body, dict(request.headers)
 
 
@@ -286,9 +285,10 @@ def presigned():
 
     assert http(url("put_object", "link"), "PUT", b"text") == b""
     assert http(url("get_object", "link")) == b"text"
-    expiring = url("get_object", "link", 1)
-    time.sleep(2)
-    assert http(expiring) == "AccessDenied"
+    # Signed here, since boto3 hands that to awscrt where it is installed, which takes no lifetime of 0.
+    expired = AWSRequest("GET", f"{os.environ['AWS_ENDPOINT_URL']}/roost/ann/link")
+    S3SigV4QueryAuth(KEYS, "s3", "any", expires=0).add_auth(expired)
+    assert http(expired.url) == "AccessDenied"
     assert http(url("get_object", "link"), "DELETE") == "SignatureDoesNotMatch"
     assert http(url("put_object", "other"), "PUT", b"", {"x-amz-copy-source": "roost/ann/link"}) == "AccessDenied"
 

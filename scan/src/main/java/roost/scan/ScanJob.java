@@ -31,8 +31,11 @@ import roost.scan.text.StoredFile;
  * values, so neither do the output's bytes.
  */
 public final class ScanJob implements Job {
-  /** Raise it with any change to what a file is mapped to, or to which files are refused. */
-  private static final int KEPT_VERSION = 22;
+  /**
+   * Raising it refuses the scans of older commands. A change to the decoding needs no raise, since
+   * a worker adopts only what its own build has kept.
+   */
+  private static final int KEPT_VERSION = 20;
 
   @Override
   public boolean stagesMapAlike() {
