@@ -1,6 +1,8 @@
 package roost.client;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import roost.client.cluster.RoostPaths;
@@ -73,8 +75,19 @@ public final class Trash {
     meta.mutate(Command.newBuilder().setRestore(restore));
   }
 
-  /** The same for what last went from this path, even if others remove and restore meanwhile. */
+  /**
+   * The same for what last went from this path, even if others remove and restore meanwhile. A
+   * folder that an S3 client deleted key by key comes back in as many steps.
+   */
   public void restoreLatest(String path, String to) throws IOException {
+    String folder = RoostPaths.normalize(path);
+    List<Removed> listed = new ArrayList<>();
+    list(folder, listed::add);
+    List<RemovedPart> keys = DeletedKeys.lastOf(folder, listed);
+    if (!keys.isEmpty()) {
+      restoreAll(keys, folder, RoostPaths.normalize(to));
+      return;
+    }
     Restore.Builder restore = Restore.newBuilder().setTo(RoostPaths.normalize(to)).setOrLater(true);
     while (true) {
       restore.setPart(latest(path));
@@ -84,6 +97,28 @@ public final class Trash {
       } catch (RoostException e) {
         if (e.code() != ErrorCode.NOT_FOUND) {
           throw e;
+        }
+      }
+    }
+  }
+
+  private void restoreAll(List<RemovedPart> parts, String folder, String to) throws IOException {
+    boolean changed = false;
+    for (RemovedPart part : parts) {
+      try {
+        restore(
+            part,
+            part.getPath().equals(folder)
+                ? to
+                : RoostPaths.child(to, RoostPaths.below(folder, part.getPath())));
+        changed = true;
+      } catch (RoostException e) {
+        if (!changed) {
+          throw e;
+        }
+        // A key that was deleted twice is back already.
+        if (e.code() != ErrorCode.ALREADY_EXISTS) {
+          throw unfinished(folder, "restored", e);
         }
       }
     }
@@ -112,7 +147,7 @@ public final class Trash {
       try {
         purged = meta.mutate(Command.newBuilder().setPurge(purge)).getPurged();
       } catch (RoostException e) {
-        throw changed ? unfinished(path, e) : e;
+        throw changed ? unfinished(path, "purged", e) : e;
       }
       if (!purged.getRefusal().isEmpty()) {
         throw new RoostException(
@@ -143,11 +178,11 @@ public final class Trash {
   }
 
   /** The other codes promise that nothing changed. */
-  private static RoostException unfinished(String path, RoostException cause) {
+  private static RoostException unfinished(String path, String done, RoostException cause) {
     boolean refused = cause.code() == ErrorCode.DENIED || cause.code() == ErrorCode.INVALID;
     return new RoostException(
         refused ? ErrorCode.INTERNAL : ErrorCode.OUTCOME_UNKNOWN,
-        "Only a part of %s is known to be purged. %s".formatted(path, cause.getMessage()),
+        "Only a part of %s is known to be %s. %s".formatted(path, done, cause.getMessage()),
         cause);
   }
 }

@@ -41,6 +41,7 @@ import roost.meta.namespace.TrashClock;
 import roost.meta.namespace.TrashGiving;
 import roost.meta.namespace.Tree;
 import roost.meta.objects.ObjectChanges;
+import roost.meta.objects.PathPurge;
 import roost.meta.objects.Uploads;
 import roost.meta.stored.ClusterRecord;
 import roost.meta.tables.Table;
@@ -262,11 +263,10 @@ public final class MetaState implements StateMachine {
       case JOINED -> blocks.commit(nameAll(command, store, index, actor.format(), blocks));
       case REMOVE -> new Removals(store, index, actor).remove(command.getRemove());
       case PURGE -> {
-        Removals removals = new Removals(store, index, actor);
         if (command.getPurge().getPath().isEmpty()) {
-          removals.purgeParts(command.getPurge());
+          new Removals(store, index, actor).purgeParts(command.getPurge());
         } else {
-          reply.setPurged(removals.purgePath(command.getPurge()));
+          reply.setPurged(new PathPurge(store, index, actor, blocks).apply(command.getPurge()));
         }
       }
       case RESTORE -> unshared = new EntryMoves(store, index, actor).restore(command.getRestore());
@@ -412,8 +412,8 @@ public final class MetaState implements StateMachine {
     }
     List<NamedFile> whole =
         new Uploads(store, index, sender, blocks).takeParts(request.getFilesList());
-    Removals.removeReplaced(store, index, sender, whole, feed);
-    new Namespace(store, index, Tree.ROOT, actor, feed).create(request.getFoldersList(), whole);
+    List<NamedFile> toName = Removals.removeReplaced(store, index, sender, whole, feed);
+    new Namespace(store, index, Tree.ROOT, actor, feed).create(request.getFoldersList(), toName);
     return request.getFilesList();
   }
 

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import roost.meta.jobs.JobRecords;
 import roost.meta.tables.Table;
 import roost.scheduler.plan.Base;
-import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.Runs;
@@ -180,13 +179,46 @@ class CatalogueTest {
   }
 
   @Test
-  @KnownBug("A removed file's name stays among the changes until the next scan of its folder")
   void aPurgedFilesNameGoesThoughNoJobComes() throws RoostException {
     night();
     log.run(TestLog.remove("/in/a/1", false));
-    log.reap(100);
+    passADay();
 
     assertThat(log.rows(Table.CHANGES)).isZero();
+  }
+
+  @Test
+  void itGoesOnceAJobThatHasTheFileEnds() throws IOException {
+    JobRecord job = submit();
+    log.run(TestLog.toTrash("/in/a/1"));
+    log.run(TestLog.purge("/in/a/1"));
+    log.reap(100);
+    gatherAndLog(job);
+    log.cancel(job.getId());
+    passADay();
+    assertThat(log.rows(Table.CHANGES)).isZero();
+  }
+
+  @Test
+  void aPurgeThatANightHasSeenCostsNoBase() throws RoostException {
+    night();
+    log.run(TestLog.purge("/in/a/1"));
+    night();
+    log.put("/in/new");
+    log.run(TestLog.purge("/out/1"));
+    passADay();
+
+    assertThat(submit().getKeptInput().getBase()).isPositive();
+  }
+
+  /** As the leader does. */
+  private void passADay() {
+    log.timeMillis += Duration.ofDays(1).toMillis();
+    if (new JobRecords(log.store).hasOverdueNames(log.timeMillis)) {
+      log.upkeep(Upkeep.newBuilder().setReap(100));
+    }
+    assertThat(new JobRecords(log.store).hasOverdueNames(log.timeMillis)).isFalse();
+    log.reap(100);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package roost.meta;
 
+import roost.meta.jobs.Accounts;
+import roost.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.Refusals.assertRefused;
 import static roost.meta.TestLog.by;
@@ -22,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Snapshots;
+import roost.wire.Frames;
+import roost.wire.JobTrust;
 import roost.wire.RoostException;
 import roost.wire.proto.ChangeGroup;
 import roost.wire.proto.Command;
@@ -287,6 +291,74 @@ class PrivacyTest {
   }
 
   @Test
+  void aMoveOutOfAJobsInputHoldsBackOnlyWhatWasMoved() throws IOException {
+    JobRecord job = log.run(by("ann", job("/ann/export", ""))).getJob();
+    run("ann", move("/ann/export/names", "/ann/aside/names"));
+    run("ann", toTrash("/ann/aside"));
+    run("ann", restore(log.trash("/").getFirst(), "/further"));
+    long before = log.liveBytes();
+
+    run("ann", purge("/further"));
+    log.reap(100);
+    assertThat(log.liveBytes()).isEqualTo(before);
+    run("bob", purge("/bob/in/readme"));
+    log.reap(100);
+    assertThat(log.liveBytes()).isEqualTo(before - Frames.storedLength(1));
+    log.cancel(job.getId());
+    log.reap(100);
+    assertThat(log.liveBytes()).isEqualTo(before - 2 * Frames.storedLength(1));
+  }
+
+  @Test
+  void aJarFindsNothingThatItKeptBeforeARevocation() throws IOException {
+    run("ann", share("/ann/export", it -> it.addRead("bob")));
+    String jars = keptFormOf("Mine");
+    String scans = keptFormOf("roost.scan.ScanJob");
+    assertThat(keptFormOf("Mine")).isEqualTo(jars);
+
+    run("ann", share("/ann/export", it -> it.addRevoke("bob")));
+
+    assertThat(keptFormOf("Mine")).isNotEqualTo(jars);
+    assertThat(keptFormOf("roost.scan.ScanJob")).isEqualTo(scans);
+  }
+
+  private String keptFormOf(String jobClass) throws RoostException {
+    Command.Builder job = job("/bob", "");
+    job.getSubmitJobBuilder().getSpecBuilder().setJobClass(jobClass).setKeptForm("form");
+    return JobTrust.keptForm(log.run(by("bob", job)).getJob());
+  }
+
+  @Test
+  void theSharesOfABackupRestUntilTheClusterResumes() throws IOException {
+    Restoration.freeze(log.index, log.store);
+
+    assertRefused(DENIED, "resume", () -> log.seenBy("carl", "/bob/in"));
+    assertThat(log.seenBy("carl", "/")).isEmpty();
+    assertThat(log.seenBy("bob", "/bob/in")).isEqualTo(log.seenBy("admin", "/bob/in")).hasSize(1);
+  }
+
+  @Test
+@KnownBug("A reader's snapshot keeps removed files in their owner's quota")
+void aReadersSnapshotCostsTheOwnerNothing() throws IOException {
+  long before = new Accounts(log.store).ofOwner("bob").getBytes();
+  run("carl", snapshot("/bob/in", "/carl"));
+  run("bob", toTrash("/bob/in/readme"));
+  log.run(purge(log.trash("/").getFirst())); // The leader's own is an expiry.
+  log.reap(100);
+
+  assertThat(new Accounts(log.store).ofOwner("bob").getBytes()).isLessThan(before);
+}
+
+@Test
+@KnownBug("A file that is moved out of a shared folder stays in its readers' snapshots")
+void aFileThatIsMovedOutOfAShareIsClosedInSnapshotsToo() throws IOException {
+  run("carl", snapshot("/bob/in", "/carl"));
+  run("bob", move("/bob/in/readme", "/bob/private"));
+
+  assertThat(log.seenBy("carl", "/carl")).isEmpty();
+}
+
+@Test
   void aHighPriorityJobFailsWhenItsOwnerLeavesTheGroup() throws IOException {
     ChangeGroup group = ChangeGroup.newBuilder().setName("high-priority").build();
     run("admin", Command.newBuilder().setChangeGroup(group.toBuilder().addAdd("bob")));

@@ -71,6 +71,16 @@ class ReplaceTest {
   }
 
   @Test
+  void nobodyTakesOverAnothersEmptyFile() throws IOException {
+    create("bob", file("/in/empty", 0, ANY_FILE));
+
+    assertThat(log.link("/in/empty").getOwner()).isEqualTo("ann");
+    NamedFile.Builder described = file("/in/empty", 0, ANY_FILE).toBuilder();
+    described.getDataBuilder().getFactsBuilder().putHeaders("x-amz-meta-by", "bob");
+    assertRefused(DENIED, "belongs to ann", () -> create("bob", described.build()));
+  }
+
+  @Test
   void aTaskReplacesNothing() throws IOException {
     Command.Builder create = createFiles(file("/in/empty", 5, ANY_FILE));
     create.getCreateFilesBuilder().setJob(log.submit(JobSpec.newBuilder()).getId());

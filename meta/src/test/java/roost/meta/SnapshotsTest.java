@@ -25,18 +25,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.meta.jobs.Accounts;
+import roost.meta.jobs.Provenances;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Snapshots;
-import roost.testing.KnownBug;
 import roost.wire.RoostException;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
 import roost.wire.proto.Describe;
+import roost.wire.proto.EndJob;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
 import roost.wire.proto.LogGeneration;
+import roost.wire.proto.Provenance;
 import roost.wire.proto.RemovedPart;
 import roost.wire.proto.Replaces;
 
@@ -227,7 +230,6 @@ class SnapshotsTest {
   }
 
   @Test
-  @KnownBug("An empty file that is replaced skips the trash, so no purge of its path finds it")
   void aPurgeTakesAReplacedEmptyFileOutOfSnapshots() throws IOException {
     log.run(by("ann", createFiles(log.file("/ann/empty", 0))));
     log.run(by("ann", snapshot("/ann", "/old")));
@@ -239,6 +241,22 @@ class SnapshotsTest {
     log.run(by("ann", purge("/ann/empty")));
 
     assertThat(log.seenBy("ann", "/old")).doesNotContain("/old/empty");
+  }
+
+  @Test
+  void aSnapshotOfAnOutputSaysWhatItsJobRead() throws IOException {
+    log.put("/input/a");
+    long job = log.run(TestLog.job("/input", "/output")).getJob().getId();
+    log.run(
+        Command.newBuilder()
+            .setEndJob(
+                EndJob.newBuilder().setJob(job).setEpoch(log.term).setState(JobState.SUCCEEDED)));
+    log.run(snapshot("/output", "/published"));
+    log.run(TestLog.toTrash("/output"));
+
+    assertThat(Provenances.of(log.store, log.link("/published")))
+        .map(Provenance::getJob)
+        .hasValue(job);
   }
 
   @Test

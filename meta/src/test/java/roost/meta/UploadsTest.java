@@ -17,7 +17,6 @@ import roost.meta.jobs.Accounts;
 import roost.meta.namespace.FilePath;
 import roost.meta.objects.OpenUploads;
 import roost.meta.tables.Table;
-import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ChangeObject;
@@ -85,7 +84,6 @@ class UploadsTest {
   }
 
   @Test
-  @KnownBug("A purge leaves the unfinished uploads to its path")
   void aPurgeEndsTheUploadsToItsPath() throws IOException {
     log.run(by("ann", createFiles(log.file(PATH, 1))));
     log.run(by("ann", TestLog.remove(PATH, false)));
@@ -93,6 +91,38 @@ class UploadsTest {
     log.run(by("ann", TestLog.purge(PATH)));
 
     assertThat(log.rows(Table.UPLOADS) + log.rows(Table.PARTS)).isZero();
+  }
+
+  @Test
+  void aHostsPurgeEndsAllUploadsBelowItsFolderAndAGuestsOnlyHerOwn() throws IOException {
+    log.run(by("ann", TestLog.makeFolder("/ann")));
+    log.run(by("ann", TestLog.share("/ann", it -> it.addWrite("bob"))));
+    begin("bob", PATH);
+    assertThat(log.run(by("bob", TestLog.purge(PATH))).getPurged().getAny()).isTrue();
+    assertThat(log.rows(Table.UPLOADS)).isOne();
+    assertThat(log.rows(Table.PARTS)).isEqualTo(3);
+
+    begin("ann", "/annex/other");
+    for (int i = 0; i < 3000; i++) {
+      begin("bob", "/ann/many/" + i);
+    }
+    Command.Builder purge = by("ann", TestLog.purge("/ann"));
+    int entries = 0;
+    do {
+      purge.getPurgeBuilder().setFromId(log.run(purge).getPurged().getNextId());
+      entries++;
+    } while (purge.getPurge().getFromId() != 0);
+
+    assertThat(entries).isGreaterThan(1);
+    assertThat(log.rows(Table.UPLOADS)).isOne();
+    assertThat(log.paths()).isEmpty();
+    assertThat(log.liveBytes()).isZero();
+  }
+
+  private void begin(String who, String path) throws IOException {
+    ChangeObject.Builder begin =
+        ChangeObject.newBuilder().setPath(path).setBeginUpload(ObjectFacts.getDefaultInstance());
+    log.run(by(who, Command.newBuilder().setChangeObject(begin)));
   }
 
   @Test

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import roost.wire.RoostException;
 import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FolderKind;
 
 /**
@@ -145,7 +147,19 @@ final class KeyWalk {
     } else if (!entry.getFolder()) {
       add(new Item(key, entry));
     } else if (!isFull()) {
-      walk(key, "", entry);
+      enter(key, entry);
+    }
+  }
+
+  /** Passes over a snapshot that she may not read. A folder that she has just lost is not seen. */
+  private void enter(String key, Entry folder) throws IOException {
+    int before = items.size();
+    try {
+      walk(key, "", folder);
+    } catch (RoostException e) {
+      if (e.code() != ErrorCode.DENIED || items.size() > before || folderAt(key) == null) {
+        throw e;
+      }
     }
   }
 

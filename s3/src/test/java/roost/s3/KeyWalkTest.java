@@ -1,6 +1,7 @@
 package roost.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,9 +12,12 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import roost.testing.KnownBug;
+import roost.wire.RoostException;
 import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
 
 class KeyWalkTest {
   /** On both sides of the slash, and two that UTF-16 and UTF-8 order differently. */
@@ -52,6 +56,35 @@ class KeyWalkTest {
     assertThat(keys("", "", "b/f25000", 100)).startsWith("b/f25001").hasSize(100);
     assertThat(keys("b-2", "/", "b-29998", 100)).containsExactly("b-29999");
     assertThat(entriesRead).isLessThan(250);
+  }
+
+  @Test
+  void aClosedSnapshotIsPassedOverButALostRightEndsTheListing() throws IOException {
+    add("", "a", true);
+    add("a/", "closed", true);
+    add("a/", "file", false);
+    RoostException denied = new RoostException(ErrorCode.DENIED, "no");
+    KeyWalk.Folders oneClosed =
+        (path, from, most) -> {
+          if (path.contains("closed")) {
+            throw denied;
+          }
+          return page(path, from, most);
+        };
+    AtomicBoolean lost = new AtomicBoolean();
+    KeyWalk.Folders losing =
+        (path, from, most) -> {
+          if (lost.get() || path.contains("closed")) {
+            lost.set(true);
+            throw denied;
+          }
+          return page(path, from, most);
+        };
+
+    assertThat(KeyWalk.list(oneClosed, "a/", "", "", 10))
+        .map(KeyWalk.Item::key)
+        .containsExactly("a/file");
+    assertThatThrownBy(() -> KeyWalk.list(losing, "a/", "", "", 10)).isSameAs(denied);
   }
 
   @Test

@@ -78,6 +78,26 @@ class S3WritesTest {
   }
 
   @Test
+  void aFolderThatWasDeletedKeyByKeyIsRestoredWhole() throws Exception {
+    shell.run(
+        asAnn
+            + """
+            mkdir -p batch/sub && for name in a b c sub/d sub/e; do echo $name > batch/$name; done
+            rclone copy batch roost:roost/ann/batch
+            roost rm /ann/batch/c --conf ann.conf && rm batch/c
+            rclone delete roost:roost/ann/batch
+            roost restore /ann/batch --conf ann.conf 2> said
+            roost get /ann/batch back && diff -r batch back
+            grep -q 'still holds 1 file' said
+
+            roost put batch /ann/plain --conf ann.conf
+            rclone delete roost:roost/ann/plain
+            roost restore /ann/plain --to /ann/elsewhere --conf ann.conf
+            roost get /ann/elsewhere elsewhere && diff -r batch elsewhere
+            """);
+  }
+
+  @Test
   void aCorruptedCopyIsCaughtHoweverTheFileWasSaved() throws Exception {
     shell.run(
         asAnn

@@ -37,9 +37,16 @@ public final class JobTrust {
         " ",
         runsOnlyRoostsCode(job)
             ? "class=" + ROOSTS_OWN.get(spec.getJobClass())
-            : "owner=" + job.getOwner(),
+            : "owner=" + job.getOwner() + sinceRevocation(job),
         "splits=" + spec.getSplittable(),
         "gathers=" + spec.getHasGatherer(),
         spec.getKeptForm());
+  }
+
+  /**
+   * An analyst's code can read all that is kept under its name, also of files now closed to her.
+   */
+  private static String sinceRevocation(JobRecord job) {
+    return job.getRevokedIndex() == 0 ? "" : " since=" + job.getRevokedIndex();
   }
 }

@@ -2,6 +2,7 @@ package roost.cli.files;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,7 +44,24 @@ public final class RestoreCommand implements Callable<Integer> {
       } else {
         client.trash().restore(RemovedPart.newBuilder().setId(id).setPath(path).build(), target);
       }
+      sayWhatIsLeft(client);
     }
     return 0;
+  }
+
+  /** The restore is done, so no failure here may say that nothing changed. */
+  private void sayWhatIsLeft(RoostClient client) {
+    AtomicLong files = new AtomicLong();
+    try {
+      client.trash().list(path, removed -> files.addAndGet(removed.getTotals().getFiles()));
+    } catch (IOException e) {
+      System.err.println("Restored, but the trash may hold more from there: " + e.getMessage());
+      return;
+    }
+    if (files.get() > 0) {
+      System.err.printf(
+          "Restored. The trash still holds %d file(s) from other removals there. `roost trash %s` lists them.%n",
+          files.get(), path);
+    }
   }
 }

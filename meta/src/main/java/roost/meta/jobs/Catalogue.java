@@ -52,6 +52,9 @@ final class Catalogue {
   /** As long as workers keep an unused shuffle. */
   private static final long LIFETIME_MILLIS = Duration.ofDays(14).toMillis();
 
+  /** A nightly scan comes within this, and spends the changes itself. */
+  private static final long PURGED_NAMES_MILLIS = Duration.ofDays(1).toMillis();
+
   private final Transaction store;
   private final long index;
   private final Blocks blocks;
@@ -300,6 +303,17 @@ final class Catalogue {
                     members(series, each -> hasSpentSummary(series, each)).findAny().isPresent());
   }
 
+  static boolean hasOverdueNames(View view, long nowMillis) {
+    return ChangeFeed.index(view).getSeriesList().stream()
+        .anyMatch(series -> isOverdue(series.toBuilder(), nowMillis));
+  }
+
+  private static boolean isOverdue(Series.Builder series, long nowMillis) {
+    return namesWhatWasPurged(series)
+        && isIdle(series)
+        && nowMillis - series.getPurgedMillis() >= PURGED_NAMES_MILLIS;
+  }
+
   void sweep(int budget) {
     if (budget > 0) {
       save(load());
@@ -317,10 +331,15 @@ final class Catalogue {
     long surplus = all.stream().filter(Catalogue::isIdle).count() - MOST_IDLE_SERIES;
     for (Series.Builder series : all) {
       if (isIdle(series)
-          && (surplus-- > 0 || actor.millis() - series.getUsedMillis() > LIFETIME_MILLIS)) {
+          && (surplus-- > 0
+              || isOverdue(series, actor.millis())
+              || actor.millis() - series.getUsedMillis() > LIFETIME_MILLIS)) {
         series.getMembersBuilderList().forEach(each -> each.setRetired(true));
       }
       prune(series);
+      if (!namesWhatWasPurged(series)) {
+        series.clearPurgedIn().clearPurgedMillis();
+      }
       if (series.getMembersCount() > 0) {
         left.addSeries(series);
       }
@@ -369,6 +388,15 @@ final class Catalogue {
   private static boolean isBaseOf(
       Series.Builder series, SeriesMember.Builder base, Predicate<SeriesMember.Builder> jobs) {
     return members(series, jobs).anyMatch(job -> job.getRunning() && job.getBase() == base.getId());
+  }
+
+  /** Its changes may. They go only with its generation, so its next job plans the whole input. */
+  private static boolean namesWhatWasPurged(Series.Builder series) {
+    return Math.min(series.getPurgedIn(), series.getChangedIn())
+            >= Math.max(1, series.getSpentBefore())
+        && latestUpTo(series, Long.MAX_VALUE)
+            .filter(latest -> latest.getId() > series.getPurgedIn())
+            .isEmpty();
   }
 
   private static boolean isIdle(Series.Builder series) {

@@ -1,5 +1,6 @@
 package roost.meta.jobs;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import roost.consensus.Transaction;
@@ -20,8 +21,8 @@ import roost.wire.proto.RemovedPart;
 import roost.wire.proto.Restore;
 
 /**
- * Moves entries, and restores them from the trash. Once something is moved away from what a job
- * {@link Pins pins}, what the job reads may lie anywhere, and it holds back everything.
+ * Moves entries, and restores them from the trash. A job that {@link Pins pins} the old place then
+ * pins the new one too.
  */
 public final class EntryMoves {
   private final Transaction store;
@@ -45,7 +46,7 @@ public final class EntryMoves {
     FilePath from = FilePath.parse(part.getPath());
     boolean unshared =
         new Trash(store, index, actor).restore(part, FilePath.parseNew(request.getTo()));
-    widen(job -> Pins.maySee(job, from, part.getId()));
+    widen(job -> Pins.maySee(job, from, part.getId()), FilePath.parseNew(request.getTo()));
     return unshared;
   }
 
@@ -57,15 +58,22 @@ public final class EntryMoves {
         Objects.requireNonNullElse(Tree.current(store).find(from), Link.getDefaultInstance());
     Admission admission = new Admission(store, actor, entry);
     new Namespace(store, index, Tree.ROOT, actor).move(from, to);
-    widen(job -> Pins.maySee(job, from));
+    widen(job -> Pins.maySee(job, from), to);
     return admission.settleAt(to);
   }
 
-  private void widen(Predicate<RunningJob> affected) {
+  private void widen(Predicate<RunningJob> affected, FilePath to) {
     JobIndex.Builder widened = jobs.toBuilder();
     widened.getRunningBuilderList().stream()
         .filter(job -> affected.test(job.build()))
-        .forEach(RunningJob.Builder::clearPaths);
+        .forEach(
+            job -> {
+              List<String> paths =
+                  actor.format() >= Removals.THOROUGH_SINCE_FORMAT
+                      ? Pins.widened(job.getPathsList(), to)
+                      : List.of();
+              job.clearPaths().addAllPaths(paths);
+            });
     if (!widened.build().equals(jobs)) {
       store.put(Table.JOB_INDEX.key(), widened.build().toByteArray());
     }

@@ -268,6 +268,11 @@ public final class JobRecords {
     return !Pins.readers(index(), part).isEmpty();
   }
 
+  /** Whether a sweep would now drop changes that name purged files. */
+  public boolean hasOverdueNames(long nowMillis) {
+    return Catalogue.hasOverdueNames(view, nowMillis);
+  }
+
   public boolean hasLeftovers() {
     return Results.LEFTOVERS.first(view) != null || Catalogue.hasGarbage(view);
   }

@@ -9,10 +9,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import roost.consensus.Transaction;
+import roost.meta.access.Withdrawals;
 import roost.meta.blocks.Blocks;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
+import roost.meta.namespace.Rights;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.JobIndex;
 import roost.meta.stored.Leftovers;
@@ -109,6 +111,10 @@ public final class Jobs {
             .setOwner(actor.owner())
             .setSpec(spec)
             .addAllStaged(staged)
+            .setRevokedIndex(
+                actor.format() >= Rights.GUESTS_SINCE_FORMAT && !actor.admin()
+                    ? Withdrawals.read(store).getIndex()
+                    : 0)
             .setSubmittedMillis(timeMillis);
     long recordBytes = actor.legacy() ? 0 : heapBytes(job.build());
     requireMemory(recordBytes, jobs);

@@ -2,6 +2,7 @@ package roost.meta.jobs;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import roost.meta.namespace.Attic;
 import roost.meta.namespace.FilePath;
 import roost.meta.stored.JobIndex;
@@ -36,6 +37,25 @@ final class Pins {
   static List<String> pathsOf(JobSpec spec) throws RoostException {
     List<String> paths = readBy(spec).stream().map(Pins::withSlash).toList();
     return String.join("", paths).length() > MOST_CHARS_FOR_A_JOB ? List.of() : paths;
+  }
+
+  /** A job's paths and one more. While they are too long, the longest give way to their folders. */
+  static List<String> widened(List<String> paths, FilePath added) {
+    if (paths.isEmpty() || paths.stream().anyMatch(withSlash(added)::startsWith)) {
+      return List.copyOf(paths);
+    }
+    List<String> all = Stream.concat(paths.stream(), Stream.of(withSlash(added))).toList();
+    for (int longest = MOST_CHARS_FOR_A_JOB;
+        String.join("", all).length() > MOST_CHARS_FOR_A_JOB;
+        longest = longest * 3 / 4) {
+      int cut = longest;
+      all =
+          all.stream()
+              .map(path -> path.substring(0, path.lastIndexOf('/', cut) + 1))
+              .distinct()
+              .toList();
+    }
+    return all;
   }
 
   /** The running jobs that may read something that is in the trash. */

@@ -32,7 +32,10 @@ public final class Provenances {
     return link.hasFile()
         ? Optional.empty()
         : Optional.ofNullable(
-            Values.find(view, Table.PROVENANCE.key(link.getFolder()), Provenance.parser()));
+            Values.find(
+                view,
+                Table.PROVENANCE.key(new Snapshots(view).folderShownBy(link)),
+                Provenance.parser()));
   }
 
   static void begin(Transaction store, Actor actor, long job, JobSpec spec) throws RoostException {

@@ -1,7 +1,9 @@
 package roost.meta.jobs;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.namespace.Actor;
@@ -34,7 +36,10 @@ public final class Removals {
   private static final int ERASED_AT_ONCE = 8000;
 
   /** As a purge's next id: the trash is done, and only snapshots are left. */
-  private static final long PAST_THE_TRASH = Long.MAX_VALUE;
+  public static final long PAST_THE_TRASH = Long.MAX_VALUE;
+
+  /** The first format in which a purge reaches uploads, the feed and replaced empty files. */
+  public static final int THOROUGH_SINCE_FORMAT = 6;
 
   private final Transaction store;
   private final long index;
@@ -67,18 +72,25 @@ public final class Removals {
         names.purgeThroughHistory(path);
       } else {
         names.erase(path, Pins.readers(jobs, path, Long.MAX_VALUE));
+        notePurged(List.of(request.getPath()), List.of());
         var _ = erase(ERASED_AT_ONCE);
       }
     }
   }
 
-  /** Removes the files whose places these may take. Any other stays, and refuses its successor. */
-  public static void removeReplaced(
+  /**
+   * Removes the files whose places these may take. Any other stays, and refuses its successor.
+   * Returns those that are still to be named.
+   */
+  public static List<NamedFile> removeReplaced(
       Transaction store, long index, Actor actor, List<NamedFile> files, ChangeFeed feed)
       throws RoostException {
     Removals removals = null;
     boolean trashed = false;
+    boolean thorough = actor.format() >= THOROUGH_SINCE_FORMAT;
+    List<NamedFile> toName = new ArrayList<>(files.size());
     for (NamedFile file : files) {
+      toName.add(file);
       if (file.hasOnlyIf()) {
         requireStill(store, actor, FilePath.parseNew(file.getPath()), file.getOnlyIf());
       }
@@ -98,15 +110,27 @@ public final class Removals {
         removals =
             new Removals(store, index, actor, new Namespace(store, index, Tree.ROOT, actor, feed));
       }
-      if (old.getFile().getSize() == 0) {
-        // Nothing is lost if both are empty, as when a second analyst's Spark job marks a table.
-        if (file.getData().getSize() == 0) {
-          Rights.of(store, actor).requireReadable(path);
-        } else {
-          removals.names.requireRemovable(path, path, false);
+      boolean empty = old.getFile().getSize() == 0;
+      if (empty && file.getData().getSize() == 0) {
+        // As when a second analyst's Spark job marks a table. The mark stays its owner's.
+        Rights.of(store, actor).requireReadable(path);
+        if (thorough
+            && !removals.names.owns(path, "replace", path)
+            && old.getFile()
+                .getFacts()
+                .getHeadersMap()
+                .equals(file.getData().getFacts().getHeadersMap())) {
+          toName.removeLast();
+          continue;
         }
+      }
+      if (empty && (thorough || file.getData().getSize() > 0)) {
+        removals.names.requireRemovable(path, path, false);
+      }
+      // Only through the trash does a purge find what a snapshot shows.
+      if (empty && !(thorough && removals.names.mattersToSnapshots(path))) {
         removals.names.purge(path, Pins.readers(removals.jobs, path, Long.MAX_VALUE));
-      } else if (file.getReplaces() == Replaces.ANY_FILE) {
+      } else if (empty || file.getReplaces() == Replaces.ANY_FILE) {
         // The trash knows a removal by the index of its log entry.
         if (trashed) {
           throw new RoostException(
@@ -116,6 +140,7 @@ public final class Removals {
         trashed = true;
       }
     }
+    return toName;
   }
 
   /** Fails with ALREADY_EXISTS unless the path has the file that starts with this extent. */
@@ -138,7 +163,19 @@ public final class Removals {
         trash.purge(part, Pins.readers(jobs, part));
       }
     }
+    if (!actor.owner().isEmpty()) {
+      notePurged(List.of(), request.getPartsList());
+    }
     var _ = erase(ERASED_AT_ONCE);
+  }
+
+  private void notePurged(List<String> paths, List<RemovedPart> parts) throws RoostException {
+    if (actor.format() >= THOROUGH_SINCE_FORMAT) {
+      ChangeFeed.notePurged(
+          store,
+          Stream.concat(paths.stream(), parts.stream().map(RemovedPart::getPath)).toList(),
+          actor.millis());
+    }
   }
 
   private Set<Long> erase(int budget) throws RoostException {
@@ -185,6 +222,9 @@ public final class Removals {
       names.erase(path, Pins.readers(jobs, path, Long.MAX_VALUE));
     }
     purged.setAny(!found.parts().isEmpty() || (exists && purged.getNextId() == 0));
+    if (purged.getAny()) {
+      notePurged(List.of(request.getPath()), found.parts());
+    }
     return eraseFromSnapshots(purged);
   }
 

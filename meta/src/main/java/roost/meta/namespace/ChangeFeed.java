@@ -174,6 +174,27 @@ public final class ChangeFeed {
     }
   }
 
+  /** Marks the series whose changes may name something at these paths. */
+  public static void notePurged(Transaction store, List<String> paths, long millis)
+      throws RoostException {
+    SeriesIndex.Builder index = index(store).toBuilder();
+    WatchedPaths watched = new WatchedPaths(index.getSeriesList());
+    BitSet covering = new BitSet();
+    for (String path : paths) {
+      covering.or(watched.find(FilePath.parse(path)).covering());
+    }
+    if (!covering.isEmpty()) {
+      covering.stream()
+          .mapToObj(index::getSeriesBuilder)
+          .forEach(
+              each ->
+                  each.setPurgedIn(each.getEpoch())
+                      .setPurgedMillis(
+                          each.getPurgedMillis() == 0 ? millis : each.getPurgedMillis()));
+      store.put(Table.SERIES.key(), index.build().toByteArray());
+    }
+  }
+
   /** Between two jobs of a series. Empty if there are more than {@code most}. */
   public static Optional<Changes> between(
       View view, long series, long earlier, long later, int most) {

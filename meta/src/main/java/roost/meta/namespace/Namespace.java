@@ -197,7 +197,7 @@ public final class Namespace {
     Erasures.add(store, binFor(place), place.name, readers);
   }
 
-  boolean mattersToSnapshots(FilePath path) throws RoostException {
+  public boolean mattersToSnapshots(FilePath path) throws RoostException {
     return frozen != null && Trails.matter(store, find(path).link);
   }
 

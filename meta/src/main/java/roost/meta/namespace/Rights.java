@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.access.Members;
 import roost.meta.access.Withdrawals;
+import roost.meta.stored.ClusterRecord;
 import roost.meta.stored.FolderRecord;
 import roost.meta.stored.Link;
 import roost.meta.stored.Removal;
 import roost.meta.stored.SnapshotRecord;
+import roost.meta.tables.Table;
+import roost.meta.tables.Values;
 import roost.wire.RoostException;
 import roost.wire.Versions;
 import roost.wire.access.Credential;
@@ -80,6 +83,9 @@ public final class Rights {
 
   private List<String> stepNames = List.of();
 
+  /** A restored backup has shares that may have been revoked since. */
+  private boolean sharesRest;
+
   private Rights(View view, Tree tree, String who, @Nullable Standing everywhere, int format) {
     this.knowsGuests = format >= GUESTS_SINCE_FORMAT;
     this.view = view;
@@ -88,9 +94,16 @@ public final class Rights {
     this.everywhere = everywhere;
   }
 
-  /** By the newest rules, so not for applying the log. Fails with DENIED if she is withdrawn. */
+  /**
+   * For reads: by the newest rules, so not for applying the log. Fails with DENIED if she is
+   * withdrawn.
+   */
   public static Rights of(View view, String who) throws RoostException {
-    return in(view, Tree.current(view), who, Versions.format());
+    Rights rights = in(view, Tree.current(view), who, Versions.format());
+    rights.sharesRest =
+        rights.everywhere == null
+            && Values.orEmpty(view, Table.CLUSTER.key(), ClusterRecord.parser()).getFrozen();
+    return rights;
   }
 
   /** Today's shares, with the names of any tree, by the rules of a stored format. */
@@ -125,6 +138,11 @@ public final class Rights {
     Clearance now = ofFolder(right.getFolder(), "");
     return now.standing().read()
         || (right.getOwn() ? now.mayAdd() : !now.standing().lenders().isEmpty());
+  }
+
+  /** Whether all that is at this path, or is put there, is hers to remove. */
+  public boolean isHostAt(FilePath path) {
+    return reach(path).last.clearance.standing().owns();
   }
 
   public boolean readsEverything() {
@@ -462,7 +480,7 @@ public final class Rights {
 
   private boolean isNamed(List<String> names) {
     for (String name : names) {
-      if (covering.computeIfAbsent(name, _ -> Members.covers(view, name, who))) {
+      if (covering.computeIfAbsent(name, _ -> !sharesRest && Members.covers(view, name, who))) {
         return true;
       }
     }
@@ -478,6 +496,12 @@ public final class Rights {
 
   /** The same whether or not anything is at the path. */
   RoostException denied(String deed, FilePath path) {
+    if (sharesRest) {
+      return new RoostException(
+          ErrorCode.DENIED,
+          "Cannot %s %s: the metadata was restored from a backup, and no share counts until an admin runs `roost meta resume`"
+              .formatted(deed, path));
+    }
     return new RoostException(
         ErrorCode.DENIED,
         "Cannot %s %s: you are %s, and lack that right. Nothing was changed. The folder's owner or an admin can give it with `roost share`"

@@ -142,6 +142,12 @@ public record Snapshots(View view) {
     return Math.max(link.getSnapshot(), link.getSeenIn());
   }
 
+  /** A folder's own id, or for a snapshot that of its source. */
+  public long folderShownBy(Link link) {
+    SnapshotRecord record = link.getSnapshot() == 0 ? null : find(link.getSnapshot());
+    return record == null || record.getEmptied() ? link.getFolder() : record.getSource();
+  }
+
   boolean anyEver() {
     return view.get(Table.SNAPSHOTS.key()) != null;
   }

@@ -68,12 +68,16 @@ public final class Trash {
   }
 
   public void add(FilePath path, boolean unlistedIfNoFiles) throws RoostException {
-    Removal.Builder removal =
-        Removal.newBuilder()
-            .setPath(path.toString())
-            .setBy(actor.owner())
-            .setUnlistedIfNoFiles(unlistedIfNoFiles)
-            .setMillis(actor.millis());
+    add(path, Removal.newBuilder().setUnlistedIfNoFiles(unlistedIfNoFiles));
+  }
+
+  /** For what goes when an S3 client deletes one key. */
+  public void addByKey(FilePath path) throws RoostException {
+    add(path, Removal.newBuilder().setUnlistedIfNoFiles(true).setByKey(actor.format() >= 6));
+  }
+
+  private void add(FilePath path, Removal.Builder removal) throws RoostException {
+    removal.setPath(path.toString()).setBy(actor.owner()).setMillis(actor.millis());
     if (!actor.legacy()) {
       removal
           .setFolder(names.get(path.parent()).getFolder())

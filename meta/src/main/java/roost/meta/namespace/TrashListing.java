@@ -112,6 +112,7 @@ public final class TrashListing {
                   .setRemovedMillis(removal.getMillis())
                   .setAgeMillis(clock - removal.getClockMillis())
                   .setRemovedBy(removal.getBy())
+                  .setByKey(removal.getByKey())
                   .setFolder(link.hasFolder());
           FolderTotals.of(view, link).ifPresent(removed::setTotals);
           removed.setUnlisted(

@@ -21,6 +21,7 @@ import roost.meta.LossWatch;
 import roost.meta.MetaState;
 import roost.meta.Trust;
 import roost.meta.blocks.Blocks;
+import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
 import roost.meta.leader.RepairPurges;
 import roost.meta.leader.Shortage;
@@ -322,7 +323,9 @@ final class Term implements AutoCloseable {
 
   private boolean reap() throws RoostException, InterruptedException {
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      if (!MetaState.hasGarbage(snapshot) && FolderTotals.areComplete(snapshot)) {
+      if (!MetaState.hasGarbage(snapshot)
+          && !new JobRecords(snapshot).hasOverdueNames(proposer.clock().millis())
+          && FolderTotals.areComplete(snapshot)) {
         return false;
       }
     }

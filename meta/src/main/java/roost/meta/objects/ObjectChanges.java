@@ -9,6 +9,7 @@ import roost.meta.namespace.FolderQuotas;
 import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Rights;
+import roost.meta.namespace.Trash;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
 import roost.wire.Frames;
@@ -18,7 +19,6 @@ import roost.wire.proto.Describe;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
 import roost.wire.proto.FolderKind;
-import roost.wire.proto.Remove;
 import roost.wire.proto.Reply;
 
 /** Applies a {@link ChangeObject}. After a refusal, the caller rolls the transaction back. */
@@ -78,9 +78,8 @@ public final class ObjectChanges {
   private void removeWithImpliedFolders(FilePath path) throws RoostException {
     names.requireRemovable(path, path, false);
     FilePath top = names.highestRemovable(path, this::goesWithItsLastEntry);
-    Remove.Builder remove = Remove.newBuilder().setPath(top.toString()).setRecursive(true);
-    new Removals(store, index, actor)
-        .remove(remove.setToTrash(true).setUnlistedIfNoFiles(true).build());
+    names.requireRemovable(top, top, true);
+    new Trash(store, index, actor).addByKey(top);
   }
 
   /** A shared folder and one with a quota stay, as a top one does: their rules would go too. */

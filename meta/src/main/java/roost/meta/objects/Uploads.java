@@ -115,12 +115,21 @@ public final class Uploads {
     NamedFile.Builder file = NamedFile.newBuilder().setPath(path.toString()).setData(joined);
     List<NamedFile> files =
         List.of(file.setReplaces(request.getReplaces()).setImpliesFolders(true).build());
-    Removals.removeReplaced(store, index, actor, files, ChangeFeed.ofEntry(store, actor.format()));
-    new Namespace(store, index, Tree.ROOT, actor).create(List.of(), files);
+    List<NamedFile> toName =
+        Removals.removeReplaced(
+            store, index, actor, files, ChangeFeed.ofEntry(store, actor.format()));
+    new Namespace(store, index, Tree.ROOT, actor).create(List.of(), toName);
   }
 
   void abort(FilePath path, long id) throws RoostException {
-    take(find(path, id)).values().forEach(this::free);
+    var _ = end(find(path, id));
+  }
+
+  /** Returns how many parts it had. */
+  int end(OpenUpload upload) {
+    Map<Integer, FileData> parts = take(upload);
+    parts.values().forEach(this::free);
+    return parts.size();
   }
 
   private OpenUpload find(FilePath path, long id) throws RoostException {

@@ -1,0 +1,13 @@
+# A replaced empty file escaped purges, and changed hands
+
+**Found by** two models that tested the release.
+
+**How it showed.** It kept its name in snapshots after a purge of its path. A writer who put an empty file over another's empty file owned it, and could then fill or delete it.
+
+**Cause.** An empty file skipped the trash, through which a purge finds what snapshots show. Between two empty files no owner was checked, so that a second analyst's Spark job could mark a table.
+
+**Fix.** It goes to the trash if a snapshot shows it. Another's empty file stays as it is if the new one is empty and has the same headers, and otherwise the write is refused.
+
+**Test.** `SnapshotsTest.aPurgeTakesAReplacedEmptyFileOutOfSnapshots`; `ReplaceTest.nobodyTakesOverAnothersEmptyFile`.
+
+**Cost and limits.** This holds from format 6. Such a mark keeps its old time. One command can replace only one empty file that a snapshot shows, as with any other file. Other empty files still skip the trash, and the guarantees now say so.
