@@ -13,3 +13,5 @@
 A guest's right to a tree follows from the owners in its totals, so no check walks one. A snapshot records those owners when it is taken.
 
 **During an upgrade.** Reads use the new rules at once. The log is applied by the old ones until the format is 6, so the leader first tries each command by both, on a copy (`Rehearsal`), and refuses what only the new rules deny. That costs a read of the latest state for each such command, and misses a change that is logged between the trial and the command. A node of the old release protects nothing.
+
+**Checked** by `RightsModelTest`, which compares each verdict and each analyst's files, trash and snapshots with a model of the manual. It has no groups, `chown` or purges. The model's writer had read the code. `-Droost.rights.seeds=300` runs more histories.
