@@ -1,7 +1,5 @@
 package roost.meta;
 
-import roost.meta.jobs.Accounts;
-import roost.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.Refusals.assertRefused;
 import static roost.meta.TestLog.by;
@@ -21,9 +19,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.meta.jobs.Accounts;
 import roost.meta.jobs.JobRecords;
+import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Snapshots;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.JobTrust;
 import roost.wire.RoostException;
@@ -31,6 +32,7 @@ import roost.wire.proto.ChangeGroup;
 import roost.wire.proto.Command;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Priority;
+import roost.wire.proto.ReadRight;
 import roost.wire.proto.RemovedPart;
 import roost.wire.proto.Replaces;
 import roost.wire.proto.Withdraw;
@@ -338,27 +340,101 @@ class PrivacyTest {
   }
 
   @Test
-@KnownBug("A reader's snapshot keeps removed files in their owner's quota")
-void aReadersSnapshotCostsTheOwnerNothing() throws IOException {
-  long before = new Accounts(log.store).ofOwner("bob").getBytes();
-  run("carl", snapshot("/bob/in", "/carl"));
-  run("bob", toTrash("/bob/in/readme"));
-  log.run(purge(log.trash("/").getFirst())); // The leader's own is an expiry.
-  log.reap(100);
+  @KnownBug("A reader's snapshot keeps removed files in their owner's quota")
+  void aReadersSnapshotCostsTheOwnerNothing() throws IOException {
+    long before = new Accounts(log.store).ofOwner("bob").getBytes();
+    run("carl", snapshot("/bob/in", "/carl"));
+    run("bob", toTrash("/bob/in/readme"));
+    log.run(purge(log.trash("/").getFirst())); // The leader's own is an expiry.
+    log.reap(100);
 
-  assertThat(new Accounts(log.store).ofOwner("bob").getBytes()).isLessThan(before);
-}
+    assertThat(new Accounts(log.store).ofOwner("bob").getBytes()).isLessThan(before);
+  }
 
-@Test
-@KnownBug("A file that is moved out of a shared folder stays in its readers' snapshots")
-void aFileThatIsMovedOutOfAShareIsClosedInSnapshotsToo() throws IOException {
-  run("carl", snapshot("/bob/in", "/carl"));
-  run("bob", move("/bob/in/readme", "/bob/private"));
+  @Test
+  @KnownBug("A file that is moved out of a shared folder stays in its readers' snapshots")
+  void aFileThatIsMovedOutOfAShareIsClosedInSnapshotsToo() throws IOException {
+    run("carl", snapshot("/bob/in", "/carl"));
+    run("bob", move("/bob/in/readme", "/bob/private"));
 
-  assertThat(log.seenBy("carl", "/carl")).isEmpty();
-}
+    assertThat(log.seenBy("carl", "/carl")).isEmpty();
+  }
 
-@Test
+  @Test
+  void aReaderOfARemovedSourceIsRevokedAfterItsRestoreToo() throws IOException {
+    run("ann", snapshot("/ann/export", "/bob/in/paper"));
+    run("ann", toTrash("/ann/export"));
+    run("ann", share("/ann/export", it -> it.addRead("carl")));
+    run("ann", restore(log.trash("/").getFirst(), "/ann/export"));
+    assertRefused(DENIED, "lack", () -> log.seenBy("carl", "/bob/in/paper/names"));
+
+    run("ann", share("/ann/export", it -> it.addRevoke("carl")));
+    run("ann", toTrash("/ann/export"));
+    assertRefused(DENIED, "lack", () -> log.seenBy("carl", "/bob/in/paper/names"));
+  }
+
+  @Test
+  void aFolderThatSheWasGivenIsAGuestsWhereSheMovesIt() throws IOException {
+    put("admin", "/results/bob/b", "/incoming/readme");
+    run("admin", TestLog.chown("bob", "/results/bob"));
+    run("admin", share("/incoming", it -> it.addWrite("@everyone")));
+    run("bob", move("/results/bob", "/incoming/batch"));
+    put("carl", "/incoming/batch/c");
+
+    assertThat(log.seenBy("bob", "/incoming/batch")).containsExactly("/incoming/batch/b");
+  }
+
+  @Test
+  void anOpenFileIsClosedThoughAnotherGuestsShareStays() throws IOException {
+    put("bob", "/ann/in/may/b");
+    put("dora", "/ann/in/may/d");
+    run("bob", share("/ann/in/may", it -> it.addRead("carl")));
+    ReadRight toBobs = opened("carl", "/ann/in/may/b");
+    run("ann", share("/ann/in", it -> it.addRead("@everyone").addWrite("carl")));
+    ReadRight toDoras = opened("carl", "/ann/in/may/d");
+
+    run("ann", share("/ann/in", it -> it.addRevoke("@everyone")));
+
+    assertThat(Rights.of(log.store, "carl").holds(toDoras)).isFalse();
+    assertThat(Rights.of(log.store, "carl").holds(toBobs)).isTrue();
+    run("bob", share("/ann/in/may", it -> it.addRevoke("carl")));
+    assertThat(Rights.of(log.store, "carl").holds(toBobs)).isFalse();
+  }
+
+  private ReadRight opened(String who, String path) throws RoostException {
+    Rights.Step file = Rights.of(log.store, who).reach(FilePath.parse(path)).last();
+    return file.readRight(file.link().getOwner()).build();
+  }
+
+  @Test
+  void aGuestsPurgeTakesNoOthersFileOutOfASnapshot() throws IOException {
+    put("bob", "/ann/in/may/sub/b", "/ann/in/june/b", "/ann/in/june/c");
+    put("dora", "/ann/in/may/sub/d");
+    run("ann", snapshot("/ann/in", "/freeze"));
+    run("ann", move("/ann/in/may/sub/d", "/ann/d"));
+    run("bob", move("/ann/in/june/c", "/bob/c"));
+
+    assertRefused(DENIED, "snapshot", () -> run("bob", purge("/ann/in/may")));
+    run("bob", toTrash("/ann/in/may"));
+    assertRefused(DENIED, "snapshot", () -> run("bob", purge("/ann/in/may")));
+    run("bob", purge("/ann/in/june"));
+    assertThat(log.seenBy("ann", "/freeze")).contains("/freeze/may/sub/d");
+    run("ann", purge("/ann/in/may"));
+  }
+
+  @Test
+  void aGuestsJobIsJudgedByWhoseFilesItsInputHad() throws IOException {
+    put("bob", "/ann/in/may/b");
+    run("bob", job("/ann/in/may", ""));
+    put("ann", "/ann/in/may/notes");
+
+    run("ann", share("/ann/in", it -> it.addRevoke("dora")));
+    assertThat(new JobRecords(log.store).running()).hasSize(1);
+    run("ann", share("/ann/in", it -> it.addRevoke("bob")));
+    assertThat(new JobRecords(log.store).running()).isEmpty();
+  }
+
+  @Test
   void aHighPriorityJobFailsWhenItsOwnerLeavesTheGroup() throws IOException {
     ChangeGroup group = ChangeGroup.newBuilder().setName("high-priority").build();
     run("admin", Command.newBuilder().setChangeGroup(group.toBuilder().addAdd("bob")));

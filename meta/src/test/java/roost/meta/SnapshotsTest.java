@@ -102,7 +102,7 @@ class SnapshotsTest {
         Rights.of(log.store, "bob")
             .reach(FilePath.parse("/bob/moved/b/1"))
             .last()
-            .readRight()
+            .readRight("bob")
             .getFolder();
     assertThat(Rights.of(log.store, "bob").ofFolder(onTicket, "").read()).isTrue();
 

@@ -23,6 +23,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
+import roost.wire.proto.PinnedOwners;
 import roost.wire.proto.Priority;
 
 /**
@@ -93,7 +94,9 @@ public final class JobRights {
       try {
         Rights now = Rights.in(view, Tree.current(view), job.getOwner(), format);
         requireInputs(
-            Rights.in(view, Tree.pinned(view, job.getId()), job.getOwner(), format), job.getSpec());
+            Rights.in(view, Tree.pinned(view, job.getId()), job.getOwner(), format)
+                .withOwners(job.getPinnedOwnersList()),
+            job.getSpec());
         requireOutput(now, job.getSpec());
         if (format >= 6 && job.getSpec().getPriority() == Priority.HIGH) {
           requireHighPriority(view, job.getOwner());
@@ -107,6 +110,15 @@ public final class JobRights {
       }
     }
     return ends;
+  }
+
+  static List<PinnedOwners> ownersToPin(View view, Actor actor, JobSpec spec)
+      throws RoostException {
+    if (actor.format() < Rights.GUESTS_SINCE_FORMAT) {
+      return List.of();
+    }
+    Rights rights = Rights.of(view, actor);
+    return Pins.readBy(spec).stream().flatMap(path -> rights.ownersToPin(path).stream()).toList();
   }
 
   /** Today's rights to the files as they lay when a running job was submitted. */

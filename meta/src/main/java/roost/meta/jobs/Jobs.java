@@ -115,6 +115,7 @@ public final class Jobs {
                 actor.format() >= Rights.GUESTS_SINCE_FORMAT && !actor.admin()
                     ? Withdrawals.read(store).getIndex()
                     : 0)
+            .addAllPinnedOwners(JobRights.ownersToPin(store, actor, spec))
             .setSubmittedMillis(timeMillis);
     long recordBytes = actor.legacy() ? 0 : heapBytes(job.build());
     requireMemory(recordBytes, jobs);

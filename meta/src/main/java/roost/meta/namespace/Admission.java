@@ -2,6 +2,8 @@ package roost.meta.namespace;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.meta.stored.Link;
 import roost.wire.RoostException;
@@ -17,6 +19,7 @@ public final class Admission {
   private final Link entry;
   private final boolean applies;
   private final List<String> formerHosts;
+  private final @Nullable Long formerParent;
 
   /** Make it while the entry is still in its old place. */
   public Admission(Transaction store, Actor actor, Link entry) {
@@ -25,6 +28,7 @@ public final class Admission {
     this.entry = entry;
     applies = actor.format() >= Rights.GUESTS_SINCE_FORMAT && !actor.admin() && entry.hasFolder();
     formerHosts = applies ? hosts() : List.of();
+    formerParent = applies ? Lineage.above(store, entry.getFolder()) : null;
   }
 
   /** Returns whether a share has ended, or covers less. */
@@ -32,24 +36,32 @@ public final class Admission {
     if (!applies
         || path.parent().isRoot()
         || FolderShares.isAtHome(store, path.parent(), actor.owner())
-        || hosts().equals(formerHosts)) {
+        || Objects.equals(formerParent, Lineage.above(store, entry.getFolder()))) {
       return false;
     }
-    boolean any = false;
-    for (Map.Entry<Long, Shares> shared : FolderShares.all(store).entrySet()) {
+    // Under the same hosts their shares stay, but not those of a folder that she was given.
+    boolean sameHosts = hosts().equals(formerHosts);
+    Map<Long, Shares> brought = FolderShares.all(store);
+    brought.keySet().removeIf(folder -> !isInside(folder) || (sameHosts && !isHostedByHer(folder)));
+    for (Map.Entry<Long, Shares> shared : brought.entrySet()) {
       long folder = shared.getKey();
-      if (folder == entry.getFolder()
-          || FolderShares.above(store, folder).contains(entry.getFolder())) {
-        FolderShares.save(store, folder, shared.getValue().toBuilder().clearWriters().build());
-        List<String> readers =
-            shared.getValue().getReadersList().stream()
-                .filter(reader -> GuestShares.giver(store, folder, reader) == null)
-                .toList();
-        GuestShares.note(store, folder, readers, actor.owner());
-        any = true;
-      }
+      FolderShares.save(store, folder, shared.getValue().toBuilder().clearWriters().build());
+      List<String> readers =
+          shared.getValue().getReadersList().stream()
+              .filter(reader -> GuestShares.giver(store, folder, reader) == null)
+              .toList();
+      GuestShares.note(store, folder, readers, actor.owner());
     }
-    return any;
+    return !brought.isEmpty();
+  }
+
+  private boolean isInside(long folder) {
+    return folder == entry.getFolder()
+        || FolderShares.above(store, folder).contains(entry.getFolder());
+  }
+
+  private boolean isHostedByHer(long folder) {
+    return Hosts.along(store, Rights.wayTo(store, folder, "")).contains(actor.owner());
   }
 
   /** Those of the folder that it is in, or its own if it is at the top. */

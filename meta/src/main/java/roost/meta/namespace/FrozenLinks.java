@@ -10,9 +10,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import roost.consensus.Transaction;
@@ -40,6 +42,8 @@ final class FrozenLinks {
       return new Loss(FolderTotals.sum(totals, other.totals, 1), whole || other.whole);
     }
   }
+
+  private static final int MOST_LOOKS = 100_000;
 
   private final Transaction store;
   private final long index;
@@ -251,6 +255,51 @@ final class FrozenLinks {
       }
     }
     return changed;
+  }
+
+  /**
+   * Whether all that snapshots keep below this folder is one owner's. False if it is too much to
+   * tell.
+   */
+  boolean keepsOnly(String owner, Link top) {
+    Deque<Link> left = new ArrayDeque<>(List.of(top));
+    Set<Long> seen = new HashSet<>();
+    int looks = 0;
+    for (Link folder = left.poll(); folder != null; folder = left.poll()) {
+      List<Link> entries = changedIn(folder.getFolder());
+      looks += entries.size();
+      for (Link stored : entries) {
+        Link entry = Grants.inherit(folder, stored);
+        if (looks > MOST_LOOKS || !FolderTotals.ownersOf(store, entry).equals(Set.of(owner))) {
+          return false;
+        }
+        if (entry.hasFolder() && entry.getSnapshot() == 0 && seen.add(entry.getFolder())) {
+          left.add(entry);
+        }
+      }
+    }
+    return true;
+  }
+
+  /** The copies in a folder, and its live entries that lead to more. */
+  private List<Link> changedIn(long folder) {
+    List<Link> entries = new ArrayList<>();
+    try (View.Cursor copies = Table.FROZEN.scan(store, folder, Tree.FIRST_NAME);
+        View.Cursor trails = Table.TRAILS.scan(store, folder, Tree.FIRST_NAME)) {
+      while (entries.size() <= MOST_LOOKS && copies.next()) {
+        Link copy = Values.parse(Link.parser(), copies.value());
+        if (copy.getPurged() == 0) {
+          entries.add(copy);
+        }
+      }
+      while (entries.size() <= MOST_LOOKS && trails.next()) {
+        Link live = Tree.current(store).storedChild(folder, Table.name(trails.key()));
+        if (live != null) {
+          entries.add(live);
+        }
+      }
+    }
+    return entries;
   }
 
   /** Whether some snapshot shows anything below this folder. */

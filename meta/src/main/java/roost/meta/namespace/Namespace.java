@@ -179,6 +179,14 @@ public final class Namespace {
         || (link.hasFolder() && FolderTotals.unowned(store, link.getFolder()) > 0)) {
       throw denied("purge " + shown, "only an admin purges what has no owner");
     }
+    if (actor.format() >= Rights.GUESTS_SINCE_FORMAT
+        && link.hasFolder()
+        && frozen != null
+        && !reach(Rights.of(store, actor), path).last().clearance().standing().owns()
+        && link.getSnapshot() == 0
+        && !frozen.keepsOnly(actor.owner(), link)) {
+      throw denied("purge " + shown, "a snapshot may show others' files in it");
+    }
   }
 
   /**
@@ -324,12 +332,14 @@ public final class Namespace {
   /** Fails with DENIED if the actor may change nothing at the path, whether or not it exists. */
   public boolean owns(FilePath path, String verb, FilePath shown) throws RoostException {
     Rights rights = Rights.of(store, actor);
-    Rights.Reach reach =
-        root == Tree.ROOT
-            ? rights.reach(path)
-            : rights.reachRemoved(
-                tree.get(path.prefix(1)), path.names().subList(1, path.names().size()));
-    return rights.owns(reach, verb, shown);
+    return rights.owns(reach(rights, path), verb, shown);
+  }
+
+  private Rights.Reach reach(Rights rights, FilePath path) throws RoostException {
+    return root == Tree.ROOT
+        ? rights.reach(path)
+        : rights.reachRemoved(
+            tree.get(path.prefix(1)), path.names().subList(1, path.names().size()));
   }
 
   /**

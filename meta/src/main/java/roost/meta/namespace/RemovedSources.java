@@ -32,13 +32,16 @@ record RemovedSources(Transaction store, Rights rights) {
           itself
               || FilePath.parse(each.getInfo().getSource()).isAtOrBelow(path)
               || lineage.covers(each.getSource());
-      if (named && isHerRemoved(each.getSource())) {
-        List<String> added = itself || present == null ? request.getReadList() : List.of();
+      if (named && isHers(each.getSource())) {
+        // A restored source may be removed again, so its readers are revoked too.
+        boolean removed = FolderShares.isRemoved(store, each.getSource());
+        List<String> added =
+            removed && (itself || present == null) ? request.getReadList() : List.of();
         Set<String> readers =
             FolderShares.change(each.getReadersList(), request.getRevokeList(), added);
         FolderShares.requireFewEnough(readers.size());
         Snapshots.save(store, each.toBuilder().clearReaders().addAllReaders(readers));
-        if (!itself) {
+        if (removed && !itself) {
           bySource.add(each);
         }
       }
@@ -64,6 +67,10 @@ record RemovedSources(Transaction store, Rights rights) {
   }
 
   private boolean isHerRemoved(long folder) {
-    return FolderShares.isRemoved(store, folder) && rights.ofFolder(folder, "").standing().owns();
+    return FolderShares.isRemoved(store, folder) && isHers(folder);
+  }
+
+  private boolean isHers(long folder) {
+    return rights.ofFolder(folder, "").standing().owns();
   }
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import roost.wire.Versions;
 import roost.wire.access.Credential;
 import roost.wire.access.Security;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.PinnedOwners;
 import roost.wire.proto.ReadRight;
 import roost.wire.proto.Shares;
 
@@ -48,12 +50,14 @@ public final class Rights {
    * snapshot, that is the snapshot's own.
    */
   public record Step(Link link, Clearance clearance, long folder, Clearance inFolder) {
-    /** What reading it rests on, if she may. */
-    public ReadRight.Builder readRight() {
+    /** What reading a file of this owner's rests on, here or below, if she may. */
+    public ReadRight.Builder readRight(String author) {
       boolean onItself = link.hasFolder() && link.getSeenIn() == 0;
-      return ReadRight.newBuilder()
-          .setFolder(onItself ? link.getFolder() : folder)
-          .setOwn(!(onItself ? clearance : inFolder).standing().read() && clearance.owns());
+      ReadRight.Builder right =
+          ReadRight.newBuilder().setFolder(onItself ? link.getFolder() : folder);
+      return (onItself ? clearance : inFolder).standing().read()
+          ? right
+          : right.setOwn(true).setAuthor(author);
     }
   }
 
@@ -75,6 +79,7 @@ public final class Rights {
   private final @Nullable Standing everywhere;
   private final boolean knowsGuests;
   private final Map<Long, List<Link>> waysOfRemovals = new HashMap<>();
+  private final Map<Long, Set<String>> pinnedOwners = new HashMap<>();
   private final Map<String, Boolean> covering = new HashMap<>();
   private final Map<Long, Known> byFolder = new HashMap<>();
 
@@ -136,8 +141,27 @@ public final class Rights {
   /** Whether what a {@link Step#readRight} rested on still holds. */
   public boolean holds(ReadRight right) {
     Clearance now = ofFolder(right.getFolder(), "");
+    boolean hers = right.getAuthor().isEmpty() || isShe(right.getAuthor());
     return now.standing().read()
-        || (right.getOwn() ? now.mayAdd() : !now.standing().lenders().isEmpty());
+        || (right.getOwn() && (hers ? now.mayAdd() : reads(now.standing(), right.getAuthor())));
+  }
+
+  /** Whose entries a folder has, if her right to read it depends on that. */
+  public Optional<PinnedOwners> ownersToPin(FilePath path) {
+    Step step = reach(path).last;
+    return step.link.hasFile() || step.link.getSeenIn() != 0 || step.clearance.standing().read()
+        ? Optional.empty()
+        : Optional.of(
+            PinnedOwners.newBuilder()
+                .setFolder(step.link.getFolder())
+                .addAllOwners(FolderTotals.ownersOf(view, step.link))
+                .build());
+  }
+
+  /** For a pinned tree, whose totals are not kept. Call it before any check. */
+  public Rights withOwners(List<PinnedOwners> folders) {
+    folders.forEach(each -> pinnedOwners.put(each.getFolder(), Set.copyOf(each.getOwnersList())));
+    return this;
   }
 
   /** Whether all that is at this path, or is put there, is hers to remove. */
@@ -343,7 +367,9 @@ public final class Rights {
   /** Reading a snapshot takes this, beside the right to read where it lies. */
   public boolean mayReadSourceOf(long snapshot) {
     SnapshotRecord record = new Snapshots(view).find(snapshot);
-    if (record == null || record.getEmptied() || isNamed(record.getReadersList())) {
+    if (record == null
+        || record.getEmptied()
+        || (isNamed(record.getReadersList()) && FolderShares.isRemoved(view, record.getSource()))) {
       return record != null;
     }
     Clearance source = ofFolder(record.getSource(), "");
@@ -434,7 +460,8 @@ public final class Rights {
     if (!knowsGuests || here.owns() || (!here.write() && here.lenders().isEmpty())) {
       return Clearance.of(here);
     }
-    Set<String> owners = FolderTotals.ownersOf(view, entry);
+    Set<String> pinned = entry.hasFolder() ? pinnedOwners.get(entry.getFolder()) : null;
+    Set<String> owners = pinned == null ? FolderTotals.ownersOf(view, entry) : pinned;
     boolean hers = here.write() && isShe(entry.getOwner());
     return new Clearance(
         here,

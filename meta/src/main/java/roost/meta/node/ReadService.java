@@ -205,7 +205,7 @@ final class ReadService {
   }
 
   private Entry withTickets(Entry entry, Rights.Step right, long checked, Caller caller) {
-    ReadRight basis = right.readRight().setChecked(checked).build();
+    ReadRight basis = right.readRight(entry.getOwner()).setChecked(checked).build();
     return entry.toBuilder()
         .setData(new Tickets(secret, caller.identity()).forFile(entry.getData(), basis))
         .build();
