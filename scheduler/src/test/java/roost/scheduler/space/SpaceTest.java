@@ -16,6 +16,7 @@ import roost.scheduler.Inputs;
 import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
 import roost.scheduler.space.Outlook.Trash;
+import roost.testing.KnownBug;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -345,6 +346,17 @@ class SpaceTest extends SpaceScenario {
   @Test
   void aJobWhoseRoomOthersHaveTakenWaits() {
     waitForRoomThatOthersTook();
+  }
+
+  @Test
+  @KnownBug("the room of a job's first two seconds is not noted")
+  void aJobWhoseRoomOthersTookAtItsStartWaits() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.NOTHING, DISK_BYTES, DISK_BYTES, DISK_BYTES);
+    script.pass(Duration.ofSeconds(1));
+    measure(Trash.NOTHING, 0, 0, 0);
+    eachSecond(60, () -> failMaps(DISK_BYTES / 100));
+    assertThat(script.proposed).isEmpty();
   }
 
   private void waitForRoomThatOthersTook() {

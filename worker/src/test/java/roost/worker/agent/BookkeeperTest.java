@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.folders.SpaceLedger;
+import roost.testing.KnownBug;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.WorkerEvent;
@@ -55,6 +56,21 @@ class BookkeeperTest {
                 .review(AttemptFailure.newBuilder().setUnprovenBytes(5000).build()))
         .returns(Blame.SPACE, AttemptFailure::getBlame)
         .returns(1000L, AttemptFailure::getLocalBytes);
+  }
+
+  @Test
+  @KnownBug("a task's word of a full disk is enough to evict")
+  void aTaskThatWroteLessThanIsFreeCostsNoKeptOutput() {
+    free = 500;
+    ledger.open(
+        SpaceLedger.Kind.KEPT,
+        _ -> 1000 - free,
+        _ -> {
+          free += 100;
+          return true;
+        });
+    var _ = bookkeeper.review(AttemptFailure.newBuilder().setUnprovenBytes(400).build());
+    assertThat(free).isEqualTo(500);
   }
 
   @Test
