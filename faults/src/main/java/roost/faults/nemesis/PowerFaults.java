@@ -91,13 +91,16 @@ final class PowerFaults {
     stage
         .history()
         .require("meta recover works", Stage.PROGRESS, () -> cluster.cli.run("meta", "recover"));
-    // A worker may be dead too.
+    boolean lacksWorker = dead.stream().anyMatch(cluster.workers()::contains);
     stage
         .history()
         .require(
             "meta resume works",
             Stage.PROGRESS,
-            () -> cluster.cli.run("meta", "resume", "--anyway"));
+            () ->
+                lacksWorker
+                    ? cluster.cli.run("meta", "resume", "--anyway")
+                    : cluster.cli.run("meta", "resume"));
     stage
         .history()
         .require(
