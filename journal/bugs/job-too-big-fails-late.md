@@ -20,6 +20,16 @@ So writers that keep waiting now count as a refusal, if the ledgers show no such
 
 **Tests.** `SpaceTest.oneRefusalOfBlocksSpeaksForTheAttemptsThatStillWrite` and the five after it, and `WriteTest.pipelinesThatBreakOnFullDisksAreALackOfSpace`.
 
+**Runs after the fix,** on six cores that other work shared. Ten passes in a row have not been shown.
+
+| Load of the machine | No reduces | Six reduces | |
+|---|---|---|---|
+| About 165, twice | No end in 60 s | 43 and 35 s | The disks were never full |
+| 286 | No end in 60 s | 35 s | The disks were never full |
+| 224 | No end in 60 s | No end in 60 s | The disks were never full. The shuffle shrank again and again, perhaps as its maps gave way to small jobs |
+| 197 | 46 s | 23 s | Passed. The first job failed 4 s after the disks were full |
+| 133 | 46 s | 25 s | Passed |
+
 **Wrong guesses.** The hundreds of broken pipelines looked like the cause, and so did heads that lend open blocks on full workers. In the log that I read, the broken blocks were mostly new, and placed on figures a second old. I left the lending alone.
 
 **Cost.** Two numbers in each report of progress. The time to fill the disks is unchanged, so a machine that can't write 900 MiB in small blocks within about 50 s still fails this fault.
