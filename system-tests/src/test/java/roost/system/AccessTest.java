@@ -386,7 +386,15 @@ class AccessTest {
                 .toList()));
     assertStillHolds();
 
+    put("ann", "/ann/revoked/f", SECRET);
+    client("ann").access().share("/ann/revoked", List.of("bob"), List.of());
     cluster.backUpAndRestore();
+    assertThat(client("ann").open("/ann/lasting/f")).hasContent("lasts\n");
+    assertDenied(() -> client("bob").open("/ann/revoked/f"));
+    assertDenied(() -> client("eve").stat("/eve"));
+    client("ann").access().revoke("/ann/revoked", List.of("bob"));
+    cluster.ok("meta", "resume", "--anyway");
+    assertDenied(() -> client("bob").open("/ann/revoked/f"));
     assertStillHolds();
     client("ann").access().revoke("/ann/lasting", List.of("bob"));
     assertDenied(() -> client("bob").open("/ann/lasting/f"));
