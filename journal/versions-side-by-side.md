@@ -68,4 +68,4 @@ A job left running by the last release failed after 35 s with its reason. That r
 
 - Nothing makes a developer mark a new logged field. A test could compare `Command`'s fields with the last release's, once format 5 is released.
 - The two builds of the test differ only in their numbers and one class. Only a real next release can show that its messages are compatible.
-- A runner doesn't compare the shape in a job's spec with its own pipeline, beyond the kept version and the gatherer.
+- A runner compares [only its own stage](bugs/old-command-wrong-answers.md) of a job's spec with its pipeline.

@@ -9,7 +9,7 @@ public interface Mapper<R, K, V> {
 
   /**
    * Called once for each file that the input format doesn't accept. It may count and post, and may
-   * go by the path: nothing that it does is {@link Pipeline#keep kept}.
+   * go by the path. In a {@link Pipeline#keep kept} pipeline, see {@link Pipeline#selects}.
    *
    * @param relativePath as in {@link InputFormat#accepts}
    */

@@ -7,6 +7,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import org.jspecify.annotations.Nullable;
 import roost.api.Job;
+import roost.api.TaskContext;
+import roost.runner.attempt.RunningJob;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -15,21 +17,32 @@ import roost.wire.proto.RunnerJob;
 
 /**
  * Finds jobs' classes. A worker gives a runner the jobs of one jar at most, so the first job's
- * loader, and the code compiled for it, serves all later ones.
+ * loader, and the code compiled for it, serves all later ones. Kept work has a second loader.
  */
-final class JobClasses {
+final class JobClasses implements RunningJob.Loader {
   private final Path ownJar;
   private @Nullable JobLoader jarLoader;
+  private @Nullable JobLoader keptLoader;
   private volatile @Nullable FileTime copiedAt;
 
   JobClasses(Path ownJar) {
     this.ownJar = ownJar;
   }
 
-  Job load(RunnerJob setup) throws IOException {
+  @Override
+  public Job load(RunnerJob setup) throws IOException {
+    return instantiate(setup, () -> jarLoader(stagedJar(setup)));
+  }
+
+  @Override
+  public Job loadForKeptWork(RunnerJob setup) throws IOException {
+    return instantiate(setup, () -> keptLoader(stagedJar(setup)));
+  }
+
+  private static Job instantiate(RunnerJob setup, TaskContext.Builder<JobLoader> ofJar)
+      throws IOException {
     JobSpec spec = setup.getJob().getSpec();
-    ClassLoader loader =
-        spec.getJar().isEmpty() ? Job.class.getClassLoader() : jarLoader(stagedJar(setup));
+    ClassLoader loader = spec.getJar().isEmpty() ? Job.class.getClassLoader() : ofJar.build();
     Thread.currentThread().setContextClassLoader(loader);
     return JobLoader.instantiate(loader, spec.getJobClass());
   }
@@ -44,6 +57,14 @@ final class JobClasses {
       jarLoader = new JobLoader(ownJar);
     }
     return jarLoader;
+  }
+
+  private synchronized JobLoader keptLoader(Path staged) throws IOException {
+    if (keptLoader == null) {
+      var _ = jarLoader(staged); // Makes the copy.
+      keptLoader = new JobLoader(ownJar);
+    }
+    return keptLoader;
   }
 
   private static Path stagedJar(RunnerJob setup) {

@@ -134,7 +134,7 @@ final class Runner {
   /** A job may come back while its last folders are still being removed. */
   private Guest welcome(RunnerJob setup) {
     String name = WorkerFolder.nameForJob(setup.getJob().getId(), ++jobsWelcomed);
-    return new Guest(setup, host.machineFor(setup), onEachDisk(name), classes::load);
+    return new Guest(setup, host.machineFor(setup), onEachDisk(name), classes);
   }
 
   private List<Path> onEachDisk(String name) {

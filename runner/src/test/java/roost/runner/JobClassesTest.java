@@ -1,5 +1,10 @@
 package roost.runner;
 
+import java.io.InputStream;
+import java.util.List;
+import roost.api.Job;
+import roost.api.Pipeline;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,5 +55,31 @@ class JobClassesTest {
     assertThat(classes.verified(done, setup.build()).hasResult()).isFalse();
     assertThat(classes.verified(done, setup.build()).getFailure().getBlame())
         .isEqualTo(Blame.CLUSTER);
+  }
+
+  @Test
+  void keptWorkHasClassesOfItsOwn() throws IOException {
+    String file = Idle.class.getName().replace('.', '/') + ".class";
+    try (ZipOutputStream jar = new ZipOutputStream(Files.newOutputStream(folder.resolve("job.jar")));
+        InputStream code = requireNonNull(Idle.class.getResourceAsStream("/" + file))) {
+      jar.putNextEntry(new ZipEntry(file));
+      code.transferTo(jar);
+    }
+    RunnerJob.Builder setup = RunnerJob.newBuilder().setStagedFolder(folder.toString());
+    setup.getJobBuilder().getSpecBuilder().setJar("job.jar").setJobClass(Idle.class.getName());
+    JobClasses classes = new JobClasses(folder.resolve("copy.jar"));
+    ClassLoader before = Thread.currentThread().getContextClassLoader();
+    Class<?> kept = classes.loadForKeptWork(setup.build()).getClass();
+    Class<?> other = classes.load(setup.build()).getClass();
+    Thread.currentThread().setContextClassLoader(before);
+
+    assertThat(kept).isNotEqualTo(other);
+  }
+
+  public static final class Idle implements Job {
+    @Override
+    public Pipeline<?, ?, ?> define(List<String> args) {
+      throw new UnsupportedOperationException();
+    }
   }
 }

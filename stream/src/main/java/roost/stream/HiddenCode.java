@@ -16,8 +16,6 @@ final class HiddenCode {
   /** All that {@link ShellWords#word} leaves of a word that is made of expansions. */
   private static final Pattern UNKNOWN_TEXT = Pattern.compile("(?:\\$(?:\\w++|[@*])|\\s)*+");
 
-  private static final String OWN_PIPEFAIL = ", which needs its own `set -eo pipefail;`";
-
   private HiddenCode() {}
 
   /** Takes one command's words, and the text that they are from. */
@@ -50,16 +48,16 @@ final class HiddenCode {
     if (first < arguments.size() && has(options, 'c')) {
       rejectCode(arguments.get(first));
     } else if (inputMayHavePipe && (first >= arguments.size() || has(options, 's'))) {
-      throw new Uncheckable("an inner shell that runs its input" + OWN_PIPEFAIL);
+      throw new Uncheckable("an inner shell that runs its input");
     }
   }
 
   private static void rejectCode(String code) {
     if (UNKNOWN_TEXT.matcher(code).matches()) {
-      throw new Uncheckable("an inner shell that runs a variable's text" + OWN_PIPEFAIL);
+      throw new Uncheckable("an inner shell that runs a variable's text");
     }
     if (!PipeStages.setsPipefailFirst(code)) {
-      PipelineSplitter.rejectPipeline(code, "a pipeline in an inner shell" + OWN_PIPEFAIL);
+      PipelineSplitter.rejectPipeline(code, "a pipeline in an inner shell");
     }
   }
 

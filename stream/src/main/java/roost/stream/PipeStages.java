@@ -32,9 +32,10 @@ final class PipeStages {
     } catch (PipelineSplitter.Uncheckable e) {
       throw new IllegalArgumentException(
           """
-          Roost can't check every stage of `%s`: it has %s. Begin the command with \
-          `set -eo pipefail;`, or ship it as a script with --file. Bash's own rules and its exit \
-          status then decide whether it has failed."""
+          Roost can't check every stage of `%s`: it has %s. Write out its commands, either as one \
+          plain pipeline, such as `{ cd x && a; } | b`, or with a file in place of each pipe: \
+          `a >tmp.$$ || exit; b <tmp.$$ || exit`. Put the step that writes the file before any \
+          condition or substitution that needs it, and not inside."""
               .formatted(command, e.getMessage()),
           e);
     }

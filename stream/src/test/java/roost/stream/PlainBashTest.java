@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.stream.StreamSpec.Feed;
@@ -20,6 +21,7 @@ import roost.stream.StreamSpec.Feed;
 /** A command gives plain bash's output with every stage checked, or is refused. */
 @Timeout(60)
 class PlainBashTest {
+  private static final String ADVICE = "a >tmp.$$ || exit; b <tmp.$$ || exit";
   private static final String INPUT = "b|2\na|1\nc 3\na|1\n";
 
   /** Each is a single command that succeeds. */
@@ -172,8 +174,23 @@ class PlainBashTest {
               () ->
                   new StreamSpec(
                       roles.get(0), roles.get(1), roles.get(2), Feed.LINES, false, List.of()))
-          .withMessageContainingAll(command, "set -eo pipefail", "--file");
+          .withMessageContainingAll(command, "`" + ADVICE + "`")
+          .satisfies(
+              e ->
+                  assertThat(("" + e.getMessage()).replace(command, ""))
+                      .doesNotContain("pipefail"));
     }
+  }
+
+  /** With pipefail, the first hides a failure and the others go wrong on sound input. */
+  @ParameterizedTest
+  @CsvSource({"echo \"$(wc -l)\",200000", "if grep -q 1; then echo yes; fi,yes", "head -1,1"})
+  void theAdviceIsRightWhereverThePipelineWas(String last, String wanted) throws Exception {
+    String form = ADVICE.replace("a >", "%s >").replace("b <", "{ %s; } <");
+
+    assertThat(run(form.formatted("seq 200000", last))).isEqualTo(wanted + "\n");
+    assertThatThrownBy(() -> run(form.formatted("{ seq 9; false; }", last)))
+        .isInstanceOf(IOException.class);
   }
 
   @Test

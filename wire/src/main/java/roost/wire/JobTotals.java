@@ -35,7 +35,7 @@ public final class JobTotals {
         .setPlanSeconds(earlier.getPlanSeconds() + stage.getPlanSeconds())
         .setMapsRerun(earlier.getMapsRerun() + stage.getMapsRerun())
         .setAttemptsFailed(earlier.getAttemptsFailed() + stage.getAttemptsFailed())
-        .setUsage(combine(earlier.getUsage(), stage.getUsage(), Long::sum))
+        .setUsage(usageOverStages(earlier.getUsage(), stage.getUsage()))
         .setSummary(summary.length() > MOST_SUMMARY_CHARS ? stage.getSummary() : summary)
         .clearCounters()
         .addAllCounters(sum(earlier.getCountersList(), stage.getCountersList()))
@@ -50,7 +50,13 @@ public final class JobTotals {
         .build();
   }
 
-  /** The same once that stage has ended, so long after the job's submission. */
+  /** Stages reuse the same input, so that is not added up. */
+  private static Usage.Builder usageOverStages(Usage earlier, Usage stage) {
+    return combine(earlier, stage, Long::sum).toBuilder()
+        .setReusedInput(Math.max(earlier.getReusedInput(), stage.getReusedInput()));
+  }
+
+  /** A job's report once a stage has ended, so long after the job's submission. */
   public static JobReport withEndedStage(JobRecord job, JobReport stage, long millis) {
     JobReport all = overStages(job, stage);
     String summary = all.getSummary();

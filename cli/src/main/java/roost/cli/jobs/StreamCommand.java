@@ -19,7 +19,7 @@ import roost.stream.StreamSpec.Feed;
       "Run a job made of shell commands, as Hadoop Streaming does.",
       "Commands read lines on stdin and write 'key TAB value' lines. They run in bash, and a"
           + " failure in any stage of a plain pipeline, a | b | c, fails the attempt. A command with a pipeline"
-          + " anywhere else must begin with 'set -eo pipefail;', or be shipped as a script."
+          + " anywhere else is refused. Pass its data through a file instead."
     },
     footer = {
       "%nExamples:",

@@ -286,10 +286,14 @@ public final class Attempt {
     context.values = values;
   }
 
-  /** For a kept pipeline's mapper or gatherer, which may start before they are on this machine. */
-  public void withholdReferences() {
+  /**
+   * For a kept pipeline's mapper or gatherer, which may start before they are on this machine.
+   * Returns the pipeline to go on with, which no reference can have reached.
+   */
+  public Pipeline<?, ?, ?> withholdReferences() throws IOException {
     context.referencesWithheld = true;
     context.sharedValues = job.valuesOfKeptWork();
+    return job.enterAsKeptWork(faults);
   }
 
   /**

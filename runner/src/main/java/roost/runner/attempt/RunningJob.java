@@ -20,11 +20,17 @@ public final class RunningJob {
   /** Makes the job's object. */
   public interface Loader {
     Job load(RunnerJob setup) throws IOException;
+
+    /** The same, from classes that share no static field with the others. */
+    default Job loadForKeptWork(RunnerJob setup) throws IOException {
+      return load(setup);
+    }
   }
 
   private record Definition(Pipeline<?, ?, ?> pipeline, @Nullable ClassLoader classLoader) {}
 
   private final Loader loader;
+  private final SharedValues definitions = new SharedValues();
   private final SharedValues ofKeptWork = new SharedValues();
   private SharedValues ofOthers = new SharedValues();
   private @Nullable FileData lastGathered;
@@ -61,16 +67,29 @@ public final class RunningJob {
 
   /** Defines the job on first use, and lends its class loader to the calling thread. */
   Pipeline<?, ?, ?> enter(ClusterFaults faults) throws IOException {
+    return enter(definitions, loader, faults);
+  }
+
+  /** The same with a second definition, in whose objects no other attempt can leave anything. */
+  Pipeline<?, ?, ?> enterAsKeptWork(ClusterFaults faults) throws IOException {
+    return enter(ofKeptWork, loader::loadForKeptWork, faults);
+  }
+
+  private Pipeline<?, ?, ?> enter(SharedValues values, Loader from, ClusterFaults faults)
+      throws IOException {
     Definition definition =
         (Definition)
             shared(
-                ofKeptWork,
+                values,
                 Definition.class,
                 () -> {
-                  Job job = faults.call(() -> loader.load(setup));
+                  Job job = faults.call(() -> from.load(setup));
                   List<String> args = List.copyOf(setup.getJob().getSpec().getArgsList());
-                  Stage stage = job.stages(args).get(Runs.stageOf(setup.getJob().getId()));
-                  return new Definition(stage.pipeline(), job.getClass().getClassLoader());
+                  List<Stage> stages = job.stages(args);
+                  int number = Runs.stageOf(setup.getJob().getId());
+                  SpecCheck.require(setup.getJob().getSpec(), job, stages, number);
+                  return new Definition(
+                      stages.get(number).pipeline(), job.getClass().getClassLoader());
                 });
     Thread.currentThread().setContextClassLoader(definition.classLoader());
     return definition.pipeline();

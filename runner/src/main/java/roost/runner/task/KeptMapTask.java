@@ -80,7 +80,7 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
     partitions = Partitions.of(pipeline.partitioner(), attempt.job().layout());
   }
 
-  static <R, K, V> void run(Attempt attempt, Pipeline<R, K, V> pipeline) throws IOException {
+  static void run(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException {
     JobRecord job = attempt.job().setup().getJob();
     JobSpec spec = job.getSpec();
     boolean asSubmitted =
@@ -98,10 +98,10 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
       attempt.setInput(
           Stream.concat(carried.loose().stream(), attempt.allSplits().stream()).toList(), pipeline);
     }
-    attempt.withholdReferences();
+    Pipeline<?, ?, ?> own = attempt.withholdReferences();
     attempt.counters().limitOnlyAsAJobs();
     try (ShuffleWriter shuffle = new ShuffleWriter(attempt)) {
-      new KeptMapTask<>(attempt, pipeline, shuffle).run(carried);
+      new KeptMapTask<>(attempt, own, shuffle).run(carried);
     }
   }
 

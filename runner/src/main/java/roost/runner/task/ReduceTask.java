@@ -86,9 +86,6 @@ final class ReduceTask {
   }
 
   static void gather(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException {
-    if (pipeline.keptVersion() != null) {
-      attempt.withholdReferences();
-    }
     Gatherer gatherer =
         attempt.create(Objects.requireNonNull(pipeline.gatherer(), "The job has no gatherer"));
     ReadPartition request = request(attempt).setPartition(attempt.job().layout().notices()).build();

@@ -41,9 +41,6 @@ final class Sampling<R, K, V> {
   }
 
   static <R, K, V> void run(Attempt attempt, Pipeline<R, K, V> pipeline) throws IOException {
-    if (pipeline.keptVersion() != null) {
-      attempt.withholdReferences();
-    }
     new Sampling<>(attempt, pipeline).sampleAll();
   }
 

@@ -36,7 +36,7 @@ public final class Tasks {
           check(attempt, pipeline);
           estimate(attempt, pipeline);
         }
-        Sampling.run(attempt, pipeline);
+        Sampling.run(attempt, withoutReferencesIfKept(attempt, pipeline));
       }
       case MAP -> {
         if (attempt.job().setup().getReduces() == 0) {
@@ -47,12 +47,17 @@ public final class Tasks {
           KeptMapTask.run(attempt, pipeline);
         }
       }
-      case GATHER -> ReduceTask.gather(attempt, pipeline);
+      case GATHER -> ReduceTask.gather(attempt, withoutReferencesIfKept(attempt, pipeline));
       case REDUCE -> ReduceTask.reduce(attempt, pipeline);
       case JOIN -> join(attempt, pipeline.trailer());
       case FINISH -> finish(attempt, Objects.requireNonNull(pipeline.finisher(), "No finisher"));
       case UNRECOGNIZED -> throw new IllegalArgumentException("Unknown phase in " + attempt.id());
     }
+  }
+
+  private static Pipeline<?, ?, ?> withoutReferencesIfKept(
+      Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException {
+    return pipeline.keptVersion() == null ? pipeline : attempt.withholdReferences();
   }
 
   public static void check(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException {

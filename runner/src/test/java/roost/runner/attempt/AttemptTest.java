@@ -24,6 +24,8 @@ import roost.api.BadInputException;
 import roost.api.Codec;
 import roost.api.Job;
 import roost.api.Pipeline;
+import roost.api.Stage;
+import roost.api.StagedJob;
 import roost.api.TaskContext;
 import roost.api.Trailer;
 import roost.folders.SpaceLedger;
@@ -36,6 +38,7 @@ import roost.wire.proto.AttemptId;
 import roost.wire.proto.Counter;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.InputSplit;
+import roost.wire.proto.JobSpec;
 import roost.wire.proto.Launch;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Phase;
@@ -65,6 +68,52 @@ class AttemptTest {
     assertThat(bug.hasFailure()).isTrue();
     assertThat(bug.getFailure().getBlame()).isEqualTo(Blame.TASK);
     assertThat(bug.getLog()).contains("by zero", "AttemptTest.java");
+  }
+
+  @Test
+  void anOldCommandsJobIsRefusedOnlyIfTwoOfItsStagesWouldShareKeptOutput() {
+    Stage first = new Stage("a", plain().keep("1"));
+    StagedJob alike = _ -> List.of(first, new Stage("b", plain().keep("1")));
+    StagedJob apart = _ -> List.of(first, new Stage("b", plain().keep("2")));
+    JobSpec.Builder old = JobSpec.newBuilder().setKeptForm("build jar Class 1");
+
+    assertThat(submit(alike, old).getFailure().getMessage()).contains("Upgrade");
+    assertThat(submit(apart, old).hasResult()).isTrue();
+    assertThat(submit(alike, old.clone().setNoReuse(true)).hasResult()).isTrue();
+    assertThat(submit(alike, old.setKeptForm("build jar Class 0:a 1")).hasResult()).isTrue();
+  }
+
+  @Test
+  void aJobIsRefusedIfItsSpecWouldSkipAStep() {
+    Job finishing = _ -> plain().finish((_, _) -> "");
+
+    assertThat(submit(finishing, JobSpec.newBuilder()).getFailure().getMessage())
+        .contains("Upgrade");
+    assertThat(submit(finishing, JobSpec.newBuilder().setHasFinisher(true)).hasResult()).isTrue();
+  }
+
+  @Test
+  void keptWorkSeesNothingThatTheCheckLeftInTheJobsOwnObjects() {
+    List<String> seen = new ArrayList<>();
+    Job leaking =
+        _ -> {
+          List<String> table = new ArrayList<>();
+          return plain()
+              .keep("1")
+              .check(_ -> table.add("a reference"))
+              .gather(
+                  _ -> {
+                    seen.add("gatherer saw " + table);
+                    throw new BadInputException("enough");
+                  });
+        };
+    var _ = submit(leaking, JobSpec.newBuilder().setHasGatherer(true));
+    var _ = attempt().run(Tasks::check);
+    Launch.Builder gather = Launch.newBuilder();
+    gather.getAttemptBuilder().setPhase(Phase.GATHER);
+    var _ = new Attempt(attempt().machine(), job, gather.build()).run(Tasks::run);
+
+    assertThat(seen).containsExactly("gatherer saw []");
   }
 
   @Test
@@ -464,5 +513,16 @@ class AttemptTest {
         .setFile(NamedFile.newBuilder().setPath(path))
         .setStart(start)
         .build();
+  }
+
+  private static Pipeline<Long, Long, Long> plain() {
+    return Pipeline.map((_, _) -> {}, Codec.LONG, Codec.LONG, _ -> (_, _) -> {});
+  }
+
+  private AttemptEnded submit(Job code, JobSpec.Builder spec) {
+    RunnerJob.Builder setup = job.setup().toBuilder();
+    setup.getJobBuilder().setSpec(spec);
+    job = new RunningJob(setup.build(), _ -> code);
+    return attempt().run((_, _) -> {});
   }
 }
