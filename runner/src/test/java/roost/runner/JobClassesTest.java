@@ -1,21 +1,21 @@
 package roost.runner;
 
-import java.io.InputStream;
-import java.util.List;
-import roost.api.Job;
-import roost.api.Pipeline;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.api.Job;
+import roost.api.Pipeline;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -60,7 +60,8 @@ class JobClassesTest {
   @Test
   void keptWorkHasClassesOfItsOwn() throws IOException {
     String file = Idle.class.getName().replace('.', '/') + ".class";
-    try (ZipOutputStream jar = new ZipOutputStream(Files.newOutputStream(folder.resolve("job.jar")));
+    try (ZipOutputStream jar =
+            new ZipOutputStream(Files.newOutputStream(folder.resolve("job.jar")));
         InputStream code = requireNonNull(Idle.class.getResourceAsStream("/" + file))) {
       jar.putNextEntry(new ZipEntry(file));
       code.transferTo(jar);

@@ -3,8 +3,10 @@ package roost.shuffle.home;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import roost.shuffle.files.ShuffleFile;
 import roost.shuffle.records.SectionWriter;
 import roost.shuffle.records.Slice;
+import roost.wire.Priorities;
 
 /**
  * The memory for what has arrived at a worker's homes and for their merges, and the thread that
@@ -52,10 +55,14 @@ public final class HomeMemory implements AutoCloseable {
     void close();
   }
 
+  /** What a reducer's merge holds, and the rank of its job. */
+  record Share(long bytes, int rank) {}
+
   private final long capacity;
   private final int slots;
   private final Set<Lot> lots = new LinkedHashSet<>();
   private final SequencedSet<Lot> due = new LinkedHashSet<>();
+  private final List<Share> readers = new ArrayList<>();
   private long held;
   private long merging;
   private long largeBuffers;
@@ -185,12 +192,16 @@ public final class HomeMemory implements AutoCloseable {
     return true;
   }
 
-  /** Waits until other reducers' merges leave room, and returns how much of it this one gets. */
-  synchronized long awaitMerge(long wanted) throws InterruptedException {
+  /**
+   * Waits until other reducers' merges leave room. One that outranks them all doesn't wait, since
+   * they end only as fast as their reducers read.
+   */
+  synchronized Share awaitMerge(long wanted) throws InterruptedException {
+    int rank = Priorities.rank(Priorities.ofThisThread());
     long late = Math.min(wanted, (long) (capacity * LATE_MERGES_SHARE) / Math.ceilDiv(slots, 2));
     double share =
         MERGES_SHARE + LATE_MERGES_SHARE + (wanted <= mergeShare() / 4 ? SMALL_MERGES_SHARE : 0);
-    while (merging > 0 && merging + late > capacity * share) {
+    while (merging > 0 && merging + late > capacity * share && !outranksReaders(rank)) {
       wait();
     }
     long bytes =
@@ -199,7 +210,12 @@ public final class HomeMemory implements AutoCloseable {
             : Math.clamp(
                 (long) (capacity * (MERGES_SHARE + LATE_MERGES_SHARE)) - merging, late, wanted);
     beginMerge(bytes);
-    return bytes;
+    readers.add(new Share(bytes, rank));
+    return readers.getLast();
+  }
+
+  private boolean outranksReaders(int rank) {
+    return !readers.isEmpty() && readers.stream().allMatch(other -> other.rank() < rank);
   }
 
   /** Writes a whole lot's last run now, if its reducers would otherwise wait for that. */
@@ -214,6 +230,11 @@ public final class HomeMemory implements AutoCloseable {
   synchronized void beginMerge(long bytes) {
     merging += bytes;
     notifyAll();
+  }
+
+  synchronized void endMerge(Share share) {
+    readers.remove(share);
+    endMerge(share.bytes());
   }
 
   synchronized void endMerge(long bytes) {

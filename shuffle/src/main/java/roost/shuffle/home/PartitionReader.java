@@ -60,20 +60,20 @@ public final class PartitionReader {
     HomeMemory memory = lot.memory;
     long blocks = Run.blockMemory(lot.runs());
     long useful = PIECE_BYTES + Run.usefulMemory(Run.spans(lot.runs(), partition, range));
-    long share = 0;
     try (HomeMemory.Lease _ = memory.leaseLargeBuffers(blocks)) {
-      share = memory.awaitMerge(Math.min(memory.mergeShare(), useful));
-      memory.awaitRuns();
-      long buffers = share;
-      return PlatformThreads.call(() -> merge(sink, buffers, blocks));
+      HomeMemory.Share share = memory.awaitMerge(Math.min(memory.mergeShare(), useful));
+      try {
+        memory.awaitRuns();
+        return PlatformThreads.call(() -> merge(sink, share.bytes(), blocks));
+      } finally {
+        memory.endMerge(share);
+      }
     } catch (RoostException e) {
       if (e.code() == ErrorCode.CORRUPT) {
         LOG.warn("Pulling partitions {} again: {}", lot.partitions(), e.getMessage());
         lot.discard();
       }
       throw e;
-    } finally {
-      memory.endMerge(share);
     }
   }
 

@@ -60,7 +60,7 @@ final class Stragglers {
       if (attempt.task.attempts.size() > 1) {
         doubled++;
       } else if (attempt.worker.lanes.isQueued(attempt)) {
-        if (freeWorker(job, attempt.task, idle, 0) != null) {
+        if (freeWorker(job, attempt.task, job.placeOf(attempt.task), idle, 0) != null) {
           taskSet.kill(attempt);
         }
       } else if ((pace > 0 && isSlow(attempt, pace)) || (unpaced && lingers(job, attempt))) {
@@ -79,7 +79,11 @@ final class Stragglers {
       Worker worker =
           room > 0
               ? freeWorker(
-                  job, attempt.task, idle, attempt.remaining(now) - pace * attempt.task.cost)
+                  job,
+                  attempt.task,
+                  job.holdersOf(attempt.task),
+                  idle,
+                  attempt.remaining(now) - pace * attempt.task.cost)
               : null;
       if (worker != null) {
         launcher.launch(job, attempt.task, worker, Lane.SLOT);
@@ -156,8 +160,8 @@ final class Stragglers {
         : medianPace(taskSet, now);
   }
 
-  private @Nullable Worker freeWorker(Job job, Task task, IdleWorkers idle, double savedNanos) {
-    List<String> place = job.placeOf(task);
+  private @Nullable Worker freeWorker(
+      Job job, Task task, List<String> place, IdleWorkers idle, double savedNanos) {
     Worker local = idle.among(place, task);
     return local == null && task.readsShuffle()
         ? idle.toStream(roster.findAll(place), task, job.shuffle.bytesOf(task), _ -> savedNanos)

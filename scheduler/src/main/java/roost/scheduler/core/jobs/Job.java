@@ -140,7 +140,8 @@ public final class Job {
     return followUp.seatOf(task, holders).map(seat -> List.of(seat.name())).orElse(holders);
   }
 
-  private List<String> holdersOf(Task task) {
+  /** The workers that have what the task reads, whatever seat its job has. */
+  public List<String> holdersOf(Task task) {
     if (task.readsShuffle()) {
       return shuffle.homeOf(task);
     }

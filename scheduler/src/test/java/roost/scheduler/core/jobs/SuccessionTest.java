@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -122,6 +123,19 @@ class SuccessionTest {
 
     script.kill("b2");
     assertThat(script.running(Phase.FINISH)).anyMatch(run -> !run.worker().equals("b2"));
+  }
+
+  @Test
+  void aFollowUpsFinisherThatStallsOnItsSeatIsBackedUpElsewhere() throws IOException {
+    begin(spec().setReduces(1).setHasFinisher(true).addAllKeyRanges(keys("c", "d")), true);
+    log();
+    script.collect();
+    script.finishAll(Phase.REDUCE);
+    script.commitResults();
+    String seat = script.only(Phase.FINISH).worker();
+
+    script.pass(Duration.ofMinutes(2));
+    assertThat(script.running(Phase.FINISH)).anyMatch(run -> !run.worker().equals(seat));
   }
 
   @Test
