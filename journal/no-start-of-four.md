@@ -35,3 +35,11 @@ When fewer than three nodes are caught up and one is dead, as after a power cut 
 Space then returns only after `roost meta resume`. The faults `cold-start` and `cold-start-from-one-log` now require the wait, run both commands, and check as before that nothing was lost.
 
 In return, any three nodes suffice for changes again.
+
+## Checks
+
+The tester's script gives no verdict now, since it needs a panel. Staged on the release, and with the new build from the power cut on, it holds, and so does its control.
+
+The three `cold-start` faults ran once, with seed 7, on four cores of a machine with a load of about 250. **That run did not pass,** and was stopped before its final check.
+`cold-start` met its conditions. `cold-start-without-proof` did too, but showed too little progress before its cut.
+In `cold-start-from-one-log`, the recovery's leader lost its lead after 42 s, while the other three were still catching up. The four then waited for a second `roost meta recover`, which the fault doesn't run.
