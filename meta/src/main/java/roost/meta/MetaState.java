@@ -11,7 +11,6 @@ import roost.consensus.View;
 import roost.meta.access.Members;
 import roost.meta.access.Withdrawals;
 import roost.meta.audit.AuditTrail;
-import roost.meta.audit.Deeds;
 import roost.meta.blocks.Blocks;
 import roost.meta.blocks.Drains;
 import roost.meta.blocks.Groups;
@@ -20,6 +19,7 @@ import roost.meta.blocks.Registrations;
 import roost.meta.blocks.Relocation;
 import roost.meta.blocks.Topology;
 import roost.meta.jobs.Accounts;
+import roost.meta.jobs.EarlySaves;
 import roost.meta.jobs.EntryMoves;
 import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.JobRights;
@@ -34,6 +34,7 @@ import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.GuestShares;
 import roost.meta.namespace.Namespace;
+import roost.meta.namespace.QuotaRecounts;
 import roost.meta.namespace.Reaper;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Snapshots;
@@ -44,6 +45,7 @@ import roost.meta.objects.ObjectChanges;
 import roost.meta.objects.PathPurge;
 import roost.meta.objects.Uploads;
 import roost.meta.stored.ClusterRecord;
+import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
@@ -146,6 +148,7 @@ public final class MetaState implements StateMachine {
     JobRecords jobs = new JobRecords(view);
     return jobs.hasLeftovers()
         || SnapshotUpkeep.hasWork(view)
+        || QuotaRecounts.hasWork(view)
         || Reaper.hasWork(view, jobs.pinning());
   }
 
@@ -176,7 +179,7 @@ public final class MetaState implements StateMachine {
       outcome = Reply.newBuilder().setFailure(refusal.failure()).build();
     }
     if (command.getFormat() >= Rights.SINCE_FORMAT) {
-      AuditTrail.append(store, lastIndex(), Deeds.of(command, outcome), AuditTrail.MOST_BYTES);
+      AuditTrail.record(store, lastIndex(), command, outcome);
     }
     reply = outcome.toByteArray();
     saveCluster(before, store);
@@ -249,6 +252,7 @@ public final class MetaState implements StateMachine {
     Jobs jobs = new Jobs(store, epoch, index, blocks, actor);
     Reply.Builder reply = Reply.newBuilder();
     QuotaCheck quotas = new QuotaCheck(store, actor, command);
+    AuditTrail.prepare(store, index, command);
     boolean unshared = false;
     switch (command.getKindCase()) {
       case CREATE_FILES ->
@@ -283,7 +287,7 @@ public final class MetaState implements StateMachine {
           reply.setRegistration(
               Registrations.apply(command.getRegisterWorker(), cluster, topology, groups, index));
       case SHARE -> FolderShares.apply(store, actor, command.getShare());
-      case SET_QUOTA -> Accounts.setQuota(store, index, command.getSetQuota());
+      case SET_QUOTA -> Accounts.setQuota(store, index, actor.format(), command.getSetQuota());
       case RECORD_AUDIT -> {}
       case CHANGE_GROUP -> Members.change(store, command.getChangeGroup());
       case WITHDRAW -> Withdrawals.apply(store, command.getWithdraw());
@@ -298,7 +302,8 @@ public final class MetaState implements StateMachine {
       case END_JOB ->
           reply.setJob(
               jobs.end(
-                  JobRights.checked(store, actor, command.getEndJob()), command.getTimeMillis()));
+                  quotas.checked(JobRights.checked(store, actor, command.getEndJob())),
+                  command.getTimeMillis()));
       case SET_DRAINING ->
           Drains.apply(command.getSetDraining(), topology, groups, index, actor.format());
       case RELOCATE -> {
@@ -338,6 +343,7 @@ public final class MetaState implements StateMachine {
           groups.reviseAll();
         }
         jobs.sweep(upkeep.getReap());
+        QuotaRecounts.resume(store, upkeep.getReap());
         new FolderTotals(store, index).count(upkeep.getCount());
       }
       case KIND_NOT_SET ->
@@ -404,8 +410,9 @@ public final class MetaState implements StateMachine {
       throws RoostException {
     Actor actor = sender;
     if (request.getJob() != 0) {
-      String jobOwner = new JobRecords(store).requireRunning(request.getJob()).getOwner();
-      actor = sender.isTask() ? sender.as(jobOwner) : sender;
+      RunningJob job = new JobRecords(store).requireRunning(request.getJob());
+      actor = sender.isTask() ? sender.as(job.getOwner()) : sender;
+      EarlySaves.note(store, job, request, sender.format());
     } else if (sender.isTask()) {
       throw new RoostException(
           ErrorCode.DENIED, "A task saves files only for a running job. Nothing was changed");

@@ -9,6 +9,7 @@ import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.jobs.EntryMoves;
 import roost.meta.jobs.JobRights;
+import roost.meta.jobs.QuotaCheck;
 import roost.meta.jobs.Removals;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.ChangeFeed;
@@ -70,7 +71,11 @@ public record Rehearsal(View view, Topology topology) {
 
   private Optional<RoostException> denial(Command command, int format) {
     try {
-      run(command, new BufferedTransaction(view), Actor.of(command, format));
+      Transaction copy = new BufferedTransaction(view);
+      Actor actor = Actor.of(command, format);
+      QuotaCheck quotas = new QuotaCheck(copy, actor, command);
+      run(command, copy, actor);
+      var _ = quotas.enforce(0);
       return Optional.empty();
     } catch (RoostException refusal) {
       return Optional.of(refusal).filter(_ -> refusal.code() == ErrorCode.DENIED);

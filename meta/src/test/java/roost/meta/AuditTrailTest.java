@@ -7,6 +7,7 @@ import static roost.meta.TestLog.move;
 import static roost.meta.TestLog.share;
 import static roost.meta.TestLog.toTrash;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ import roost.meta.audit.Deeds;
 import roost.meta.tables.Table;
 import roost.wire.RoostException;
 import roost.wire.proto.AuditRequest;
+import roost.wire.proto.Command;
 import roost.wire.proto.NamedFile;
 
 class AuditTrailTest {
@@ -58,6 +60,83 @@ class AuditTrailTest {
     assertThat(trail("bob", "/x"))
         .containsExactly("bob write [/x/b]", "bob share [/x]", "ann move [/x/c]");
     assertThat(trail("bob", "")).containsExactly("bob write [/x/b]", "bob share [/x]");
+  }
+
+  @Test
+  void aHostKeepsHerFoldersPastThroughRemovalsAndMovesButGetsNobodyElses() throws IOException {
+    log.run(by("ann", createFiles(log.file("/x/a", 1))));
+    log.apply(log.stamp(by("eve", toTrash("/x/first"))));
+    log.run(by("ann", toTrash("/x")));
+    log.run(by("ann", TestLog.restore(log.trash("/").getFirst(), "/x")));
+    log.apply(log.stamp(by("eve", toTrash("/x/second"))));
+    log.run(by("ann", move("/x", "/aside")));
+    log.run(by("bob", createFiles(log.file("/x/secret", 1))));
+    log.run(by("bob", move("/x", "/bob")));
+    List<String> away = trail("ann", "/x");
+    log.run(by("ann", move("/aside", "/x")));
+
+    for (List<String> seen : List.of(away, trail("ann", "/x"))) {
+      assertThat(seen)
+          .filteredOn(entry -> !entry.startsWith("ann"))
+          .containsExactly("eve remove [/x/first] refused", "eve remove [/x/second] refused");
+    }
+    assertThat(trail("ann", "/x/first")).contains("eve remove [/x/first] refused");
+    assertThat(trail("bob", "/x")).allMatch(entry -> entry.startsWith("bob"));
+  }
+
+  @Test
+  void aReadThatIsLoggedLateGoesToTheHostOfItsTime() throws IOException {
+    log.run(by("ann", createFiles(log.file("/x/secret", 1))));
+    Command.Builder late = Command.newBuilder();
+    late.getRecordAuditBuilder()
+        .addEntries(Deeds.deed("read", "/x/secret").setWho("eve").setAnsweredAt(log.index));
+    log.run(by("ann", move("/x", "/aside")));
+    log.run(by("bob", createFiles(log.file("/x/b", 1))));
+    log.run(late);
+
+    assertThat(trail("ann", "/x")).contains("eve read [/x/secret]");
+    assertThat(trail("bob", "/x")).containsExactly("bob write [/x/b]");
+  }
+
+  @Test
+  void aStoredChecksumAndAPurgeOfNothingAreNoDeeds() throws IOException {
+    log.run(by("ann", createFiles(log.file("/x/a", 0))));
+    Command.Builder md5 = Command.newBuilder();
+    md5.getChangeObjectBuilder()
+        .setPath("/x/a")
+        .getDescribeBuilder()
+        .setLaterMd5(ByteString.copyFrom(new byte[16]));
+    log.run(by("admin", md5));
+    log.apply(log.stamp(by("bob", md5)));
+    log.run(by("ann", TestLog.purge("/x/none")));
+    log.run(by("ann", TestLog.purge("/x/a")));
+
+    assertThat(trail("admin", "/x")).containsExactly("ann write [/x/a]", "ann purge [/x/a]");
+  }
+
+  @Test
+  void aJobOfManyInputsConcernsThoseAlone() throws IOException {
+    Command.Builder job = TestLog.job("", "/out");
+    for (int i = 0; i < 150; i++) {
+      log.run(by("ann", createFiles(log.file("/x/" + i, 1))));
+      job.getSubmitJobBuilder().getSpecBuilder().addPinned("/x/" + i);
+    }
+    log.run(by("ann", job));
+
+    assertThat(trail("admin", "/x/149")).anyMatch(entry -> entry.startsWith("ann job"));
+    assertThat(trail("admin", "/bob")).isEmpty();
+  }
+
+  @Test
+  void aJobOnASnapshotConcernsItsSource() throws IOException {
+    log.run(by("ann", createFiles(log.file("/x/vcf/a", 1))));
+    log.run(by("ann", share("/x", it -> it.addRead("bob"))));
+    log.run(by("bob", TestLog.snapshot("/x", "/bob/frozen")));
+    log.run(by("ann", move("/x", "/y")));
+    log.run(by("bob", TestLog.job("/bob/frozen/vcf", "/one")));
+    log.run(by("bob", TestLog.job("/bob", "/two")));
+
+    assertThat(trail("ann", "/y")).endsWith("bob job [/y/vcf]", "bob job [/y]");
   }
 
   @Test

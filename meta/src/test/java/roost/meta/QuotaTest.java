@@ -17,16 +17,21 @@ import roost.meta.jobs.Accounts;
 import roost.meta.namespace.FilePath;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.proto.Account;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.Phase;
 import roost.wire.proto.Quota;
 import roost.wire.proto.RecordResults;
+import roost.wire.proto.RemovedPart;
 import roost.wire.proto.SetQuota;
 import roost.wire.proto.SubmitJob;
 
@@ -122,6 +127,115 @@ class QuotaTest {
     long job = submit("/fresh/out");
     record(job, 0, 11);
     assertThat(log.jobChanges.getLast().getState()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void foldersThatAMoveOrARestoreMakesCountForTheirOwner() throws IOException {
+    log.run(by("ann", toTrash("/q/sub/b")));
+    RemovedPart removed = log.trash("/").getFirst();
+    limit(Account.newBuilder().setOwner("ann"), Quota.newBuilder().setFiles(5));
+
+    assertRefused(DENIED, "of ann", () -> log.run(by("ann", move("/q/sub/a", "/q/1/2/a"))));
+    assertRefused(DENIED, "of ann", () -> log.run(by("ann", restore(removed, "/q/1/2/b"))));
+    log.run(by("ann", move("/q/sub/a", "/q/1/a")));
+    log.run(by("ann", toTrash("/q/sub")));
+    assertRefused(DENIED, "of ann", () -> log.run(by("admin", restore(removed, "/q/sub/b"))));
+  }
+
+  @Test
+  void theFoldersOfAJobsOutputCountAtItsStartAndItsEnd() throws IOException {
+    limit(Account.newBuilder().setOwner("ann"), Quota.newBuilder().setFiles(7));
+    assertRefused(DENIED, "of ann", () -> submit("/1/2/out"));
+
+    long late = submit("/1/out");
+    record(late, 0, 1);
+    put("/q/c", 1);
+    assertThat(finish(late).getReport().getError()).contains("of ann past its quota");
+
+    log.run(by("ann", purge("/q/c")));
+    long fits = submit("/1/out");
+    record(fits, 0, 1);
+    assertThat(finish(fits).getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(new Accounts(log.store).ofOwner("ann").getFiles()).isEqualTo(7);
+  }
+
+  @Test
+  void anOutputMeetsAQuotaThatCameAfterItsLastTask() throws IOException {
+    long job = submit("/later/out");
+    record(job, 0, 41);
+    log.run(by("ann", move("/q", "/later")));
+
+    assertThat(finish(job).getReport().getError()).contains("/later past its quota");
+    assertThat(used("/later")).isEqualTo(60);
+  }
+
+  @Test
+  void onlyTheLastStageOfAJobCounts() throws IOException {
+    Command.Builder staged = TestLog.job("", "/q/out");
+    staged
+        .getSubmitJobBuilder()
+        .getSpecBuilder()
+        .addStages(JobSpec.getDefaultInstance())
+        .addStages(JobSpec.getDefaultInstance());
+    long first = log.run(by("ann", staged)).getJob().getId();
+    record(first, 0, 1000);
+    JobRecord job = finish(first);
+    assertThat(job.getState()).isEqualTo(JobState.RUNNING);
+    assertThat(used("/q")).isEqualTo(60);
+
+    record(Runs.currentId(job), 0, 40);
+    assertThat(used("/q")).isEqualTo(100);
+    assertThat(finish(Runs.currentId(job)).getState()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aNewQuotaCountsWhatWasRemovedFrozenOrUploadedBefore() throws IOException {
+    put("/n/frozen", 1);
+    log.run(by("ann", TestLog.snapshot("/n", "/freeze")));
+    log.run(by("ann", toTrash("/n/frozen")));
+    log.run(purge(log.trash("/").getFirst()));
+    put("/n/sub/removed", 20);
+    log.run(by("ann", toTrash("/n/sub/removed")));
+    log.run(by("ann", toTrash("/q/sub")));
+    Command.Builder change = Command.newBuilder();
+    change.getChangeObjectBuilder().setPath("/n/big").getBeginUploadBuilder();
+    long upload = log.run(by("ann", change)).getUpload();
+    NamedFile.Builder part = log.file("/n/big", 300).toBuilder();
+    part.getPartBuilder().setUpload(upload).setNumber(1);
+    log.run(by("ann", createFiles(part.build())));
+
+    for (long bytes : List.of(1000L, -1L, 2000L, 3000L)) {
+      limit(Account.newBuilder().setPath("/n"), Quota.newBuilder().setBytes(bytes));
+    }
+    assertThat(used("/n")).isEqualTo(321);
+
+    change.getChangeObjectBuilder().setAbortUpload(upload);
+    log.run(by("ann", change));
+    log.run(by("ann", purge("/n/sub")));
+    log.run(by("ann", purge("/freeze")));
+    log.reap(100);
+    assertThat(used("/n")).isZero();
+  }
+
+  @Test
+  void aLargeTrashIsCountedInStepsWhileItChanges() throws IOException {
+    for (int i = 0; i < 2100; i++) {
+      put("/n/" + i, 1);
+      log.run(by("ann", toTrash("/n/" + i)));
+    }
+    RemovedPart last = RemovedPart.newBuilder().setId(log.index).setPath("/n/2099").build();
+    limit(Account.newBuilder().setPath("/n"), Quota.newBuilder().setBytes(1));
+    log.run(by("ann", purge(log.trash("/").getFirst())));
+    log.run(by("ann", purge(last)));
+    log.reap(40);
+
+    assertThat(used("/n")).isEqualTo(2098);
+  }
+
+  private JobRecord finish(long run) throws RoostException {
+    EndJob.Builder end = EndJob.newBuilder().setJob(run).setEpoch(log.term);
+    end.setState(JobState.SUCCEEDED).getReportBuilder().setMaps(1).setMapsDone(1);
+    return log.run(Command.newBuilder().setEndJob(end)).getJob();
   }
 
   private void put(String path, long bytes) throws RoostException {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.Refusals.assertRefused;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.meta.blocks.ReceiptCheck;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.access.Credential;
@@ -50,6 +52,18 @@ class ReceiptCheckTest {
   })
   void anExtentThatStartsOrEndsInsideAFrameOrPassesAShortOneIsRefused(long offset, long length) {
     assertRefused(ErrorCode.INVALID, "no receipt for whole frames", () -> redeem(offset, length));
+  }
+
+  @Test
+  @KnownBug("A stray copy has only its writer's word, so it can name another's uncommitted bytes")
+  void aStrayCopyWithoutProofIsNotLogged() throws RoostException {
+    NamedFile.Builder file = NamedFile.newBuilder();
+    file.getDataBuilder().addStraysBuilder().setBlock(BLOCK).setEnd(SECOND_FILE);
+    Command.Builder command = TestLog.createFiles(file.build());
+
+    ReceiptCheck.redeem(command, RECEIPTS);
+
+    assertThat(command.getCreateFiles().getFiles(0).getData().getStraysList()).isEmpty();
   }
 
   private static FileData redeem(long offset, long length) throws RoostException {

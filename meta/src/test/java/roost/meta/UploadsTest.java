@@ -140,14 +140,14 @@ class UploadsTest {
   }
 
   @Test
-  void partsCountInTheQuotaThatTheirFolderHadWhenTheyCame() throws IOException {
+  void partsCountInTheirFoldersQuotaWheneverTheyCame() throws IOException {
     SetQuota.Builder quota = SetQuota.newBuilder();
     quota.getAccountBuilder().setPath("/");
     quota.getChangeBuilder().setBytes(100);
     log.run(by("admin", Command.newBuilder().setSetQuota(quota)));
 
-    addPart(4, 90);
-    addPart(4, 95);
+    addPart(4, 30);
+    addPart(4, 35);
     assertRefused(DENIED, "quota", () -> addPart(5, 6));
     complete(1, 2);
     assertThat(new Accounts(log.store).onTheWayTo(FilePath.parse("/")).getFirst().getBytes())

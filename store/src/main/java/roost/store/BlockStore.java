@@ -206,7 +206,9 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private void serve() {
-    server.security().followWithdrawals(() -> guard.revocations().getWithdrawnList());
+    server
+        .security()
+        .followWithdrawals(() -> guard.revocations().getWithdrawnList(), guard::isStillWithdrawn);
     writes.serveOn(server);
     reads.serveOn(server, guard);
     fetches.serveOn(server, guard);

@@ -46,10 +46,13 @@ import roost.web.Tokens;
 import roost.web.WebAddresses;
 import roost.wire.RoostException;
 import roost.wire.access.Credential;
+import roost.wire.access.Security;
+import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.AuditEntry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
+import roost.wire.proto.FindInputFile;
 import roost.wire.proto.ReadTicket;
 import roost.wire.proto.StatReply;
 
@@ -263,6 +266,129 @@ class AccessTest {
         .doesNotContain("Nothing was changed");
     assertThat(cluster.ok("quota", as("bob"), "/limited").out()).startsWith("5 of 1,024 bytes");
     assertThat(page("bob", "metrics").body()).contains("roost_owner_bytes{owner=\"ann\"}");
+  }
+
+  @Test
+  void anImportThatMeetsAQuotaHalfwaySaysWhatStays() throws Exception {
+    put("bob", "/half/a", "1");
+    cluster.ok("quota", "/half", "--bytes=4m");
+    Path source = Files.createDirectories(scratch.resolve("half"));
+    for (int i = 0; i < 60; i++) {
+      Files.write(source.resolve(i + ".vcf"), new byte[100_000]);
+    }
+
+    Outcome imported = cluster.roost("import", as("bob"), source, "/half");
+
+    assertThat(cluster.ok("ls", "/half").out()).contains(".vcf");
+    assertThat(imported.exitCode()).isEqualTo(1);
+    assertThat(imported.err()).contains("quota", "already saved");
+  }
+
+  @Test
+  void refusalsThatNeverReachTheLogAreAudited() throws Exception {
+    String job =
+        cluster
+            .ok(
+                "stream",
+                as("ann"),
+                "--input=/ann/shared/b",
+                "--output=/ann/copy",
+                "--mapper=cat",
+                "--json")
+            .json()
+            .get("id")
+            .getAsString();
+    List<String> tries =
+        List.of(
+            "job cancel " + job,
+            "chown eve /ann",
+            "quota --owner=eve --bytes=none",
+            "group lab --add=eve",
+            "withdraw ann");
+    for (String line : tries) {
+      Object[] words = (line + " " + as("eve")).split(" ", -1);
+      assertThat(cluster.roost(words).exitCode()).as(line).isEqualTo(5);
+    }
+
+    await(
+        () ->
+            trail("admin", "eve", "").stream()
+                .filter(AuditEntry::getRefused)
+                .map(AuditEntry::getAction)
+                .toList()
+                .containsAll(List.of("cancel", "chown", "quota", "group", "withdraw")));
+  }
+
+  @Test
+  void aSideFileIsAuditedUnlessItsJobsEntryCoversIt() throws Exception {
+    put("bob", "/bob/side", "side\n");
+    long job =
+        Long.parseLong(
+            cluster
+                .ok(
+                    "stream",
+                    as("bob"),
+                    "--input=/bob/in",
+                    "--output=/bob/never",
+                    "--mapper=sleep 600",
+                    "--detach")
+                .out()
+                .strip());
+    ClientConfig node = ClientConfig.load(cluster.dir().resolve("client.conf"));
+    Credential ofTask = Security.of(node.credential().secretText()).taskCredential(job, "bob");
+    try (RoostClient task = RoostClient.connect(node.with(ofTask), null)) {
+      FindInputFile.Builder find = FindInputFile.newBuilder().setJob(job);
+      for (String path : List.of("/bob/in/c", "/bob/side", "/ann/private/a")) {
+        assertThat(
+                isDenied(
+                    () ->
+                        task.meta()
+                            .call(SchedulerMethods.FIND_INPUT_FILE, find.setPath(path).build())))
+            .isEqualTo(path.startsWith("/ann"));
+      }
+    } finally {
+      cluster.ok("job", "cancel", job);
+    }
+
+    await(
+        () ->
+            trail("admin", "bob", "").stream()
+                .filter(entry -> entry.getJob() == job && entry.getAction().equals("read"))
+                .map(entry -> entry.getPaths(0) + " " + entry.getRefused())
+                .toList()
+                .equals(List.of("/bob/side false", "/ann/private/a true")));
+  }
+
+  @Test
+  void aReadThroughASnapshotShowsInTheTrailOfItsSource() throws Exception {
+    put("ann", "/origin/deep/e", "e\n");
+    client("ann").access().share("/origin", List.of("bob"), List.of());
+    client("bob").snapshots().take("/origin", "/shelf/frozen");
+
+    assertThat(client("bob").open("/shelf/frozen/deep/e")).hasContent("e\n");
+    client("bob").get("/shelf", scratch.resolve("shelf"));
+
+    await(
+        () ->
+            trail("ann", "bob", "/origin").stream()
+                .filter(entry -> entry.getAction().equals("read"))
+                .map(entry -> entry.getPaths(0))
+                .toList()
+                .containsAll(List.of("/origin/deep/e", "/origin")));
+  }
+
+  @Test
+  void aReadmittedAnalystIsServedAtOnce() throws Exception {
+    ListedFile open = client("eve").snapshot("/eve/in", true, _ -> true).getFirst();
+    for (int i = 0; i < 3; i++) {
+      client("admin").access().withdraw("eve");
+      await(() -> isDenied(() -> open.open().read()));
+
+      client("admin").access().readmit("eve");
+
+      assertThat(open.open()).hasContent("eve's\n");
+      put("eve", "/eve/back" + i, "back\n");
+    }
   }
 
   @Test

@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import roost.client.RoostClient;
 import roost.client.Upload;
+import roost.wire.RoostException;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.EndJob;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobReportsRequest;
@@ -86,10 +88,17 @@ public final class JobClient {
   /** Returns the job's final record, which is not CANCELLED if it had ended already. */
   public JobRecord cancel(long job) throws IOException {
     EndJob.Builder end = EndJob.newBuilder().setJob(job).setState(JobState.CANCELLED);
-    JobReport report = status(job).getReport();
-    // A large one is left to the scheduler, which logs its last report after the end.
-    if (report.getSerializedSize() <= MOST_SENT_REPORT_BYTES) {
-      end.setReport(report);
+    try {
+      JobReport report = status(job).getReport();
+      // A large one is left to the scheduler, which logs its last report after the end.
+      if (report.getSerializedSize() <= MOST_SENT_REPORT_BYTES) {
+        end.setReport(report);
+      }
+    } catch (RoostException e) {
+      // The cancellation itself must be refused, so that the audit trail has it.
+      if (e.code() != ErrorCode.DENIED) {
+        throw e;
+      }
     }
     return client.meta().mutate(Command.newBuilder().setEndJob(end)).getJob();
   }

@@ -1,10 +1,13 @@
 package roost.meta.audit;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import roost.consensus.Transaction;
 import roost.consensus.View;
+import roost.meta.jobs.JobRights;
 import roost.meta.namespace.FilePath;
-import roost.meta.namespace.Rights;
+import roost.meta.namespace.Tenures;
 import roost.meta.stored.AuditEnds;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
@@ -14,6 +17,8 @@ import roost.wire.proto.AuditEntries;
 import roost.wire.proto.AuditEntry;
 import roost.wire.proto.AuditPage;
 import roost.wire.proto.AuditRequest;
+import roost.wire.proto.Command;
+import roost.wire.proto.Reply;
 
 /**
  * The stored trail: a row for each log entry that adds to it. The oldest rows make room for new
@@ -28,6 +33,42 @@ public final class AuditTrail {
   private static final int BYTES_READ_FOR_A_PAGE = 2 << 20;
 
   private AuditTrail() {}
+
+  /** Call it before a command is applied. What it stores must go if the command is refused. */
+  public static void prepare(Transaction store, long index, Command command) throws RoostException {
+    String leaving =
+        switch (command.getKindCase()) {
+          case MOVE -> command.getMove().getFrom();
+          case REMOVE -> command.getRemove().getPath();
+          case PURGE -> command.getPurge().getPath();
+          case CHANGE_OBJECT ->
+              command.getChangeObject().hasUnmarkFolder()
+                      || command.getChangeObject().hasDeleteFile()
+                  ? command.getChangeObject().getPath()
+                  : "";
+          default -> "";
+        };
+    if (command.getFormat() >= Deeds.EXACT_SINCE_FORMAT && !leaving.isEmpty()) {
+      Tenures.end(store, index, FilePath.parse(leaving), ends(store).getFirst());
+    }
+  }
+
+  /** Adds what a command has done, or was refused. */
+  public static void record(Transaction store, long index, Command command, Reply outcome) {
+    List<AuditEntry> entries = Deeds.of(command, outcome);
+    if (command.getFormat() >= Deeds.EXACT_SINCE_FORMAT
+        && command.hasSubmitJob()
+        && !outcome.hasFailure()) {
+      try {
+        Set<String> originals = JobRights.originalsOf(store, command.getSubmitJob().getSpec());
+        entries =
+            entries.stream().map(job -> job.toBuilder().addAllPaths(originals).build()).toList();
+      } catch (RoostException e) {
+        throw new IllegalStateException("A job was accepted without its input", e);
+      }
+    }
+    append(store, index, entries, MOST_BYTES);
+  }
 
   public static void append(
       Transaction store, long index, List<AuditEntry> entries, long mostBytes) {
@@ -56,14 +97,14 @@ public final class AuditTrail {
   }
 
   /**
-   * What {@code reader} may see: her own entries, and others' for a path since it came to lie in
-   * her folder.
+   * What {@code reader} may see: her own entries, and others' for a path while it lay in a folder
+   * of hers.
    */
   public static AuditPage page(View view, AuditRequest request, String reader)
       throws RoostException {
     FilePath path = FilePath.parse(request.getPath().isEmpty() ? "/" : request.getPath());
     boolean admin = reader.equals(Credential.ADMIN);
-    long ownedSince = Rights.of(view, reader).ownedSince(path);
+    LongPredicate hersAt = Tenures.of(view, reader, path);
     String wanted = request.getPath().isEmpty() ? "" : withSlash(path.toString());
     AuditPage.Builder page = AuditPage.newBuilder();
     long from = Math.max(request.getFrom(), ends(view).getFirst());
@@ -76,6 +117,7 @@ public final class AuditTrail {
         byte[] row = rows.value();
         bytes += ROW_OVERHEAD_BYTES + row.length;
         for (AuditEntry entry : Values.parse(AuditEntries.parser(), row).getEntriesList()) {
+          long happened = entry.getAnsweredAt() == 0 ? index : entry.getAnsweredAt();
           List<String> touched =
               entry.getPathsList().stream()
                   .filter(each -> concerns(entry, withSlash(each), wanted))
@@ -85,7 +127,7 @@ public final class AuditTrail {
                   && (request.getWho().isEmpty() || request.getWho().equals(entry.getWho()));
           if (asked && (admin || entry.getWho().equals(reader))) {
             page.addEntries(entry);
-          } else if (asked && index >= ownedSince) {
+          } else if (asked && hersAt.test(happened)) {
             page.addEntries(entry.toBuilder().clearPaths().addAllPaths(touched).clearDetail());
           }
         }

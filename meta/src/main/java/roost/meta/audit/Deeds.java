@@ -25,7 +25,10 @@ public final class Deeds {
   /** A commit of more files is one entry, for the folder that holds them all. */
   private static final int MOST_FILES_NAMED = 64;
 
-  private static final int MOST_JOB_PATHS = 100;
+  /** Earlier formats recorded some commands that did nothing, and blurred a job's many paths. */
+  static final int EXACT_SINCE_FORMAT = 6;
+
+  private static final int MOST_JOB_PATHS_BEFORE = 100;
   private static final int MOST_CHARS = 2000;
 
   private Deeds() {}
@@ -49,11 +52,22 @@ public final class Deeds {
     if (who.isEmpty() || (refused && reply.getFailure().getCode() != ErrorCode.DENIED)) {
       return List.of();
     }
+    if (command.getFormat() >= EXACT_SINCE_FORMAT && isNoDeed(command, reply)) {
+      return List.of();
+    }
     return describe(command).stream()
         .map(deed -> deed.setWho(who).setMillis(command.getTimeMillis()).setRefused(refused))
         .map(deed -> withSnapshots(deed, reply.getPurged().getSnapshotsList()))
         .map(deed -> (reply.hasJob() ? deed.setJob(reply.getJob().getId()) : deed).build())
         .toList();
+  }
+
+  /** A reader's client stores a checksum unasked, and a purge may find nothing. */
+  private static boolean isNoDeed(Command command, Reply reply) {
+    return command.getChangeObject().getDescribe().hasLaterMd5()
+        || (reply.hasPurged()
+            && !reply.getPurged().getAny()
+            && reply.getPurged().getSnapshotsCount() == 0);
   }
 
   private static AuditEntry.Builder withSnapshots(AuditEntry.Builder purge, List<Long> changed) {
@@ -99,7 +113,7 @@ public final class Deeds {
                   deed(command.getWithdraw().getUndo() ? "readmit" : "withdraw"),
                   command.getWithdraw().getAnalyst()));
       case SET_QUOTA -> List.of(quota(command.getSetQuota()));
-      case SUBMIT_JOB -> List.of(job(command.getSubmitJob().getSpec()));
+      case SUBMIT_JOB -> List.of(job(command.getSubmitJob().getSpec(), command.getFormat()));
       case END_JOB -> List.of(deed("cancel").setJob(command.getEndJob().getJob()));
       default -> List.of();
     };
@@ -178,7 +192,7 @@ public final class Deeds {
             + listed("remove", change.getRemoveList()));
   }
 
-  private static AuditEntry.Builder job(JobSpec spec) {
+  private static AuditEntry.Builder job(JobSpec spec, int format) {
     String imported = JobRights.importTarget(spec);
     List<String> paths =
         Stream.of(
@@ -192,7 +206,7 @@ public final class Deeds {
     boolean builtIn = JobTrust.runsOnlyRoostsCode(JobRecord.newBuilder().setSpec(spec).build());
     String action = imported != null ? "import" : builtIn ? "scan" : "job";
     return detailed(
-        paths.size() <= MOST_JOB_PATHS
+        format >= EXACT_SINCE_FORMAT || paths.size() <= MOST_JOB_PATHS_BEFORE
             ? deed(action, paths.toArray(String[]::new))
             : deed(action, folderOfAll(paths)),
         spec.getCommand().isEmpty() ? spec.getName() : spec.getCommand());

@@ -8,6 +8,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.MetaClient;
@@ -42,12 +43,14 @@ public final class ReadRecorder implements AutoCloseable {
   private static final Duration REPEATS_IGNORED_FOR = Duration.ofMinutes(1);
 
   private final MetaClient meta;
+  private final LongSupplier lastIndex;
   private final BlockingQueue<AuditEntry> waiting = new LinkedBlockingQueue<>(MOST_WAITING);
   private final Set<AuditEntry> recent = ConcurrentHashMap.newKeySet();
   private final Thread sender = Thread.ofPlatform().daemon().name("audit").unstarted(this::send);
   private volatile long recentSince = System.nanoTime();
 
-  public ReadRecorder(MetaClient meta) {
+  public ReadRecorder(MetaClient meta, LongSupplier lastIndex) {
+    this.lastIndex = lastIndex;
     this.meta = meta;
   }
 
@@ -55,19 +58,23 @@ public final class ReadRecorder implements AutoCloseable {
     sender.start();
   }
 
-  /** Fails if the log has fallen far behind: nothing is read unrecorded. */
+  /** As {@link #noteAlways}, but what Roost's own code does for a job is in the job's entry. */
   public void note(Caller caller, AuditEntry.Builder deed) throws RoostException {
-    Optional<TaskIdentity> task = caller.task();
-    if (task.isPresent() && task.get().trusted()) {
-      return;
+    if (caller.task().filter(TaskIdentity::trusted).isEmpty()) {
+      noteAlways(caller, deed);
     }
+  }
+
+  /** Fails if the log has fallen far behind: nothing is read unrecorded. */
+  public void noteAlways(Caller caller, AuditEntry.Builder deed) throws RoostException {
+    Optional<TaskIdentity> task = caller.task();
     deed.setWho(caller.owner()).setJob(task.map(each -> Runs.jobOf(each.job())).orElse(0L));
     if ((task.isPresent() || deed.getAction().equals("list")) && isRepeat(deed.build())) {
       return;
     }
     try {
       if (!waiting.offer(
-          deed.setMillis(System.currentTimeMillis()).build(),
+          deed.setMillis(System.currentTimeMillis()).setAnsweredAt(lastIndex.getAsLong()).build(),
           PATIENCE.toMillis(),
           TimeUnit.MILLISECONDS)) {
         recent.clear();

@@ -14,6 +14,7 @@ import roost.meta.namespace.Attic;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderQuotas;
 import roost.meta.namespace.FolderTotals;
+import roost.meta.namespace.QuotaRecounts;
 import roost.meta.namespace.Snapshots;
 import roost.meta.namespace.Trash;
 import roost.meta.namespace.Tree;
@@ -37,7 +38,13 @@ import roost.wire.proto.Use;
  * tree is walked.
  */
 public record Accounts(View view) {
-  public static void setQuota(Transaction store, long index, SetQuota request)
+  /**
+   * Earlier formats missed new parents and what was older than a quota, and counted temporary
+   * files.
+   */
+  static final int EXACT_SINCE_FORMAT = 6;
+
+  public static void setQuota(Transaction store, long index, int format, SetQuota request)
       throws RoostException {
     FolderTotals.requireComplete(store);
     Account account = request.getAccount();
@@ -63,6 +70,9 @@ public record Accounts(View view) {
     Quota quota = changed(stored.getQuota(), request.getChange());
     if (limits(quota)) {
       FolderQuotas.save(store, link.getFolder(), stored.toBuilder().setQuota(quota));
+      if (format >= EXACT_SINCE_FORMAT) {
+        QuotaRecounts.begin(store, link.getFolder());
+      }
     } else {
       FolderQuotas.forget(store, link.getFolder());
     }
@@ -147,15 +157,22 @@ public record Accounts(View view) {
 
   private Use withOutputs(Use.Builder use, List<RunningJob> jobs) {
     for (RunningJob job : jobs) {
-      for (long folder :
-          Stream.concat(Stream.of(job.getFolder()), job.getTemporaryFoldersList().stream())
-              .toList()) {
+      for (long folder : countedFolders(job)) {
         Totals written = FolderTotals.read(view, folder).getTotals();
         use.setBytes(use.getBytes() + written.getBytes())
             .setFiles(use.getFiles() + written.getFiles());
       }
     }
     return use.build();
+  }
+
+  private static List<Long> countedFolders(RunningJob job) {
+    if (job.getStage() > job.getLastStage()) {
+      // An earlier format logged the job, so all its stages count.
+      return Stream.concat(Stream.of(job.getFolder()), job.getTemporaryFoldersList().stream())
+          .toList();
+    }
+    return job.getStage() == job.getLastStage() ? List.of(job.getFolder()) : List.of();
   }
 
   Quota quotaOf(String owner) {

@@ -68,6 +68,15 @@ public final class JobRights {
     return snapshots;
   }
 
+  /** Where the originals lie of what a job reads through snapshots. */
+  public static Set<String> originalsOf(View view, JobSpec spec) throws RoostException {
+    Set<String> originals = new TreeSet<>();
+    for (FilePath path : Pins.readBy(spec)) {
+      originals.addAll(new Snapshots(view).originalsOf(path));
+    }
+    return originals;
+  }
+
   /** The same end, or a failure if the output would now land in another's folder. */
   public static EndJob checked(View view, Actor actor, EndJob end) throws RoostException {
     if (actor.format() < Rights.SINCE_FORMAT || end.getState() != JobState.SUCCEEDED) {

@@ -127,6 +127,10 @@ public final class Jobs {
                     .setId(index)
                     .setOwner(actor.owner())
                     .setRecordBytes(recordBytes)
+                    .setLastStage(
+                        actor.format() >= Accounts.EXACT_SINCE_FORMAT
+                            ? Math.max(0, spec.getStagesCount() - 1)
+                            : 0)
                     .addAllSnapshots(JobRights.snapshotsOf(store, actor, spec))
                     .setFolder(names.newHiddenFolder())
                     .setPins(
@@ -276,14 +280,16 @@ public final class Jobs {
     JobRecord job = records.get(Runs.jobOf(request.getJob()));
     RunningJob running = records.findRunning(job.getId());
     boolean cancels = request.getState() == JobState.CANCELLED;
-    if (running == null || (!cancels && Runs.currentId(job) != request.getJob())) {
-      return job;
-    }
-    if (!actor.mayChangeWhatIsOwnedBy(job.getOwner())) {
+    boolean ofEarlierRun = !cancels && Runs.currentId(job) != request.getJob();
+    boolean needsRight = actor.format() >= 6 || (running != null && !ofEarlierRun);
+    if (needsRight && !actor.mayChangeWhatIsOwnedBy(job.getOwner())) {
       throw new RoostException(
           ErrorCode.DENIED,
           "Cannot cancel job %d: it belongs to %s, and you are %s. Ask the owner or an admin"
               .formatted(job.getId(), job.getOwner(), actor.owner()));
+    }
+    if (running == null || ofEarlierRun) {
+      return job;
     }
     Results results = new Results(store, index, running, blocks, actor);
     boolean succeeds = request.getState() == JobState.SUCCEEDED;
@@ -327,6 +333,7 @@ public final class Jobs {
     job.getStagedList().stream()
         .skip(job.getSpec().getReferencesCount())
         .forEach(attachment -> blocks.free(attachment.getData()));
+    EarlySaves.disclose(running, ended);
     retire(running);
     noLongerBehind.addAll(rewinds.releaseThoseBehind(job.getId()));
     return save(ended);

@@ -16,7 +16,9 @@ import roost.consensus.Transaction;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderQuotas;
+import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Rights;
+import roost.meta.namespace.Tree;
 import roost.meta.stored.FolderQuota;
 import roost.meta.stored.RunningJob;
 import roost.wire.RoostException;
@@ -25,10 +27,12 @@ import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Quota;
 import roost.wire.proto.RecordResults;
+import roost.wire.proto.Totals;
 import roost.wire.proto.Use;
 
 /**
@@ -38,18 +42,26 @@ import roost.wire.proto.Use;
 public final class QuotaCheck {
   private record Watched(Use before, Supplier<Use> now) {}
 
+  /** Room that an account needs beyond what it uses. */
+  private record Room(long bytes, long files) {
+    static final Room NONE = new Room(0, 0);
+  }
+
   private final Transaction store;
+  private final boolean exact;
   private final Accounts accounts;
   private final Map<Long, FilePath> folders = new LinkedHashMap<>();
   private final List<Watched> watched = new ArrayList<>();
   private final Set<String> owners = new HashSet<>();
   private @Nullable RunningJob writer;
-  private boolean needsRoom;
+  private Room inFolders = Room.NONE;
+  private Room ofOwner = Room.NONE;
 
   /** Make it before the command is applied. */
   public QuotaCheck(Transaction store, Actor actor, Command command) throws RoostException {
     this.store = store;
     accounts = new Accounts(store);
+    exact = actor.format() >= Accounts.EXACT_SINCE_FORMAT;
     if (actor.format() >= Rights.SINCE_FORMAT) {
       watch(command, actor);
       folders.forEach((id, path) -> watch(() -> accounts.ofFolder(id, path)));
@@ -82,11 +94,21 @@ public final class QuotaCheck {
         watchPath(command.getChangeObject().getPath());
       }
       case TAKE_SNAPSHOT -> watchOwner(actor.owner());
-      case MOVE -> watchPath(command.getMove().getTo());
-      case RESTORE -> watchPath(command.getRestore().getTo());
+      case MOVE -> watchArrival(command.getMove().getTo(), actor);
+      case RESTORE -> {
+        watchArrival(command.getRestore().getTo(), actor);
+        if (exact && actor.admin()) {
+          // The missing parents go to their former owners.
+          accounts.owners().forEach(use -> watchOwner(use.getAccount().getOwner()));
+        }
+      }
       case SUBMIT_JOB -> {
         String output = command.getSubmitJob().getSpec().getOutput();
-        needsRoom = !output.isEmpty();
+        if (!output.isEmpty()) {
+          // A job's output has a file at least.
+          inFolders = new Room(1, 1);
+          ofOwner = new Room(1, 1 + (exact ? missingFolders(FilePath.parse(output)) : 0));
+        }
         watchOwner(actor.owner());
         watchPath(output);
       }
@@ -122,6 +144,18 @@ public final class QuotaCheck {
     }
   }
 
+  /** The parents that it lacks become the actor's. */
+  private void watchArrival(String path, Actor actor) throws RoostException {
+    watchPath(path);
+    if (exact) {
+      watchOwner(actor.owner());
+    }
+  }
+
+  private int missingFolders(FilePath path) {
+    return path.names().size() - Tree.current(store).way(path).size();
+  }
+
   private void watchPath(String path) throws RoostException {
     if (!path.isEmpty()) {
       folders.putAll(FolderQuotas.onTheWayTo(store, FilePath.parse(path)));
@@ -144,28 +178,65 @@ public final class QuotaCheck {
    */
   public Optional<EndJob> enforce(long epoch) throws RoostException {
     for (Watched account : watched) {
-      String excess = excess(account.before, account.now.get());
+      Room needed = account.before.getAccount().hasOwner() ? ofOwner : inFolders;
+      String excess = excess(account.before, account.now.get(), needed);
       if (excess != null && writer == null) {
         throw new RoostException(ErrorCode.DENIED, excess + " Nothing was changed");
       }
       if (excess != null && writer != null) {
         EndJob.Builder end = EndJob.newBuilder().setJob(JobRecords.runOf(writer)).setEpoch(epoch);
-        end.setReport(
-            new JobRecords(store)
-                .progress(writer.getId()).getReport().toBuilder()
-                    .setErrorCode(ErrorCode.DENIED)
-                    .setError(excess));
-        return Optional.of(end.setState(JobState.FAILED).build());
+        end.setReport(new JobRecords(store).progress(writer.getId()).getReport());
+        return Optional.of(failure(end, excess));
       }
     }
     return Optional.empty();
   }
 
-  private @Nullable String excess(Use before, Use after) {
+  /**
+   * The same end, or a failure if the output may not be published. A job's end is never refused.
+   */
+  public EndJob checked(EndJob end) throws RoostException {
+    String excess =
+        exact && end.getState() == JobState.SUCCEEDED
+            ? excessOfOutput(Runs.jobOf(end.getJob()))
+            : null;
+    return excess == null ? end : failure(end.toBuilder(), excess);
+  }
+
+  /** Of what has not counted so far: its folders, and all of it for a quota that came late. */
+  private @Nullable String excessOfOutput(long id) throws RoostException {
+    JobRecords jobs = new JobRecords(store);
+    JobRecord job = jobs.get(id);
+    RunningJob running = jobs.findRunning(id);
+    if (running == null || !Runs.isInLastStage(job) || job.getSpec().getOutput().isEmpty()) {
+      return null;
+    }
+    FilePath output = FilePath.parse(job.getSpec().getOutput());
+    Totals written = FolderTotals.read(store, running.getFolder()).getTotals();
+    for (Map.Entry<Long, FilePath> folder : FolderQuotas.onTheWayTo(store, output).entrySet()) {
+      if (!Objects.requireNonNull(FolderQuotas.of(store, folder.getKey()))
+          .getJobsList()
+          .contains(id)) {
+        Use use = accounts.ofFolder(folder.getKey(), folder.getValue());
+        String excess = excess(use, use, new Room(written.getBytes(), written.getFiles()));
+        if (excess != null) {
+          return excess;
+        }
+      }
+    }
+    Use use = accounts.ofOwner(job.getOwner());
+    return excess(use, use, new Room(0, written.getFolders() + missingFolders(output)));
+  }
+
+  private static EndJob failure(EndJob.Builder end, String excess) {
+    end.getReportBuilder().setErrorCode(ErrorCode.DENIED).setError(excess);
+    return end.setState(JobState.FAILED).build();
+  }
+
+  private static @Nullable String excess(Use before, Use after, Room needed) {
     Quota quota = after.getQuota();
-    // A job's output has a file at least.
-    long bytes = after.getBytes() + (needsRoom ? 1 : 0);
-    long files = after.getFiles() + (needsRoom ? 1 : 0);
+    long bytes = after.getBytes() + needed.bytes;
+    long files = after.getFiles() + needed.files;
     boolean ofBytes = quota.hasBytes() && bytes > Math.max(quota.getBytes(), before.getBytes());
     if (!ofBytes && !(quota.hasFiles() && files > Math.max(quota.getFiles(), before.getFiles()))) {
       return null;

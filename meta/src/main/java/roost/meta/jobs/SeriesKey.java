@@ -1,9 +1,8 @@
 package roost.meta.jobs;
 
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import roost.meta.tables.Digests;
 import roost.wire.JobTrust;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
@@ -25,12 +24,6 @@ final class SeriesKey {
     if (spec.getKeptSelection().isEmpty()) {
       deciding.setJobClass(spec.getJobClass()).addAllArgs(spec.getArgsList());
     }
-    try {
-      return ByteBuffer.wrap(
-              MessageDigest.getInstance("SHA-256").digest(deciding.build().toByteArray()))
-          .getLong();
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Every JDK has SHA-256", e);
-    }
+    return ByteBuffer.wrap(Digests.of(deciding.build().toByteArray())).getLong();
   }
 }

@@ -55,15 +55,12 @@ public final class FolderQuotas {
   }
 
   /** Counts a part of an open upload, or with a sign of -1 takes it off. */
-  public static void chargePart(Transaction store, Link part, int sign) {
+  public static void chargePart(Transaction store, long upload, Link part, int sign) {
     for (long folder : part.getChargedToList()) {
       FolderQuota quota = of(store, folder);
-      if (quota != null && quota.getSince() < part.getBorn()) {
-        save(
-            store,
-            folder,
-            quota.toBuilder()
-                .setUploadedBytes(quota.getUploadedBytes() + sign * part.getFile().getSize()));
+      if (quota != null
+          && (quota.getSince() < part.getBorn() || upload < quota.getCountedBelow())) {
+        save(store, folder, plusUploaded(quota.toBuilder(), part, sign));
       }
     }
   }
@@ -72,15 +69,21 @@ public final class FolderQuotas {
   static void charge(Transaction store, RemovalOrBuilder removal, long id, Link part, int sign) {
     for (long folder : removal.getChargedToList()) {
       FolderQuota quota = of(store, folder);
-      if (quota != null && quota.getSince() < id) {
-        Totals size = FolderTotals.of(store, part).orElseThrow();
-        save(
-            store,
-            folder,
-            quota.toBuilder()
-                .setRemovedBytes(quota.getRemovedBytes() + sign * size.getBytes())
-                .setRemovedFiles(quota.getRemovedFiles() + sign * size.getFiles()));
+      if (quota != null && (quota.getSince() < id || id < quota.getCountedBelow())) {
+        save(store, folder, plusRemoved(store, quota.toBuilder(), part, sign));
       }
     }
+  }
+
+  static FolderQuota.Builder plusUploaded(FolderQuota.Builder quota, Link part, int sign) {
+    return quota.setUploadedBytes(quota.getUploadedBytes() + sign * part.getFile().getSize());
+  }
+
+  static FolderQuota.Builder plusRemoved(
+      View view, FolderQuota.Builder quota, Link part, int sign) {
+    Totals size = FolderTotals.of(view, part).orElseThrow();
+    return quota
+        .setRemovedBytes(quota.getRemovedBytes() + sign * size.getBytes())
+        .setRemovedFiles(quota.getRemovedFiles() + sign * size.getFiles());
   }
 }

@@ -174,6 +174,24 @@ public record Snapshots(View view) {
         .toList();
   }
 
+  /**
+   * Where the originals lie of what a read of all at this path gets through snapshots. A source
+   * that has been removed is left out, since its path may be another's now.
+   */
+  public List<String> originalsOf(FilePath path) throws RoostException {
+    List<String> originals = new ArrayList<>();
+    for (long id : reachedFrom(path)) {
+      SnapshotRecord record = requireNonNull(find(id));
+      FilePath place = pathOf(record);
+      FilePath source = pathOf(record.getSource());
+      if (place != null && source != null) {
+        originals.add(
+            source.plus(path.names().stream().skip(place.names().size()).toList()).toString());
+      }
+    }
+    return originals;
+  }
+
   /** Those that she may read or remove, and those of her folders. Not those in the trash. */
   public SnapshotList list(Rights rights) {
     SnapshotList.Builder list = SnapshotList.newBuilder();

@@ -119,7 +119,7 @@ public final class Tree {
   }
 
   /** The entries below the root on the way to a path, as far as that leads. */
-  List<Link> way(FilePath path) {
+  public List<Link> way(FilePath path) {
     List<Link> way = new ArrayList<>();
     Link link = Link.newBuilder().setFolder(root).build();
     for (String name : path.names()) {

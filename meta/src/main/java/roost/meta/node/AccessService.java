@@ -1,5 +1,6 @@
 package roost.meta.node;
 
+import java.io.IOException;
 import java.util.List;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
@@ -31,6 +32,8 @@ import roost.wire.proto.AuditRequest;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FindInputFile;
+import roost.wire.proto.FoundInputFile;
 import roost.wire.proto.JobList;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
@@ -55,18 +58,45 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
     server.handleWithCaller(AccessMethods.SNAPSHOTS, (_, caller) -> snapshots(caller));
     server.handle(AccessMethods.CHECK_RIGHT, this::check);
     server.handleWithCaller(AccessMethods.AUDIT, this::audit);
-    server.screen(
+    server.screen(SchedulerMethods.FIND_INPUT_FILE, this::screenInputFile);
+    server.onDenial(
         SchedulerMethods.FIND_INPUT_FILE,
-        (_, found, caller) ->
-            caller.needsTickets()
-                ? new Tickets(secret, caller.identity()).forFilesIn(found)
-                : found);
+        (request, caller) -> recorder.note(caller, readOf(request).setRefused(true)));
+    server.onDenial(MetaMethods.MUTATE, this::noteRefusal);
     server.screen(SchedulerMethods.LIST_JOBS, (_, jobs, caller) -> screen(jobs, caller));
     server.screen(SchedulerMethods.JOB_REPORTS, (_, jobs, caller) -> screen(jobs, caller));
     server.screen(SchedulerMethods.JOB_STATUS, (_, job, caller) -> requireVisible(job, caller));
 
     server.screen(WatchMethods.TIMELINE, this::screenTimeline);
     server.screen(MetaMethods.MUTATE, this::screenReply);
+  }
+
+  /** For a command that its sender's role keeps out of the log. */
+  private void noteRefusal(Command command, Caller caller) throws RoostException {
+    for (AuditEntry.Builder deed : Deeds.describe(command)) {
+      recorder.note(caller, deed.setRefused(true));
+    }
+  }
+
+  private FoundInputFile screenInputFile(FindInputFile request, FoundInputFile found, Caller caller)
+      throws IOException {
+    if (!request.getTemporary() && !request.getPath().isEmpty() && !isNamedByItsJob(request)) {
+      recorder.noteAlways(caller, readOf(request));
+    }
+    return caller.needsTickets() ? new Tickets(secret, caller.identity()).forFilesIn(found) : found;
+  }
+
+  /** A side file may lie outside all the paths in its job's entry. */
+  private boolean isNamedByItsJob(FindInputFile request) throws RoostException {
+    try (View.Snapshot snapshot = log.readLocal()) {
+      return new JobRecords(snapshot)
+          .requireRunning(request.getJob()).getPathsList().stream()
+              .anyMatch((request.getPath() + "/")::startsWith);
+    }
+  }
+
+  private static AuditEntry.Builder readOf(FindInputFile request) {
+    return Deeds.deed("read", request.getPath()).setShallow(true);
   }
 
   private Reply screenReply(Command command, Reply reply, Caller caller) throws RoostException {

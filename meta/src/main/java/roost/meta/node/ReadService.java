@@ -31,6 +31,7 @@ import roost.wire.access.Credential;
 import roost.wire.access.Tickets;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.WatchMethods;
+import roost.wire.proto.AuditEntry;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
@@ -103,8 +104,8 @@ final class ReadService {
           };
       FilePath path = FilePath.parse(request.getPath());
       Sight sight = sight(snapshot, caller);
-      var _ = enter(sight, path, caller, "list");
-      recorder.note(caller, Deeds.deed("list", path.toString()).setShallow(true));
+      Link top = enter(sight, path, caller, "list").link();
+      recorder.note(caller, deed(snapshot, "list", path, top).setShallow(true));
       sight.page(path, request.getFrom(), ENTRIES_TO_BROWSE + 1, fill);
     }
     return page.build();
@@ -138,7 +139,7 @@ final class ReadService {
         entry = described.build();
       }
       if (step.link().hasFile() && !request.getOnlyLooking()) {
-        recorder.note(caller, Deeds.deed("read", path.toString()).setShallow(true));
+        recorder.note(caller, deed(snapshot, "read", path, step.link()).setShallow(true));
         entry =
             caller.needsTickets()
                 ? withTickets(entry, step, Withdrawals.read(snapshot).getIndex(), caller)
@@ -187,6 +188,15 @@ final class ReadService {
     }
   }
 
+  /** What is read through a snapshot concerns its source too. */
+  private static AuditEntry.Builder deed(View view, String action, FilePath path, Link link)
+      throws RoostException {
+    AuditEntry.Builder deed = Deeds.deed(action, path.toString());
+    return Snapshots.idOf(link) == 0
+        ? deed
+        : deed.addAllPaths(new Snapshots(view).originalsOf(path));
+  }
+
   private Rights.Step enter(Sight sight, FilePath path, Caller caller, String action)
       throws RoostException {
     try {
@@ -221,16 +231,19 @@ final class ReadService {
       Pager pager = new Pager(snapshot, request, caller, exchange);
       Sight sight = sight(snapshot, caller);
       String action = request.getToRead() ? "read" : "list";
-      boolean whole = enter(sight, path, caller, action).clearance().read();
+      Rights.Step top = enter(sight, path, caller, action);
+      boolean whole = top.clearance().read();
       boolean deep = request.getRecursive() || request.getToRead();
       recorder.note(
-          caller, Deeds.deed(whole ? action : "list", path.toString()).setShallow(!whole || !deep));
+          caller,
+          deed(snapshot, whole ? action : "list", path, top.link()).setShallow(!whole || !deep));
       // Of a folder that she may not read, the trail names only the parts that she gets.
       Sight.Visitor visitor =
           (below, link, right) -> {
             boolean entered = link.hasFile() ? request.getToRead() : request.getRecursive();
-            if (!whole && entered && right.clearance().read() && right.link().equals(link)) {
-              recorder.note(caller, Deeds.deed(action, below));
+            boolean covered = whole && link.getSnapshot() == 0;
+            if (!covered && entered && right.clearance().read() && right.link().equals(link)) {
+              recorder.note(caller, deed(snapshot, action, FilePath.parse(below), link));
             }
             pager.visit(below, link, right);
           };

@@ -5,9 +5,11 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.OptionalLong;
 import roost.consensus.ReplicatedLog;
+import roost.consensus.View;
 import roost.meta.MetaConfig;
 import roost.meta.MetaState;
 import roost.meta.Rehearsals;
+import roost.meta.access.Withdrawals;
 import roost.meta.audit.ReadRecorder;
 import roost.meta.leader.Controller;
 import roost.scheduler.SchedulerHost;
@@ -44,12 +46,21 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
     new LeaderService(leadership, proposer, state, config.deleteDelay()).serveOn(server);
     new StatusService(leadership, log, state).serveOn(server);
     recorder =
-        new ReadRecorder(new MetaClient(rpc, List.copyOf(config.addressesByName().values())));
+        new ReadRecorder(
+            new MetaClient(rpc, List.copyOf(config.addressesByName().values())), state::lastIndex);
     recorder.start();
     new ReadService(log, leadership::withHints, config.security().credential(), recorder)
         .serveOn(server);
     new UploadService(log).serveOn(server);
-    config.security().followWithdrawals(() -> state.revocations().getWithdrawnList());
+    config
+        .security()
+        .followWithdrawals(
+            () -> state.revocations().getWithdrawnList(),
+            owner -> {
+              try (View.Snapshot latest = log.readLatest()) {
+                return Withdrawals.has(latest, owner);
+              }
+            });
     new AccessService(log, config.security().credential(), recorder).serveOn(server);
     new StandingService(log, config.security()).serveOn(server);
     new UpgradeService(leadership, proposer, config.addressesByName(), rpc).serveOn(server);

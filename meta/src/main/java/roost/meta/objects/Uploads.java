@@ -86,13 +86,13 @@ public final class Uploads {
     }
     if (earlier != null) {
       free(earlier.getFile());
-      FolderQuotas.chargePart(store, earlier, -1);
+      FolderQuotas.chargePart(store, upload.getId(), earlier, -1);
     }
     charge(upload, part.getData().getSize() - (earlier == null ? 0 : earlier.getFile().getSize()));
     Link.Builder link = Link.newBuilder().setBorn(index).setSavedMillis(actor.millis());
     link.addAllChargedTo(FolderQuotas.onTheWayTo(store, path).keySet());
     store.put(key, link.setFile(part.getData()).build().toByteArray());
-    FolderQuotas.chargePart(store, link.build(), 1);
+    FolderQuotas.chargePart(store, upload.getId(), link.build(), 1);
     save(upload.toBuilder());
   }
 
@@ -149,7 +149,7 @@ public final class Uploads {
         .forEach(
             (number, part) -> {
               parts.put(number, part.getFile());
-              FolderQuotas.chargePart(store, part, -1);
+              FolderQuotas.chargePart(store, upload.getId(), part, -1);
               store.delete(OpenUploads.partKey(upload.getId(), number));
             });
     store.delete(Table.UPLOADS.key(upload.getId()));

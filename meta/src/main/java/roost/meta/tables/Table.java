@@ -74,6 +74,10 @@ public enum Table {
   MEMBERS('g'),
   /** Log index to AuditEntries. The letter alone leads to the AuditEnds. */
   AUDIT('a'),
+  /** A host's name, a zero byte and the log index of its end, to Tenure. */
+  TENURES('&'),
+  /** A queue of QuotaRecount. */
+  QUOTA_RECOUNTS('%'),
   /** Folder id to FolderQuota. The letter alone is there once any folder has had one. */
   FOLDER_QUOTAS('f'),
   /** An owner's name to Quota. */

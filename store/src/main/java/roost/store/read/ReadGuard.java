@@ -2,11 +2,14 @@ package roost.store.read;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
@@ -15,6 +18,7 @@ import roost.wire.access.Credential;
 import roost.wire.access.Receipts;
 import roost.wire.access.Tickets;
 import roost.wire.methods.AccessMethods;
+import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.ReadChunk;
@@ -41,7 +45,8 @@ public final class ReadGuard {
   private final Credential secret;
   private final MetaClient meta;
   private final Set<RightHeld> confirmed = ConcurrentHashMap.newKeySet();
-  private volatile Revocations revocations = Revocations.getDefaultInstance();
+  private final AtomicReference<Revocations> revocations =
+      new AtomicReference<>(Revocations.getDefaultInstance());
   private volatile long heardNanos = System.nanoTime() - TRUSTED_SILENCE.toNanos();
 
   public ReadGuard(MetaClient meta) {
@@ -50,12 +55,24 @@ public final class ReadGuard {
   }
 
   public Revocations revocations() {
-    return revocations;
+    return Objects.requireNonNull(revocations.get());
+  }
+
+  /**
+   * Asks the metadata service, and forgets those whom it has readmitted since the last heartbeat.
+   */
+  public boolean isStillWithdrawn(String owner) throws IOException {
+    Revocations heard = revocations();
+    List<String> now =
+        meta.call(AccessMethods.PEOPLE, Empty.getDefaultInstance()).getWithdrawnList();
+    revocations.compareAndSet(
+        heard, heard.toBuilder().clearWithdrawn().addAllWithdrawn(now).build());
+    return now.contains(owner);
   }
 
   public void hear(HeartbeatReply reply) {
     if (reply.hasRevocations()) {
-      revocations = reply.getRevocations();
+      revocations.set(reply.getRevocations());
     }
     heardNanos = System.nanoTime();
   }
@@ -106,7 +123,7 @@ public final class ReadGuard {
 
   private void requireHeld(ReadRight right, Caller caller) throws IOException {
     boolean informed = System.nanoTime() - heardNanos < TRUSTED_SILENCE.toNanos();
-    long revoked = revocations.getIndex();
+    long revoked = revocations().getIndex();
     if (informed && right.getChecked() >= revoked) {
       return;
     }

@@ -1,5 +1,6 @@
 package roost.wire.access;
 
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -13,10 +14,16 @@ import roost.wire.proto.ErrorCode;
 
 /** A node's keys, and whom it lets in. Thread-safe. */
 public final class Security {
+  /** Asks the log as it is now. It throws if that can't be reached. */
+  public interface WithdrawalCheck {
+    boolean stillHolds(String owner) throws IOException;
+  }
+
   private final Credential secret;
   private final Tls tls;
   private final Set<String> withdrawn;
   private volatile Supplier<Collection<String>> withdrawnInLog = Set::of;
+  private volatile WithdrawalCheck latest = unused -> true;
   private final String issuer = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
 
   /** {@code withdrawn} names the analysts whose credentials no longer count. */
@@ -62,21 +69,34 @@ public final class Security {
     return secret.issue(Credential.runner(UUID.randomUUID().toString())).orElseThrow();
   }
 
-  /** From now on these are withdrawn too, whoever they are at the time. */
-  public void followWithdrawals(Supplier<Collection<String>> owners) {
+  /** From now on these are withdrawn too, as far as this node has heard at the time. */
+  public void followWithdrawals(Supplier<Collection<String>> owners, WithdrawalCheck latest) {
+    this.latest = latest;
     withdrawnInLog = owners;
   }
 
+  /** Only by this node's settings. A withdrawal in the log ends her jobs by itself. */
   public boolean hasWithdrawnOwner(String owner) {
+    return withdrawn.contains(owner);
+  }
+
+  /** As far as this node has heard. It never waits. */
+  public boolean hasWithdrawn(String identity) {
+    String owner = ownerOf(identity);
     return withdrawn.contains(owner) || withdrawnInLog.get().contains(owner);
   }
 
+  /** The same, but it makes sure that this node has not missed her readmission. */
+  public boolean confirmsWithdrawal(String identity) throws IOException {
+    return hasWithdrawn(identity)
+        && (withdrawn.contains(ownerOf(identity)) || latest.stillHolds(ownerOf(identity)));
+  }
+
   /** An analyst's tasks are withdrawn with her. */
-  public boolean hasWithdrawn(String identity) {
-    return hasWithdrawnOwner(
-        TaskIdentity.parse(identity)
-            .map(TaskIdentity::owner)
-            .orElseGet(() -> Credential.ownerName(identity)));
+  private static String ownerOf(String identity) {
+    return TaskIdentity.parse(identity)
+        .map(TaskIdentity::owner)
+        .orElseGet(() -> Credential.ownerName(identity));
   }
 
   /** The credential that a caller must hold to pass for {@code identity}, if anyone may. */

@@ -3,6 +3,7 @@ package roost.wire.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static roost.wire.access.Credential.PROOF_BYTES;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -68,14 +69,24 @@ final class Handshake {
     String identity = new String(read(link, Credential.MOST_IDENTITY_BYTES), UTF_8).trim();
     byte[] proof = read(link, PROOF_BYTES);
     Optional<Credential> caller =
-        node.expected(identity)
+        node.credential()
+            .issue(identity)
             .filter(known -> MessageDigest.isEqual(known.sign("client", transcript), proof));
-    if (caller.isEmpty()) {
+    if (caller.isEmpty() || isSurelyWithdrawn(identity, node)) {
       link.write(ByteBuffer.allocate(PROOF_BYTES));
       throw new RoostException(ErrorCode.DENIED, link.peer() + " has no valid credential");
     }
     link.write(ByteBuffer.wrap(caller.get().sign("server", transcript)));
     return node.callerWith(caller.get());
+  }
+
+  private static boolean isSurelyWithdrawn(String identity, Security node) {
+    try {
+      return node.confirmsWithdrawal(identity);
+    } catch (IOException unknown) {
+      // Each request meets the same check, and its failure sends the caller to another node.
+      return false;
+    }
   }
 
   private static Greeting greet(Link link, Tls tls, InetSocketAddress server)

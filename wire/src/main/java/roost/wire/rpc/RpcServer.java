@@ -63,6 +63,11 @@ public final class RpcServer implements AutoCloseable {
     R pass(Q request, R reply, Caller caller) throws IOException;
   }
 
+  /** Hears of a request that was refused for want of a role or a right. */
+  public interface DenialListener<Q> {
+    void denied(Q request, Caller caller) throws IOException;
+  }
+
   private interface Service {
     void serve(Exchange exchange, Caller caller, Allowance.Share memory)
         throws IOException, InterruptedException;
@@ -78,6 +83,7 @@ public final class RpcServer implements AutoCloseable {
   private final String address;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
   private final Map<Method<?, ?>, Screen<?, ?>> screens = new ConcurrentHashMap<>();
+  private final Map<Method<?, ?>, DenialListener<?>> denialListeners = new ConcurrentHashMap<>();
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
   private final Semaphore room = new Semaphore(MOST_CONNECTIONS);
   private final CountDownLatch started = new CountDownLatch(1);
@@ -135,7 +141,13 @@ public final class RpcServer implements AutoCloseable {
     Service service =
         (call, caller, unused) -> {
           Q request = request(method, call, caller);
-          call.send(screenOf(method).pass(request, handler.handle(request, caller), caller));
+          R reply;
+          try {
+            reply = handler.handle(request, caller);
+          } catch (RoostException e) {
+            throw reported(e, method, request, caller);
+          }
+          call.send(screenOf(method).pass(request, reply, caller));
         };
     add(new Route(method, service, false));
   }
@@ -150,6 +162,21 @@ public final class RpcServer implements AutoCloseable {
   private <Q extends Message, R extends Message> Screen<Q, R> screenOf(Method<Q, R> method) {
     Screen<Q, R> none = (request, reply, caller) -> reply;
     return (Screen<Q, R>) screens.getOrDefault(method, none);
+  }
+
+  /** The listener hears nothing of a request that was not even read, or of a stream's handler. */
+  public <Q extends Message> void onDenial(Method<Q, ?> method, DenialListener<Q> listener) {
+    denialListeners.put(method, listener);
+  }
+
+  @SuppressWarnings("unchecked") // Only onDenial() fills the map.
+  private <Q extends Message> RoostException reported(
+      RoostException failure, Method<Q, ?> method, Q request, Caller caller) throws IOException {
+    DenialListener<Q> listener = (DenialListener<Q>) denialListeners.get(method);
+    if (listener != null && failure.code() == ErrorCode.DENIED) {
+      listener.denied(request, caller);
+    }
+    return failure;
   }
 
   public <Q extends Message> void stream(Method<Q, ?> method, StreamHandler<Q> handler) {
@@ -189,7 +216,7 @@ public final class RpcServer implements AutoCloseable {
         (call, caller, unused) -> {
           OnBehalf behalf = request(Detours.ON_BEHALF, call, caller);
           // The relay may not have restarted since a withdrawal.
-          if (security.hasWithdrawn(behalf.getIdentity())) {
+          if (security.confirmsWithdrawal(behalf.getIdentity())) {
             throw new RoostException(ErrorCode.DENIED, "The caller's credential was withdrawn");
           }
           call.link().agreeOnProtocol(0, behalf.getProtocol());
@@ -219,7 +246,7 @@ public final class RpcServer implements AutoCloseable {
     Q request = call.readBody(method.request().get());
     Role needed = method.roleFor().apply(request);
     if (!caller.role().covers(needed)) {
-      throw denied(caller.role(), needed);
+      throw reported(denied(caller.role(), needed), method, request, caller);
     }
     tasks.admit(caller, request);
     return request;

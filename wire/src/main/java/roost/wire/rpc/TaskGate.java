@@ -41,7 +41,7 @@ final class TaskGate {
   }
 
   void admit(Caller caller, Message request) throws IOException {
-    if (isWithdrawn(caller)) {
+    if (isWithdrawn(caller) && security.confirmsWithdrawal(caller.identity())) {
       throw Security.withdrawal(caller.owner());
     }
     Optional<TaskIdentity> task = caller.task();
