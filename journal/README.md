@@ -132,3 +132,12 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [The parts of the scheduler's core](scheduler-packages.md)
 - [One pool for the shuffle's memory](shuffle-pool.md)
 - [Upgrades, restores and recoveries, checked from outside](upgrades-checked.md)
+- [Which case/control rows are fitted in full](hits-in-full.md)
+- [Hosts and guests](hosts-and-guests.md)
+- [Requests that land late](late-requests.md)
+- [Telling whether a model still fits the table](model-fits-table.md)
+- [Four metadata nodes no longer start by themselves](no-start-of-four.md)
+- [One identity for a variant](one-identity-for-a-variant.md)
+- [No entry may stop the log](rehearsals.md)
+- [Waiting for space has an amount and an end](waiting-for-space.md)
+- [What a purge or a revocation still misses](what-a-purge-misses.md)

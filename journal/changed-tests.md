@@ -350,4 +350,6 @@ It also read these earlier changes.
 | `JobLogTest`, `OutputTest`, `RandomCommand`, `WatchedCommandTest` | The first one's four cases moved, going by their names. The others went with their design |
 | The testers' scripts `large-pairs-kill-workers`, `large-records.sh`, `trash-starves-shuffle.py` and `poison-entry.sh` | The added `set -eo pipefail` and share leave their triggers whole. **The last three can pass with a failed job,** whatever it failed of. Their earlier texts were not compared |
 
+The fault without a dead worker has since got a plain `resume`, and `presigned` its link of 0 s. Nobody else has read those two changes.
+
 Not read: the new test files but for `SampleFilesTest` and `ReleasedProof`, the bodies of those successors, and the other files that changed from `88ea96df` to `534f5ecd`.

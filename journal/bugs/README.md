@@ -316,3 +316,87 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Two replacements of an empty file stopped all metadata nodes](two-markers-stop-metadata.md)
 - [Another history outgrew a loss](loss-outgrown.md)
 - [Changes were acknowledged with no witness](change-without-witness.md)
+- [An abandoned S3 delete removed a newer file](abandoned-request-lands-late.md)
+- [Uploads, repeats and jobs were acknowledged without their copies](acknowledged-on-dead-holders.md)
+- [An archive hid a batch behind its first MiB](archive-hid-a-batch.md)
+- [A restored folder's trail showed nobody else](audit-hides-reads-after-restore.md)
+- [Refused admin commands and cancellations were not audited](audit-misses-refused-commands.md)
+- [The trail had writes, purges and jobs that nobody did](audit-records-what-nobody-did.md)
+- [A restored backup served revoked shares](backup-reopens-shares.md)
+- [Other builds, other strands and one-person VCFs passed](batches-that-did-not-fit.md)
+- [A large task of low priority kept a high one from starting](big-task-blocks-high-priority.md)
+- [`can-stop` allowed a stop after which one failure ended all changes](can-stop-ignores-notaries.md)
+- [A category in other capitals left its mask](category-in-other-capitals.md)
+- [The check of a model's table erred both ways](changed-table-misjudged.md)
+- [A code for missing among real values was fitted as a number](code-among-real-values.md)
+- [Four nodes proved that nothing was missing, and lacked a saved file](cold-start-trusts-dismissed-notaries.md)
+- [A recovery that was cut short blocked a later one](cut-recovery-blocks-the-next.md)
+- [One deep S3 delete stopped all service for minutes](deep-s3-delete-stalls-metadata.md)
+- [Up to three extra lines in a .fam passed](fam-with-extra-lines.md)
+- [The writer who made a subfolder could read and purge others' files in it](first-writer-reads-the-others.md)
+- [After a restore, `fsck` named sound files and passed lost ones](fsck-wrong-after-restore.md)
+- [Genes and lists lost variants whose REF was a guess](gene-loses-swapped-variants.md)
+- [Gene tests went wrong beside a far-out covariate value](gene-p-beside-an-outlier.md)
+- [A gene test took an ALT that no set listed](gene-takes-the-other-alt.md)
+- [A writer's listing left out her own files](get-leaves-out-her-files.md)
+- [`get` blamed a sound file](get-names-a-sound-file.md)
+- [A folder from `chown` kept its host in a drop folder](given-folder-keeps-its-host.md)
+- [A guest's job failed for a file that it did not read](guests-job-fails.md)
+- [A guest's purge took another's file out of the host's snapshots](guests-purge-reaches-others-frozen-files.md)
+- [Any guest's share kept another's file open](guests-share-keeps-files-open.md)
+- [Haploid alleles got too small a P](haploid-half-step.md)
+- [A job kept high priority after its owner left the group](high-priority-outlasts-group.md)
+- [`--hwe` chose its calls by their genotype](hwe-chose-calls-by-genotype.md)
+- [An import exited 5 after it had saved files](import-exits-5-after-saving.md)
+- [A jar could read what it had kept of files that were closed since](jar-reads-kept-after-revocation.md)
+- [A job that can never fit failed late](job-too-big-fails-late.md)
+- [A job waited without end for a dead worker's room](job-waits-for-dead-worker.md)
+- [With the shipped services, a job could read the metadata](jobs-read-the-metadata.md)
+- [A large upload after many scans stopped all metadata nodes](large-upload-after-many-scans.md)
+- [A kept job failed on later nights for its counters](later-night-fails-for-counters.md)
+- [METAL would not pool a SNP whose REF differed between cohorts](metal-marker-by-ref.md)
+- [A model corrected too much, or nothing](model-corrects-wrongly.md)
+- [New samples still took the mean at some indels that were turned round](model-indel-needed-too-much-proof.md)
+- [Some spellings of ids and contigs undid a model](model-misreads-names.md)
+- [A model was used after its columns had changed](model-outlives-its-table.md)
+- [A move out of a running job's input held back every purge](move-out-of-input-holds-all.md)
+- [A folder that a guest moved in kept its writers](moved-in-folder-keeps-writers.md)
+- [Names took the wrong variant, or none](names-take-the-wrong-variant.md)
+- [A new batch took variants out of their sets](new-batch-renames-a-sets-variants.md)
+- [The released command still got wrong answers from an upgraded cluster](old-command-wrong-answers.md)
+- [The released command's scans failed on upgraded workers](older-command-scans-refused.md)
+- [Calls went to the wrong people, and people dropped out](one-identity-for-a-person.md)
+- [An indel got two rows, each with some of the samples](opposite-indels-two-rows.md)
+- [The page named a snapshot's private source](page-names-private-source.md)
+- [Two loads of a cohort give the same rows in other Parquet bytes](parquet-bytes-by-load.md)
+- [A purge left unfinished uploads to its path](purge-leaves-uploads.md)
+- [A purged file's name stayed in the record of changes](purged-name-stays-in-feed.md)
+- [A fit's temporary files counted in quotas](quota-fails-fit-that-fits.md)
+- [Ordinary commands got past quotas](quotas-passed.md)
+- [A node refused an analyst after her readmission](readmitted-analyst-refused.md)
+- [One worker with other settings made puts fail](refusing-worker-fails-puts.md)
+- [A set list with tabs between its variants was refused](regenies-set-list-refused.md)
+- [A removed file went to whoever got its folder](removed-file-goes-with-folder.md)
+- [A repeat's two indels vanished from two BGEN batches](repeat-indels-vanish-in-two-bgens.md)
+- [A repeated S3 delete was acknowledged without a witness](repeated-delete-without-witness.md)
+- [A replaced empty file escaped purges, and changed hands](replaced-empty-files.md)
+- [`restore` of a folder that S3 had deleted brought back one file](restore-after-s3-rm-is-partial.md)
+- [`restore` chose a removal that `trash` did not list](restore-takes-unlisted-removal.md)
+- [A snapshot's reader could not be revoked once its source was restored](restored-source-keeps-readers.md)
+- [A retired worker held up `meta resume`](retired-worker-blocks-resume.md)
+- [A job reported more reused bytes than its input has](reused-bytes-of-stages.md)
+- [Two temporary files of the scan had no checksum](scan-files-without-checksums.md)
+- [Shared values outlived what they were made from](shared-values-outlive-their-source.md)
+- [Reads of side files and through snapshots escaped the owner's trail](side-file-read-unrecorded.md)
+- [Shares did not reach the snapshots of a removed source](snapshot-outlives-revocation.md)
+- [Reuse dropped records of a file that a snapshot showed again](snapshot-shows-a-file-twice.md)
+- [A snapshot broke S3 listings and `roost inputs`](snapshots-break-listing-and-inputs.md)
+- [A stage reduced another stage's map output](stages-share-kept-output.md)
+- [A static field carried a reference into kept output](static-field-in-kept-work.md)
+- [A refusal's advice made streamed commands wrong](stream-advice.md)
+- [A batch in a text format was skipped like an index](text-genotypes-skipped.md)
+- [Tiny removals kept the disks full](tiny-removals-keep-disks-full.md)
+- [A part's trailer went to another file](trailer-gets-the-wrong-files.md)
+- [The trash was purged for nothing](trash-purged-for-nothing.md)
+- [Two waits of a job had no way out](waits-without-a-way-out.md)
+- [A withdrawal ended shares for good](withdrawal-ends-her-shares.md)

@@ -20,4 +20,4 @@ Running a job's tasks again would need their shuffle, which may have died with t
 
 **Left.** Racks are not checked again: bytes that were written while one rack was live are spread by repair, as a saved file's are. A holder that died in the last 3 s can't be told from one that dies just afterwards.
 
-**Tests.** `AcknowledgedCopiesTest`.
+**Tests.** `AcknowledgedCopiesTest`. The tester's three scripts hold.
