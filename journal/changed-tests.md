@@ -321,21 +321,23 @@ Models that did not write the changes read them.
 
 ## After `3ae707c4`
 
-An independent reader (a model) read every change to an existing test up to `282c59a4`, and ran nothing.
+An independent reader (a model) read every change to an existing test up to `06565e27`, and ran nothing.
 
 | Test | Verdict |
 |---|---|
-| `PowerFaults`, in `cold-start` and `cold-start-from-one-log` | **Looser.** Four nodes need no longer start by themselves, since [that promise went](no-start-of-four.md). The checker of losses is unchanged. But `meta resume --anyway` passes over absent workers and missing blocks, also in the second fault, where no worker is dead and a plain `resume` would be the strict form |
+| `PowerFaults`, in `cold-start` and `cold-start-from-one-log` | **Looser.** Four nodes need no longer start by themselves, since [that promise went](no-start-of-four.md). The checker of losses is unchanged, and `meta resume` has `--anyway` only where a worker is dead |
 | `ColdStartTest`, `TestNotaries` | The cases of the start of four went with it, and `OperatorTest` still checks a diverged member. **Looser** for what remains for upgrades: nothing checks that three nodes without their notaries show no entry, refuse proposals and name those workers. The only check of the index that `onMajority` reports went too |
-| `OwnersModelTest` | The same cases, at formats 4 and 5. **So no model checks the rights of format 6,** which new clusters use |
+| `OwnersModelTest` | The same cases, at formats 4 and 5. The new `RightsModelTest` has the rights of format 6, but **no model checks that format's totals and freed bytes** |
+| `CatalogueTest.aPurgedFilesNameGoesThoughNoJobComes` | **Looser in time.** As an expected failure it demanded that the name go at once. It now passes by waiting a day, which is the documented limit |
+| `AccessTest`, after a restore | It follows the new rule that shares rest until the resume. But its `--anyway` would pass over absent workers and missing blocks |
 | `PiecesTest` | A harder job, but **slightly looser:** its listing ignores every `note-` file, and nothing checks their number or bytes |
 | `WitnessesTest` | It now checks each answer. **Slightly looser:** unwitnessed saves were counted exactly, and `LostChangesTest` asks only for more than 0 |
-| `presigned`, in `s3/writes.py` | **Slightly looser, with no reason given:** a link of 0 s had to be refused at once, and now one of 1 s after 2 s. The check of expiry did not change |
+| `presigned`, in `s3/writes.py` | Loosened in `97b56cfc`, and as strict again |
 | `LogisticOracle` | Rightly changed: haploid calls move U in steps of 2. It copies the product's rule and threshold, so it is no independent check of those |
 | `OtherFormatsTest` | Its expected failure demanded the refusal of a sound file, and `SampleFilesTest` replaces it. Extra lines beside few variants still pass |
-| `DrainTest`, `AttemptTest`, `GeneRulesTest`, `GeneStatisticsTest`, `MetaNodeTest`, `RealCluster` | Changed with good reason, and as strict for the new rules |
+| `DrainTest`, `AttemptTest`, `GeneRulesTest`, `GeneStatisticsTest`, `MetaNodeTest`, `PlainBashTest`, `UploadsTest`, `RealCluster` | Changed with good reason, and as strict for the new rules |
 | `PanelChoiceTest`, `HostsTest` | Went with their code |
-| `AdmissionTest`, `IdsTest`, `LivenessTest`, `PanelSearchTest`, `TiersTest`, `TierCheck`, `UnsoundCohortsTest`, and the four tests of full disks above | Stricter |
+| `AdmissionTest`, `IdsTest`, `LivenessTest`, `PanelSearchTest`, `SnapshotsTest`, `TiersTest`, `TierCheck`, `UnsoundCohortsTest`, and the four tests of full disks above | Stricter |
 | The fault runner's `Cluster`, the simulation, `RaceSearchTest`, `CaseControlJudge`, and the tests that only gained cases or followed a signature | As strict. `ReleasedProof` is the old rule unchanged. A burden has no Z, so the judge holds its tails only to P, BETA and SE |
 
 It also read these earlier changes.
@@ -350,6 +352,4 @@ It also read these earlier changes.
 | `JobLogTest`, `OutputTest`, `RandomCommand`, `WatchedCommandTest` | The first one's four cases moved, going by their names. The others went with their design |
 | The testers' scripts `large-pairs-kill-workers`, `large-records.sh`, `trash-starves-shuffle.py` and `poison-entry.sh` | The added `set -eo pipefail` and share leave their triggers whole. **The last three can pass with a failed job,** whatever it failed of. Their earlier texts were not compared |
 
-The fault without a dead worker has since got a plain `resume`, and `presigned` its link of 0 s. Nobody else has read those two changes.
-
-Not read: the new test files but for `SampleFilesTest` and `ReleasedProof`, the bodies of those successors, and the other files that changed from `88ea96df` to `534f5ecd`.
+Not read: the new test files but for `SampleFilesTest`, `ReleasedProof` and the outline of `RightsModelTest`; the bodies of those successors; and the other files that changed from `88ea96df` to `534f5ecd`.
