@@ -45,7 +45,7 @@ final class FakeWorker implements AutoCloseable {
     LAGS
   }
 
-  final WorkerInfo info;
+  volatile WorkerInfo info;
   final WorkerFolder folder;
   final List<WriteRequest> writes = new CopyOnWriteArrayList<>();
   final List<ReadRequest> reads = new CopyOnWriteArrayList<>();

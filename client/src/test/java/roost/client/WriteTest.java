@@ -46,9 +46,9 @@ class WriteTest extends ClusterTestBase {
 
   @Test
   void aWorkerWithOtherKeysIsPassedOver() throws IOException {
-    worker(0).close();
-    try (RpcServer misfit = new RpcServer(worker(0).info.getAddress(), "another secret")) {
+    try (RpcServer misfit = new RpcServer("127.0.0.1:0", "another secret")) {
       misfit.start();
+      worker(0).info = worker(0).info.toBuilder().setAddress(misfit.address()).build();
       FakeCluster.write(client, "/file", FakeCluster.bytes(1 << 20));
       assertThat(FakeCluster.read(client, "/file")).isEqualTo(FakeCluster.bytes(1 << 20));
     }
