@@ -35,7 +35,8 @@ final class PipeStages {
           Roost can't check every stage of `%s`: it has %s. Write out its commands, either as one \
           plain pipeline, such as `{ cd x && a; } | b`, or with a file in place of each pipe: \
           `a >tmp.$$ || exit; b <tmp.$$ || exit`. Put the step that writes the file before any \
-          condition or substitution that needs it, and not inside."""
+          condition or substitution that needs it, and not inside. Setting pipefail is no cure, \
+          since bash then still ignores some failures."""
               .formatted(command, e.getMessage()),
           e);
     }

@@ -178,7 +178,8 @@ class PlainBashTest {
           .satisfies(
               e ->
                   assertThat(("" + e.getMessage()).replace(command, ""))
-                      .doesNotContain("pipefail"));
+                      .contains("pipefail is no cure")
+                      .containsOnlyOnce("pipefail"));
     }
   }
 
