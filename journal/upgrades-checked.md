@@ -66,3 +66,10 @@ The only unreadable files were those purged after the backup, as the manual says
 ## On the final code
 
 On `e1b2bf70`, one run opened all seven stored clusters, and all passed.
+
+## From `3ae707c4`
+
+An independent tester (a model) wrote a script that upgrades real processes under load, goes back, upgrades again and finishes. The released command, S3 endpoint and Hadoop jar work throughout.
+It found [refused scans](bugs/older-command-scans-refused.md). On `06565e27` no call failed, and 597 files matched after a cold start.
+
+One of its checks still fails. After the finish, a released worker that starts while no metadata node serves does not exit within 30 s. By the code it is refused only when it registers, which was not tried.
