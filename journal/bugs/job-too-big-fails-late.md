@@ -20,7 +20,7 @@ So writers that keep waiting now count as a refusal, if the ledgers show no such
 
 **Tests.** `SpaceTest.oneRefusalOfBlocksSpeaksForTheAttemptsThatStillWrite` and the five after it, and `WriteTest.pipelinesThatBreakOnFullDisksAreALackOfSpace`.
 
-**Runs after the fix,** on six cores that other work shared. Ten passes in a row have not been shown.
+**Runs after the fix,** on six cores that other work shared.
 
 | Load of the machine | No reduces | Six reduces | |
 |---|---|---|---|
@@ -29,6 +29,8 @@ So writers that keep waiting now count as a refusal, if the ledgers show no such
 | 224 | No end in 60 s | No end in 60 s | The disks were never full. The shuffle shrank again and again, perhaps as its maps gave way to small jobs |
 | 197 | 46 s | 23 s | Passed. The first job failed 4 s after the disks were full |
 | 133 | 46 s | 25 s | Passed |
+
+On `d0af3120`, ten runs of ten passed, two at a time on 32 cores. With the return of its space, the job without reduces took 45, 46, 27, 36, 38, 38, 40, 40, 40 and 38 s. The other took 16 to 28 s.
 
 **Wrong guesses.** The hundreds of broken pipelines looked like the cause, and so did heads that lend open blocks on full workers. In the log that I read, the broken blocks were mostly new, and placed on figures a second old. I left the lending alone.
 
