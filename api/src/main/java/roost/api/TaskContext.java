@@ -38,13 +38,13 @@ public interface TaskContext {
   Path reference(String name);
 
   /**
-   * Builds a value once per machine and job, such as a parsed reference. Tasks on other threads
+   * Builds a value once per machine and stage of a job, such as a parsed reference. Tasks on other threads
    * share it. A {@link BadInputException} from the builder reaches them all; after any other
    * failure, the next caller builds again.
    */
   <T> T shared(Class<T> type, Builder<T> builder) throws IOException;
 
-  /** Opens any file in Roost. Unlike a reference, it is not pinned for the job. */
+  /** Opens any file that the job's owner may read. Unlike a reference, it is not pinned. */
   InputStream open(String path) throws IOException;
 
   /** One of the job's input files, whole. Each call asks the scheduler, and any thread may call. */
