@@ -38,9 +38,9 @@ public interface TaskContext {
   Path reference(String name);
 
   /**
-   * Builds a value once per machine and stage of a job, such as a parsed reference. Tasks on other threads
-   * share it. A {@link BadInputException} from the builder reaches them all; after any other
-   * failure, the next caller builds again.
+   * Builds a value once per machine and stage of a job, such as a parsed reference. Tasks on other
+   * threads share it. A {@link BadInputException} from the builder reaches them all; after any
+   * other failure, the next caller builds again.
    */
   <T> T shared(Class<T> type, Builder<T> builder) throws IOException;
 

@@ -16,9 +16,10 @@ final class Reruns {
     for (int i = 0; i < later.size(); i++) {
       StageReport stage = later.get(i);
       int reruns = stage.getMapsRerun() - (i < earlier.size() ? earlier.get(i).getMapsRerun() : 0);
-      // A scan of unchanged input has no maps, unless a fault has made it need them.
-      if (stage.getMaps() > 0) {
-        worst = Math.max(worst, Math.ceilDiv(100 * reruns, stage.getMaps()));
+      if (reruns > 0) {
+        // A scan of unchanged input has no maps but those that a fault made it run again.
+        int maps = stage.getMaps() > 0 ? stage.getMaps() : reruns;
+        worst = Math.max(worst, Math.ceilDiv(100 * reruns, maps));
       }
     }
     return worst;

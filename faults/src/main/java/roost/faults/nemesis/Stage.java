@@ -152,7 +152,7 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
     int reducesLeft = report.getReduces() - report.getReducesDone();
     return job.getState() == JobState.RUNNING
         && !isImport(job)
-        && (report.getMapsDone() > 0 || report.getMapShare() == 1)
+        && report.getMapsDone() + report.getReducesDone() > 0
         && switch (moment) {
           case MAPPING -> mapsLeft > 0;
           case HALF_REDUCED ->

@@ -23,6 +23,12 @@ class RerunsTest {
         .isEqualTo(10);
   }
 
+  @Test
+  void aStageThatNeededNoMapsHidesNoReruns() {
+    assertThat(Reruns.percentOfWorstStage(stage(0, 0), stage(0, 0))).isZero();
+    assertThat(Reruns.percentOfWorstStage(stage(0, 0), stage(0, 3))).isEqualTo(100);
+  }
+
   private static JobReport stage(int maps, int reruns) {
     return JobReport.newBuilder().setMaps(maps).setMapsRerun(reruns).build();
   }
