@@ -10,4 +10,4 @@
 
 **Test.** `PrivacyTest.aFolderThatSheWasGivenIsAGuestsWhereSheMovesIt`.
 
-**Cost and limits.** If that very folder is later shared with her by name for writing, she is its host again.
+**Cost and limits.** At first, a later share of that very folder with her by name made her its host again, since it looked like the share that `chown` gives. The folder's shares now note the difference. So once her right has been revoked, only another `chown` makes her its host.

@@ -181,6 +181,7 @@ public final class MetaState implements StateMachine {
     if (command.getFormat() >= Rights.SINCE_FORMAT) {
       AuditTrail.record(store, lastIndex(), command, outcome);
     }
+    AuditTrail.record(store, before, cluster, command);
     reply = outcome.toByteArray();
     saveCluster(before, store);
     if (repeatable) {
@@ -190,11 +191,11 @@ public final class MetaState implements StateMachine {
   }
 
   /** Applies an entry as if it came next, and changes nothing but the transaction. */
-  static void rehearse(long term, byte[] entry, Transaction store, Topology topology) {
+  static byte[] rehearse(long term, byte[] entry, Transaction store, Topology topology) {
     MetaState understudy = new MetaState(_ -> {});
     understudy.topology = topology;
     ClusterRecord last = cluster(store);
-    var _ = understudy.apply(term, last.getLastIndex() - last.getIndexOffset() + 1, entry, store);
+    return understudy.apply(term, last.getLastIndex() - last.getIndexOffset() + 1, entry, store);
   }
 
   /** Its index may have gone to the witnesses already: see {@link LossWatch#forecast}. */
@@ -286,7 +287,7 @@ public final class MetaState implements StateMachine {
       case REGISTER_WORKER ->
           reply.setRegistration(
               Registrations.apply(command.getRegisterWorker(), cluster, topology, groups, index));
-      case SHARE -> FolderShares.apply(store, actor, command.getShare());
+      case SHARE -> FolderShares.apply(store, index, actor, command.getShare());
       case SET_QUOTA -> Accounts.setQuota(store, index, actor.format(), command.getSetQuota());
       case RECORD_AUDIT -> {}
       case CHANGE_GROUP -> Members.change(store, command.getChangeGroup());

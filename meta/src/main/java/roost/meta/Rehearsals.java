@@ -2,6 +2,7 @@ package roost.meta;
 
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +10,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.View;
 import roost.meta.blocks.Topology;
+import roost.meta.tables.Values;
 import roost.wire.RoostException;
 import roost.wire.Versions;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Reply;
 
 /**
  * Applies each entry on the leader before it is logged, and throws the changes away. One that fails
@@ -49,35 +52,51 @@ public final class Rehearsals {
   /** Fails if a stamped command, whose bytes are {@code entry}, must not be logged. */
   public void check(Command command, byte[] entry) throws RoostException {
     try (View.Snapshot view = snapshots.get()) {
-      try {
-        rehearse(command, entry, view, state.topology());
-      } catch (RuntimeException perhapsRace) {
-        // The topology in memory may be an entry away from the snapshot.
-        rehearse(command, entry, view, Topology.load(view));
-      }
-    } catch (UncheckedIOException e) {
-      throw new RoostException(ErrorCode.NOT_LEADER, "The leader can't read its metadata", e);
-    } catch (RuntimeException | StackOverflowError bug) {
-      throw failed(command, bug);
-    }
-  }
-
-  private void rehearse(Command command, byte[] entry, View view, Topology topology)
-      throws RoostException {
-    try (MeteredTransaction changes = new MeteredTransaction(view, roomForLargeOne)) {
-      MetaState.rehearse(term, entry, changes, topology);
-    } catch (MeteredTransaction.Exhausted e) {
-      if (canBeSplit(command)) {
+      if (outcome(command, entry, view).isEmpty() && canBeSplit(command)) {
         throw new RoostException(
             ErrorCode.INVALID,
             "This change takes more work than the metadata service can do in one step. Nothing was"
                 + " changed. Make it in smaller parts"
                 + (command.getFormat() < Versions.format()
                     ? ", or ask an admin to run `roost upgrade finish`"
-                    : ""),
-            e);
+                    : ""));
       }
+    } catch (UncheckedIOException e) {
+      throw unreadable(e);
     }
+  }
+
+  /** The answer that a stamped command would get. Empty if it takes too much work to tell. */
+  Optional<Reply> outcome(Command command, View view) throws RoostException {
+    return outcome(command, FormatGate.entry(command), view)
+        .map(reply -> Values.parse(Reply.parser(), reply));
+  }
+
+  private Optional<byte[]> outcome(Command command, byte[] entry, View view) throws RoostException {
+    try {
+      try {
+        return rehearse(entry, view, state.topology());
+      } catch (RuntimeException perhapsRace) {
+        // The topology in memory may be an entry away from the snapshot.
+        return rehearse(entry, view, Topology.load(view));
+      }
+    } catch (UncheckedIOException e) {
+      throw unreadable(e);
+    } catch (RuntimeException | StackOverflowError bug) {
+      throw failed(command, bug);
+    }
+  }
+
+  private Optional<byte[]> rehearse(byte[] entry, View view, Topology topology) {
+    try (MeteredTransaction changes = new MeteredTransaction(view, roomForLargeOne)) {
+      return Optional.of(MetaState.rehearse(term, entry, changes, topology));
+    } catch (MeteredTransaction.Exhausted e) {
+      return Optional.empty();
+    }
+  }
+
+  private static RoostException unreadable(UncheckedIOException cause) {
+    return new RoostException(ErrorCode.NOT_LEADER, "The leader can't read its metadata", cause);
   }
 
   /** The others must happen whatever they cost, such as a job's end or a revocation. */

@@ -19,6 +19,10 @@ import roost.wire.RoostException;
 import roost.wire.proto.AuditRequest;
 import roost.wire.proto.Command;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.RaiseFormat;
+import roost.wire.proto.RedoOpenWork;
+import roost.wire.proto.Relocate;
+import roost.wire.proto.SetDraining;
 
 class AuditTrailTest {
   private final TestLog log = TestLog.withBlock();
@@ -148,6 +152,48 @@ class AuditTrailTest {
 
     assertThat(log.rows(Table.AUDIT)).isBetween(80, 110);
     assertThat(trail("admin", "")).endsWith("ann read [/998]", "ann read [/999]");
+  }
+
+  @Test
+  void drainsAndResumesAreRecorded() throws IOException {
+    log.register("d", "rack", "d");
+    SetDraining.Builder drain = SetDraining.newBuilder().addWorkers("a");
+    log.run(by("admin", Command.newBuilder().setSetDraining(drain.setDraining(true))));
+    log.run(by("admin", Command.newBuilder().setSetDraining(drain.setDraining(false))));
+    Restoration.freeze(log.index, log.store);
+    log.run(by("admin", Command.newBuilder().setRelocate(Relocate.getDefaultInstance())));
+    log.run(by("admin", Command.newBuilder().setRelocate(Relocate.newBuilder().setResume(true))));
+
+    assertThat(trail("admin", ""))
+        .containsExactly("admin drain []", "admin undrain []", "admin resume []");
+  }
+
+  @Test
+  void soAreTheUpgradeEachRecoveryAndEachEarlyPurge() throws IOException {
+    TestLog old = new TestLog();
+    old.format = 5;
+    for (String path : List.of("/expired", "/early")) {
+      old.run(TestLog.makeFolder(path));
+      old.run(toTrash(path));
+    }
+    old.countAll();
+    old.run(Command.newBuilder().setRaiseFormat(RaiseFormat.newBuilder().setFormat(6)));
+    old.format = 6;
+    old.run(TestLog.purge(old.trash("/expired").getFirst()));
+    Command.Builder early = TestLog.purge(old.trash("/early").getFirst());
+    early.getPurgeBuilder().setEarlyParts(1);
+    old.run(early);
+    for (long recovery : List.of(0L, 7L, 7L)) {
+      old.run(
+          Command.newBuilder()
+              .setRecovery(recovery)
+              .setRedoOpenWork(RedoOpenWork.getDefaultInstance()));
+    }
+
+    assertThat(
+            AuditTrail.page(old.store, AuditRequest.getDefaultInstance(), "admin").getEntriesList())
+        .map(entry -> entry.getWho() + " " + entry.getAction() + " " + entry.getPathsList())
+        .containsExactly("admin upgrade []", "(roost) purge [/early]", "admin recover []");
   }
 
   private List<String> trail(String reader, String path) throws RoostException {

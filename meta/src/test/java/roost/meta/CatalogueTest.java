@@ -188,6 +188,17 @@ class CatalogueTest {
   }
 
   @Test
+  void soDoesTheNameThatItHadBeforeAMove() throws RoostException {
+    night();
+    log.run(TestLog.move("/in/a/1", "/aside/1"));
+    log.reap(100);
+    log.run(TestLog.purge("/aside"));
+    passADay();
+
+    assertThat(log.rows(Table.CHANGES)).isZero();
+  }
+
+  @Test
   void itGoesOnceAJobThatHasTheFileEnds() throws IOException {
     JobRecord job = submit();
     log.run(TestLog.toTrash("/in/a/1"));

@@ -72,7 +72,7 @@ class OwnersModelTest {
   OwnersModelTest() throws IOException {}
 
   static Stream<Arguments> seeds() {
-    return LongStream.range(0, 120).mapToObj(seed -> Arguments.of(seed / 2, 4 + (int) seed % 2));
+    return LongStream.range(0, 180).mapToObj(seed -> Arguments.of(seed / 3, 4 + (int) seed % 3));
   }
 
   @ParameterizedTest
@@ -132,7 +132,8 @@ class OwnersModelTest {
   private void move(String from, String to) {
     if (send(
         TestLog.move(from, to),
-        mayChange(model, from) && isFree(to) && !to.startsWith(from + "/"))) {
+        mayChange(model, from) && isFree(to) && !to.startsWith(from + "/"),
+        mayBeAGuest(model, from))) {
       graft(cut(model, from), from, to);
     }
   }
@@ -140,7 +141,8 @@ class OwnersModelTest {
   private void remove(String path, boolean toTrash) throws IOException {
     if (send(
         toTrash ? toTrash(path) : TestLog.remove(path, true),
-        mayChange(model, path) && (toTrash || mayPurge(model, path)))) {
+        mayChange(model, path) && (toTrash || mayPurge(model, path)),
+        mayBeAGuest(model, path))) {
       NavigableMap<String, Item> items = cut(model, path);
       if (toTrash) {
         bins.add(
@@ -164,10 +166,10 @@ class OwnersModelTest {
     boolean may =
         mayChange(bin.items, from) || (log.format >= Rights.SINCE_FORMAT && leftAFolderOfHers(bin));
     if (random.nextInt(3) == 0) {
-      if (send(purge(part), may && mayPurge(bin.items, from))) {
+      if (send(purge(part), may && mayPurge(bin.items, from), mayBeAGuest(bin.items, from))) {
         cut(bin.items, from);
       }
-    } else if (send(restore(part, to), may && isFree(to))) {
+    } else if (send(restore(part, to), may && isFree(to), mayBeAGuest(bin.items, from))) {
       if (who.equals("admin")
           && log.format >= Rights.SINCE_FORMAT
           && FolderTotals.areComplete(log.store)) {
@@ -334,9 +336,24 @@ class OwnersModelTest {
             && subtree(items, path).values().stream().noneMatch(item -> item.owner.isEmpty()));
   }
 
+  /** Whether only a host may change all this. {@link RightsModelTest} checks who is one. */
+  private boolean mayBeAGuest(NavigableMap<String, Item> items, String path) {
+    Item top = items.get(parentsOf(path + "/").getFirst());
+    return log.format >= Rights.GUESTS_SINCE_FORMAT
+        && !who.equals("admin")
+        && (top == null || !top.owner.equals(who))
+        && !(FolderTotals.areComplete(log.store)
+            && subtree(items, path).values().stream().allMatch(item -> item.owner.equals(who)));
+  }
+
   private boolean send(Command.Builder builder, boolean allowed) {
+    return send(builder, allowed, false);
+  }
+
+  private boolean send(Command.Builder builder, boolean allowedToAHost, boolean mayBeAGuest) {
     Command command = log.stamp(who.isEmpty() ? builder : by(who, builder));
     Reply reply = log.apply(command);
+    boolean allowed = allowedToAHost && !(mayBeAGuest && reply.hasFailure());
     assertThat(reply.hasFailure()).as("%s gave %s", command, reply).isEqualTo(!allowed);
     assertThat(log.apply(command)).as("a retry").isEqualTo(reply);
     return allowed;

@@ -16,6 +16,7 @@ import static roost.wire.proto.ErrorCode.DENIED;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +33,7 @@ import roost.wire.proto.ChangeGroup;
 import roost.wire.proto.Command;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Priority;
+import roost.wire.proto.Purged;
 import roost.wire.proto.ReadRight;
 import roost.wire.proto.RemovedPart;
 import roost.wire.proto.Replaces;
@@ -283,8 +285,10 @@ class PrivacyTest {
 
   /** As a leader handles a user's command. */
   private static void lead(TestLog log, Command.Builder command) throws RoostException {
-    if (Rehearsal.isNeeded(command.build(), log.format)) {
-      var objection = new Rehearsal(log.store, log.state.topology()).objection(command);
+    if (EarlyRights.isNeeded(command.build(), log.format)) {
+      var objection =
+          new EarlyRights(log.store, new Rehearsals(log.state, log.store::snapshot))
+              .objection(command);
       if (objection.isPresent()) {
         throw objection.orElseThrow();
       }
@@ -309,6 +313,44 @@ class PrivacyTest {
     log.cancel(job.getId());
     log.reap(100);
     assertThat(log.liveBytes()).isEqualTo(before - 2 * Frames.storedLength(1));
+  }
+
+  @Test
+  void aJobThatNamesManyPathsHoldsBackNothingElse() throws IOException {
+    Command.Builder job = job("/ann/export", "");
+    for (int i = 0; i < 50; i++) {
+      String path = "/ann/tables/" + "x".repeat(100) + i;
+      put("ann", path);
+      job.getSubmitJobBuilder().getSpecBuilder().addPinned(path);
+    }
+    run("ann", job);
+    long before = log.liveBytes();
+    run("ann", purge("/ann/tables"));
+    run("bob", purge("/bob/in/readme"));
+    log.reap(100);
+
+    assertThat(log.liveBytes()).isEqualTo(before - Frames.storedLength(1));
+  }
+
+  @Test
+  void aPurgeNamesTheSnapshotsThatItHasChangedAndNoOthers() throws IOException {
+    put("ann", "/ann/export/sub/last");
+    long anns = log.run(by("ann", snapshot("/ann/export/sub", "/ann/small"))).getSnapshot().getId();
+    long bobs = log.run(by("bob", snapshot("/bob/in", "/bob/frozen"))).getSnapshot().getId();
+    List<String> many = IntStream.range(0, 1200).mapToObj(i -> "/ann/in/" + i).toList();
+    put("ann", many.toArray(String[]::new));
+    long large = log.run(by("ann", snapshot("/ann/in", "/ann/large"))).getSnapshot().getId();
+    for (String path : many) {
+      run("ann", move(path, path.replace("/in/", "/export/")));
+    }
+    Command.Builder slow = by("ann", purge("/ann/export"));
+    Purged begun = log.run(slow).getPurged();
+    assertThat(begun.getSnapshotsList()).containsExactly(large);
+
+    assertThat(log.run(by("bob", purge("/bob/in/readme"))).getPurged().getSnapshotsList())
+        .containsExactly(bobs);
+    slow.getPurgeBuilder().setFromId(begun.getNextId());
+    assertThat(log.run(slow).getPurged().getSnapshotsList()).containsExactly(anns, large);
   }
 
   @Test
@@ -382,6 +424,13 @@ class PrivacyTest {
     put("carl", "/incoming/batch/c");
 
     assertThat(log.seenBy("bob", "/incoming/batch")).containsExactly("/incoming/batch/b");
+    run("admin", share("/incoming/batch", it -> it.addWrite("bob")));
+    run("admin", share("/incoming/batch", it -> it.addWrite("carl")));
+    assertThat(log.seenBy("bob", "/incoming/batch")).containsExactly("/incoming/batch/b");
+    run("admin", TestLog.chown("bob", "/incoming/batch"));
+    run("admin", share("/incoming/batch", it -> it.addWrite("bob")));
+    put("carl", "/incoming/batch/d");
+    assertThat(log.seenBy("bob", "/incoming/batch")).hasSize(3);
   }
 
   @Test
@@ -446,6 +495,67 @@ class PrivacyTest {
     assertThat(new JobRecords(log.store).running())
         .extracting(JobRecord::getOwner)
         .containsExactly("admin");
+  }
+
+  @Test
+  void theFirstWriterOfACommonFolderNeitherReadsNorSharesTheOthersFiles() throws IOException {
+    TestLog old = closedAfterAnUpgrade();
+    old.run(by("ann", share("/results", it -> it.addRead("carl").addRead("ann"))));
+
+    for (String who : List.of("ann", "carl")) {
+      assertThat(old.seenBy(who, "/results")).containsExactly("/results/anns");
+      assertRefused(DENIED, "lack", () -> old.run(by(who, job("/results", ""))));
+      assertRefused(DENIED, "lack", () -> old.run(by(who, snapshot("/results", "/mine"))));
+    }
+    assertRefused(
+        DENIED,
+        "only for reading",
+        () -> old.run(by("ann", share("/results", it -> it.addWrite("carl")))));
+    old.run(by("admin", toTrash("/results")));
+    old.run(by("admin", restore(old.trash("/results/bobs").getFirst(), "/results/bobs")));
+    assertThat(old.seenBy("ann", "/results")).isEmpty();
+  }
+
+  @Test
+  void anOldFolderThatIsAllHersIsHersToShareAndToHost() throws IOException {
+    TestLog old = closedAfterAnUpgrade();
+    old.run(by("ann", job("/ann", "")));
+    old.run(by("ann", share("/ann", it -> it.addRevoke("erin"))));
+    old.run(by("ann", share("/ann/in", it -> it.addWrite("dora"))));
+    old.run(by("dora", makeFolder("/ann/in/d")));
+
+    assertThat(old.seenBy("erin", "/")).isEmpty();
+    assertThat(old.seenBy("ann", "/ann/in")).containsExactly("/ann/in/d");
+    old.run(by("ann", purge("/ann/in/d")));
+  }
+
+  private static TestLog closedAfterAnUpgrade() throws RoostException {
+    TestLog old = new TestLog();
+    old.format = 4;
+    old.run(by("ann", makeFolder("/ann/in")));
+    old.run(by("ann", makeFolder("/results/anns")));
+    old.run(by("bob", makeFolder("/results/bobs")));
+    old.countAll();
+    old.format = 5;
+    old.run(by("admin", share("/", it -> it.addRevoke("@everyone"))));
+    old.run(by("ann", share("/ann", it -> it.addRead("erin"))));
+    old.format = 6;
+    return old;
+  }
+
+  @Test
+  void aGuestRestoresHerFilesIntoHerFolderAfterItHasMovedToTheTop() throws IOException {
+    put("dora", "/ann/in/batch/a", "/ann/in/batch/sub/b", "/ann/in/batch/c");
+    run("dora", toTrash("/ann/in/batch/a"));
+    run("dora", toTrash("/ann/in/batch/sub"));
+    run("dora", move("/ann/in/batch", "/batch"));
+    run("dora", toTrash("/batch/c"));
+
+    assertThat(log.trashOf("dora")).hasSize(3);
+    for (RemovedPart part : log.trash("/")) {
+      run("dora", restore(part, part.getPath().replace("/ann/in", "")));
+    }
+    assertThat(log.seenBy("dora", "/batch")).hasSize(4);
   }
 
   private void run(String who, Command.Builder command) throws RoostException {

@@ -9,6 +9,7 @@ import roost.meta.jobs.JobRights;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Tenures;
 import roost.meta.stored.AuditEnds;
+import roost.meta.stored.ClusterRecord;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
@@ -68,6 +69,12 @@ public final class AuditTrail {
       }
     }
     append(store, index, entries, MOST_BYTES);
+  }
+
+  /** Adds an upgrade or a recovery. The leader's commands that log these have no other deed. */
+  public static void record(
+      Transaction store, ClusterRecord before, ClusterRecord after, Command command) {
+    append(store, after.getLastIndex(), Deeds.between(before, after, command), MOST_BYTES);
   }
 
   public static void append(

@@ -3,8 +3,10 @@ package roost.meta.audit;
 import java.util.List;
 import java.util.stream.Stream;
 import roost.meta.jobs.JobRights;
+import roost.meta.stored.ClusterRecord;
 import roost.wire.JobInputs;
 import roost.wire.JobTrust;
+import roost.wire.access.Credential;
 import roost.wire.proto.Account;
 import roost.wire.proto.AuditEntry;
 import roost.wire.proto.ChangeGroup;
@@ -15,6 +17,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Purge;
 import roost.wire.proto.Quota;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SetQuota;
@@ -30,6 +33,9 @@ public final class Deeds {
 
   private static final int MOST_JOB_PATHS_BEFORE = 100;
   private static final int MOST_CHARS = 2000;
+
+  /** No analyst can have this name. */
+  private static final String THE_CLUSTER = "(roost)";
 
   private Deeds() {}
 
@@ -48,11 +54,16 @@ public final class Deeds {
           .flatMap(save -> of(save, reply).stream())
           .toList();
     }
+    if (!command.hasSender() && command.hasPurge() && !refused) {
+      return earlyPurges(command);
+    }
     String who = command.getSender().getOwner();
     if (who.isEmpty() || (refused && reply.getFailure().getCode() != ErrorCode.DENIED)) {
       return List.of();
     }
-    if (command.getFormat() >= EXACT_SINCE_FORMAT && isNoDeed(command, reply)) {
+    if (command.getFormat() >= EXACT_SINCE_FORMAT
+        ? isNoDeed(command, reply)
+        : command.hasSetDraining() || command.hasRelocate()) {
       return List.of();
     }
     return describe(command).stream()
@@ -60,6 +71,28 @@ public final class Deeds {
         .map(deed -> withSnapshots(deed, reply.getPurged().getSnapshotsList()))
         .map(deed -> (reply.hasJob() ? deed.setJob(reply.getJob().getId()) : deed).build())
         .toList();
+  }
+
+  private static List<AuditEntry> earlyPurges(Command command) {
+    Purge purge = command.getPurge();
+    return purge.getPartsList().stream()
+        .skip(purge.getPartsCount() - purge.getEarlyParts())
+        .map(part -> detailed(deed("purge", part.getPath()), "from the trash, for space"))
+        .map(deed -> deed.setWho(THE_CLUSTER).setMillis(command.getTimeMillis()).build())
+        .toList();
+  }
+
+  /** What an admin has brought about outside the log, as it shows in the cluster's record. */
+  static List<AuditEntry> between(ClusterRecord before, ClusterRecord after, Command command) {
+    boolean upgraded = command.hasRaiseFormat() && after.getFormat() > before.getFormat();
+    boolean recovered =
+        after.getRedoneRecovery() != before.getRedoneRecovery() && after.getRedoneRecovery() != 0;
+    if (after.getFormat() < EXACT_SINCE_FORMAT || !(upgraded || recovered)) {
+      return List.of();
+    }
+    AuditEntry.Builder deed =
+        upgraded ? detailed(deed("upgrade"), "to format " + after.getFormat()) : deed("recover");
+    return List.of(deed.setWho(Credential.ADMIN).setMillis(command.getTimeMillis()).build());
   }
 
   /** A reader's client stores a checksum unasked, and a purge may find nothing. */
@@ -114,6 +147,12 @@ public final class Deeds {
                   command.getWithdraw().getAnalyst()));
       case SET_QUOTA -> List.of(quota(command.getSetQuota()));
       case SUBMIT_JOB -> List.of(job(command.getSubmitJob().getSpec(), command.getFormat()));
+      case SET_DRAINING ->
+          List.of(
+              detailed(
+                  deed(command.getSetDraining().getDraining() ? "drain" : "undrain"),
+                  String.join(",", command.getSetDraining().getWorkersList())));
+      case RELOCATE -> command.getRelocate().getResume() ? List.of(deed("resume")) : List.of();
       case END_JOB -> List.of(deed("cancel").setJob(command.getEndJob().getJob()));
       default -> List.of();
     };

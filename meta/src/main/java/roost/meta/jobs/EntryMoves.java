@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import roost.consensus.Transaction;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.Admission;
+import roost.meta.namespace.ChangeFeed;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Trash;
@@ -47,6 +48,7 @@ public final class EntryMoves {
     boolean unshared =
         new Trash(store, index, actor).restore(part, FilePath.parseNew(request.getTo()));
     widen(job -> Pins.maySee(job, from, part.getId()), FilePath.parseNew(request.getTo()));
+    noteMoved(from, FilePath.parseNew(request.getTo()));
     return unshared;
   }
 
@@ -59,7 +61,14 @@ public final class EntryMoves {
     Admission admission = new Admission(store, actor, entry);
     new Namespace(store, index, Tree.ROOT, actor).move(from, to);
     widen(job -> Pins.maySee(job, from), to);
+    noteMoved(from, to);
     return admission.settleAt(to);
+  }
+
+  private void noteMoved(FilePath from, FilePath to) throws RoostException {
+    if (actor.format() >= Removals.THOROUGH_SINCE_FORMAT) {
+      ChangeFeed.noteMoved(store, from, to);
+    }
   }
 
   private void widen(Predicate<RunningJob> affected, FilePath to) {

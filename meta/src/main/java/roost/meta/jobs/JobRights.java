@@ -68,6 +68,11 @@ public final class JobRights {
     return snapshots;
   }
 
+  /** Whether the path lies in what the job says that it reads. */
+  public static boolean names(JobSpec spec, FilePath path) throws RoostException {
+    return Pins.readBy(spec).stream().anyMatch(path::isAtOrBelow);
+  }
+
   /** Where the originals lie of what a job reads through snapshots. */
   public static Set<String> originalsOf(View view, JobSpec spec) throws RoostException {
     Set<String> originals = new TreeSet<>();

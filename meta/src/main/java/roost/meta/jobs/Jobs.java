@@ -137,7 +137,8 @@ public final class Jobs {
                         !spec.getInput().isEmpty()
                             || spec.getReferencesCount() > 0
                             || spec.getPinnedCount() > 0)
-                    .addAllPaths(actor.format() == 1 ? List.of() : Pins.pathsOf(spec))));
+                    .addAllPaths(
+                        actor.format() == 1 ? List.of() : Pins.pathsOf(spec, actor.format()))));
     Provenances.begin(store, actor, index, spec);
     catalogue.join(job);
     return save(job);

@@ -34,17 +34,25 @@ final class Pins {
     return paths;
   }
 
-  static List<String> pathsOf(JobSpec spec) throws RoostException {
+  static List<String> pathsOf(JobSpec spec, int format) throws RoostException {
     List<String> paths = readBy(spec).stream().map(Pins::withSlash).toList();
+    if (format >= Removals.THOROUGH_SINCE_FORMAT) {
+      return shortened(paths);
+    }
     return String.join("", paths).length() > MOST_CHARS_FOR_A_JOB ? List.of() : paths;
   }
 
-  /** A job's paths and one more. While they are too long, the longest give way to their folders. */
+  /** A job's paths and one more. */
   static List<String> widened(List<String> paths, FilePath added) {
     if (paths.isEmpty() || paths.stream().anyMatch(withSlash(added)::startsWith)) {
       return List.copyOf(paths);
     }
-    List<String> all = Stream.concat(paths.stream(), Stream.of(withSlash(added))).toList();
+    return shortened(Stream.concat(paths.stream(), Stream.of(withSlash(added))).toList());
+  }
+
+  /** While they are too long, the longest give way to their folders. */
+  private static List<String> shortened(List<String> paths) {
+    List<String> all = paths;
     for (int longest = MOST_CHARS_FOR_A_JOB;
         String.join("", all).length() > MOST_CHARS_FOR_A_JOB;
         longest = longest * 3 / 4) {

@@ -1,5 +1,8 @@
 package roost.meta.jobs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +20,7 @@ import roost.meta.namespace.TrashSearch;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.JobIndex;
 import roost.meta.stored.Link;
+import roost.meta.tables.Digests;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -184,9 +188,10 @@ public final class Removals {
 
   /** The path itself goes last, so that nothing that is restored meanwhile can outlast it. */
   public Purged purgePath(Purge request) throws RoostException {
+    long firstErasure = Erasures.end(store);
     if (request.getFromId() == PAST_THE_TRASH) {
       // The path went in an earlier round, so whatever is there now was saved since.
-      return eraseFromSnapshots(Purged.newBuilder());
+      return eraseFromSnapshots(request, firstErasure, Purged.newBuilder());
     }
     FilePath path = FilePath.parse(request.getPath());
     boolean recursive = request.getRecursive();
@@ -225,11 +230,20 @@ public final class Removals {
     if (purged.getAny()) {
       notePurged(List.of(request.getPath()), found.parts());
     }
-    return eraseFromSnapshots(purged);
+    return eraseFromSnapshots(request, firstErasure, purged);
   }
 
-  private Purged eraseFromSnapshots(Purged.Builder purged) throws RoostException {
-    purged.addAllSnapshots(erase(ERASED_AT_ONCE));
+  private Purged eraseFromSnapshots(Purge request, long firstErasure, Purged.Builder purged)
+      throws RoostException {
+    if (actor.format() >= THOROUGH_SINCE_FORMAT) {
+      ByteString purge =
+          ByteString.copyFrom(Digests.of((actor.owner() + request.getPath()).getBytes(UTF_8)));
+      Erasures.creditTo(store, purge, firstErasure);
+      var _ = erase(ERASED_AT_ONCE);
+      purged.addAllSnapshots(Erasures.collect(store, purge));
+    } else {
+      purged.addAllSnapshots(erase(ERASED_AT_ONCE));
+    }
     if (purged.getNextId() == 0 && Erasures.hasWork(store)) {
       purged.setNextId(PAST_THE_TRASH);
     }

@@ -45,7 +45,8 @@ public final class Admission {
     brought.keySet().removeIf(folder -> !isInside(folder) || (sameHosts && !isHostedByHer(folder)));
     for (Map.Entry<Long, Shares> shared : brought.entrySet()) {
       long folder = shared.getKey();
-      FolderShares.save(store, folder, shared.getValue().toBuilder().clearWriters().build());
+      FolderShares.save(
+          store, folder, shared.getValue().toBuilder().clearWriters().clearGuestOwner().build());
       List<String> readers =
           shared.getValue().getReadersList().stream()
               .filter(reader -> GuestShares.giver(store, folder, reader) == null)

@@ -174,7 +174,25 @@ public final class ChangeFeed {
     }
   }
 
-  /** Marks the series whose changes may name something at these paths. */
+  /** Marks the series whose changes keep the old name of something that has left their input. */
+  public static void noteMoved(Transaction store, FilePath from, FilePath to)
+      throws RoostException {
+    SeriesIndex before = index(store);
+    SeriesIndex.Builder index = before.toBuilder();
+    WatchedPaths watched = new WatchedPaths(before.getSeriesList());
+    BitSet left = watched.find(from).covering();
+    left.andNot(watched.find(to).covering());
+    left.stream()
+        .mapToObj(index::getSeriesBuilder)
+        .forEach(each -> each.setLeftIn(each.getEpoch()));
+    if (!index.build().equals(before)) {
+      store.put(Table.SERIES.key(), index.build().toByteArray());
+    }
+  }
+
+  /**
+   * Marks the series whose changes may name something at these paths, under any name it has had.
+   */
   public static void notePurged(Transaction store, List<String> paths, long millis)
       throws RoostException {
     SeriesIndex.Builder index = index(store).toBuilder();
@@ -182,6 +200,12 @@ public final class ChangeFeed {
     BitSet covering = new BitSet();
     for (String path : paths) {
       covering.or(watched.find(FilePath.parse(path)).covering());
+    }
+    for (int place = 0; place < index.getSeriesCount(); place++) {
+      if (index.getSeries(place).getLeftIn()
+          >= Math.max(1, index.getSeries(place).getSpentBefore())) {
+        covering.set(place);
+      }
     }
     if (!covering.isEmpty()) {
       covering.stream()

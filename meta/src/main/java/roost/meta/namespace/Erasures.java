@@ -14,8 +14,10 @@ import roost.meta.stored.Erasure;
 import roost.meta.stored.JobIndex;
 import roost.meta.stored.Link;
 import roost.meta.stored.RunningJob;
+import roost.meta.stored.SnapshotIds;
 import roost.meta.tables.Fifo;
 import roost.meta.tables.Table;
+import roost.meta.tables.Values;
 import roost.wire.RoostException;
 
 /**
@@ -31,7 +33,7 @@ public final class Erasures {
   private final Transaction store;
   private final long index;
   private final JobIndex jobs;
-  private final Map<Long, FrozenLinks.Loss> losses = new TreeMap<>();
+  private final Map<Long, FrozenLinks.Loss> allLosses = new TreeMap<>();
   private int budget;
 
   private Erasures(Transaction store, long index, JobIndex jobs, int budget) {
@@ -52,6 +54,27 @@ public final class Erasures {
             .build());
   }
 
+  /** Where the next one will stand in the queue. */
+  public static long end(View view) {
+    return QUEUE.end(view);
+  }
+
+  /** Keeps for a purge what those from this place on change, whichever entry does the work. */
+  public static void creditTo(Transaction store, ByteString purge, long from) {
+    QUEUE.changeFrom(store, from, erasure -> erasure.toBuilder().setPurge(purge).build());
+  }
+
+  /** The ids of the snapshots that a purge has changed since it last asked. */
+  public static Set<Long> collect(Transaction store, ByteString purge) {
+    byte[] key = Table.ERASED_FROM.key(purge.toByteArray());
+    Set<Long> changed =
+        new TreeSet<>(Values.orEmpty(store, key, SnapshotIds.parser()).getIdsList());
+    if (!changed.isEmpty()) {
+      store.delete(key);
+    }
+    return changed;
+  }
+
   public static boolean hasWork(View view) {
     return QUEUE.first(view) != null;
   }
@@ -65,15 +88,16 @@ public final class Erasures {
         next = QUEUE.first(store)) {
       run.advance(next);
     }
-    for (Map.Entry<Long, FrozenLinks.Loss> loss : run.losses.entrySet()) {
+    for (Map.Entry<Long, FrozenLinks.Loss> loss : run.allLosses.entrySet()) {
       Snapshots.noteLoss(store, index, millis, loss.getKey(), loss.getValue());
     }
-    return run.losses.keySet();
+    return run.allLosses.keySet();
   }
 
   private void advance(Erasure erasure) {
     List<Erasure.Level> levels = new ArrayList<>(erasure.getLevelsList());
     Set<Long> snapshots = new TreeSet<>(erasure.getSnapshotsList());
+    Map<Long, FrozenLinks.Loss> losses = new TreeMap<>();
     for (; !levels.isEmpty() && budget > 0; budget -= STEP_COST) {
       Erasure.Level level = levels.removeLast();
       String name = Trails.first(store, level.getFolder(), level.getResume().toByteArray());
@@ -91,6 +115,14 @@ public final class Erasures {
           levels.add(Erasure.Level.newBuilder().setFolder(identity).build());
         }
       }
+    }
+    losses.forEach((snapshot, loss) -> allLosses.merge(snapshot, loss, FrozenLinks.Loss::plus));
+    if (!losses.isEmpty() && !erasure.getPurge().isEmpty()) {
+      Set<Long> changed = collect(store, erasure.getPurge());
+      changed.addAll(losses.keySet());
+      store.put(
+          Table.ERASED_FROM.key(erasure.getPurge().toByteArray()),
+          SnapshotIds.newBuilder().addAllIds(changed).build().toByteArray());
     }
     if (levels.isEmpty()) {
       QUEUE.removeFirst(store);

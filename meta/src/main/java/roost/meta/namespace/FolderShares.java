@@ -66,7 +66,8 @@ public final class FolderShares {
     return all;
   }
 
-  public static void apply(Transaction store, Actor actor, Share request) throws RoostException {
+  public static void apply(Transaction store, long index, Actor actor, Share request)
+      throws RoostException {
     for (List<String> names :
         List.of(request.getReadList(), request.getWriteList(), request.getRevokeList())) {
       Members.requireNames(names, true);
@@ -95,10 +96,13 @@ public final class FolderShares {
           ErrorCode.INVALID,
           path + " is a file, and only folders are shared. Share a folder that holds it");
     }
+    if (knowsGuests && !actor.admin() && request.getWriteCount() > 0) {
+      Hosts.adopt(store, index, actor, path.prefix(1));
+    }
     boolean guest =
         !actor.admin()
             && (knowsGuests
-                ? !isAtHome(store, path, actor.owner())
+                ? !Hosts.along(store, Tree.current(store).way(path)).contains(actor.owner())
                 : isGuest(store, rights.way(path), actor.owner()));
     if (guest && request.getWriteCount() > 0) {
       throw new RoostException(
@@ -119,12 +123,17 @@ public final class FolderShares {
             MOST_SHARED_FOLDERS
                 + " folders are shared, which is the limit. Share a parent instead");
       }
-      if (guest && knowsGuests) {
+      if (guest && knowsGuests && !isAtHome(store, path, actor.owner())) {
         requireGivenBy(store, actor.owner(), folder, all, request.getRevokeList());
       }
       revokeBelow(store, folder, all, request.getRevokeList());
     }
     Shares changed = change(of(store, folder), request);
+    if (knowsGuests
+        && request.getWriteList().contains(link.getOwner())
+        && !of(store, folder).getWritersList().contains(link.getOwner())) {
+      changed = changed.toBuilder().setGuestOwner(link.getOwner()).build();
+    }
     requireFewEnough(Math.max(changed.getReadersCount(), changed.getWritersCount()));
     List<String> before = of(store, folder).getReadersList();
     save(store, folder, changed);
@@ -158,7 +167,7 @@ public final class FolderShares {
             .build());
   }
 
-  /** Whether she shares at this path as she likes: its top folder is hers, or she is a host. */
+  /** Whether she may end any share at this path: its top folder is hers, or she is a host. */
   static boolean isAtHome(View view, FilePath path, String who) {
     List<Link> way = Tree.current(view).way(path);
     return (!way.isEmpty() && way.getFirst().getOwner().equals(who))
@@ -201,7 +210,10 @@ public final class FolderShares {
     if (!to.equals(Credential.ADMIN)) {
       share.addWrite(to);
     }
-    save(store, folder, change(of(store, folder), share.build()));
+    save(
+        store,
+        folder,
+        change(of(store, folder).toBuilder().clearGuestOwner().build(), share.build()));
   }
 
   /** What a share gives can't be taken back further down, and a revocation must not seem to. */
@@ -279,11 +291,13 @@ public final class FolderShares {
   }
 
   static Shares change(Shares shares, Share request) {
+    Set<String> writers =
+        change(shares.getWritersList(), request.getRevokeList(), request.getWriteList());
     return Shares.newBuilder()
         .addAllReaders(
             change(shares.getReadersList(), request.getRevokeList(), request.getReadList()))
-        .addAllWriters(
-            change(shares.getWritersList(), request.getRevokeList(), request.getWriteList()))
+        .addAllWriters(writers)
+        .setGuestOwner(writers.contains(shares.getGuestOwner()) ? shares.getGuestOwner() : "")
         .build();
   }
 

@@ -1,9 +1,13 @@
 package roost.meta.namespace;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.stored.Link;
+import roost.wire.RoostException;
+import roost.wire.proto.Shares;
 
 /**
  * A <em>host</em> has every right to all that is in her folder, whoever added it. Any other writer
@@ -18,11 +22,25 @@ final class Hosts {
    */
   static boolean isHosted(View view, Link entry, boolean atTop) {
     boolean given = entry.getGranted() != 0;
-    return atTop
-        ? given || entry.getWeighed()
-        : given
-            && entry.hasFolder()
-            && FolderShares.of(view, entry.getFolder()).getWritersList().contains(entry.getOwner());
+    if (atTop) {
+      return given || entry.getWeighed();
+    }
+    if (!given || !entry.hasFolder()) {
+      return false;
+    }
+    Shares shares = FolderShares.of(view, entry.getFolder());
+    return shares.getWritersList().contains(entry.getOwner())
+        && !shares.getGuestOwner().equals(entry.getOwner());
+  }
+
+  /** Makes her the host of her top folder from before there were rights, if all in it is hers. */
+  static void adopt(Transaction store, long index, Actor actor, FilePath top)
+      throws RoostException {
+    Link folder = Tree.current(store).get(top);
+    if (!isHosted(store, folder, true)
+        && FolderTotals.ownersOf(store, folder).equals(Set.of(actor.owner()))) {
+      new Namespace(store, index, Tree.ROOT, actor).amend(top, link -> link.setWeighed(true));
+    }
   }
 
   /** Those of a way that begins at a top folder, the outermost first. */

@@ -452,7 +452,7 @@ public final class Rights {
     if (!knowsGuests || Hosts.isHosted(view, entry, folder.isRoot())) {
       return Standing.FULL;
     }
-    return folder.isRoot() ? Standing.shared(true, true) : shared;
+    return new Standing(shared.read(), true, false, false, shared.lenders());
   }
 
   /** What a guest has added is hers, and is shared by her, only while she may write there. */

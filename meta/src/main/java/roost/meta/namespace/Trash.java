@@ -134,10 +134,14 @@ public final class Trash {
       FilePath path = was.prefix(depth);
       if (!old.getOwner().isEmpty()) {
         long folder = names.newHiddenFolder();
-        boolean given = actor.format() >= Rights.GUESTS_SINCE_FORMAT && old.getGranted() != 0;
+        boolean knowsGuests = actor.format() >= Rights.GUESTS_SINCE_FORMAT;
+        boolean hosted = Hosts.isHosted(store, old, depth == 1);
+        Link.Builder parent = actor.as(old.getOwner()).newLink().setFolder(folder);
+        if (knowsGuests && depth == 1) {
+          parent.setWeighed(hosted);
+        }
         names.putParent(
-            path,
-            actor.as(old.getOwner()).newLink().setFolder(folder).setGranted(given ? index : 0));
+            path, parent.setGranted(knowsGuests && hosted && old.getGranted() != 0 ? index : 0));
         if (FolderShares.of(store, old.getFolder()).getWritersList().contains(old.getOwner())) {
           FolderShares.changeOwner(store, folder, old.getOwner(), old.getOwner());
         }

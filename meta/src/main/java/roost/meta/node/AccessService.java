@@ -11,12 +11,14 @@ import roost.meta.audit.Deeds;
 import roost.meta.audit.ReadRecorder;
 import roost.meta.jobs.Accounts;
 import roost.meta.jobs.JobRecords;
+import roost.meta.jobs.JobRights;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Sight;
 import roost.meta.namespace.Snapshots;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.access.Caller;
 import roost.wire.access.Credential;
 import roost.wire.access.Role;
@@ -89,9 +91,8 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
   /** A side file may lie outside all the paths in its job's entry. */
   private boolean isNamedByItsJob(FindInputFile request) throws RoostException {
     try (View.Snapshot snapshot = log.readLocal()) {
-      return new JobRecords(snapshot)
-          .requireRunning(request.getJob()).getPathsList().stream()
-              .anyMatch((request.getPath() + "/")::startsWith);
+      JobRecord job = new JobRecords(snapshot).get(Runs.jobOf(request.getJob()));
+      return JobRights.names(job.getSpec(), FilePath.parse(request.getPath()));
     }
   }
 

@@ -6,9 +6,9 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
+import roost.meta.EarlyRights;
 import roost.meta.JobCodes;
 import roost.meta.MetaState;
-import roost.meta.Rehearsal;
 import roost.meta.audit.Deeds;
 import roost.meta.leader.Controller;
 import roost.meta.leader.Manifests;
@@ -126,7 +126,7 @@ final class LeaderService {
       throw Term.stillListening();
     }
     if (!complete.getSender().getOwner().isEmpty()
-        && Rehearsal.isNeeded(command, state.activeFormat())) {
+        && EarlyRights.isNeeded(command, state.activeFormat())) {
       Optional<Reply> refused = rehearse(complete);
       if (refused.isPresent()) {
         return refused.orElseThrow();
@@ -145,13 +145,16 @@ final class LeaderService {
 
   private Optional<Reply> rehearse(Command.Builder command)
       throws RoostException, InterruptedException {
+    command.setTimeMillis(proposer.clock().millis());
     Optional<Reply> refused;
     try (View.Snapshot snapshot = log.readLatest()) {
       refused =
-          new Rehearsal(snapshot, state.topology()).objection(command).map(LeaderService::refusal);
+          new EarlyRights(snapshot, proposer.rehearsals())
+              .objection(command)
+              .map(LeaderService::refusal);
     }
     if (refused.isPresent()) {
-      Command attempt = command.setTimeMillis(proposer.clock().millis()).build();
+      Command attempt = command.build();
       var _ =
           proposer.await(
               Command.newBuilder()

@@ -57,7 +57,8 @@ final class TrashCollector {
       proposer.await(Command.newBuilder().setUpkeep(handover.get()));
     }
     announce(forSpace.getPartsList(), "space is short");
-    Purge purge = expired.toBuilder().mergeFrom(forSpace).build();
+    Purge purge =
+        expired.toBuilder().mergeFrom(forSpace).setEarlyParts(forSpace.getPartsCount()).build();
     if (purge.getPartsCount() > 0) {
       proposer.await(Command.newBuilder().setPurge(purge));
     }
@@ -73,7 +74,12 @@ final class TrashCollector {
         removals.stream().gather(Gatherers.windowFixed(TrashKeeper.LOOKED_AT_PER_ENTRY)).toList()) {
       announce(parts, "a repair needs its room");
       proposer.await(
-          Command.newBuilder().setPurge(Purge.newBuilder().setRecursive(true).addAllParts(parts)));
+          Command.newBuilder()
+              .setPurge(
+                  Purge.newBuilder()
+                      .setRecursive(true)
+                      .addAllParts(parts)
+                      .setEarlyParts(parts.size())));
     }
   }
 

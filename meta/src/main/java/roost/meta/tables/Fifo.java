@@ -3,6 +3,7 @@ package roost.meta.tables;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import java.nio.ByteBuffer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
@@ -38,6 +39,19 @@ public final class Fifo<M extends Message> {
 
   public void replaceFirst(Transaction store, M item) {
     store.put(table.key(ends(store).first), item.toByteArray());
+  }
+
+  /** The number that the next item will have. */
+  public long end(View view) {
+    return ends(view).next;
+  }
+
+  public void changeFrom(Transaction store, long number, UnaryOperator<M> change) {
+    for (long next = number; next < end(store); next++) {
+      store.put(
+          table.key(next),
+          change.apply(Values.orEmpty(store, table.key(next), parser)).toByteArray());
+    }
   }
 
   public void removeFirst(Transaction store) {

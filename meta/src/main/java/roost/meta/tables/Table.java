@@ -49,6 +49,8 @@ public enum Table {
   TRAILS('t'),
   /** A queue of Erasure. */
   ERASURES('x'),
+  /** What stands for a purge, to the SnapshotIds that it has changed and not yet heard of. */
+  ERASED_FROM('-'),
   /** A queue of PurgedCopies. */
   PURGED_COPIES('h'),
   /** A queue of Thaw. */
