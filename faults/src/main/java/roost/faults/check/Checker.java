@@ -82,7 +82,7 @@ public final class Checker {
     }
     int before = violations.size();
     Map<String, List<Op>> makers =
-        area.stream().filter(Names::creates).collect(groupingBy(Op::value));
+        area.stream().filter(Names::creates).collect(groupingBy(Op::content));
     boolean output = area.stream().anyMatch(op -> op.kind() == Kind.JOB);
     for (Op op : area) {
       if (op.reads() && op.outcome() == Outcome.OK && violations.size() == before) {

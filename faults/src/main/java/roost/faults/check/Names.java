@@ -2,7 +2,9 @@ package roost.faults.check;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import roost.faults.history.Op;
@@ -12,9 +14,19 @@ import roost.faults.history.Op.Kind;
  * The specification: a namespace on which operations happen one at a time. A job's output counts as
  * one file, since it must appear in one step.
  */
-record Names(SortedMap<String, String> contents, Guest guest) {
-  static final Names EMPTY = new Names(new TreeMap<>(), Guest.SHUT_OUT);
+record Names(SortedMap<String, String> contents, Set<Upload> uploads, Guest guest) {
+  static final Names EMPTY = new Names(new TreeMap<>(), Set.of(), Guest.SHUT_OUT);
   private static final String FOLDER = "";
+
+  record Upload(String path, String value) {
+    static Upload of(Op op) {
+      return new Upload(op.path(), op.value());
+    }
+
+    boolean isEndedBy(Op op) {
+      return op.kind() == Kind.REMOVE && (path + '/').startsWith(op.path() + '/');
+    }
+  }
 
   enum Guest {
     SHUT_OUT,
@@ -26,27 +38,36 @@ record Names(SortedMap<String, String> contents, Guest guest) {
   boolean allows(Op op) {
     boolean present = contents.containsKey(op.path());
     boolean hasTarget = op.kind() == Kind.MOVE || op.kind() == Kind.SNAPSHOT;
+    boolean open = uploads.contains(Upload.of(op));
+    boolean found = present || uploads.stream().anyMatch(upload -> upload.isEndedBy(op));
     return switch (op.outcome()) {
-      case NOT_FOUND -> !present && !creates(op);
+      case NOT_FOUND -> op.kind() == Kind.COMPLETE ? !open : !found && !creates(op) && !op.writes();
       case EXISTS -> hasTarget ? contents.containsKey(op.value()) : present;
       case DENIED -> guest != Guest.READER;
       default ->
           switch (op.kind()) {
             case WRITE, JOB -> !present;
+            case UPLOAD -> true;
+            case COMPLETE -> open && !present;
             case READ -> shows(op);
             case GUEST_READ -> guest == Guest.READER && shows(op);
             case LIST -> present && op.value().equals(listing(op.path()));
             case MOVE, SNAPSHOT -> present && !contents.containsKey(op.value());
-            default -> present;
+            default -> found;
           };
     };
   }
 
   /** The namespace after a mutation that succeeds. */
   Names after(Op op) {
-    Names next = new Names(new TreeMap<>(contents), guestAfter(op));
+    Names next = new Names(new TreeMap<>(contents), new HashSet<>(uploads), guestAfter(op));
     switch (op.kind()) {
       case WRITE, JOB -> next.put(op.path(), op.value());
+      case UPLOAD -> next.uploads.add(Upload.of(op));
+      case COMPLETE -> {
+        next.uploads.remove(Upload.of(op));
+        next.put(op.path(), op.content());
+      }
       case SNAPSHOT -> next.copy(op.path(), op.value());
       case TRASH -> next.remove(op.path());
       case MOVE -> {
@@ -54,6 +75,7 @@ record Names(SortedMap<String, String> contents, Guest guest) {
         next.remove(op.path());
       }
       case REMOVE -> {
+        next.uploads.removeIf(upload -> upload.isEndedBy(op));
         next.removeFromSnapshots(op);
         next.remove(op.path());
       }
@@ -63,7 +85,7 @@ record Names(SortedMap<String, String> contents, Guest guest) {
   }
 
   static boolean creates(Op op) {
-    return op.kind() == Kind.WRITE || op.kind() == Kind.JOB;
+    return op.kind() == Kind.WRITE || op.kind() == Kind.COMPLETE || op.kind() == Kind.JOB;
   }
 
   private boolean shows(Op read) {

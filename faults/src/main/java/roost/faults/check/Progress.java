@@ -42,8 +42,8 @@ public final class Progress {
       boolean within = op.start() >= fault.start() && op.end() <= fault.end();
       if (op.isCall() && held > SECONDS.toMicros(demand.stallSeconds())) {
         excess.add("%s %s stalled for %.1f s".formatted(op.kind(), op.path(), held / 1e6));
-      } else if (within && op.kind() == Kind.WRITE && FAILURES.contains(op.outcome())) {
-        excess.add("WRITE " + op.path() + " failed: " + op.detail());
+      } else if (within && op.writes() && FAILURES.contains(op.outcome())) {
+        excess.add(op.kind() + " " + op.path() + " failed: " + op.detail());
       } else if (within
           && op.kind() == Kind.RERUNS
           && Integer.parseInt(op.value()) > demand.rerunPercent()) {

@@ -16,13 +16,17 @@ public record Op(
   public enum Kind {
     /** The value is the content, as {@code size:digest}. */
     WRITE,
+    /** Opens an upload in parts. The value is its content and its number, as {@code content#7}. */
+    UPLOAD,
+    /** Sends and saves the upload with the same value. */
+    COMPLETE,
     /** The value is the content of a file, or the summary of a job's output. */
     READ,
     /** The value is all that lies below, in order, as {@code folder/} and {@code file=size}. */
     LIST,
     /** The value is the target. */
     MOVE,
-    /** A purge, which also takes a file out of the snapshots. */
+    /** A purge, which also ends the uploads there, and takes a file out of the snapshots. */
     REMOVE,
     /** A plain removal, which leaves them as they are. */
     TRASH,
@@ -83,6 +87,15 @@ public record Op(
 
   public boolean reads() {
     return kind == Kind.READ || kind == Kind.GUEST_READ;
+  }
+
+  public boolean writes() {
+    return kind == Kind.WRITE || kind == Kind.UPLOAD || kind == Kind.COMPLETE;
+  }
+
+  /** What a read of the file that this makes must give. */
+  public String content() {
+    return kind == Kind.COMPLETE ? value.substring(0, value.indexOf('#')) : value;
   }
 
   public boolean mutates() {

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import roost.client.ClientConfig;
 import roost.faults.history.History;
@@ -36,6 +37,7 @@ final class S3Session implements Closeable {
   private final String base;
   private final Process endpoint;
   private final S3Client s3;
+  private final AtomicLong uploads = new AtomicLong();
 
   S3Session(Session session, Path log) throws IOException {
     history = session.history();
@@ -46,39 +48,26 @@ final class S3Session implements Closeable {
   }
 
   Result put(String path, byte[] bytes) {
-    return write(
-        path,
-        bytes,
+    Supplier<String> call =
         () ->
             s3.putObject(
                     put -> put.bucket(BUCKET).key(base + path).ifNoneMatch("*"),
                     RequestBody.fromBytes(bytes))
-                .eTag());
+                .eTag();
+    return history.record(Kind.WRITE, path, Content.of(bytes), request(call));
   }
 
   /** An upload in parts. It has one, since all but the last must have 5 MiB. */
   Result upload(String path, byte[] bytes) {
     String key = base + path;
-    return write(
-        path,
-        bytes,
-        () -> {
-          String id = s3.createMultipartUpload(begin -> begin.bucket(BUCKET).key(key)).uploadId();
-          String tag =
-              s3.uploadPart(
-                      part -> part.bucket(BUCKET).key(key).uploadId(id).partNumber(1),
-                      RequestBody.fromBytes(bytes))
-                  .eTag();
-          CompletedPart part = CompletedPart.builder().partNumber(1).eTag(tag).build();
-          return s3.completeMultipartUpload(
-                  end ->
-                      end.bucket(BUCKET)
-                          .key(key)
-                          .uploadId(id)
-                          .ifNoneMatch("*")
-                          .multipartUpload(upload -> upload.parts(part)))
-              .eTag();
-        });
+    String upload = Content.of(bytes) + "#" + uploads.incrementAndGet();
+    Supplier<String> open =
+        () -> s3.createMultipartUpload(begin -> begin.bucket(BUCKET).key(key)).uploadId();
+    Result opened = history.record(Kind.UPLOAD, path, upload, request(open));
+    return opened.succeeded()
+        ? history.record(
+            Kind.COMPLETE, path, upload, request(() -> complete(key, opened.received(), bytes)))
+        : opened;
   }
 
   Result read(String path) {
@@ -125,8 +114,21 @@ final class S3Session implements Closeable {
         .build();
   }
 
-  private Result write(String path, byte[] bytes, Supplier<String> calls) {
-    return history.record(Kind.WRITE, path, Content.of(bytes), request(calls));
+  private String complete(String key, String id, byte[] bytes) {
+    String tag =
+        s3.uploadPart(
+                part -> part.bucket(BUCKET).key(key).uploadId(id).partNumber(1),
+                RequestBody.fromBytes(bytes))
+            .eTag();
+    CompletedPart part = CompletedPart.builder().partNumber(1).eTag(tag).build();
+    return s3.completeMultipartUpload(
+            end ->
+                end.bucket(BUCKET)
+                    .key(key)
+                    .uploadId(id)
+                    .ifNoneMatch("*")
+                    .multipartUpload(upload -> upload.parts(part)))
+        .eTag();
   }
 
   private static History.Action request(Supplier<String> calls) {
@@ -136,7 +138,7 @@ final class S3Session implements Closeable {
       } catch (S3Exception e) {
         Outcome outcome =
             switch (String.valueOf(e.awsErrorDetails().errorCode())) {
-              case "NoSuchKey" -> Outcome.NOT_FOUND;
+              case "NoSuchKey", "NoSuchUpload" -> Outcome.NOT_FOUND;
               case "PreconditionFailed" -> Outcome.EXISTS;
               default -> Outcome.UNKNOWN;
             };

@@ -8,6 +8,7 @@ import static roost.faults.check.Checker.Promise.NOTHING_CHANGED;
 import static roost.faults.check.Checker.Promise.ONE_ORDER;
 import static roost.faults.check.Checker.Promise.PROGRESS;
 import static roost.faults.check.Checker.Promise.RECOVERY;
+import static roost.faults.history.Op.Kind.COMPLETE;
 import static roost.faults.history.Op.Kind.CONDITION;
 import static roost.faults.history.Op.Kind.FAULT;
 import static roost.faults.history.Op.Kind.GRANT;
@@ -21,6 +22,7 @@ import static roost.faults.history.Op.Kind.REMOVE;
 import static roost.faults.history.Op.Kind.REVOKE;
 import static roost.faults.history.Op.Kind.SNAPSHOT;
 import static roost.faults.history.Op.Kind.TRASH;
+import static roost.faults.history.Op.Kind.UPLOAD;
 import static roost.faults.history.Op.Kind.WITHDRAW;
 import static roost.faults.history.Op.Kind.WRITE;
 import static roost.faults.history.Op.Outcome.ABANDONED;
@@ -64,6 +66,22 @@ class CheckerTest {
     assertThat(broken(write, op(6, 7, READ, A, "", NOT_FOUND))).containsExactly(ONE_ORDER);
     assertThat(broken(write, op(6, 7, LIST, "/k", "", OK))).containsExactly(ONE_ORDER);
     assertThat(broken(write, op(6, 7, REMOVE, A, "", NOT_FOUND))).containsExactly(ONE_ORDER);
+  }
+
+  @Test
+  void aPurgeEndsTheUploadsBelowItAndNoOthers() {
+    String upload = ONE + "#1";
+    Op open = op(0, 1, UPLOAD, A, upload, OK);
+    Op purge = op(2, 3, REMOVE, "/k", "", OK);
+    Op saved = op(4, 5, COMPLETE, A, upload, OK);
+    Op gone = op(4, 5, COMPLETE, A, upload, NOT_FOUND);
+    assertThat(broken(open, saved, op(6, 7, READ, A, ONE, OK))).isEmpty();
+    assertThat(broken(open, purge, gone)).isEmpty();
+    assertThat(broken(open, purge, saved)).containsExactly(ONE_ORDER);
+    assertThat(broken(open, gone)).containsExactly(ONE_ORDER);
+    assertThat(broken(open, op(2, 3, REMOVE, A, "", NOT_FOUND))).containsExactly(ONE_ORDER);
+    assertThat(broken(open, op(2, 3, REMOVE, B, "", OK))).containsExactly(ONE_ORDER);
+    assertThat(broken(open, saved, op(6, 7, READ, A, "", NOT_FOUND))).containsExactly(ONE_ORDER);
   }
 
   @Test
