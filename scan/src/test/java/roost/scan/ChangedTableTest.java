@@ -1,0 +1,151 @@
+package roost.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import roost.scan.MemoryJob.Plan;
+import roost.scan.table.PredictionList;
+
+/** A model is used only with a table that it still fits. */
+class ChangedTableTest extends FitFixture {
+
+  @Test
+  void aScanNeedsTheFitsCovariatesAndAnUnchangedModel() throws IOException {
+    PredictionList model = model();
+    assertRefused(() -> scan("--pheno-name Y --covar-name AGE", model, SCATTERED), "AGE,SEX,SITE");
+    String flags = "--pheno-name Y" + COVARIATES;
+    assertRefused(() -> scan(flags + " --categorical SEX", model, SCATTERED), "SEX as a number");
+    assertRefused(() -> scan(flags.replace("Y", "MEN"), model, SCATTERED), "phenotype MEN");
+    Path weights = folder.resolve("Y.weights");
+    Files.write(weights, Arrays.copyOf(Files.readAllBytes(weights), 500));
+    assertRefused(() -> scan(flags, model, SCATTERED), "Y.weights is not as");
+    Files.delete(weights);
+    assertRefused(() -> scan(flags, model, SCATTERED), "Y.weights is missing");
+  }
+
+  /** As the releases without table.bin stored it, if old. */
+  private PredictionList storedModel(boolean old) throws IOException {
+    PredictionList model = model();
+    if (old) {
+      Files.deleteIfExists(folder.resolve("table.bin"));
+    }
+    return model;
+  }
+
+  private void scanWith(double[] column, DoubleUnaryOperator change, PredictionList model)
+      throws IOException {
+    double[] before = column.clone();
+    Arrays.setAll(
+        column, i -> Double.isNaN(before[i]) ? before[i] : change.applyAsDouble(before[i]));
+    try {
+      var _ = scan("--pheno-name Y,CASE --region 3" + COVARIATES, model, Plan.SIMPLE);
+    } finally {
+      System.arraycopy(before, 0, column, 0, SAMPLES);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAPhenotypeThatChangedItsDirectionOrKind(boolean old) throws IOException {
+    PredictionList model = storedModel(old);
+    double[] y = requireNonNull(phenotypes.get("Y"));
+    double[] ill = requireNonNull(phenotypes.get("CASE"));
+    PredictionList loco =
+        new PredictionList(model.path(), model.phenotypes(), model.files(), false);
+    for (PredictionList list : List.of(model, loco)) {
+      assertRefused(() -> scanWith(ill, v -> 2 - v, list), "CASE does not rise");
+      assertRefused(() -> scanWith(y, v -> 300 - v, list), "Y does not rise");
+      assertRefused(() -> scanWith(y, v -> v > 171 ? 1 : 0, list), "Y was a measurement");
+      assertRefused(
+          () -> scanWith(ill, v -> v + random.nextDouble(), list), "CASE was case/control");
+      scanWith(ill, v -> v + 1, list);
+      scanWith(y, v -> Math.exp(v - 170), list);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesARescaledCovariateOnlyIfNewSamplesNeedIt(boolean old) throws IOException {
+    PredictionList model = storedModel(old);
+    for (DoubleUnaryOperator change :
+        List.<DoubleUnaryOperator>of(v -> v * 365, v -> v - 2000, v -> 2014.5 + (v - 2014.5) / 9)) {
+      assertRefused(() -> scanWith(age, change, model), "AGE has another scale");
+    }
+    assertRefused(() -> scanWith(sex, v -> v + 1, model), "SEX has another scale");
+    assertRefused(() -> scanWith(site, v -> v + 5, model), "SITE has another scale");
+    scanWith(age, v -> v + 1, model);
+    files.remove("new.vcf");
+    scanWith(age, v -> v * 365, model);
+  }
+
+  @Test
+  void refusesColumnsThatChangedButKeptTheirMeanAndSpread() throws IOException {
+    PredictionList model = model();
+    assertRefused(() -> scanWith(age, v -> 4029 - v, model), "AGE has another scale");
+    assertRefused(() -> scanWith(sex, v -> 1 - v, model), "SEX has another scale");
+    double[] y = requireNonNull(phenotypes.get("Y"));
+    assertRefused(() -> scanWith(y, _ -> 170 + random.nextGaussian(), model), "Y does not rise");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aModelFitsATableThatHasLostAnyOfItsRows(boolean old) throws IOException {
+    PredictionList model = storedModel(old);
+    for (IntPredicate rows :
+        List.<IntPredicate>of(
+            i -> sex[i] == 1,
+            i -> age[i] > 2024,
+            i -> Math.abs(age[i] - 2015) < 3,
+            i -> site[i] != 1,
+            i -> site[i] == 1,
+            i -> i > FITTED - 4)) {
+      inTable = rows;
+      scanWith(age, v -> v, model);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {16, 15, 7, 1})
+  void refusesChangedColumnsHoweverManyRowsAreGone(int sixteenths) throws IOException {
+    PredictionList model = model();
+    inTable = i -> i % 16 < sixteenths;
+
+    for (double factor : new double[] {1.4, 1 / 2.54, 0.01, -1}) {
+      assertRefused(
+          () -> scanWith(age, v -> 2014.5 + (v - 2014.5) * factor, model), "AGE has another scale");
+    }
+    double[] y = requireNonNull(phenotypes.get("Y"));
+    assertRefused(() -> scanWith(y, _ -> random.nextGaussian(), model), "Y does not rise");
+    double[] ill = requireNonNull(phenotypes.get("CASE"));
+    assertRefused(() -> scanWith(ill, _ -> random.nextInt(2), model), "CASE does not rise");
+  }
+
+  @Test
+  void acceptsCorrectionsRoundingAndNewCases() throws IOException {
+    Arrays.setAll(age, i -> i % 100 == 50 ? 20_100 : age[i] + random.nextDouble());
+    PredictionList model = model();
+    DoubleUnaryOperator corrected = v -> v > 3000 ? v / 10 : v;
+
+    scanWith(age, corrected, model);
+    scanWith(age, corrected.andThen(v -> Math.rint(v + 1)), model);
+    scanWith(sex, v -> random.nextInt(100) == 0 ? 1 - v : v, model);
+    scanWith(requireNonNull(phenotypes.get("CASE")), v -> random.nextInt(5) == 0 ? 1 : v, model);
+  }
+
+  @Test
+  void refusesAnotherUnitInASmallPartOfTheRows() throws IOException {
+    PredictionList model = model();
+
+    assertRefused(
+        () -> scanWith(age, v -> random.nextInt(35) == 0 ? v * 365 : v, model), "AGE has another");
+  }
+}
