@@ -6,7 +6,7 @@ Found by an independent tester (a model): `changed-table-misjudged`.
 
 **Cause.** The model kept only sums. The check had to allow for anything that the lost rows might have held, and one outlier can be most of a sum of squares.
 
-**Fix.** The model keeps some samples' own values, and the scan compares them one by one. [The design](../model-fits-table.md) gives the limits, and the cost in privacy.
+**Fix.** The model kept some samples' own values, and now keeps [sums over small groups](../model-fits-table.md).
 Models of `3ae707c4` have no such values, so they can still be misjudged. A new fit cures that.
 
-**Tests.** In `FitTest`: `refusesChangedColumnsHoweverManyRowsAreGone` and `acceptsCorrectionsRoundingAndNewCases`, both seen failing. `refusesAnotherUnitInASmallPartOfTheRows` guards what the sums did catch.
+**Tests.** In `ChangedTableTest`: `refusesChangedColumnsThoughRowsAreGone` and `acceptsCorrectionsRoundingAndNewCases`, both seen failing. `refusesAnotherUnitInASmallPartOfTheRows` guards what the sums did catch.

@@ -11,4 +11,4 @@ Found by an independent tester (a model).
 The tester's lead on alternate loci was right too: `chr6_GL000251v2_alt` took predictions that include chromosome 6. It now takes that chromosome's own.
 A name without the chromosome, such as `GL000251.2`, still takes the last row.
 
-**Tests.** In `FitTest`: `refusesASetOnAFittedContigUnderAnotherName`, `rowsWithoutGenotypesThatShareAnIidLeaveTheModelItsSamples`, `refusesAnOldModelWhoseFoldsKeptFamiliesTogether` and `anAlternateLocusTakesItsChromosomesPredictions`.
+**Tests.** In `ModelNamesTest`: `refusesASetOnAFittedContigUnderAnotherName`, `rowsWithoutGenotypesThatShareAnIidLeaveTheModelItsSamples`, `refusesAnOldModelWhoseFoldsKeptFamiliesTogether` and `anAlternateLocusTakesItsChromosomesPredictions`.

@@ -5,4 +5,4 @@ Only the scan's last stage counted such indels, and only inside `--region`. So a
 
 **Fix.** The stage that reads the new samples' calls keeps its own count of them, and the summary warns.
 
-**Test.** `FitTest.aRegionsScanWarnsOfAModelsIndelThatWasLeftOutElsewhere`, seen failing.
+**Test.** `NewSamplesTest.aRegionsScanWarnsOfAModelsIndelThatWasLeftOutElsewhere`, seen failing.

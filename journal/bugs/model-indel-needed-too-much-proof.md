@@ -10,6 +10,6 @@
 
 **What is left.** With two rsIDs, or a frequency that contradicts the model's, the evidence says that it is another variant, so the mean and the warning stay. Trusting a shared rsID alone was rejected: a repeat's insertion and deletion have the same one.
 
-**Tests.** `FitTest.anIndelThatIsTurnedRoundKeepsItsWeight` and `refusesANewSampleWhosePredictionIsOutOfAllRange`.
+**Tests.** `NewSamplesTest.anIndelThatIsTurnedRoundKeepsItsWeight` and `refusesANewSampleWhosePredictionIsOutOfAllRange`.
 
 **Cost.** In a batch of a few samples, the opposite indel of a repeat can be taken for the model's, if that batch lacks the model's own.

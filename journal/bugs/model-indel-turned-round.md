@@ -8,4 +8,4 @@ It never does so where a batch lists both, or both are there with true REF allel
 
 The frequency replaces an earlier sign, that the scan had turned some record round.
 
-**Test.** `FitTest.aProvisionalIndelStandsInForItsOppositeIfItsFrequencyAndIdFit`, seen failing.
+**Test.** `NewSamplesTest.aProvisionalIndelStandsInForItsOppositeIfItsFrequencyAndIdFit`, seen failing.

@@ -5,4 +5,4 @@
 
 **Fix.** `NewCalls` lets any variant stand in for its opposite where the scan has turned a batch round to join it.
 
-**Test.** `FitTest.anIndelKeepsItsWeightWhenANewBatchTurnsItRound`, seen failing.
+**Test.** `NewSamplesTest.anIndelKeepsItsWeightWhenANewBatchTurnsItRound`, seen failing.

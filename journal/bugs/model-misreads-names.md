@@ -1,6 +1,6 @@
 # Some spellings of ids and contigs undid a model
 
-Found by an independent tester (a model). The tests are in `FitTest`.
+Found by an independent tester (a model). The tests are in `ModelNamesTest`.
 
 | Script | Cause | Fix | Test |
 |---|---|---|---|

@@ -9,4 +9,4 @@ Found by an independent tester (a model): `recoded-disease-doubles-the-inflation
 **Fix.** `FittedTable` and `CovariateCheck` compare the model's own samples with what the fit saw, also for `--loco` and for stored models. See ../model-fits-table.md for the options and the cost.
 Looking for the same mistake added a changed kind, a replaced phenotype, renamed levels, swapped codes and a component with the other sign.
 
-**Tests.** In `FitTest`: `refusesAPhenotypeThatChangedItsDirectionOrKind`, `refusesARescaledCovariateOnlyIfNewSamplesNeedIt` and `refusesColumnsThatChangedButKeptTheirMeanAndSpread`. `aModelFitsATableThatHasLostAnyOfItsRows` guards against false refusals.
+**Tests.** In `ChangedTableTest`: `refusesAPhenotypeThatChangedItsDirectionOrKind`, `refusesARescaledCovariateOnlyIfNewSamplesNeedIt` and `refusesColumnsThatChangedButKeptTheirMeanAndSpread`. `aModelFitsATableThatHasLostAnyOfItsRows` guards against false refusals.

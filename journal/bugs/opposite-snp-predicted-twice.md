@@ -5,4 +5,4 @@ Where the cohort had both as separate variants, both got the model's number, and
 
 **Fix.** `NewCalls` holds a stand-in until its position ends, and drops it if the model's own variant was there.
 
-**Test.** `FitTest.aSnpStandsInForItsOppositeOnlyWhereThatIsAbsent`, seen failing.
+**Test.** `NewSamplesTest.aSnpStandsInForItsOppositeOnlyWhereThatIsAbsent`, seen failing.

@@ -1,10 +1,12 @@
 package roost.scan.fit;
 
 import java.util.Arrays;
+import java.util.OptionalInt;
 
 /**
- * Judges a covariate of a model without {@link Witnesses}, which knows only that its mean was 0 and
- * its mean square 1. The table may have lost any samples, so a change is what no loss explains.
+ * Judges a covariate of a model without {@link GroupSums}, which knows only one sample's value, and
+ * that the mean was 0 and the mean square 1. The table may have lost any samples, so a change is
+ * what no loss explains.
  */
 final class CovariateMoments {
   private static final double SHIFT_OF_LEVELS = 0.1;
@@ -13,22 +15,49 @@ final class CovariateMoments {
   /** How many times the others' variance the lost samples may have had. */
   private static final double SPREAD_OF_LOST = 100;
 
+  /** No loss adds to the squares about the mean, and rounding or corrections add less than this. */
+  private static final double MOST_GROWTH = 1.3;
+
+  /** By so much may rounding move a value. */
+  private static final double ROUNDING = 0.1;
+
+  private final Recipe.Spread fitted;
+  private final double ofFirst;
   private final boolean isLevel;
   private final double kept;
   private final double mean;
   private final double square;
 
   /** Takes {@link CovariateCheck#values}. */
-  CovariateMoments(double[] values, boolean isLevel) {
-    double[] left = Arrays.stream(values).filter(value -> !Double.isNaN(value)).toArray();
-    this.isLevel = isLevel;
+  CovariateMoments(Recipe.Spread fitted, double[] values, OptionalInt firstSample) {
+    double[] left = Extent.present(values).toArray();
+    this.fitted = fitted;
+    ofFirst = firstSample.isPresent() ? values[firstSample.getAsInt()] : Double.NaN;
+    isLevel = !fitted.name().level().isEmpty();
     kept = (double) left.length / values.length;
     mean = Arrays.stream(left).average().orElse(0);
     square = Arrays.stream(left).map(value -> value * value).average().orElse(0);
   }
 
   boolean showAChange() {
-    return hasGrownOrMoved() || hasShrunk();
+    return hasGrownOrMoved() || hasShrunk() || hasSpread() || firstHasChanged();
+  }
+
+  private boolean hasSpread() {
+    return !isLevel && kept * (square - mean * mean) > MOST_GROWTH;
+  }
+
+  /** That one person's value was corrected is far less likely than that the column was recoded. */
+  private boolean firstHasChanged() {
+    double moved = ofFirst - (fitted.origin() - fitted.mean()) / fitted.deviation();
+    if (fitted.origin() == fitted.mean() || !(Math.abs(moved) > 1e-6)) {
+      return false;
+    }
+    double byOtherSign = -2 * fitted.origin() / fitted.deviation();
+    double meanByLoss = Math.sqrt((1 - kept) / kept);
+    return Math.abs(moved) > CovariateCheck.MOST_SHIFT
+        || Math.abs(moved - mean) > ROUNDING + meanByLoss
+        || Math.abs(moved - byOtherSign) < ROUNDING * Math.abs(byOtherSign);
   }
 
   private boolean hasGrownOrMoved() {

@@ -2,7 +2,7 @@ package roost.scan.fit;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
+import java.util.Random;
 import roost.api.BadInputException;
 import roost.scan.table.Distribution;
 import roost.scan.table.Phenotype;
@@ -10,41 +10,49 @@ import roost.scan.table.Table;
 
 /** A phenotype as its fit saw it. See journal/model-fits-table.md. */
 sealed interface FittedPhenotype {
+  /** Below this, predictions of the old column add more variance to the new than they remove. */
+  double LEAST_CORRELATION = 0.5;
+
   boolean linear();
 
   /** Takes {@link #values}, and the same samples' predictions. */
   boolean isReplacedBy(double[] values, double[] predictions);
 
-  /** With the ranks that some samples had, which no recoding changes that keeps the order. */
-  record Witnessed(boolean linear, Witnesses ranks) implements FittedPhenotype {
-    /** Below this, predictions of the old column add more variance to the new than they remove. */
-    private static final double LEAST_CORRELATION = 0.5;
-
-    static Witnessed of(Phenotype phenotype, int[] rows) {
-      double[] values = values(phenotype, rows);
-      int[] present =
-          IntStream.range(0, rows.length).filter(i -> !Double.isNaN(values[i])).toArray();
-      double[] ranks =
-          Distribution.rankNormal(Arrays.stream(present).mapToDouble(i -> values[i]).toArray());
-      for (int i = 0; i < present.length; i++) {
-        values[present[i]] = ranks[i];
-      }
-      return new Witnessed(phenotype.kind() == Phenotype.Kind.LINEAR, Witnesses.of(values));
+  /**
+   * With sums of its values.
+   *
+   * @param withOwnRanks the values' correlation with their ranks
+   */
+  record Summed(boolean linear, double withOwnRanks, GroupSums sums) implements FittedPhenotype {
+    static Summed of(boolean linear, double[] values, Random secret) {
+      Agreement own = Agreement.of(values, Extent.of(values).standard(values));
+      return new Summed(linear, own.correlation(), GroupSums.of(values, secret));
     }
 
+    /** It goes by ranks, which no recoding changes that keeps the order. */
     @Override
     public boolean isReplacedBy(double[] values, double[] predictions) {
-      Witnesses.Pairs pairs = ranks.beside(values);
-      double median = Witnesses.median(pairs.then());
-      if (Arrays.stream(pairs.then()).filter(rank -> rank != median).count() <= Witnesses.FEW) {
-        return Agreement.of(values, predictions).isBelowZero();
+      Slope slope = sums.slopeOn(standardRanks(values));
+      if (slope.value() < LEAST_CORRELATION * withOwnRanks && slope.misses(withOwnRanks, 0)) {
+        // A table that has kept only a narrow range of the values has a low slope too.
+        return sums.shareLeftIn(values) >= 1 || sums.differFrom(values);
       }
-      Agreement withItself = Agreement.of(pairs.now(), Distribution.rankNormal(pairs.then()));
-      return withItself.correlation() < LEAST_CORRELATION;
+      return !slope.misses(0, 0) && Agreement.of(values, predictions).isBelowZero();
+    }
+
+    private static double[] standardRanks(double[] values) {
+      double[] ranks = Distribution.rankNormal(Extent.present(values).toArray());
+      double[] column = values.clone();
+      for (int sample = 0, next = 0; sample < column.length; sample++) {
+        if (!Double.isNaN(column[sample])) {
+          column[sample] = ranks[next++];
+        }
+      }
+      return Extent.of(column).standard(column);
     }
   }
 
-  /** Of a model without witnesses, whose summary tells roughly how well it predicted. */
+  /** Of a model without sums, whose summary tells roughly how well it predicted. */
   record Summarised(boolean linear, Agreement agreement) implements FittedPhenotype {
     /** If the number of samples differs by less than this share, so little is left to chance. */
     private static final double SAME_SAMPLES = 0.05;
@@ -55,11 +63,12 @@ sealed interface FittedPhenotype {
     public boolean isReplacedBy(double[] values, double[] predictions) {
       Agreement now = Agreement.of(values, predictions);
       double then = agreement.correlation();
-      boolean turned =
+      boolean fell =
           Math.abs(now.samples() - agreement.samples()) <= SAME_SAMPLES * agreement.samples()
-              && now.correlation() * then < 0
+              && then > 0
+              && now.correlation() < LEAST_CORRELATION * then
               && Math.abs(now.errorsAbove(then)) > ERRORS_IN_SAME_SAMPLES;
-      return turned || now.isBelowZero();
+      return fell || now.isBelowZero();
     }
   }
 

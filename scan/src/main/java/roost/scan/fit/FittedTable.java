@@ -20,7 +20,7 @@ import roost.api.BadInputException;
 import roost.api.Split;
 import roost.api.TaskContext;
 import roost.scan.fit.FittedPhenotype.Summarised;
-import roost.scan.fit.FittedPhenotype.Witnessed;
+import roost.scan.fit.FittedPhenotype.Summed;
 import roost.scan.table.Phenotype;
 import roost.scan.table.PredictedSamples;
 import roost.scan.table.PredictionList;
@@ -31,11 +31,11 @@ import roost.scan.text.SplitStream;
 /**
  * What a model keeps of its table, to tell if a later one has changed.
  *
- * @param samples the {@link #digestOf digest} of those that the witnesses are numbered among
+ * @param samples the {@link #digestOf digest} of those that the sums are of
  * @param covariates for each step of the recipe, or none
  */
 record FittedTable(
-    long samples, Map<String, FittedPhenotype> phenotypes, List<Witnesses> covariates) {
+    long samples, Map<String, FittedPhenotype> phenotypes, List<GroupSums> covariates) {
   /** A file's samples, the table's row for each, and one line of their predictions. */
   @SuppressWarnings("ArrayRecordComponent")
   record Predicted(List<String> samples, int[] rows, double[] values) {}
@@ -57,17 +57,27 @@ record FittedTable(
     try (DataOutputStream out = Binary.to(file)) {
       out.writeLong(Model.MAGIC);
       out.writeLong(digestOf(Arrays.stream(rows).mapToObj(table::fullId).toList()));
-      out.writeInt(table.phenotypes().size());
-      for (Phenotype phenotype : table.phenotypes()) {
-        Witnessed fitted = Witnessed.of(phenotype, rows);
-        out.writeUTF(phenotype.name());
-        out.writeBoolean(fitted.linear());
-        fitted.ranks().write(out);
-        progress.run();
-      }
+      // The covariates add to each phenotype's secret, since a few diagnoses are easy to guess.
+      Noise noise = new Noise();
       out.writeInt(recipe.spreads().size());
       for (Recipe.Spread spread : recipe.spreads()) {
-        Witnesses.of(CovariateCheck.values(spread, table.covariates(), rows)).write(out);
+        noise.add(CovariateCheck.values(spread, table.covariates(), rows));
+        progress.run();
+      }
+      for (Recipe.Spread spread : recipe.spreads()) {
+        double[] values = CovariateCheck.values(spread, table.covariates(), rows);
+        GroupSums.of(values, noise.of(values)).write(out);
+        progress.run();
+      }
+      out.writeInt(table.phenotypes().size());
+      for (Phenotype phenotype : table.phenotypes()) {
+        double[] values = FittedPhenotype.values(phenotype, rows);
+        Summed fitted =
+            Summed.of(phenotype.kind() == Phenotype.Kind.LINEAR, values, noise.of(values));
+        out.writeUTF(phenotype.name());
+        out.writeBoolean(fitted.linear());
+        out.writeDouble(fitted.withOwnRanks());
+        fitted.sums().write(out);
         progress.run();
       }
     }
@@ -106,10 +116,11 @@ record FittedTable(
     try (DataInputStream in = Model.open(file)) {
       FittedTable table = new FittedTable(in.readLong(), new HashMap<>(), new ArrayList<>());
       for (int left = in.readInt(); left > 0; left--) {
-        table.phenotypes.put(in.readUTF(), new Witnessed(in.readBoolean(), Witnesses.read(in)));
+        table.covariates.add(GroupSums.read(in));
       }
       for (int left = in.readInt(); left > 0; left--) {
-        table.covariates.add(Witnesses.read(in));
+        table.phenotypes.put(
+            in.readUTF(), new Summed(in.readBoolean(), in.readDouble(), GroupSums.read(in)));
       }
       return table;
     } catch (EOFException _) {
@@ -147,7 +158,7 @@ record FittedTable(
       OldFolds.refuseIfFamiliesShareThem(table, given.rows(), path);
     }
     // A user may give --loco a file from which some samples have been cut.
-    boolean edited = fitted instanceof Witnessed && digestOf(given.samples()) != samples;
+    boolean edited = fitted instanceof Summed && digestOf(given.samples()) != samples;
     double[] values = FittedPhenotype.values(phenotype, given.rows());
     if ((fitted == null || edited)
         ? Agreement.of(values, given.values()).isBelowZero()

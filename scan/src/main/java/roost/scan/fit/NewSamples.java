@@ -73,8 +73,7 @@ public final class NewSamples {
           && fitted.samples() != FittedTable.digestOf(model.samples())) {
         throw Model.changed(list.beside(PredictionList.MODELS_TABLE));
       }
-      CovariateCheck.refuseChanged(
-          model.recipe(), fitted, table.covariates(), modelsRows, list.beside(""));
+      CovariateCheck.refuseChanged(model, fitted, table, modelsRows, list.beside(""));
     }
   }
 

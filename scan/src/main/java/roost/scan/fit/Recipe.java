@@ -22,8 +22,12 @@ final class Recipe {
   @SuppressWarnings("ArrayRecordComponent")
   private record Step(Covariates.Name name, double origin, double[] shares, double scale) {}
 
-  /** A covariate's own column among the fit's samples. */
-  record Spread(Covariates.Name name, double mean, double deviation) {}
+  /**
+   * A covariate's own column among the fit's samples.
+   *
+   * @param origin the mean, or in an old model the {@link FirstSample}'s value
+   */
+  record Spread(Covariates.Name name, double origin, double mean, double deviation) {}
 
   private final List<Step> steps = new ArrayList<>();
 
@@ -52,7 +56,10 @@ final class Recipe {
         double scale = Math.sqrt(after / places.samples());
         Arrays.setAll(column, place -> column[place] / scale);
         made.add(column);
-        recipe.steps.add(new Step(covariates.nameOf(index), origin, shares, scale));
+        // The model must not hold one person's value.
+        double mean = origin + shares[0];
+        shares[0] = 0;
+        recipe.steps.add(new Step(covariates.nameOf(index), mean, shares, scale));
       }
       progress.run();
     }
@@ -82,6 +89,7 @@ final class Recipe {
     double shared = Arrays.stream(step.shares()).skip(1).map(share -> share * share).sum();
     return new Spread(
         step.name(),
+        step.origin(),
         step.origin() + step.shares()[0],
         Math.sqrt(shared + step.scale() * step.scale()));
   }

@@ -1,0 +1,61 @@
+package roost.scan.fit;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.DoubleStream;
+
+/**
+ * Where a column's values lie. Outliers are pulled in, so that correcting one changes little.
+ *
+ * @param low what lies below counts as this
+ * @param reach at least twice as far from the mean as any value
+ */
+record Extent(double low, double high, double mean, double deviation, double reach) {
+  /** The share at each end that may be outliers. */
+  private static final double TAIL = 0.025;
+
+  static Extent of(double[] column) {
+    double[] sorted = present(column).sorted().toArray();
+    if (sorted.length == 0) {
+      return new Extent(0, 0, 0, 1, Double.POSITIVE_INFINITY);
+    }
+    int tail = (int) (TAIL * sorted.length);
+    double bulk = sorted[sorted.length - 1 - tail] - sorted[tail];
+    double margin = bulk > 0 ? bulk / 2 : Double.POSITIVE_INFINITY;
+    double low = sorted[tail] - margin;
+    double high = sorted[tail] + bulk + margin;
+    double[] pulled = Arrays.stream(sorted).map(v -> Math.clamp(v, low, high)).toArray();
+    double mean = Arrays.stream(pulled).sum() / pulled.length;
+    double squares = Arrays.stream(pulled).map(v -> (v - mean) * (v - mean)).sum();
+    double deviation = squares > 0 ? Math.sqrt(squares / pulled.length) : 1;
+    double furthest = Math.max(mean - sorted[0], sorted[sorted.length - 1] - mean);
+    return new Extent(
+        low, high, mean, deviation, 2 * deviation * Math.floor(1.5 + furthest / deviation));
+  }
+
+  static DoubleStream present(double[] column) {
+    return Arrays.stream(column).filter(value -> !Double.isNaN(value));
+  }
+
+  /** In standard deviations from the mean. NaN stays. */
+  double[] standard(double[] column) {
+    return Arrays.stream(column).map(v -> (Math.clamp(v, low, high) - mean) / deviation).toArray();
+  }
+
+  long countFarOut(double[] column) {
+    return Arrays.stream(column).filter(value -> Math.abs(value - mean) > reach).count();
+  }
+
+  void write(DataOutput out) throws IOException {
+    for (double number : new double[] {low, high, mean, deviation, reach}) {
+      out.writeDouble(number);
+    }
+  }
+
+  static Extent read(DataInput in) throws IOException {
+    return new Extent(
+        in.readDouble(), in.readDouble(), in.readDouble(), in.readDouble(), in.readDouble());
+  }
+}

@@ -1,0 +1,116 @@
+package roost.scan.fit;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/**
+ * What a model keeps of a column, to compare with a later table's: noisy sums over groups of
+ * samples, from which nobody's value can be read. The rows that a table has lost only add noise,
+ * however they were chosen. See journal/model-fits-table.md. Immutable.
+ *
+ * <p>Each column here has a value or NaN for each of the model's samples.
+ */
+final class GroupSums {
+  private static final int GROUP_SIZE = 10;
+  private static final int MOST_GROUPS = 8192;
+
+  /** By such a share may the scale differ, as it seems to after some values are corrected. */
+  private static final double MOST_DRIFT = 0.1;
+
+  /** So many values may lie far outside the old range. */
+  private static final int FEW = 5;
+
+  private final Extent extent;
+
+  /** How many samples had a value. */
+  private final int samples;
+
+  private final float[] sums;
+
+  private GroupSums(Extent extent, int samples, float[] sums) {
+    this.extent = extent;
+    this.samples = samples;
+    this.sums = sums;
+  }
+
+  static GroupSums of(double[] column, Random secret) {
+    Extent extent = Extent.of(column);
+    double[] standard = extent.standard(column);
+    double noise = noiseFor(standard);
+    int samples = (int) Extent.present(column).count();
+    int groups = Math.min(MOST_GROUPS, samples / GROUP_SIZE);
+    GroupSums made = new GroupSums(extent, samples, new float[groups]);
+    double[] exact = made.sumsOf(standard);
+    for (int group = 0; group < groups; group++) {
+      made.sums[group] = (float) (exact[group] + noise * secret.nextGaussian());
+    }
+    return made;
+  }
+
+  /** As large as the values that make up most of the variance: one case, for a rare disease. */
+  private static double noiseFor(double[] standard) {
+    return Math.sqrt(Extent.present(standard).map(z -> z * z * z * z).average().orElse(1));
+  }
+
+  /** Each sample is added or subtracted. Its group and sign depend only on its number. */
+  private double[] sumsOf(double[] column) {
+    double[] totals = new double[sums.length];
+    int[] undrawn = IntStream.range(0, column.length).toArray();
+    long members = (long) sums.length * GROUP_SIZE * column.length / Math.max(1, samples);
+    Random draws = new Random(0);
+    for (int drawn = 0; drawn < members; drawn++) {
+      int at = drawn + draws.nextInt(column.length - drawn);
+      double value = column[undrawn[at]] * (draws.nextBoolean() ? 1 : -1);
+      undrawn[at] = undrawn[drawn];
+      totals[drawn % totals.length] += Double.isNaN(value) ? 0 : value;
+    }
+    return totals;
+  }
+
+  /** Whether the column has another scale, origin or order, beyond doubt. */
+  boolean differFrom(double[] column) {
+    double[] standard = extent.standard(column);
+    // One site's new unit changes few values, but corrections don't go so far out.
+    return extent.countFarOut(column) > FEW
+        || slopeOn(standard).misses(1, MOST_DRIFT)
+        || shiftTo(standard).misses(0, CovariateCheck.MOST_SHIFT);
+  }
+
+  /** How the old values, in standard deviations, rise with these. */
+  Slope slopeOn(double[] column) {
+    // Values that were filled in since are in no sum, and would flatten the slope.
+    double grown = Math.max(1, shareLeftIn(column));
+    double[] then =
+        IntStream.range(0, sums.length).mapToDouble(group -> grown * sums[group]).toArray();
+    return Slope.of(then, sumsOf(column), signs(column, true), signs(column, false));
+  }
+
+  double shareLeftIn(double[] column) {
+    return (double) Extent.present(column).count() / samples;
+  }
+
+  private Slope shiftTo(double[] standard) {
+    double[] changes = sumsOf(standard);
+    Arrays.setAll(changes, group -> changes[group] - sums[group]);
+    return Slope.of(changes, signs(standard, true), signs(standard, false));
+  }
+
+  /** These stand for the mean of the samples that have a value, or of those that don't. */
+  private double[] signs(double[] column, boolean present) {
+    return sumsOf(Arrays.stream(column).map(v -> Double.isNaN(v) == present ? 0 : 1).toArray());
+  }
+
+  void write(DataOutput out) throws IOException {
+    extent.write(out);
+    out.writeInt(samples);
+    Binary.writeFloats(sums, out);
+  }
+
+  static GroupSums read(DataInput in) throws IOException {
+    return new GroupSums(Extent.read(in), in.readInt(), Binary.readFloats(in));
+  }
+}
