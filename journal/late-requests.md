@@ -14,8 +14,14 @@ The log's ids make one command happen once, but the repeat is another command. A
 None of the others was built. Whatever follows a client's giving up lies beyond that index, so the look need not be recent. Every reply carries the index, so it costs no call.
 A try that is held back is not remembered, and a sender that still waits sends it again under the same id. All clients do this, which covers Hadoop's repeats after an unknown outcome.
 
-A link shows when a name came, but nothing shows when one went. So other changes write their index to one of 65,536 rows, by the path's hash. A check reads the row of each folder on the way.
+A link shows when a name came, but nothing shows when one went. So other changes write their index and the path's 32-bit hash to one of 65,536 rows, each of which keeps its last eight. A check reads the row of each folder on the way.
+At first a row had only an index. A save of 10,000 names would then have met every seventh change elsewhere, so saves of over 128 names went unchecked.
+
+A sender may check conditions of its own after it has taken the index. That makes them atomic, with no new field in the log.
 
 **Cost.** A change reads two more rows for each name in its path. Rivals for one name get through one at a time, and each loser logs one more entry.
 
-**Limits.** Saves of over 128 names are not checked. They replace nothing. If the endpoint never sees the client's close, as behind a cut link, the request counts as wanted. Older clients send no index.
+**Limits.** If the endpoint gets neither the client's close nor a numbered repeat, the request counts as wanted. It has then seen exactly what a patient client would have sent, so it can't tell.
+Answering 503 to every request that is held back would narrow that, but would fail sound rivals, and single keys of a DeleteObjects, which the SDKs don't repeat. It was not built.
+
+Older clients send no index. The leader can't supply one, since the command may have lain in its socket while it was paused.

@@ -6,8 +6,8 @@
 
 **Cause.** An empty file skipped the trash, through which a purge finds what snapshots show. Between two empty files no owner was checked, so that a second analyst's Spark job could mark a table.
 
-**Fix.** It goes to the trash if a snapshot shows it. Another's empty file stays as it is if the new one is empty and has the same headers, and otherwise the write is refused.
+**Fix.** It goes to the trash. At first it did so only if a snapshot showed it, which left the guarantee untrue. Another's empty file stays as it is if the new one is empty and has the same headers, and otherwise the write is refused.
 
-**Test.** `SnapshotsTest.aPurgeTakesAReplacedEmptyFileOutOfSnapshots`; `ReplaceTest.nobodyTakesOverAnothersEmptyFile`.
+**Test.** `SnapshotsTest.aPurgeTakesAReplacedEmptyFileOutOfSnapshots`; `ReplaceTest.nobodyTakesOverAnothersEmptyFile` and `theOldFileGoesToTheTrashEvenIfItIsEmpty`.
 
-**Cost and limits.** This holds from format 6. Such a mark keeps its old time. One command can replace only one empty file that a snapshot shows, as with any other file. Other empty files still skip the trash, and the guarantees now say so.
+**Cost and limits.** This holds from format 6. Such a mark keeps its old time. One command can replace only one empty file, as with any other file. Each append by Spark leaves an old `_SUCCESS` in the trash.

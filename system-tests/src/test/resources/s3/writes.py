@@ -108,6 +108,28 @@ def abandoned():
     assert listed(Prefix="ann/abandoned/") == ["ann/abandoned/kept"]
 
 
+def superseded():
+    """The first try arrives late, on a connection that stays open."""
+
+    def attempt(number):
+        return signed("DELETE", "superseded", headers={"amz-sdk-invocation-id": "one", "amz-sdk-request": f"attempt={number}; max=5"})
+
+    assert http(*attempt(2)) == b""
+    s3.put_object(**at("superseded"), Body=b"new")
+    assert http(*attempt(1)) == "ServiceUnavailable"
+    assert read("superseded") == b"new"
+
+
+def folder_locks():
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        for lock in range(10):
+            if lock % 2:
+                s3.put_object(**at(f"locks/{lock}/implies-it"))
+            request = signed("PUT", f"locks/{lock}/", b"", {"If-None-Match": "*"})
+            answers = list(pool.map(lambda same: http(*same), [request] * 8))
+            assert (answers.count(b""), answers.count("PreconditionFailed")) == (1, 7), answers
+
+
 def begin_upload():
     pathlib.Path("upload").write_bytes(pickle.dumps(one_part("upload", noise(1000))))
 

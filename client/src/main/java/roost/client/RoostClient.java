@@ -142,7 +142,7 @@ public final class RoostClient implements AutoCloseable {
 
   /**
    * The same, but the close may replace a file that the caller may remove. In one step, the old
-   * file goes to the {@link #trash}, unless it is empty, and the new one appears.
+   * file goes to the {@link #trash} and the new one appears.
    */
   public RoostOutputStream create(String path, Replaces replaces) throws IOException {
     NamedFile.Builder name = NamedFile.newBuilder().setPath(RoostPaths.normalize(path));

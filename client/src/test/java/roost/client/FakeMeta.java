@@ -64,13 +64,20 @@ final class FakeMeta {
   /** Answers a writer that asks for the space of removed files. */
   volatile BooleanSupplier makeRoom = () -> false;
 
+  volatile BooleanSupplier holdsBack = () -> false;
+
   private final FakeCluster cluster;
 
   FakeMeta(FakeCluster cluster) throws IOException {
     this.cluster = cluster;
     addFolder("/");
     server.handle(MetaMethods.LOG_CLOCK, _ -> Reply.getDefaultInstance());
-    server.handle(MetaMethods.MUTATE, command -> create(command.getCreateFiles()));
+    server.handle(
+        MetaMethods.MUTATE,
+        command ->
+            holdsBack.getAsBoolean()
+                ? Reply.newBuilder().setOvertaken(true).build()
+                : create(command.getCreateFiles()));
     server.handle(MetaMethods.STAT, request -> stat(request.getPath()));
     server.handle(MetaMethods.OCCUPANTS, paths -> occupants(paths.getPathsList()));
     server.stream(MetaMethods.LIST, this::list);

@@ -3,6 +3,7 @@ package roost.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.client.tree.ImportEntry;
 import roost.client.tree.TreeImport;
+import roost.testing.KnownBug;
 
 class ImporterTest extends ClusterTestBase {
   @TempDir Path source;
@@ -101,6 +103,17 @@ class ImporterTest extends ClusterTestBase {
 
     assertThat(cluster.meta.entries).containsOnlyKeys("/", "/t", "/t/a", "/t/b");
     assertThat(problems).isEmpty();
+  }
+
+  @Test
+  @KnownBug("A file whose writer pauses looks finished")
+  void aFileThatIsStillOpenForWritingIsLeftForLater() throws IOException {
+    try (OutputStream paused = Files.newOutputStream(source.resolve("f"))) {
+      paused.write(1);
+      importer().copy(deal().iterator(), 0, 1, 0);
+    }
+
+    assertThat(cluster.meta.entries).doesNotContainKey("/t/f");
   }
 
   @Test

@@ -15,9 +15,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -25,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.client.FakeWorker.Fault;
 import roost.client.cluster.Namespace;
 import roost.client.cluster.Workers;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -42,6 +46,41 @@ class WriteTest extends ClusterTestBase {
     assertThat(cluster.meta.data("/f").getExtentsList())
         .extracting(Extent::getBlock)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anInterruptedCloseIsNotSentAgain() throws Exception {
+    Thread writer = Thread.currentThread();
+    CompletableFuture<Boolean> gaveUp = new CompletableFuture<>();
+    CountDownLatch applied = new CountDownLatch(1);
+    cluster.meta.beforeCommit = applied::countDown;
+    cluster.meta.holdsBack =
+        () -> {
+          cluster.meta.holdsBack = () -> false;
+          writer.interrupt();
+          return gaveUp.join();
+        };
+
+    assertThatThrownBy(() -> write(client, "/f", bytes(3))).hasMessageContaining("may be saved");
+    assertThat(Thread.interrupted()).isTrue();
+    gaveUp.complete(true);
+
+    assertThat(applied.await(1, TimeUnit.SECONDS)).isFalse();
+  }
+
+  @Test
+  @KnownBug("A stream can't see that an exception led to its close")
+  void aCloseAfterTheWritersOwnExceptionSavesNothing() throws IOException {
+    assertThatThrownBy(
+            () -> {
+              try (OutputStream out = client.create("/f")) {
+                out.write(bytes(3));
+                throw new IOException("the source failed");
+              }
+            })
+        .hasMessage("the source failed");
+
+    assertThat(client.exists("/f")).isFalse();
   }
 
   @Test

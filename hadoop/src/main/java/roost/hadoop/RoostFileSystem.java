@@ -31,11 +31,14 @@ import roost.client.RoostClient;
 import roost.client.RoostInputStream;
 import roost.client.cluster.Namespace;
 import roost.client.cluster.RoostPaths;
+import roost.client.write.Description;
+import roost.wire.Asker;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.Remove;
 import roost.wire.proto.Replaces;
 import roost.wire.proto.Totals;
@@ -110,7 +113,9 @@ public final class RoostFileSystem extends FileSystem {
         file,
         path -> {
           requireRoom(path, replaces);
-          return new SavingStream(client().create(path, replaces), statistics);
+          NamedFile name = NamedFile.newBuilder().setPath(path).setReplaces(replaces).build();
+          Asker writer = Asker.CALLER.onlyIf(SameFolder.as(client(), RoostPaths.parent(path)));
+          return new SavingStream(client().create(name, Description.md5(), writer), statistics);
         });
   }
 

@@ -3,8 +3,11 @@ package roost.hadoop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.File;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.URI;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -24,8 +27,11 @@ import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FsShell;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.StreamCapabilities;
+import org.apache.hadoop.io.IOUtils;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.tools.DistCp;
 import org.junit.jupiter.api.AfterEach;
@@ -66,7 +72,8 @@ class ConnectorTest {
         .isInstanceOf(FileAlreadyExistsException.class)
         .hasMessageContaining("fs.roost.overwrite");
     assertHolds(file, LARGE);
-    assertThat(Cluster.succeeds("restore", folder + "/file", "--to", folder + "/old")).isFalse();
+    assertThat(Cluster.succeeds("restore", folder + "/file", "--to", folder + "/old")).isTrue();
+    assertHolds(path("old"), EMPTY);
   }
 
   @Test
@@ -271,17 +278,74 @@ class ConnectorTest {
   void distCpCopiesBetweenNamedClusters(@TempDir File local) throws Exception {
     write(fs, path("from/a/large"), LARGE);
     write(fs, path("from/empty"), EMPTY);
-    Configuration conf = Cluster.conf();
+    Configuration conf = forDistCp(local);
     conf.set("fs.roost.other.conf", Cluster.clientFile("admin").toString());
-    conf.set("hadoop.tmp.dir", local.getPath());
-    conf.set("mapreduce.jobtracker.staging.root.dir", local.getPath());
-    conf.setInt("mapreduce.client.completion.pollinterval", 100);
     String[] line = {path("from").toString(), "roost://other" + folder + "/to"};
 
     assertThat(new DistCp(conf, null).run(line)).isZero();
 
     assertHolds(path("to/a/large"), LARGE);
     assertThat(fs.getFileStatus(path("to/empty")).getOwner()).isEqualTo("admin");
+  }
+
+  @Test
+  void aDirectCopyWhoseSourceFailsSavesNothing(@TempDir File local) throws Exception {
+    Configuration conf = forDistCp(local);
+    Path source = new Path(new File(local, "source").toURI());
+    write(FileSystem.getLocal(conf), source, LARGE);
+    // Hadoop's own checksum fails the read there.
+    try (RandomAccessFile damaged = new RandomAccessFile(new File(local, "source"), "rw")) {
+      damaged.seek(1 << 20);
+      damaged.write(~LARGE[1 << 20]);
+    }
+    fs.mkdirs(new Path(folder));
+    String[] shell = {"-cp", "-d", source.toString(), path("shell").toString()};
+    String[] distCp = {"-direct", source.toString(), path("distcp").toString()};
+
+    assertThatThrownBy(() -> fs.copyFromLocalFile(source, file)).hasMessageContaining("Checksum");
+    assertThat(new FsShell(conf).run(shell)).isNotZero();
+    assertThat(new DistCp(conf, null).run(distCp)).isNotZero();
+
+    assertThat(admin().listStatus(new Path(folder))).extracting(FileStatus::getPath).isEmpty();
+  }
+
+  @Test
+  void aCloseFailsIfItsFolderWasRemovedMeanwhile() throws IOException {
+    FSDataOutputStream small = fs.create(path("_temporary/task/small"));
+    FSDataOutputStream large = fs.create(path("_temporary/task/large"));
+    large.write(LARGE);
+    write(fs, path("_temporary/task/earlier"), SMALL);
+    fs.delete(path("_temporary"), true);
+
+    assertThatThrownBy(small::close).isInstanceOf(FileNotFoundException.class);
+    write(fs, path("_temporary/task/later"), SMALL);
+    assertThatThrownBy(large::close).isInstanceOf(FileNotFoundException.class);
+    assertThat(fs.listStatus(path("_temporary/task"))).hasSize(1);
+  }
+
+  @Test
+  void aWriterMayAbortOrCloseQuietly() throws IOException {
+    try (FSDataOutputStream out = fs.create(file)) {
+      out.write(LARGE);
+      assertThat(out.hasCapability(StreamCapabilities.ABORTABLE_STREAM)).isTrue();
+      assertThat(out.abort().alreadyClosed()).isFalse();
+    }
+    assertThat(fs.exists(file)).isFalse();
+
+    FSDataOutputStream out = fs.create(file);
+    IOUtils.copyBytes(new ByteArrayInputStream(SMALL), out, 512, false);
+    IOUtils.closeStream(out);
+    assertHolds(file, SMALL);
+    IOUtils.copyBytes(fs.open(file), fs.create(path("copy")), 512, true);
+    assertHolds(path("copy"), SMALL);
+  }
+
+  private static Configuration forDistCp(File local) {
+    Configuration conf = Cluster.conf();
+    conf.set("hadoop.tmp.dir", local.getPath());
+    conf.set("mapreduce.jobtracker.staging.root.dir", local.getPath());
+    conf.setInt("mapreduce.client.completion.pollinterval", 100);
+    return conf;
   }
 
   private FileSystem admin() throws IOException {

@@ -176,6 +176,7 @@ public final class MetaState implements StateMachine {
       Overtaking.note(command, lastIndex(), store);
     } catch (RoostException refusal) {
       store.rollBack();
+      Overtaking.noteRefused(command, refusal, lastIndex(), store);
       outcome = Reply.newBuilder().setFailure(refusal.failure()).build();
     }
     if (command.getFormat() >= Rights.SINCE_FORMAT) {

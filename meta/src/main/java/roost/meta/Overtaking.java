@@ -1,23 +1,21 @@
 package roost.meta;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Touches;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
-import roost.meta.tables.Table;
 import roost.wire.RoostException;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Replaces;
 
 /**
  * Holds back a try of a command if one of its names has changed since it was last known to be
@@ -25,12 +23,7 @@ import roost.wire.proto.NamedFile;
  * again. See journal/late-requests.md.
  */
 public final class Overtaking {
-  public static final int SINCE_FORMAT = 6;
-
-  /** Larger saves replace nothing, and would always meet some other path's hash. */
-  private static final int MOST_NAMES = 128;
-
-  private static final int SLOTS = 1 << 16;
+  public static final int SINCE_FORMAT = Touches.SINCE_FORMAT;
 
   private Overtaking() {}
 
@@ -40,13 +33,15 @@ public final class Overtaking {
       return false;
     }
     List<FilePath> paths = pathsOf(command);
-    return paths.stream()
-            .flatMap(path -> slotsOnTheWayTo(path).stream())
-            .distinct()
-            .map(Table.TOUCHED::key)
-            .map(view::get)
-            .anyMatch(index -> index != null && ByteBuffer.wrap(index).getLong() > since)
-        || paths.stream().anyMatch(path -> cameAfter(since, path, view));
+    return Touches.anyAfter(view, paths, since)
+        || (!onlyTakesFreeNames(command)
+            && paths.stream().anyMatch(path -> cameAfter(since, path, view)));
+  }
+
+  private static boolean onlyTakesFreeNames(Command command) {
+    return command.hasCreateFiles()
+        && command.getCreateFiles().getFilesList().stream()
+            .allMatch(file -> file.getReplaces() == Replaces.NO_FILE);
   }
 
   /** Follows a command that succeeded. A new name needs no note, since its link has its index. */
@@ -56,10 +51,21 @@ public final class Overtaking {
             || (command.hasCreateFiles()
                 && command.getCreateFiles().getFilesList().stream().noneMatch(NamedFile::hasPart));
     if (command.getFormat() >= SINCE_FORMAT && !leavesLinks) {
-      byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(index).array();
-      for (FilePath path : pathsOf(command)) {
-        store.put(Table.TOUCHED.key(slotsOnTheWayTo(path).getLast()), value);
-      }
+      pathsOf(command).forEach(path -> Touches.note(store, path, index));
+    }
+  }
+
+  /** Follows a refusal. To S3 and Hadoop, a removal that finds nothing has succeeded. */
+  static void noteRefused(Command command, RoostException refusal, long index, Transaction store) {
+    ChangeObject change = command.getChangeObject();
+    if (command.getFormat() >= SINCE_FORMAT
+        && refusal.code() == ErrorCode.NOT_FOUND
+        && (command.hasRemove()
+            || command.hasPurge()
+            || change.hasDeleteFile()
+            || change.hasUnmarkFolder())
+        && pathsOf(command).stream().allMatch(path -> Tree.current(store).find(path) == null)) {
+      note(command, index, store);
     }
   }
 
@@ -87,6 +93,8 @@ public final class Overtaking {
       case REMOVE -> List.of(command.getRemove().getPath());
       case PURGE -> List.of(command.getPurge().getPath());
       case MOVE -> List.of(command.getMove().getFrom(), command.getMove().getTo());
+      case RESTORE ->
+          List.of(command.getRestore().getPart().getPath(), command.getRestore().getTo());
       case CHOWN -> List.of(command.getChown().getPath());
       case SHARE -> List.of(command.getShare().getPath());
       case TAKE_SNAPSHOT -> List.of(command.getTakeSnapshot().getPath());
@@ -94,8 +102,7 @@ public final class Overtaking {
       case CHANGE_GROUP, WITHDRAW, SET_QUOTA, SET_DRAINING ->
           List.of("/" + command.getKindCase().getNumber());
       // These go by ids that are never used again, or come from the nodes.
-      case RESTORE,
-          SUBMIT_JOB,
+      case SUBMIT_JOB,
           END_JOB,
           RELOCATE,
           RAISE_FORMAT,
@@ -114,12 +121,9 @@ public final class Overtaking {
   }
 
   private static List<String> namesOf(CreateFiles save) {
-    return save.getFilesCount() + save.getFoldersCount() > MOST_NAMES
-        ? List.of()
-        : Stream.concat(
-                save.getFilesList().stream().map(Overtaking::nameOf),
-                save.getFoldersList().stream())
-            .toList();
+    return Stream.concat(
+            save.getFilesList().stream().map(Overtaking::nameOf), save.getFoldersList().stream())
+        .toList();
   }
 
   /** The parts of one upload are no rivals. */
@@ -129,31 +133,10 @@ public final class Overtaking {
         : file.getPath();
   }
 
-  /** A hash keeps the table small, and holds no purged name. A clash costs only another try. */
-  private static List<Long> slotsOnTheWayTo(FilePath path) {
-    List<Long> slots = new ArrayList<>(List.of(0L));
-    CRC32C hash = new CRC32C();
-    for (String name : path.names()) {
-      hash.update(("/" + name).getBytes(UTF_8));
-      slots.add(1 + hash.getValue() % (SLOTS - 1));
-    }
-    return slots;
-  }
-
   /** Whether something is there that came later, by itself or with a folder. */
   private static boolean cameAfter(long index, FilePath path, View view) {
-    Link link = Link.newBuilder().setFolder(Tree.ROOT).build();
-    long latest = 0;
-    for (String name : path.names()) {
-      link =
-          link.hasFile()
-              ? null
-              : Tree.current(view, link.getFolder()).find(new FilePath(List.of(name)));
-      if (link == null) {
-        return false;
-      }
-      latest = Math.max(latest, link.getBorn());
-    }
-    return latest > index;
+    List<Link> way = Tree.current(view).way(path);
+    return way.size() == path.names().size()
+        && way.stream().anyMatch(link -> link.getBorn() > index);
   }
 }

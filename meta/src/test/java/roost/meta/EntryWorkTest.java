@@ -1,6 +1,7 @@
 package roost.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static roost.meta.TestLog.by;
 import static roost.meta.TestLog.createFiles;
 
@@ -16,6 +17,7 @@ import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Tree;
 import roost.meta.tables.Table;
 import roost.wire.Frames;
+import roost.wire.RoostException;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
@@ -68,7 +70,14 @@ class EntryWorkTest {
     Command.Builder entry = Command.newBuilder();
     entry.getJoinedBuilder().addSaves(log.stamp(createFiles(marker)));
     entry.getJoinedBuilder().addSaves(log.stamp(createFiles(marker)));
-    log.run(entry);
+    if (log.format == 5) {
+      log.run(entry);
+    } else {
+      // The trash takes one file from an entry, so the leader logs each save by itself.
+      assertThatThrownBy(() -> log.run(entry)).isInstanceOf(RoostException.class);
+      log.run(createFiles(marker));
+      log.run(createFiles(marker));
+    }
     return job;
   }
 

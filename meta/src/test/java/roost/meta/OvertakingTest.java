@@ -1,18 +1,22 @@
 package roost.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static roost.meta.TestLog.by;
 import static roost.meta.TestLog.createFiles;
 import static roost.meta.TestLog.move;
+import static roost.meta.TestLog.restore;
 import static roost.meta.TestLog.share;
 import static roost.meta.TestLog.toTrash;
 
 import java.io.IOException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.Replaces;
 
 class OvertakingTest {
@@ -43,6 +47,56 @@ class OvertakingTest {
 
     assertThat(log.apply(late).getOvertaken()).isTrue();
     assertThat(log.paths()).doesNotContain("/d/new");
+  }
+
+  @Test
+  void aLateSaveOfManyFilesBringsNoneBack() throws IOException {
+    Command late = heldUp(manyFiles());
+    log.put("/d/f7");
+    log.run(toTrash("/d/f7"));
+
+    assertThat(log.apply(late).getOvertaken()).isTrue();
+    assertThat(log.paths()).doesNotContain("/d/f7");
+  }
+
+  @Test
+  void manyChangesElsewhereDoNotHoldBackASaveOfManyFiles() throws IOException {
+    Command slow = heldUp(manyFiles());
+    log.put("/0");
+    for (int i = 0; i < 1000; i++) {
+      log.run(move("/" + i, "/" + (i + 1)));
+    }
+
+    assertThat(log.apply(slow).getOvertaken()).isFalse();
+    assertThat(log.paths()).contains("/d/f7");
+  }
+
+  private static Command.Builder manyFiles() {
+    return createFiles(
+        IntStream.range(0, 2000)
+            .mapToObj(i -> NamedFile.newBuilder().setPath("/d/f" + i).build())
+            .toArray(NamedFile[]::new));
+  }
+
+  @Test
+  void aRemovalThatFoundNothingHoldsBackALateSave() throws IOException {
+    Command late = heldUp(createFiles(log.file("/d/new", 5)));
+    assertThatThrownBy(() -> log.run(toTrash("/d/new"))).hasMessageContaining("does not exist");
+
+    assertThat(log.apply(late).getOvertaken()).isTrue();
+  }
+
+  @Test
+  void aLateRestoreDoesNotUndoALaterRemoval() throws IOException {
+    log.run(toTrash("/d/old"));
+    Command.Builder restore = restore(log.trash("/d/old").getFirst(), "/d/old");
+    restore.getRestoreBuilder().setOrLater(true);
+    Command late = heldUp(restore.clone());
+    log.run(restore);
+    log.run(toTrash("/d/old"));
+
+    assertThat(log.apply(late).getOvertaken()).isTrue();
+    assertThat(log.paths()).doesNotContain("/d/old");
   }
 
   @Test

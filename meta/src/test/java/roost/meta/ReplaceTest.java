@@ -39,16 +39,15 @@ class ReplaceTest {
   }
 
   @Test
-  void theOldFileGoesToTheTrashUnlessItIsEmpty() throws IOException {
-    create(
-        "ann",
-        file("/in/a", 5, ANY_FILE),
-        file("/in/empty", 6, EMPTY_FILE),
-        file("/in/new", 7, ANY_FILE));
+  void theOldFileGoesToTheTrashEvenIfItIsEmpty() throws IOException {
+    create("ann", file("/in/a", 5, ANY_FILE), file("/in/new", 7, ANY_FILE));
+    create("ann", file("/in/empty", 6, EMPTY_FILE));
 
     assertThat(log.link("/in/a").getFile().getSize()).isEqualTo(5);
     assertThat(log.link("/in/empty").getFile().getSize()).isEqualTo(6);
-    assertThat(log.trash("/")).hasSize(1);
+    assertThat(log.trash("/")).hasSize(2);
+    log.run(by("ann", restore(log.trash("/in/empty").getFirst(), "/mark")));
+    assertThat(log.entries()).containsEntry("/mark", before.get("/in/empty"));
     log.run(by("ann", restore(log.trash("/in/a").getFirst(), "/old")));
     assertThat(log.entries()).containsEntry("/old", before.get("/in/a"));
   }
@@ -93,7 +92,8 @@ class ReplaceTest {
     JobRecord job = log.submit(JobSpec.newBuilder().setInput("/in"));
     List<NamedFile> input = log.input(job);
 
-    create("ann", file("/in/a", 5, ANY_FILE), file("/in/empty", 6, EMPTY_FILE));
+    create("ann", file("/in/a", 5, ANY_FILE));
+    create("ann", file("/in/empty", 6, EMPTY_FILE));
     log.reap(100);
 
     assertThat(log.input(job)).hasSize(3).isEqualTo(input);

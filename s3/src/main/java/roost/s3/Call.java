@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import roost.client.RoostClient;
 import roost.client.cluster.Namespace;
 import roost.s3.Refusal.Code;
+import roost.wire.Asker;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
 import roost.wire.proto.Entry;
@@ -63,7 +64,11 @@ record Call(
   }
 
   Reply change(String path, ChangeObject.Builder change) throws IOException {
-    return client.meta().mutate(Command.newBuilder().setChangeObject(change.setPath(path)), line);
+    return change(path, change, line);
+  }
+
+  Reply change(String path, ChangeObject.Builder change, Asker asker) throws IOException {
+    return client.meta().mutate(Command.newBuilder().setChangeObject(change.setPath(path)), asker);
   }
 
   /** For headers that ask for something which Roost would otherwise silently not do. */

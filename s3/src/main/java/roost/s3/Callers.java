@@ -22,6 +22,7 @@ final class Callers implements AutoCloseable {
   private final ClientConfig config;
   private final @Nullable String node;
   private final Map<String, RoostClient> clients = new ConcurrentHashMap<>();
+  private final Repeats repeats = new Repeats();
 
   Callers(ClientConfig config, @Nullable String node) {
     this.config = config;
@@ -62,7 +63,7 @@ final class Callers implements AutoCloseable {
         clientOf(caller),
         writes,
         signer,
-        new Line(request, response));
+        new Line(request, response, repeats.note(caller.identity(), headers)));
   }
 
   /** The endpoint's own. */

@@ -2,6 +2,7 @@ package roost.s3;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
@@ -21,9 +22,11 @@ final class Line implements Asker {
 
   private final Request request;
   private final Response response;
+  private final BooleanSupplier repeated;
   private boolean tookNextRequest;
 
-  Line(Request request, Response response) {
+  Line(Request request, Response response, BooleanSupplier repeated) {
+    this.repeated = repeated;
     this.request = request;
     this.response = response;
     // Jetty asks only while nothing is being read or sent, so the silence is the endpoint's own.
@@ -35,6 +38,9 @@ final class Line implements Asker {
   public synchronized void requireWaiting() throws RoostException {
     if (hasHungUp()) {
       throw new RoostException(ErrorCode.FENCED, "The client closed its connection");
+    }
+    if (repeated.getAsBoolean()) {
+      throw new RoostException(ErrorCode.FENCED, "The client has sent this request again");
     }
     warnOfLostRequests();
   }

@@ -38,7 +38,12 @@ final class ObjectList {
     int most = target.count("max-keys", MOST_KEYS, MOST_KEYS);
     String prefix = target.parameter("prefix");
     List<Item> found =
-        KeyWalk.list(namespace::page, prefix, target.parameter("delimiter"), after(), most + 1);
+        KeyWalk.list(
+            new DeepFolders(namespace::page, namespace::walk),
+            prefix,
+            target.parameter("delimiter"),
+            after(),
+            most + 1);
     List<Item> items = found.subList(0, Math.min(most, found.size()));
     boolean truncated = most > 0 && found.size() > most;
 

@@ -64,10 +64,10 @@ record ObjectPut(Saver saver) {
       throw new Refusal(
           Code.InvalidArgument, "A key that ends with a slash is a folder, and can have no bytes");
     }
-    Replacement.requireMet(call, () -> folderObject(call, key));
     call.change(
         Call.pathOf(Stored.withoutSlash(key)),
-        ChangeObject.newBuilder().setMarkFolder(Empty.getDefaultInstance()));
+        ChangeObject.newBuilder().setMarkFolder(Empty.getDefaultInstance()),
+        call.line().onlyIf(() -> Replacement.requireMet(call, () -> folderObject(call, key))));
     return Stored.emptyFolder(key);
   }
 

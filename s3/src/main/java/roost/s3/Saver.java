@@ -102,7 +102,7 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
       throw Replacement.unmet(path);
     }
     if (obstacle == null) {
-      throw new Refusal(Code.ServiceUnavailable, path + " changed meanwhile. Try again");
+      throw changedMeanwhile(path);
     }
     if (size >= 0 && size != obstacle.getData().getSize()) {
       throw otherBytes(path);
@@ -119,21 +119,32 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
     }
     // The repeat's own bytes are dropped, and it may have come because the file can't be read.
     call.client().requireCopies(stored);
-    return withHeaders(call, file, facts.getHeadersMap());
+    try {
+      // Even with the same headers, since only a logged change holds back a late delete.
+      return withHeaders(call, file, facts.getHeadersMap());
+    } catch (RoostException e) {
+      if (e.code() == ErrorCode.DENIED
+          && file.getData().getFacts().getHeadersMap().equals(facts.getHeadersMap())) {
+        return file; // It is another's, and just as the client wants it.
+      }
+      throw e.code() == ErrorCode.NOT_FOUND ? changedMeanwhile(file.getPath()) : e;
+    }
   }
 
   static Entry withHeaders(Call call, Entry file, Map<String, String> headers) throws IOException {
-    if (!file.getData().getFacts().getHeadersMap().equals(headers)) {
-      Describe.Builder describe = Describe.newBuilder();
-      describe.getFactsBuilder().putAllHeaders(headers);
-      describe(call, file, describe);
-    }
+    Describe.Builder describe = Describe.newBuilder();
+    describe.getFactsBuilder().putAllHeaders(headers);
+    describe(call, file, describe);
     return file;
   }
 
   static void describe(Call call, Entry file, Describe.Builder change) throws IOException {
     change.setFirst(Frames.firstExtent(file.getData()));
     call.change(file.getPath(), ChangeObject.newBuilder().setDescribe(change));
+  }
+
+  private static Refusal changedMeanwhile(String path) {
+    return new Refusal(Code.ServiceUnavailable, path + " changed meanwhile. Try again");
   }
 
   private static Refusal otherBytes(String path) {

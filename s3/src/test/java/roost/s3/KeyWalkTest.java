@@ -13,8 +13,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import roost.testing.KnownBug;
 import roost.wire.RoostException;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
@@ -97,7 +97,6 @@ class KeyWalkTest {
   }
 
   @Test
-  @KnownBug("a listing makes a call for each level of a deep path, and each walks from the root")
   void aDeepPathTakesFewCalls() throws IOException {
     for (int depth = 0; depth < 300; depth++) {
       add("d/".repeat(depth), "d", true);
@@ -105,6 +104,11 @@ class KeyWalkTest {
     add("d/".repeat(300), "file", false);
     assertThat(keys("", "", "", 10)).hasSize(1);
     assertThat(calls).isLessThan(100);
+
+    for (int depth = 60; depth < 70; depth++) {
+      grow("d/".repeat(depth), 2, new Random(depth));
+    }
+    assertThat(listAll("", "", "", 7)).isEqualTo(expected("", "", ""));
   }
 
   private List<String> expected(String prefix, String delimiter, String after) {
@@ -135,7 +139,8 @@ class KeyWalkTest {
 
   private List<String> keys(String prefix, String delimiter, String after, int most)
       throws IOException {
-    return KeyWalk.list(this::page, prefix, delimiter, after, most).stream()
+    return KeyWalk.list(new DeepFolders(this::page, this::walk), prefix, delimiter, after, most)
+        .stream()
         .map(KeyWalk.Item::key)
         .toList();
   }
@@ -147,6 +152,15 @@ class KeyWalkTest {
     calls++;
     entriesRead += page.size();
     return page;
+  }
+
+  private boolean walk(String path, Predicate<Entry> visitor) {
+    calls++;
+    return folders.keySet().stream()
+        .filter(folder -> folder.startsWith(path))
+        .sorted()
+        .flatMap(folder -> entriesOf(folder.substring(1)).values().stream())
+        .allMatch(visitor);
   }
 
   private void grow(String folder, int depth, Random random) {

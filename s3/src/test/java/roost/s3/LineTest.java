@@ -17,7 +17,7 @@ class LineTest {
   private static final class SlowChange extends Handler.Abstract {
     @Override
     public boolean handle(Request request, Response response, Callback done) throws Exception {
-      Line line = new Line(request, response);
+      Line line = new Line(request, response, () -> false);
       var socket = request.getConnectionMetaData().getConnection().getEndPoint();
       socket.setIdleTimeout(100);
       Thread.sleep(1000);

@@ -55,6 +55,8 @@ class S3WritesTest {
         "owners",
         "repeats",
         "abandoned",
+        "superseded",
+        "folder_locks",
         "short_body"
       })
   void boto3(String check) throws Exception {

@@ -7,6 +7,31 @@ public interface Asker {
   /** The calling thread itself, which can't give up unnoticed. */
   Asker CALLER = () -> {};
 
+  interface Conditions {
+    void require() throws IOException;
+  }
+
   /** Fails with FENCED if nobody waits for the answer any more. */
   void requireWaiting() throws IOException;
+
+  /**
+   * Fails unless the change suits what is at its names now. If they change before it is applied,
+   * this is asked again.
+   */
+  default void requireConditions() throws IOException {}
+
+  /** The same asker, with these conditions in place of its own. */
+  default Asker onlyIf(Conditions conditions) {
+    return new Asker() {
+      @Override
+      public void requireWaiting() throws IOException {
+        Asker.this.requireWaiting();
+      }
+
+      @Override
+      public void requireConditions() throws IOException {
+        conditions.require();
+      }
+    };
+  }
 }

@@ -86,6 +86,9 @@ final class CommandDates {
     private @Nullable Command dated;
     private boolean mayBeApplied;
 
+    /** Lasts until a try is held back, since the command's own effect could fail its conditions. */
+    private @Nullable Reading checked;
+
     Tries(Command.Builder draft, Asker asker) {
       this.asker = asker;
       this.draft = draft;
@@ -128,15 +131,22 @@ final class CommandDates {
     private Reply send(String address) throws IOException {
       // In this order, so that whatever follows the asker's giving up lies beyond the reading.
       Reading reading = reading(address);
+      if (checked == null) {
+        asker.requireConditions();
+        checked = reading;
+      }
       asker.requireWaiting();
       if (dated == null) {
         dated =
             draft.setId(ByteString.copyFrom(Nonces.next())).setLogMillis(reading.logMillis).build();
       }
       try {
-        Command wanted = dated.toBuilder().setWantedAt(reading.logIndex).build();
+        Command wanted = dated.toBuilder().setWantedAt(checked.logIndex).build();
         Reply reply = rpc.call(address, MetaMethods.MUTATE, wanted, MetaClient.MEMBER_TIMEOUT);
         learn(reply);
+        if (reply.getOvertaken()) {
+          checked = null;
+        }
         return reply;
       } catch (RoostException e) {
         mayBeApplied |= e.isLostReply();

@@ -12,8 +12,12 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -128,6 +132,61 @@ class MetaClientTest {
                 .code())
         .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(applied).hasValue(3);
+  }
+
+  @Test
+  void rivalsThatWereHeldBackTakeTurns() throws IOException {
+    Set<ByteString> seen = ConcurrentHashMap.newKeySet();
+    AtomicInteger inFlight = new AtomicInteger();
+    List<Integer> crowds = new CopyOnWriteArrayList<>();
+    String leader =
+        member(
+            command -> {
+              boolean first = seen.add(command.getId());
+              if (!first) {
+                crowds.add(inFlight.incrementAndGet());
+                Thread.sleep(50);
+                inFlight.decrementAndGet();
+              }
+              return Reply.newBuilder().setOvertaken(first).build();
+            });
+    MetaClient client = new MetaClient(rpc, List.of(leader));
+
+    try (ExecutorService rivals = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < 6; i++) {
+        var _ = rivals.submit(() -> client.mutate(Command.newBuilder()));
+      }
+    }
+
+    assertThat(crowds).hasSize(6).containsOnly(1);
+  }
+
+  @Test
+  void conditionsAreCheckedAgainWhenATryIsHeldBackButNotWhenItsReplyIsLost() throws IOException {
+    List<Integer> triesBeforeChecks = new ArrayList<>();
+    String leader =
+        member(
+            _ -> {
+              if (ids.size() == 2) {
+                throw new RoostException(ErrorCode.OUTCOME_UNKNOWN, "lost");
+              }
+              return Reply.newBuilder().setOvertaken(ids.size() == 1).build();
+            });
+    Asker asker =
+        new Asker() {
+          @Override
+          public void requireWaiting() {}
+
+          @Override
+          public void requireConditions() {
+            triesBeforeChecks.add(ids.size());
+          }
+        };
+
+    new MetaClient(rpc, List.of(leader)).mutate(Command.newBuilder(), asker);
+
+    assertThat(ids).hasSize(3);
+    assertThat(triesBeforeChecks).containsExactly(0, 1);
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.client.FileLocation;
 import roost.wire.Frames;
@@ -165,19 +166,30 @@ public record Namespace(MetaClient meta) {
 
   /** Some of a folder's entries, with extents, from a name on. None if the path is no folder. */
   public List<Entry> page(String path, String from, int most) throws IOException {
-    ListRequest.Builder request = ListRequest.newBuilder().setPath(path).setWithExtents(true);
     List<Entry> page = new ArrayList<>();
-    try (var entries = new EntryStream(meta, request.setFrom(from).setMostEntries(most).build())) {
+    ListRequest.Builder request = ListRequest.newBuilder().setPath(path).setFrom(from);
+    return visit(request.setMostEntries(most), page::add) ? page : List.of();
+  }
+
+  /** Shows all below a folder, with extents. False if the visitor stops, or the folder goes. */
+  public boolean walk(String path, Predicate<Entry> visitor) throws IOException {
+    return visit(ListRequest.newBuilder().setPath(path).setRecursive(true), visitor);
+  }
+
+  private boolean visit(ListRequest.Builder request, Predicate<Entry> visitor) throws IOException {
+    try (var entries = new EntryStream(meta, request.setWithExtents(true).build())) {
       for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
-        page.add(entry);
+        if (!visitor.test(entry)) {
+          return false;
+        }
       }
+      return true;
     } catch (RoostException e) {
       if (e.code() != ErrorCode.NOT_FOUND && e.code() != ErrorCode.INVALID) {
         throw e;
       }
-      return List.of();
+      return false;
     }
-    return page;
   }
 
   public EntryStream list(String path, boolean recursive, boolean withExtents) throws IOException {

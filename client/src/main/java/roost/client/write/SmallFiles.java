@@ -26,6 +26,13 @@ final class SmallFiles {
     String path() {
       return described.getPath();
     }
+
+    void requireWaiting() throws IOException {
+      if (saved.isCancelled()) {
+        throw new RoostException(ErrorCode.FENCED, "The close of " + path() + " was interrupted");
+      }
+      asker.requireWaiting();
+    }
   }
 
   private final BlockWriter writer;
@@ -44,6 +51,7 @@ final class SmallFiles {
     try {
       file.saved().get();
     } catch (InterruptedException e) {
+      file.saved().cancel(false);
       Thread.currentThread().interrupt();
       throw new RoostException(
           ErrorCode.OUTCOME_UNKNOWN,
@@ -77,11 +85,17 @@ final class SmallFiles {
     Asker all =
         () -> {
           for (Closing file : files) {
-            file.asker().requireWaiting();
+            file.requireWaiting();
+          }
+        };
+    Asker.Conditions ofAll =
+        () -> {
+          for (Closing file : files) {
+            file.asker().requireConditions();
           }
         };
     try {
-      batch.commit(synced, named -> Namespace.create(named, List.of()), all);
+      batch.commit(synced, named -> Namespace.create(named, List.of()), all.onlyIf(ofAll));
       files.forEach(file -> file.saved().complete(file.path()));
     } catch (IOException e) {
       boolean ofOneFile =

@@ -131,8 +131,7 @@ public final class Removals {
       if (empty && (thorough || file.getData().getSize() > 0)) {
         removals.names.requireRemovable(path, path, false);
       }
-      // Only through the trash does a purge find what a snapshot shows.
-      if (empty && !(thorough && removals.names.mattersToSnapshots(path))) {
+      if (empty && !thorough) {
         removals.names.purge(path, Pins.readers(removals.jobs, path, Long.MAX_VALUE));
       } else if (empty || file.getReplaces() == Replaces.ANY_FILE) {
         // The trash knows a removal by the index of its log entry.

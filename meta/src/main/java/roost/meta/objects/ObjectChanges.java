@@ -9,6 +9,7 @@ import roost.meta.namespace.FolderQuotas;
 import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Rights;
+import roost.meta.namespace.Touches;
 import roost.meta.namespace.Trash;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
@@ -46,7 +47,7 @@ public final class ObjectChanges {
       Removals.requireStill(store, actor, path, change.getOnlyIf());
     }
     switch (change.getKindCase()) {
-      case MARK_FOLDER -> names.markFolder(path);
+      case MARK_FOLDER -> mark(path);
       case UNMARK_FOLDER -> unmark(path);
       case DELETE_FILE -> {
         if (!names.get(path).hasFile()) {
@@ -59,6 +60,17 @@ public final class ObjectChanges {
       case COMPLETE_UPLOAD -> uploads.complete(path, change.getCompleteUpload());
       case ABORT_UPLOAD -> uploads.abort(path, change.getAbortUpload());
       case KIND_NOT_SET -> throw new RoostException(ErrorCode.INVALID, "The change has no kind");
+    }
+  }
+
+  private void mark(FilePath path) throws RoostException {
+    Link before = Tree.current(store).find(path);
+    names.markFolder(path);
+    // Only the first marker holds its rivals back, so that their conditions are checked again.
+    if (actor.format() >= Touches.SINCE_FORMAT
+        && before != null
+        && before.getKind() == FolderKind.IMPLIED) {
+      Touches.note(store, path, index);
     }
   }
 

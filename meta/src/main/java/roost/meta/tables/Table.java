@@ -15,7 +15,7 @@ public enum Table {
   REPLIES('R'),
   /** A queue of ReplyAge. */
   REPLY_AGES('A'),
-  /** 16 bits of a path's hash, to the index of the last change that left no link there. */
+  /** 16 bits of a path's hash, to the last changes that left no link there. */
   TOUCHED('b'),
   /** Folder id and name to Link. */
   LINKS('L'),

@@ -1,5 +1,6 @@
 package roost.wire.rpc;
 
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 import roost.wire.access.TlsSession;
 
 /**
- * Drives the JDK's TLS engine over a blocking socket. One thread may read while another writes, but
- * only one way may carry bulk: at a renewal of keys, the reader waits for the writer.
+ * Drives the JDK's TLS engine over a blocking socket. One thread may read while another writes.
  *
  * <p>Unlike an SSLSocket, it moves several records in a system call, works straight on the caller's
  * buffers, and holds large buffers only while bytes flow.
@@ -24,6 +24,7 @@ import roost.wire.access.TlsSession;
 final class TlsRecords implements TlsSession {
   private static final int BATCH_BYTES = 5 * RECORD_BYTES;
   private static final int QUIET_BYTES = 1 << 10;
+  private static final int MOST_OWED_BYTES = 512;
   private static final BlockingQueue<ByteBuffer> SPARE_BATCHES = new ArrayBlockingQueue<>(64);
 
   /** Without a limit, a crowd of new callers makes the old ones time out, and join the crowd. */
@@ -34,6 +35,11 @@ final class TlsRecords implements TlsSession {
   private final Transfer receive;
   private final Transfer send;
   private final ReentrantLock writing = new ReentrantLock();
+
+  /**
+   * Records that the reader has made, which must precede the next. Its monitor covers each wrap.
+   */
+  private final ByteArrayOutputStream owed = new ByteArrayOutputStream(0);
 
   /** What a connection waits with, so that thousands of quiet ones cost little. */
   private final ByteBuffer quiet = ByteBuffer.allocate(QUIET_BYTES).flip();
@@ -69,7 +75,25 @@ final class TlsRecords implements TlsSession {
   @Override
   public void read(ByteBuffer into) throws IOException {
     if (unwrap(into) != HandshakeStatus.NOT_HANDSHAKING) {
-      oblige();
+      runTasks();
+      if (oweAnswer() > MOST_OWED_BYTES) {
+        write();
+      }
+    }
+  }
+
+  /**
+   * Leaves the answer to a renewal of keys to the next write. This end's writer may be waiting for
+   * the other's reader, so no reader may wait for its writer. Returns how many bytes are owed.
+   */
+  private int oweAnswer() throws IOException {
+    synchronized (owed) {
+      while (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+        ByteBuffer answer = ByteBuffer.allocate(RECORD_BYTES);
+        check(engine.wrap(ByteBuffer.allocate(0), answer));
+        owed.write(answer.array(), 0, answer.position());
+      }
+      return owed.size();
     }
   }
 
@@ -142,13 +166,13 @@ final class TlsRecords implements TlsSession {
       ByteBuffer outgoing = borrow();
       boolean more;
       do {
-        SSLEngineResult result = check(engine.wrap(buffers, outgoing));
+        SSLEngineResult result = wrap(buffers, outgoing);
         if (result.getHandshakeStatus() == HandshakeStatus.NEED_TASK) {
           runTasks();
         }
         more =
             Link.remaining(buffers) > 0 || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP;
-        if (!more || outgoing.remaining() < RECORD_BYTES) {
+        if (!more || outgoing.remaining() < RECORD_BYTES + 2 * MOST_OWED_BYTES) {
           send.move(outgoing.flip());
           outgoing.clear();
         }
@@ -156,6 +180,16 @@ final class TlsRecords implements TlsSession {
       var unused = SPARE_BATCHES.offer(outgoing);
     } finally {
       writing.unlock();
+    }
+  }
+
+  private SSLEngineResult wrap(ByteBuffer[] buffers, ByteBuffer outgoing) throws IOException {
+    synchronized (owed) {
+      if (owed.size() > 0) {
+        outgoing.put(owed.toByteArray());
+        owed.reset();
+      }
+      return check(engine.wrap(buffers, outgoing));
     }
   }
 

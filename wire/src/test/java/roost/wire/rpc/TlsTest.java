@@ -15,7 +15,11 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -169,6 +173,43 @@ class TlsTest {
       }
       assertThat(tap.seen()).as("the server's pre_shared_key extension").contains("\0)\0\2\0\0");
     }
+  }
+
+  @Test
+  void keysAreRenewedWhileBothWaysAreFull() throws Exception {
+    byte[] bulk = new byte[24 << 20];
+    new Random(1).nextBytes(bulk);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        ServerSocketChannel port =
+            ServerSocketChannel.open().bind(Addresses.resolve("127.0.0.1:0"));
+        Link client = Link.connect("127.0.0.1:" + port.socket().getLocalPort(), TIMEOUT);
+        Link node = new Link(port.accept(), "client", TIMEOUT)) {
+      Future<byte[]> atNode =
+          threads.submit(() -> renewAndSwap(node, Tls.ON.withKey(key).serverEngine(), bulk));
+
+      assertThat(renewAndSwap(client, Tls.clientEngine("node", 1), bulk)).isEqualTo(bulk);
+      assertThat(atNode.get()).isEqualTo(bulk);
+    }
+  }
+
+  /** Reads only once its own writing is stuck. */
+  private static byte[] renewAndSwap(Link link, SSLEngine engine, byte[] bulk) throws Exception {
+    link.encrypt(engine);
+    engine.beginHandshake();
+    FutureTask<Link> writing =
+        new FutureTask<>(
+            () -> {
+              link.write(ByteBuffer.wrap(bulk));
+              return link;
+            });
+    Thread.startVirtualThread(writing);
+    for (long sent = -1; sent != link.bytesSent(); Thread.sleep(300)) {
+      sent = link.bytesSent();
+    }
+    byte[] received = new byte[bulk.length];
+    link.read(ByteBuffer.wrap(received));
+    writing.get();
+    return received;
   }
 
   private static byte[] pass(Link from, Link to, int length) throws IOException {

@@ -1,0 +1,22 @@
+# A copy whose source failed saved a cut file
+
+**Found by** a model that read the manual's warnings.
+
+**How it showed.** With a damaged source, `distcp -direct`, `hadoop fs -cp -d` and `copyFromLocalFile` failed, but left the file's start under its final name.
+
+**Cause.** Hadoop's two copy loops close their target in a `finally`, and a close saves.
+
+**Fix.** Both loops close a finished stream themselves, and only a failed one through `IOUtils.cleanupWithLogger`. `SavingStream` sees that on its stack, and aborts. It also offers Hadoop's `abort`.
+To abort at every quiet close would lose files, since many programs close a finished stream that way. If Hadoop renames a loop, the old behaviour returns. Only Hadoop 3.5.0 was run.
+
+**Tests.** `ConnectorTest.aDirectCopyWhoseSourceFailsSavesNothing` and `aWriterMayAbortOrCloseQuietly`.
+
+## What stays open
+
+| Case | Why |
+|---|---|
+| A Java `close` after the writer's own exception | The stream gets the same calls as for a shorter file. A separate commit would silently drop the files of all programs that only close. `WriteTest` shows it |
+| `put -` after its producer crashed | A pipe ends in the same way in both cases, and the exit status goes to the shell, often before Roost has started |
+| `put` or `import` while the file's writer pauses | Size and time stand still. `ImporterTest` shows it. The next import reports the file as changed |
+
+For the last, I tried Linux's read lease, which is refused while a file is open for writing. It told the two apart for the file's owner, but any other user got `EACCES` in both cases, and workers don't own their sources.
