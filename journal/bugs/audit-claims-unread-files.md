@@ -6,4 +6,4 @@
 
 **Fix.** A folder that the caller may not read is recorded as listed, and each part that she gets has its own entry.
 
-**Test.** `AccessTest.aFetchOfAPartlySharedTreeIsAuditedAsWhatItGot`. **Cost.** An entry for each such part.
+**Test.** `AuditTest.aFetchOfAPartlySharedTreeIsAuditedAsWhatItGot`. **Cost.** An entry for each such part.

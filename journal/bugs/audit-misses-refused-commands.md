@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 
 **Fix.** The RPC server tells a listener of each denial, and the metadata node records those of commands. The client sends the cancellation also if it may not see the job. An older client still stops at the status. At first that let a cancellation of another's ended job exit 0, so format 6 refuses that too.
 
-**Test.** `AccessTest.refusalsThatNeverReachTheLogAreAudited`.
+**Test.** `AuditTest.refusalsThatNeverReachTheLogAreAudited`.
 
 **Left.** A withdrawn credential is refused before it can name any action, so that is not recorded.

@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 
 **Fix.** The metadata node records a side file that lies outside its job's paths, and the refusal of one to an analyst's code. An entry for a read, listing or job in a snapshot also names the place in the source, unless that has been removed: its path may then be another's.
 
-**Test.** `AccessTest.aSideFileIsAuditedUnlessItsJobsEntryCoversIt` and `aReadThroughASnapshotShowsInTheTrailOfItsSource`; `AuditTrailTest.aJobOnASnapshotConcernsItsSource`.
+**Test.** `AuditTest.aSideFileIsAuditedUnlessItsJobsEntryCoversIt` and `aReadThroughASnapshotShowsInTheTrailOfItsSource`; `AuditTrailTest.aJobOnASnapshotConcernsItsSource`.
 
 **Cost.** A read in a snapshot climbs from two folders to the root. It was not timed.

@@ -181,8 +181,14 @@ public final class RoostClient implements AutoCloseable {
    * whose size or modification time is not the one that was stored is left out and fails the put.
    */
   public void resumePut(Path local, String path, Progress progress) throws IOException {
+    resumePut(local, path, false, progress);
+  }
+
+  /** What was purged from below the path is left out too, unless {@code withPurged}. */
+  public void resumePut(Path local, String path, boolean withPurged, Progress progress)
+      throws IOException {
     new TreePut(namespace, workers, writer, progress)
-        .resume(local, RoostPaths.normalize(path), this::open);
+        .resume(local, RoostPaths.normalize(path), this::open, withPurged);
   }
 
   /** Saves files that never lie on a local disk under the path, spread as a folder's are. */

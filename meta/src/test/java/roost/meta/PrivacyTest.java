@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import roost.meta.jobs.Accounts;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Rights;
@@ -379,18 +378,6 @@ class PrivacyTest {
     assertRefused(DENIED, "resume", () -> log.seenBy("carl", "/bob/in"));
     assertThat(log.seenBy("carl", "/")).isEmpty();
     assertThat(log.seenBy("bob", "/bob/in")).isEqualTo(log.seenBy("admin", "/bob/in")).hasSize(1);
-  }
-
-  @Test
-  @KnownBug("A reader's snapshot keeps removed files in their owner's quota")
-  void aReadersSnapshotCostsTheOwnerNothing() throws IOException {
-    long before = new Accounts(log.store).ofOwner("bob").getBytes();
-    run("carl", snapshot("/bob/in", "/carl"));
-    run("bob", toTrash("/bob/in/readme"));
-    log.run(purge(log.trash("/").getFirst())); // The leader's own is an expiry.
-    log.reap(100);
-
-    assertThat(new Accounts(log.store).ofOwner("bob").getBytes()).isLessThan(before);
   }
 
   @Test

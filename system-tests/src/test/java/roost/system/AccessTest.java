@@ -1,38 +1,22 @@
 package roost.system;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static roost.system.TestCluster.await;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import roost.client.ClientConfig;
 import roost.client.ListedFile;
 import roost.client.ReadMeter;
@@ -42,53 +26,13 @@ import roost.client.Upload;
 import roost.client.cluster.Namespace;
 import roost.client.jobs.JobClient;
 import roost.system.TestCluster.Outcome;
-import roost.web.Tokens;
-import roost.web.WebAddresses;
-import roost.wire.RoostException;
-import roost.wire.access.Credential;
-import roost.wire.access.Security;
-import roost.wire.methods.SchedulerMethods;
-import roost.wire.proto.AuditEntry;
-import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
-import roost.wire.proto.FindInputFile;
 import roost.wire.proto.ReadTicket;
 import roost.wire.proto.StatReply;
 
-/** Analysts of two institutions on one new cluster. */
-@Timeout(300)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class AccessTest {
-  private static final String SECRET = "ann's genotypes\n";
-  private static final Map<String, RoostClient> CLIENTS = new HashMap<>();
-
-  @TempDir static Path scratch;
-  private static TestCluster cluster;
-
-  @BeforeAll
-  static void start() throws IOException {
-    cluster = TestCluster.start(scratch, "--racks=1", "--workers-per-rack=4");
-    ClientConfig node = ClientConfig.load(cluster.dir().resolve("client.conf"));
-    CLIENTS.put("admin", cluster.client());
-    for (String name : List.of("ann", "bob", "eve")) {
-      ClientConfig config =
-          node.with(node.credential().issue(Credential.analyst(name)).orElseThrow());
-      config.save(scratch.resolve(name + ".conf"));
-      CLIENTS.put(name, RoostClient.connect(config, null));
-    }
-    put("ann", "/ann/private/a", SECRET);
-    put("ann", "/ann/shared/b", "shared\n");
-    put("bob", "/bob/in/c", "bob's\n");
-    put("eve", "/eve/in/d", "eve's\n");
-  }
-
-  @AfterAll
-  static void stop() {
-    CLIENTS.values().forEach(RoostClient::close);
-    cluster.close();
-  }
-
+class AccessTest extends Institutions {
   @Test
   void aFolderIsPrivateUntilItIsShared() {
     assertThat(cluster.roost("cat", as("bob"), "/ann/shared/b").exitCode()).isEqualTo(5);
@@ -120,21 +64,6 @@ class AccessTest {
         .doesNotContain("hiv-positive");
     cluster.ok("rm", "-r", "--purge", as("ann"), "/papers");
     cluster.ok("rm", "-r", "--purge", as("ann"), "/ann/hiv-positive");
-  }
-
-  @Test
-  void aFetchOfAPartlySharedTreeIsAuditedAsWhatItGot() throws Exception {
-    put("ann", "/partly/open/a", "open");
-    put("ann", "/partly/shut/b", "shut");
-    cluster.ok("share", as("ann"), "/partly/open", "--read=bob");
-    client("bob").get("/partly", scratch.resolve("partly"));
-
-    await(
-        () ->
-            trail("ann", "bob", "/partly/open/a").stream()
-                .anyMatch(entry -> entry.getAction().equals("read")));
-    assertThat(trail("ann", "bob", "/partly/shut/b"))
-        .noneMatch(entry -> entry.getAction().equals("read"));
   }
 
   @Test
@@ -177,42 +106,6 @@ class AccessTest {
     await(() -> isDenied(() -> bobs.open().read()));
     assertThat(eves.open()).hasContent("lent\n");
     assertThat(anns).hasContent("lent\n");
-  }
-
-  @Test
-  void aJobSeesNeitherBlocksNorOthersFilesAndIsOneEntryOfTheTrail() throws Exception {
-    String look = "cat - c; grep -rl genotypes " + cluster.dir() + " || true";
-    String job =
-        cluster
-            .ok(
-                "stream",
-                as("bob"),
-                "--input=/bob/in",
-                "--ref=/bob/in/c",
-                "--output=/bob/out",
-                "--reduces=0",
-                "--mapper",
-                look,
-                "--json")
-            .json()
-            .get("id")
-            .getAsString();
-
-    assertThat(client("bob").open("/bob/out/part-00000")).hasContent("bob's\nbob's\n");
-    assertThat(cluster.roost("job", "logs", as("eve"), job).exitCode()).isEqualTo(5);
-    assertThat(new JobClient(client("eve")).list().toString())
-        .contains("bob")
-        .doesNotContain("/bob", "grep");
-    assertThat(trail("admin", "bob", ""))
-        .filteredOn(entry -> entry.getJob() == Long.parseLong(job))
-        .hasSize(1);
-    assertThat(
-            cluster
-                .roost(
-                    "import", as("bob"), cluster.blockFiles().getFirst().getParent(), "/bob/blocks")
-                .exitCode())
-        .isNotZero();
-    assertThat(client("bob").exists("/bob/blocks")).isFalse();
   }
 
   @Test
@@ -282,99 +175,6 @@ class AccessTest {
     assertThat(cluster.ok("ls", "/half").out()).contains(".vcf");
     assertThat(imported.exitCode()).isEqualTo(1);
     assertThat(imported.err()).contains("quota", "already saved");
-  }
-
-  @Test
-  void refusalsThatNeverReachTheLogAreAudited() throws Exception {
-    String job =
-        cluster
-            .ok(
-                "stream",
-                as("ann"),
-                "--input=/ann/shared/b",
-                "--output=/ann/copy",
-                "--mapper=cat",
-                "--json")
-            .json()
-            .get("id")
-            .getAsString();
-    List<String> tries =
-        List.of(
-            "job cancel " + job,
-            "chown eve /ann",
-            "quota --owner=eve --bytes=none",
-            "group lab --add=eve",
-            "withdraw ann");
-    for (String line : tries) {
-      Object[] words = (line + " " + as("eve")).split(" ", -1);
-      assertThat(cluster.roost(words).exitCode()).as(line).isEqualTo(5);
-    }
-
-    await(
-        () ->
-            trail("admin", "eve", "").stream()
-                .filter(AuditEntry::getRefused)
-                .map(AuditEntry::getAction)
-                .toList()
-                .containsAll(List.of("cancel", "chown", "quota", "group", "withdraw")));
-  }
-
-  @Test
-  void aSideFileIsAuditedUnlessItsJobsEntryCoversIt() throws Exception {
-    put("bob", "/bob/side", "side\n");
-    long job =
-        Long.parseLong(
-            cluster
-                .ok(
-                    "stream",
-                    as("bob"),
-                    "--input=/bob/in",
-                    "--output=/bob/never",
-                    "--mapper=sleep 600",
-                    "--detach")
-                .out()
-                .strip());
-    ClientConfig node = ClientConfig.load(cluster.dir().resolve("client.conf"));
-    Credential ofTask = Security.of(node.credential().secretText()).taskCredential(job, "bob");
-    try (RoostClient task = RoostClient.connect(node.with(ofTask), null)) {
-      FindInputFile.Builder find = FindInputFile.newBuilder().setJob(job);
-      for (String path : List.of("/bob/in/c", "/bob/side", "/ann/private/a")) {
-        assertThat(
-                isDenied(
-                    () ->
-                        task.meta()
-                            .call(SchedulerMethods.FIND_INPUT_FILE, find.setPath(path).build())))
-            .isEqualTo(path.startsWith("/ann"));
-      }
-    } finally {
-      cluster.ok("job", "cancel", job);
-    }
-
-    await(
-        () ->
-            trail("admin", "bob", "").stream()
-                .filter(entry -> entry.getJob() == job && entry.getAction().equals("read"))
-                .map(entry -> entry.getPaths(0) + " " + entry.getRefused())
-                .toList()
-                .equals(List.of("/bob/side false", "/ann/private/a true")));
-  }
-
-  @Test
-  void aReadThroughASnapshotShowsInTheTrailOfItsSource() throws Exception {
-    put("ann", "/origin/deep/e", "e\n");
-    client("ann").access().share("/origin", List.of("bob"), List.of());
-    client("bob").snapshots().take("/origin", "/shelf/frozen");
-
-    assertThat(client("bob").open("/shelf/frozen/deep/e")).hasContent("e\n");
-    client("bob").get("/shelf", scratch.resolve("shelf"));
-
-    await(
-        () ->
-            trail("ann", "bob", "/origin").stream()
-                .filter(entry -> entry.getAction().equals("read"))
-                .map(entry -> entry.getPaths(0))
-                .toList()
-                .containsAll(List.of("/origin/deep/e", "/origin")));
   }
 
   @Test
@@ -519,7 +319,7 @@ class AccessTest {
     assertDenied(() -> client("bob").open("/ann/revoked/f"));
     assertDenied(() -> client("eve").stat("/eve"));
     client("ann").access().revoke("/ann/revoked", List.of("bob"));
-    cluster.ok("meta", "resume", "--anyway");
+    cluster.ok("meta", "resume");
     assertDenied(() -> client("bob").open("/ann/revoked/f"));
     assertStillHolds();
     client("ann").access().revoke("/ann/lasting", List.of("bob"));
@@ -565,56 +365,5 @@ class AccessTest {
     assertThat(client("bob").open("/ann/lasting/f")).hasContent("lasts\n");
     assertDenied(() -> client("bob").open("/ann/private/a"));
     assertDenied(() -> client("eve").stat("/eve"));
-  }
-
-  private static List<AuditEntry> trail(String reader, String who, String path) throws IOException {
-    List<AuditEntry> entries = new ArrayList<>();
-    client(reader).access().audit(who, path, entries::add);
-    return entries;
-  }
-
-  private static HttpResponse<String> page(String who, String path) throws Exception {
-    ClientConfig config = ClientConfig.load(scratch.resolve(who + ".conf"));
-    String token = Tokens.issue(config.credential(), Tokens.Scope.PAGE, Instant.now());
-    URI uri =
-        URI.create(WebAddresses.url(config.metaAddresses().getFirst(), false)).resolve("/" + path);
-    try (HttpClient http = HttpClient.newHttpClient()) {
-      return http.send(
-          HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token).build(),
-          HttpResponse.BodyHandlers.ofString());
-    }
-  }
-
-  private static List<String> names(String role) {
-    return cluster.nodes().stream()
-        .filter(node -> node.get("role").getAsString().equals(role))
-        .map(node -> node.get("name").getAsString())
-        .toList();
-  }
-
-  private static boolean isDenied(ThrowingCallable call) {
-    return catchThrowable(call) instanceof RoostException refusal
-        && refusal.code() == ErrorCode.DENIED;
-  }
-
-  private static void assertDenied(ThrowingCallable call) {
-    assertThatThrownBy(call)
-        .isInstanceOfSatisfying(
-            RoostException.class,
-            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.DENIED));
-  }
-
-  private static void put(String who, String path, String text) throws IOException {
-    try (OutputStream out = client(who).create(path)) {
-      out.write(text.getBytes(UTF_8));
-    }
-  }
-
-  private static RoostClient client(String who) {
-    return Objects.requireNonNull(CLIENTS.get(who));
-  }
-
-  private static String as(String analyst) {
-    return "--conf=" + scratch.resolve(analyst + ".conf");
   }
 }

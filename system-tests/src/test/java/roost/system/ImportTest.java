@@ -91,6 +91,26 @@ class ImportTest {
   }
 
   @Test
+  void whatWasPurgedComesBackOnlyOnRequest() throws IOException {
+    file("batch/stays", 1);
+    file("batch/withdrawn", 2);
+    for (List<String> command : List.of(List.of("import", "--json"), List.of("put", "--resume"))) {
+      String verb = command.getFirst();
+      cluster.ok(verb, command.getLast(), source, "/consent");
+      cluster.ok("rm", "--purge", "/consent/batch/withdrawn");
+
+      TestCluster.Outcome again = cluster.roost(verb, command.getLast(), source, "/consent");
+      assertThat(stored("/consent")).containsOnlyKeys("batch", "batch/stays");
+      assertThat(again.exitCode()).isEqualTo(1);
+      assertThat(again.err()).contains("withdrawn: it was purged");
+
+      cluster.ok(verb, "--with-purged", source, "/consent");
+      assertThat(stored("/consent")).isEqualTo(contents(source));
+      cluster.ok("rm", "-r", "--purge", "/consent");
+    }
+  }
+
+  @Test
   void theTargetIsMadeOnlyIfTheWorkersSeeTheSource() throws IOException {
     // Each process has its own working folder, and only the command's has this one.
     TestCluster.Outcome unseen = cluster.roost("import", "/proc/self/cwd/src", "/unseen");

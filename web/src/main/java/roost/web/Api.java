@@ -54,11 +54,23 @@ final class Api {
   /** An overview waits for the workers' next heartbeats, and holds no turn meanwhile. */
   Response get(URI uri, Observer visitor) throws IOException {
     return switch (uri.getPath()) {
-      case "/health" -> health(observer.overview());
-      case "/metrics" -> inTurn(observer.overview(), this::metrics);
-      case "/api/overview" -> inTurn(observer.overview(), Response::json);
+      case "/health" -> health(overviewFor(visitor));
+      case "/metrics" -> inTurn(overviewFor(visitor), this::metrics);
+      case "/api/overview" -> inTurn(overviewFor(visitor), Response::json);
       default -> inTurn(uri, _ -> lookUp(uri, visitor));
     };
+  }
+
+  /**
+   * This node may have missed her withdrawal. Without a leader, nobody can tell, and there is
+   * little to show.
+   */
+  private Overview overviewFor(Observer visitor) throws IOException {
+    Overview overview = observer.overview();
+    if (overview.hasWorkers()) {
+      visitor.requireAdmitted();
+    }
+    return overview;
   }
 
   private <T> Response inTurn(T subject, Answer<T> answer) throws IOException {

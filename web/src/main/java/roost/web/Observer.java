@@ -12,13 +12,17 @@ import roost.wire.Census;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.WorkerStanding;
+import roost.wire.access.Role;
+import roost.wire.methods.AccessMethods;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.methods.WatchMethods;
 import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobList;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobStatusRequest;
 import roost.wire.proto.Overview;
+import roost.wire.proto.RightsRequest;
 import roost.wire.rpc.Method;
 import roost.wire.rpc.Rpc;
 
@@ -57,6 +61,19 @@ final class Observer {
   /** Answers without a quorum too. */
   Overview overview() throws IOException {
     return overview.get();
+  }
+
+  /** Fails with DENIED if a node that is up to date refuses this observer's credential. */
+  void requireAdmitted() throws IOException {
+    try {
+      if (!meta.rpc().credential().role().covers(Role.ADMIN)) {
+        var _ = ask(AccessMethods.RIGHTS, RightsRequest.newBuilder().setPath("/").build());
+      }
+    } catch (RoostException e) {
+      if (e.code() == ErrorCode.DENIED) {
+        throw e;
+      }
+    }
   }
 
   JobList jobs() throws IOException {

@@ -31,6 +31,9 @@ public final class PutCommand implements Callable<Integer> {
       description = "Pass over files that are stored already, and report those that have changed.")
   boolean resume;
 
+  @Option(names = "--with-purged", description = "As --resume, but store purged files again too.")
+  boolean withPurged;
+
   @Parameters(index = "0", paramLabel = "LOCAL", description = "A file, a folder, or - for stdin.")
   String local = "";
 
@@ -42,6 +45,7 @@ public final class PutCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    resume |= withPurged;
     if (resume && local.equals("-")) {
       throw new IllegalArgumentException("--resume needs a local file or folder, not stdin");
     }
@@ -50,7 +54,7 @@ public final class PutCommand implements Callable<Integer> {
       if (local.equals("-")) {
         client.put(new FileInputStream(FileDescriptor.in), path, progress);
       } else if (resume) {
-        client.resumePut(LocalPaths.of(local), path, progress);
+        client.resumePut(LocalPaths.of(local), path, withPurged, progress);
       } else {
         client.put(LocalPaths.of(local), path, progress);
       }

@@ -61,6 +61,9 @@ public final class ImportCommand implements Callable<Integer> {
       description = "A local file with one such path a line.")
   List<Path> exclusionLists = new ArrayList<>();
 
+  @Option(names = "--with-purged", description = "Store files again that were purged from PATH.")
+  boolean withPurged;
+
   @Override
   public Integer call() throws IOException {
     if (source.isEmpty()) {
@@ -74,7 +77,7 @@ public final class ImportCommand implements Callable<Integer> {
       if (workers == 0) {
         throw Workers.noneLive();
       }
-      var order = new ImportJob.Order(root, target, workers, exclusions);
+      var order = new ImportJob.Order(root, target, workers, exclusions, withPurged);
       // Refuses a file in the way. The workers make the folder, once they have seen the source.
       new Namespace(client.meta()).folderAt(target);
       JobSpec.Builder spec =

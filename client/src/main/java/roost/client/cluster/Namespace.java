@@ -21,6 +21,7 @@ import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.ListRequest;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Occupants;
 import roost.wire.proto.Paths;
 import roost.wire.proto.Replaces;
 import roost.wire.proto.StatReply;
@@ -127,8 +128,14 @@ public record Namespace(MetaClient meta) {
 
   /** By the index of each path that is taken: its entry, or a file in the way of its folders. */
   public Map<Integer, Entry> occupants(List<String> paths) throws IOException {
-    Paths request = Paths.newBuilder().addAllPaths(paths).build();
-    return meta.call(MetaMethods.OCCUPANTS, request).getEntriesMap();
+    return occupants(paths, "").getEntriesMap();
+  }
+
+  /** Also tells which were purged from below a folder, unless its path is empty. */
+  public Occupants occupants(List<String> paths, String purgedBelow) throws IOException {
+    return meta.call(
+        MetaMethods.OCCUPANTS,
+        Paths.newBuilder().addAllPaths(paths).setPurgedBelow(purgedBelow).build());
   }
 
   /** Spares an upload whose commit would be refused. Only the commit decides. */

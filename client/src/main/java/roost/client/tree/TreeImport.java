@@ -106,6 +106,11 @@ public final class TreeImport {
     }
   }
 
+  /** Whether to store again what was purged from below the target. */
+  public void withPurged(boolean wanted) {
+    unstored.withPurged(wanted);
+  }
+
   /** For an import with nothing to copy. Otherwise its first file makes the folder. */
   public void makeTarget(long job) throws IOException {
     if (namespace.folderAt(path) == null) {

@@ -70,10 +70,12 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     }
   }
 
-  public void resume(Path local, String path, StoredBytes stored) throws IOException {
+  public void resume(Path local, String path, StoredBytes stored, boolean withPurged)
+      throws IOException {
     BasicFileAttributes attributes = LocalWalk.attributes(local);
     Skips skips = new Skips(progress);
     Unstored unstored = new Unstored(namespace, stored, local, path, skips, progress);
+    unstored.withPurged(withPurged);
     if (!attributes.isDirectory()) {
       LocalFile file =
           new LocalFile(new Source.OnDisk(local, attributes), path, false, attributes.size());

@@ -3,8 +3,10 @@ package roost.client.tree;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import roost.client.Progress;
@@ -12,6 +14,7 @@ import roost.client.cluster.Namespace;
 import roost.client.cluster.Pause;
 import roost.client.cluster.RoostPaths;
 import roost.wire.proto.Entry;
+import roost.wire.proto.Occupants;
 
 /**
  * Picks out the local files whose paths are free, and reports those that differ from what is
@@ -37,6 +40,7 @@ final class Unstored {
   private final String path;
   private final Skips skips;
   private final AtomicLong lookUps = new AtomicLong();
+  private volatile boolean withPurged;
 
   Unstored(
       Namespace namespace,
@@ -92,12 +96,18 @@ final class Unstored {
       List<T> some = all.subList(from, from + entries.size());
       from += some.size();
       lookUps.incrementAndGet();
-      Map<Integer, Entry> stored =
-          namespace.occupants(entries.stream().map(ImportEntry::target).toList());
+      Occupants found =
+          namespace.occupants(
+              entries.stream().map(ImportEntry::target).toList(), withPurged ? "" : path);
+      Map<Integer, Entry> stored = found.getEntriesMap();
+      Set<Integer> purged = new HashSet<>(found.getPurgedList());
       for (int i = 0; i < some.size(); i++) {
         Entry occupant = stored.get(i);
         String difference = occupant == null ? null : entries.get(i).differenceFrom(occupant);
-        if (occupant == null) {
+        if (purged.contains(i)) {
+          skips.add(
+              sourceOf(entries.get(i)), "it was purged, and only --with-purged stores it again");
+        } else if (occupant == null) {
           free.add(some.get(i));
         } else if (difference != null) {
           skips.add(sourceOf(entries.get(i)), difference);
@@ -107,6 +117,11 @@ final class Unstored {
       }
     }
     return new Open<>(free, undated);
+  }
+
+  /** Whether a path that was purged counts as free. */
+  void withPurged(boolean wanted) {
+    withPurged = wanted;
   }
 
   long lookUps() {

@@ -1,13 +1,12 @@
 package roost.meta.audit;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +22,7 @@ import roost.wire.proto.ErrorCode;
 
 /**
  * Logs the reads that this member has answered, in batches and behind the answers, so that a read
- * waits for no commit. It goes on through a change of leader. Thread-safe.
+ * waits for no commit. It goes on through a change of leader, and a restart. Thread-safe.
  */
 public final class ReadRecorder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadRecorder.class);
@@ -44,12 +43,13 @@ public final class ReadRecorder implements AutoCloseable {
 
   private final MetaClient meta;
   private final LongSupplier lastIndex;
-  private final BlockingQueue<AuditEntry> waiting = new LinkedBlockingQueue<>(MOST_WAITING);
+  private final UnloggedReads waiting;
   private final Set<AuditEntry> recent = ConcurrentHashMap.newKeySet();
   private final Thread sender = Thread.ofPlatform().daemon().name("audit").unstarted(this::send);
   private volatile long recentSince = System.nanoTime();
 
-  public ReadRecorder(MetaClient meta, LongSupplier lastIndex) {
+  public ReadRecorder(MetaClient meta, LongSupplier lastIndex, Path folder) {
+    waiting = new UnloggedReads(folder, MOST_WAITING);
     this.lastIndex = lastIndex;
     this.meta = meta;
   }
@@ -75,8 +75,7 @@ public final class ReadRecorder implements AutoCloseable {
     try {
       if (!waiting.offer(
           deed.setMillis(System.currentTimeMillis()).setAnsweredAt(lastIndex.getAsLong()).build(),
-          PATIENCE.toMillis(),
-          TimeUnit.MILLISECONDS)) {
+          PATIENCE)) {
         recent.clear();
         throw new RoostException(
             ErrorCode.UNAVAILABLE, "The audit trail has fallen behind. Try again");
@@ -99,24 +98,30 @@ public final class ReadRecorder implements AutoCloseable {
   private void send() {
     try {
       while (true) {
-        AuditEntries.Builder batch = AuditEntries.newBuilder();
-        int bytes = 0;
-        for (AuditEntry next = waiting.take();
-            next != null;
-            next = bytes < MOST_BATCH_BYTES ? waiting.poll() : null) {
-          batch.addEntries(next);
-          bytes += next.getSerializedSize();
-        }
-        while (!logged(batch.build())) {
-          Thread.sleep(BETWEEN_BATCHES);
-        }
-        int pauses = Math.min(MOST_PAUSES, 1 + batch.getEntriesCount() / ENTRIES_FOR_A_PAUSE);
-        while (bytes < MOST_BATCH_BYTES && waiting.size() < MOST_WAITING / 2 && pauses-- > 0) {
+        UnloggedReads.Batch batch = waiting.take();
+        logAll(batch.entries().iterator());
+        batch.files().forEach(file -> file.toFile().delete());
+        int pauses = Math.min(MOST_PAUSES, 1 + batch.entries().size() / ENTRIES_FOR_A_PAUSE);
+        while (!waiting.isHalfFull() && pauses-- > 0) {
           Thread.sleep(BETWEEN_BATCHES);
         }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void logAll(Iterator<AuditEntry> entries) throws InterruptedException {
+    while (entries.hasNext()) {
+      AuditEntries.Builder some = AuditEntries.newBuilder();
+      for (int bytes = 0; bytes < MOST_BATCH_BYTES && entries.hasNext(); ) {
+        AuditEntry next = entries.next();
+        some.addEntries(next);
+        bytes += next.getSerializedSize();
+      }
+      while (!logged(some.build())) {
+        Thread.sleep(BETWEEN_BATCHES);
+      }
     }
   }
 
@@ -133,5 +138,6 @@ public final class ReadRecorder implements AutoCloseable {
   @Override
   public void close() {
     sender.interrupt();
+    waiting.close();
   }
 }

@@ -11,6 +11,7 @@ import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.access.Members;
 import roost.meta.namespace.Attic;
+import roost.meta.namespace.AtticBills;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderQuotas;
 import roost.meta.namespace.FolderTotals;
@@ -116,8 +117,11 @@ public record Accounts(View view) {
   private Use ofOwner(
       String owner, FolderRecord named, FolderRecord removed, List<RunningJob> running) {
     FolderRecord frozen = FolderTotals.read(view, Attic.FOLDER);
+    Totals billed = AtticBills.balanceOf(view, owner);
     long removedBytes =
-        removed.getOwnedBytesOrDefault(owner, 0) + frozen.getOwnedBytesOrDefault(owner, 0);
+        billed.getBytes()
+            + removed.getOwnedBytesOrDefault(owner, 0)
+            + frozen.getOwnedBytesOrDefault(owner, 0);
     Use.Builder use =
         Use.newBuilder()
             .setAccount(Account.newBuilder().setOwner(owner))
@@ -129,7 +133,8 @@ public record Accounts(View view) {
             .setFiles(
                 named.getOwnedOrDefault(owner, 0)
                     + removed.getOwnedOrDefault(owner, 0)
-                    + frozen.getOwnedOrDefault(owner, 0))
+                    + frozen.getOwnedOrDefault(owner, 0)
+                    + billed.getFiles())
             .setRemovedBytes(removedBytes);
     List<RunningJob> hers = running.stream().filter(job -> job.getOwner().equals(owner)).toList();
     return withOutputs(use.setRunningJobs(hers.size()), hers);

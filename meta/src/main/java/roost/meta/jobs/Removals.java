@@ -14,6 +14,7 @@ import roost.meta.namespace.ChangeFeed;
 import roost.meta.namespace.Erasures;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
+import roost.meta.namespace.PurgeMarks;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Trash;
 import roost.meta.namespace.TrashSearch;
@@ -70,6 +71,7 @@ public final class Removals {
     if (request.getToTrash()) {
       names.requireRemovable(path, path, request.getRecursive());
       trash.add(path, request.getUnlistedIfNoFiles());
+      PurgeMarks.lift(store, path);
     } else {
       names.requirePurgeable(path, path, request.getRecursive());
       if (actor.format() == 1) {
@@ -174,6 +176,9 @@ public final class Removals {
 
   private void notePurged(List<String> paths, List<RemovedPart> parts) throws RoostException {
     if (actor.format() >= THOROUGH_SINCE_FORMAT) {
+      for (String path : paths) {
+        PurgeMarks.add(store, FilePath.parse(path));
+      }
       ChangeFeed.notePurged(
           store,
           Stream.concat(paths.stream(), parts.stream().map(RemovedPart::getPath)).toList(),

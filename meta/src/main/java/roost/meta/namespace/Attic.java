@@ -168,6 +168,9 @@ public final class Attic {
         if (way.isEmpty() && sift.hasRemoval() && Trash.id(child.name) != sift.getRemoval()) {
           return null;
         }
+        if (way.isEmpty()) {
+          looks -= trash.bill(Trash.id(child.name), link);
+        }
         boolean shared = !FrozenLinks.sharing(store, holders, link).isEmpty();
         boolean whole =
             link.hasFile()

@@ -67,6 +67,9 @@ public final class FolderQuotas {
 
   /** Counts a part of a removal into the trash, or with a sign of -1 out of it. */
   static void charge(Transaction store, RemovalOrBuilder removal, long id, Link part, int sign) {
+    if (!removal.getPayer().isEmpty()) {
+      return;
+    }
     for (long folder : removal.getChargedToList()) {
       FolderQuota quota = of(store, folder);
       if (quota != null && (quota.getSince() < id || id < quota.getCountedBelow())) {

@@ -206,6 +206,7 @@ public final class FolderTotals {
     store.delete(Table.FOLDERS.key(folder));
     FolderShares.forget(store, folder);
     FolderQuotas.forget(store, folder);
+    PurgeMarks.forget(store, folder);
     if (store.get(Table.PROVENANCE.key(folder)) != null) {
       store.delete(Table.PROVENANCE.key(folder));
     }

@@ -115,7 +115,9 @@ public final class QuotaRecounts {
       charged.getRemovalBuilder().addChargedTo(folder);
       store.put(key, charged.build().toByteArray());
     }
-    FolderQuotas.plusRemoved(store, quota, top, 1);
+    if (top.getRemoval().getPayer().isEmpty()) {
+      FolderQuotas.plusRemoved(store, quota, top, 1);
+    }
   }
 
   /** Earlier formats recorded no way, so theirs count where their folder is now. */

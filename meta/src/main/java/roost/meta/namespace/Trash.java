@@ -162,6 +162,7 @@ public final class Trash {
     if (place != null) {
       discharge(part.getId(), place);
       holding(part.getId()).erase(place, readers);
+      AtticBills.book(store, part.getId(), 1);
     }
   }
 
@@ -186,6 +187,12 @@ public final class Trash {
   void free(long id, FilePath place, List<Long> readers) throws RoostException {
     discharge(id, place);
     attic.purge(place, readers);
+    AtticBills.book(store, id, 1);
+  }
+
+  /** As {@link AtticBills#settle}. */
+  int bill(long id, Link top) {
+    return actor.format() < AtticBills.SINCE_FORMAT ? 0 : AtticBills.settle(store, id, top);
   }
 
   private Namespace holding(long id) {
@@ -201,6 +208,7 @@ public final class Trash {
       Attic.siftAround(store, removal.getFolder());
     }
     FolderQuotas.charge(store, removal, Attic.indexOf(id), removed.get(place), -1);
+    AtticBills.book(store, id, -1);
   }
 
   private @Nullable FilePath find(RemovedPart part) throws RoostException {

@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
+import roost.meta.MetaState;
 import roost.meta.access.Withdrawals;
 import roost.meta.audit.Deeds;
 import roost.meta.audit.ReadRecorder;
@@ -18,6 +19,7 @@ import roost.meta.jobs.Timelines;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Occupancy;
+import roost.meta.namespace.PurgeMarks;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Sight;
 import roost.meta.namespace.Snapshots;
@@ -142,7 +144,8 @@ final class ReadService {
         recorder.note(caller, deed(snapshot, "read", path, step.link()).setShallow(true));
         entry =
             caller.needsTickets()
-                ? withTickets(entry, step, Withdrawals.read(snapshot).getIndex(), caller)
+                ? withTickets(
+                    entry, step, Withdrawals.read(snapshot).getIndex(), tickets(snapshot, caller))
                 : entry;
       }
       return StatReply.newBuilder()
@@ -158,6 +161,9 @@ final class ReadService {
       Rights rights = Rights.of(snapshot, caller.owner());
       boolean readsAll = rights.readsEverything();
       Occupants.Builder reply = Occupants.newBuilder();
+      PurgeMarks marks = new PurgeMarks(snapshot);
+      FilePath top =
+          request.getPurgedBelow().isEmpty() ? null : FilePath.parse(request.getPurgedBelow());
       for (int i = 0; i < request.getPathsCount(); i++) {
         FilePath path = FilePath.parse(request.getPaths(i));
         Occupancy.Holder holder = occupancy.of(path);
@@ -170,6 +176,9 @@ final class ReadService {
           } catch (RoostException e) {
             throw recorded(e, caller, "write", path);
           }
+        }
+        if (holder == null && top != null && marks.cover(path, top)) {
+          reply.addPurged(i);
         }
         if (holder != null) {
           String taken = holder.path().toString();
@@ -214,11 +223,13 @@ final class ReadService {
     return failure;
   }
 
-  private Entry withTickets(Entry entry, Rights.Step right, long checked, Caller caller) {
+  private Tickets tickets(View view, Caller caller) {
+    return new Tickets(secret, caller.identity(), MetaState.activeFormat(view));
+  }
+
+  private static Entry withTickets(Entry entry, Rights.Step right, long checked, Tickets tickets) {
     ReadRight basis = right.readRight(entry.getOwner()).setChecked(checked).build();
-    return entry.toBuilder()
-        .setData(new Tickets(secret, caller.identity()).forFile(entry.getData(), basis))
-        .build();
+    return entry.toBuilder().setData(tickets.forFile(entry.getData(), basis)).build();
   }
 
   private static Sight sight(View view, Caller caller) throws RoostException {
@@ -311,14 +322,14 @@ final class ReadService {
     private final View view;
     private final ListRequest request;
     private final Exchange exchange;
-    private final @Nullable Caller ticketsFor;
+    private final @Nullable Tickets tickets;
     private final long checked;
     private final Set<Integer> located = new HashSet<>();
     private final ListPage.Builder page = ListPage.newBuilder();
     private long pageBytes;
 
     Pager(View view, ListRequest request, Caller caller, Exchange exchange) {
-      ticketsFor = request.getToRead() && caller.needsTickets() ? caller : null;
+      tickets = request.getToRead() && caller.needsTickets() ? tickets(view, caller) : null;
       checked = Withdrawals.read(view).getIndex();
       this.view = view;
       this.request = request;
@@ -329,8 +340,8 @@ final class ReadService {
     public void visit(String path, Link link, Rights.Step right) throws RoostException {
       Entry plain = entry(path, link, request.getWithExtents());
       Entry entry = request.getWithTotals() ? withTotals(view, link, right, plain) : plain;
-      if (ticketsFor != null && link.hasFile()) {
-        entry = withTickets(entry, right, checked, ticketsFor);
+      if (tickets != null && link.hasFile()) {
+        entry = withTickets(entry, right, checked, tickets);
       }
       page.addEntries(entry).addAllLocations(locateNew(view, entry, located));
       pageBytes += entry.getSerializedSize();

@@ -47,7 +47,9 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
     new StatusService(leadership, log, state).serveOn(server);
     recorder =
         new ReadRecorder(
-            new MetaClient(rpc, List.copyOf(config.addressesByName().values())), state::lastIndex);
+            new MetaClient(rpc, List.copyOf(config.addressesByName().values())),
+            state::lastIndex,
+            config.folder().resolve("unlogged-reads"));
     recorder.start();
     new ReadService(log, leadership::withHints, config.security().credential(), recorder)
         .serveOn(server);

@@ -84,6 +84,10 @@ public enum Table {
   FOLDER_QUOTAS('f'),
   /** An owner's name to Quota. */
   OWNER_QUOTAS('o'),
+  /** An owner's name to the Totals by which payers change her use. */
+  ATTIC_BILLS('$'),
+  /** Folder id and the digest of a purged path below it, to nothing. */
+  PURGE_MARKS('!'),
   /** The one Revocations. */
   REVOCATIONS('w'),
   /** Name to WorkerRecord. */

@@ -43,9 +43,17 @@ public final class ImportJob implements Job {
    * @param workers how many to spread the files over
    * @param excluded files and folders to pass over, relative to the source
    */
-  public record Order(Path source, String path, int workers, List<Path> excluded) {
+  public record Order(
+      Path source, String path, int workers, List<Path> excluded, boolean withPurged) {
+    /** It stands among the exclusions, which are relative. */
+    private static final String WITH_PURGED = "/with-purged";
+
     public List<String> toArgs() {
-      return Stream.concat(Stream.of(source, path, workers), excluded.stream())
+      return Stream.of(
+              List.of(source, path, workers),
+              excluded,
+              withPurged ? List.of(WITH_PURGED) : List.of())
+          .flatMap(List::stream)
           .map(String::valueOf)
           .toList();
     }
@@ -84,12 +92,15 @@ public final class ImportJob implements Job {
 
   @Override
   public Pipeline<Bytes, Bytes, Finding> define(List<String> args) {
+    List<String> rest = new ArrayList<>(args.subList(3, args.size()));
+    boolean withPurged = rest.remove(Order.WITH_PURGED);
     Order order =
         new Order(
             Path.of(args.get(0)),
             args.get(1),
             Integer.parseInt(args.get(2)),
-            args.stream().skip(3).map(Path::of).toList());
+            rest.stream().map(Path::of).toList(),
+            withPurged);
     InputFormat<Bytes> nothing = (_, _) -> {};
     return Pipeline.<Bytes, Bytes, Finding>map(
             nothing, Codec.BYTES, Finding.CODEC, context -> new Deal(order, Attempt.of(context)))

@@ -30,6 +30,7 @@ final class TaskProgress extends Progress {
   void run(ImportJob.Order order, Step step) throws IOException {
     order.checkMounted();
     TreeImport importer = attempt.machine().client().importer(order.source(), order.path(), this);
+    importer.withPurged(order.withPurged());
     try {
       step.run(importer);
     } catch (RoostException e) {

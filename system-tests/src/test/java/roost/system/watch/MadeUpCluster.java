@@ -8,6 +8,8 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import roost.wire.access.Security;
+import roost.wire.methods.AccessMethods;
 import roost.wire.methods.MemberMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.SchedulerMethods;
@@ -75,6 +77,11 @@ final class MadeUpCluster implements AutoCloseable {
     server.handle(SchedulerMethods.LIST_JOBS, _ -> JobList.newBuilder().addJobs(job).build());
     server.handle(SchedulerMethods.JOB_STATUS, _ -> job);
     server.handle(WatchMethods.TIMELINE, request -> timeline((int) request.getFrom()));
+    server.handle(
+        AccessMethods.RIGHTS,
+        _ -> {
+          throw Security.withdrawal("eve");
+        });
     server.start();
   }
 

@@ -24,6 +24,7 @@ import roost.system.TestCluster;
 import roost.web.Tokens;
 import roost.web.Tokens.Scope;
 import roost.web.WebServer;
+import roost.wire.access.Credential;
 import roost.wire.access.KeyFile;
 import roost.wire.access.Security;
 import roost.wire.access.Tls;
@@ -51,6 +52,20 @@ class MadeUpClusterTest {
   void stop() throws IOException {
     web.close();
     cluster.close();
+  }
+
+  @Test
+  void aNodeThatHasMissedAWithdrawalShowsHerNothing() throws Exception {
+    Credential eve = SECURITY.credential().issue(Credential.analyst("eve")).orElseThrow();
+    String token = "Bearer " + Tokens.issue(eve, Scope.PAGE, Instant.now());
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      for (String path : List.of("metrics", "health", "api/overview")) {
+        HttpRequest request =
+            HttpRequest.newBuilder(URI.create(url + path)).header("Authorization", token).build();
+        assertThat(http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+            .isEqualTo(403);
+      }
+    }
   }
 
   /** It prints how long each view took, and judges only what they show. */

@@ -20,9 +20,16 @@ import roost.wire.proto.ReadTicket;
 /**
  * Signs and checks one caller's tickets with the cluster's secret. A block mixes many owners'
  * files, so a worker can't tell from an address who may read it.
+ *
+ * @param format the active one. Workers of format 5 refuse a signature that covers the author
  */
-public record Tickets(Credential secret, String identity) {
+public record Tickets(Credential secret, String identity, int format) {
   private static final int SIGNATURE_BYTES = 16;
+  private static final int AUTHOR_SINCE_FORMAT = 6;
+
+  public Tickets(Credential secret, String identity) {
+    this(secret, identity, AUTHOR_SINCE_FORMAT);
+  }
 
   /**
    * The file with a ticket for each extent. Without a right, they last as long as the credential.
@@ -66,7 +73,12 @@ public record Tickets(Credential secret, String identity) {
     return (M) readable.build();
   }
 
+  /** Also if it was given out before the upgrade was finished. */
   public boolean isGenuine(ReadTicket ticket) {
+    return signed(ticket) || new Tickets(secret, identity, AUTHOR_SINCE_FORMAT - 1).signed(ticket);
+  }
+
+  private boolean signed(ReadTicket ticket) {
     ReadTicket genuine =
         issue(
             ticket.getBlock(),
@@ -79,14 +91,20 @@ public record Tickets(Credential secret, String identity) {
 
   private ReadTicket issue(long block, long start, long end, @Nullable ReadRight right) {
     ReadTicket.Builder ticket = ReadTicket.newBuilder().setBlock(block).setStart(start).setEnd(end);
+    ByteString author =
+        right != null && format >= AUTHOR_SINCE_FORMAT ? right.getAuthorBytes() : ByteString.EMPTY;
     ByteBuffer claim =
-        ByteBuffer.allocate(5 * Long.BYTES + 1).putLong(block).putLong(start).putLong(end);
+        ByteBuffer.allocate(5 * Long.BYTES + 1 + author.size())
+            .putLong(block)
+            .putLong(start)
+            .putLong(end);
     if (right != null) {
       ticket.setRight(right);
       claim
           .putLong(right.getFolder())
           .putLong(right.getChecked())
-          .put((byte) (right.getOwn() ? 1 : 2));
+          .put((byte) (right.getOwn() ? 1 : 2))
+          .put(author.toByteArray());
     }
     byte[] signature = secret.sign("ticket " + identity, claim.array());
     return ticket.setSignature(ByteString.copyFrom(signature, 0, SIGNATURE_BYTES)).build();

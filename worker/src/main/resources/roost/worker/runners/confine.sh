@@ -56,6 +56,13 @@ for path in "${paths[@]}"; do
     ! mountpoint --quiet "$path" || { echo "Cannot make $path read-only" >&2 && exit 1; }
 done
 
+# When memory runs out, the kernel ends a job's process, and not a node.
+echo 1000 2>/dev/null >/proc/self/oom_score_adj || true
+# A job that forks without end leaves the worker some processes. A lower limit stays.
+if (($$ == 1)) && [[ $(ulimit -u) == unlimited || $(ulimit -u) -gt 4096 ]]; then
+  ulimit -u 4096
+fi
+
 # From a further user namespace, these mounts can't be undone.
 set -- unshare --user --map-user="$user" --map-group="$group" "$@"
 (($$ == 1)) || exec "$@"

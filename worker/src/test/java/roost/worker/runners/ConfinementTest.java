@@ -1,7 +1,9 @@
 package roost.worker.runners;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,5 +38,25 @@ class ConfinementTest {
             .around(List.of("true"), new WorkerFolder(link), disk, List.of(), Runner.Code.ROOSTS);
 
     assertThat(line).containsSequence("link=" + disk, link.toString());
+  }
+
+  @Test
+  void aRunnerGoesFirstWhenMemoryRunsOutAndCannotTakeAllProcesses(@TempDir Path disk)
+      throws Exception {
+    assumeThat(Confinement.obstacle(Confinement.Level.FULL)).isEmpty();
+    List<String> line =
+        new Confinement(Confinement.Level.FULL, List.of(), List.of(), List.of(), null)
+            .around(
+                List.of("bash", "-c", "cat /proc/self/oom_score_adj; ulimit -Hu"),
+                new WorkerFolder(disk),
+                Files.createFile(disk.resolve("budget")),
+                List.of(),
+                Runner.Code.ROOSTS);
+
+    try (BufferedReader said =
+        new ProcessBuilder(line).redirectErrorStream(true).start().inputReader()) {
+      assertThat(said.readLine()).isEqualTo("1000");
+      assertThat(Integer.parseInt(said.readLine())).isLessThanOrEqualTo(4096);
+    }
   }
 }
