@@ -188,6 +188,29 @@ class TrashKeeperTest {
     assertThat(forSpace(350, true, 1)).containsExactly("/in/mixed", "/a");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovedSnapshotGivesWayIfNoOtherKeepsItsFiles(boolean sourceHasExpired) throws IOException {
+    log.put("/in/file", "/in/deep/a", "/in/moved", "/kept/a");
+    log.run(by("ann", TestLog.snapshot("/in", "/freezes/in")));
+    log.run(by("ann", TestLog.snapshot("/kept", "/useless")));
+    log.run(by("ann", TestLog.snapshot("/kept", "/stays")));
+    log.run(TestLog.move("/in/moved", "/in/renamed"));
+    discard("/useless", "/kept", "/freezes", "/in");
+    if (sourceHasExpired) {
+      log.run(TestLog.purge(log.trash("/in").getFirst()));
+    }
+    log.reap(100);
+    long before = log.liveBytes();
+    leastBytes = 301;
+    assertThat(forSpace(301, true, 0)).isEmpty();
+
+    assertThat(forSpace(300, true, 1)).contains("/freezes");
+    log.reap(100);
+    assertThat(log.trashOf("admin")).containsExactly("/useless", "/kept");
+    assertThat(log.liveBytes()).isEqualTo(before - 3 * Frames.storedLength(100));
+  }
+
   @Test
   void aDrainedWorkerNeedsNoRoom() throws IOException {
     TestCluster cluster = new TestCluster(2, 3, 1);

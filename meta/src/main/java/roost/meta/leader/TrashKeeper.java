@@ -1,6 +1,8 @@
 package roost.meta.leader;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -8,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.Trust;
 import roost.meta.jobs.JobRecords;
+import roost.meta.namespace.Attic;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.TrashGain;
+import roost.meta.namespace.TrashGain.Gain;
 import roost.meta.namespace.TrashGiving;
 import roost.meta.namespace.TrashListing;
 import roost.scheduler.space.Outlook;
@@ -126,13 +130,12 @@ public final class TrashKeeper {
     Purge.Builder purge = Purge.newBuilder().setRecursive(true);
     if (isTaking()) {
       RemovedPage page = page(view, nextToTake, LOOKED_AT_PER_ENTRY);
-      for (Removed removed : page.getRemovedList()) {
-        long gain = isTaking() ? gainOf(view, jobs, removed) : 0;
-        if (gain > 0) {
-          purge.addParts(removed.getPart());
-          bytesToTake -= gain;
-          freedByMillis = monotonicMillis + shortage.timeToFree().toMillis();
-        }
+      for (Gain gain : gainsOn(page, view, bytesToTake)) {
+        gain.removals().stream()
+            .filter(part -> !purge.getPartsList().contains(part))
+            .forEach(purge::addParts);
+        bytesToTake -= gain.bytes();
+        freedByMillis = monotonicMillis + shortage.timeToFree().toMillis();
       }
       nextToTake = page.getNextId();
       if (nextToTake == 0 && isTaking()) {
@@ -175,23 +178,22 @@ public final class TrashKeeper {
 
   private boolean canGive(View view, long bytes, long now) throws RoostException {
     Optional<Totals> trash = TrashListing.totals(view);
-    if (trash.map(Totals::getBytes).orElse(0L) < bytes
+    if (trash.map(Totals::getBytes).orElse(0L)
+                + FolderTotals.read(view, Attic.FOLDER).getTotals().getBytes()
+            < bytes
         || (fruitless != null
             && fruitless.trash.equals(trash)
             && fruitless.bytes <= bytes
             && now - fruitless.atMillis < SPENT_MILLIS)) {
       return false;
     }
-    JobRecords jobs = new JobRecords(view);
     long found = 0;
     long next = oldestId;
     do {
       RemovedPage page = page(view, next, LOOKED_AT_PER_ENTRY);
-      for (Removed removed : page.getRemovedList()) {
-        found += gainOf(view, jobs, removed);
-        if (found >= bytes) {
-          return true;
-        }
+      found += gainsOn(page, view, bytes - found).stream().mapToLong(Gain::bytes).sum();
+      if (found >= bytes) {
+        return true;
       }
       next = page.getNextId();
     } while (next != 0);
@@ -199,10 +201,25 @@ public final class TrashKeeper {
     return false;
   }
 
-  private static long gainOf(View view, JobRecords jobs, Removed removed) throws RoostException {
-    return removed.getTotals().getBytes() == 0 || jobs.pins(removed.getPart())
-        ? 0
-        : TrashGain.bytes(view, removed.getPart().getId());
+  /** The first that free so many bytes. The attic's follow the last page. */
+  private static List<Gain> gainsOn(RemovedPage page, View view, long bytes) throws RoostException {
+    JobRecords jobs = new JobRecords(view);
+    TrashGain trash = TrashGain.withRemovedSnapshots(view, jobs::pins);
+    List<Gain> gains = new ArrayList<>();
+    for (Removed removed : page.getRemovedList()) {
+      if (bytes > 0 && removed.getTotals().getBytes() > 0 && !jobs.pins(removed.getPart())) {
+        gains.add(trash.ofRemoval(removed.getPart()));
+        bytes -= gains.getLast().bytes();
+      }
+    }
+    if (bytes > 0 && page.getNextId() == 0) {
+      for (Iterator<Gain> attic = trash.ofAttic().iterator(); bytes > 0 && attic.hasNext(); ) {
+        gains.add(attic.next());
+        bytes -= gains.getLast().bytes();
+      }
+    }
+    gains.removeIf(gain -> gain.bytes() == 0);
+    return gains;
   }
 
   /** Call it after {@link #forSpace}. */
