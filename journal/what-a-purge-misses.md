@@ -4,9 +4,7 @@ A model that checked the release listed these. Each was studied in the code, and
 
 | What stays | Why |
 |---|---|
-| The next `import` or `put --resume` brings a purged file back | Purging and importing again is also how a damaged file is repaired. A mark that blocks the path would leave such a file out of the cohort, so the two need different commands. No test shows this |
 | What an abandoned write or a losing attempt wrote | No file names those bytes, and a task that was stopped reports none. Sealing the block would make other tasks run again |
 | The start of two keys in a partition's boundary | Whatever lies between two keys begins with what they share. Erasing it means dropping all kept output at each purge |
 | Blocks in `set-aside/`, and models | No metadata names the first, and none ties the second to its samples |
 | A file that is moved out of a shared folder, for those who have it open or in a snapshot | Tickets and snapshots rest on folders. Hiding it would also let a move change a freeze |
-| A reader's snapshot in the owner's quota | Totals count by owner, and not by whose snapshots hold a file. The owner can purge the file |

@@ -10,4 +10,4 @@
 
 **Test.** `PrivacyTest.anOpenFileIsClosedThoughAnotherGuestsShareStays`.
 
-**Cost and limits.** That name is not signed, since released workers must accept the ticket. So an altered client could keep a guest's file open on another guest's right in the same folder.
+**Cost and limits.** That name is signed only from format 6 (`TicketsTest`), since released workers must accept the ticket. With one from before `upgrade finish`, an altered client could keep a guest's file open on another guest's right in the same folder.

@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.consensus.Transaction;
+import roost.consensus.storage.BufferedTransaction;
+import roost.meta.access.Withdrawals;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Rights;
@@ -387,6 +390,16 @@ class PrivacyTest {
     run("bob", move("/bob/in/readme", "/bob/private"));
 
     assertThat(log.seenBy("carl", "/carl")).isEmpty();
+  }
+
+  @Test
+  @KnownBug("A restored backup undoes later withdrawals")
+  void aWithdrawalOutlastsTheRestoreOfAnEarlierBackup() throws IOException {
+    Transaction backup = new BufferedTransaction(log.store.snapshot());
+    run("admin", Command.newBuilder().setWithdraw(Withdraw.newBuilder().setAnalyst("bob")));
+    Restoration.freeze(log.index, backup);
+
+    assertThat(Withdrawals.has(backup, "bob")).isTrue();
   }
 
   @Test

@@ -133,7 +133,8 @@ class SnapshotsTest {
     }
 
     assertThat(log.seenBy("bob", "/bob/frozen")).hasSize(3);
-    assertThat(new Accounts(log.store).ofOwner("ann").getBytes()).isEqualTo(30);
+    assertThat(new Accounts(log.store).ofOwner("ann").getBytes()).isZero();
+    assertThat(new Accounts(log.store).ofOwner("bob").getRemovedBytes()).isEqualTo(30);
     assertRefused(DENIED, "bob", () -> log.run(by("bob", purge("/ann/in/cohort/b"))));
     assertThat(log.run(by("ann", purge("/ann/in/cohort/b"))).getPurged().getSnapshotsCount())
         .isOne();

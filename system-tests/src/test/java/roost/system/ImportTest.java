@@ -100,7 +100,7 @@ class ImportTest {
       cluster.ok("rm", "--purge", "/consent/batch/withdrawn");
 
       TestCluster.Outcome again = cluster.roost(verb, command.getLast(), source, "/consent");
-      assertThat(stored("/consent")).containsOnlyKeys("batch", "batch/stays");
+      assertThat(stored("/consent")).containsOnlyKeys("", "batch", "batch/stays");
       assertThat(again.exitCode()).isEqualTo(1);
       assertThat(again.err()).contains("withdrawn: it was purged");
 
