@@ -237,4 +237,32 @@ class PlinkBatchesTest extends ScanFixture {
     batch("E F", "1 rs2 " + rare + " . . PR");
     assertThat(rows()).hasSize(2);
   }
+
+  @ParameterizedTest
+  @CsvSource({"AC GT, GT AC", "A *, * A", "CA C, C CA"})
+  void oppositeRecordsThatSpellOneVariantAreJoined(String alleles, String turned)
+      throws IOException {
+    String site = "1 1 1:1:" + alleles.replace(' ', ':') + " ";
+    file("A.vcf", vcf("A B C", site + alleles + " . . PR GT 0/0 0/0 0/1"));
+    file("D.vcf", vcf("D E F", site + turned + " . . PR GT 1/1 0/1 0/0"));
+    assertThat(variants()).isEqualTo(site.substring(4) + alleles + " 6 0.333333");
+  }
+
+  @Test
+  void anIdWithSortedAllelesJoinsNoInsertionWithADeletion() throws IOException {
+    file("A.vcf", vcf("A B C", "1 1 1:1:C:CA C CA . . PR GT 0/0 0/0 0/1"));
+    file("D.vcf", vcf("D E F", "1 1 1:1:C:CA CA C . . PR GT 0/0 0/0 0/1"));
+    assertThat(rows()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0/0 0/1, 0/0 0/0", "1/1 1/1, 1/1 0/1"})
+  void aRepeatsTwoIndelsShowByTheirFrequenciesIfTheyAreTurned(String insertion, String deletion)
+      throws IOException {
+    batch("A B", "1 rs1 C CA . . .");
+    file(
+        "C.vcf",
+        vcf("C D", "1 1 rs1 C CA . . PR GT " + insertion, "1 1 rs1 CA C . . PR GT " + deletion));
+    assertThat(variants()).isEqualTo("rs1 C CA 4 0.25; rs1 CA C 2 0");
+  }
 }

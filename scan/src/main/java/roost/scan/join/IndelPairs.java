@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import roost.scan.join.Locus.Listing;
 import roost.scan.shuffle.VariantId;
 
-/** Joins, by their IDs, the batches that each list both a repeat's insertion and its deletion. */
+/** Finds the directions of the batches that list both a repeat's insertion and its deletion. */
 final class IndelPairs {
   private record Pair(Listing insertion, Listing deletion, String insertionId, String deletionId) {
     boolean isProvisional() {
@@ -51,14 +51,46 @@ final class IndelPairs {
       }
     }
     for (Pair pair : pairs) {
-      boolean turns = crossed.contains(pair);
-      Listing insertion = turns ? pair.deletion().turnedRound() : pair.insertion();
-      Listing deletion = turns ? pair.insertion().turnedRound() : pair.deletion();
-      insertions.set(insertions.indexOf(pair.insertion()), insertion);
-      deletions.set(deletions.indexOf(pair.deletion()), deletion);
-      settled.addAll(List.of(insertion, deletion));
+      settled.addAll(
+          crossed.contains(pair)
+              ? turnRound(pair, insertions, deletions)
+              : List.of(pair.insertion(), pair.deletion()));
     }
-    turnedRound += 2 * crossed.size();
+  }
+
+  /**
+   * Where other batches know just one of the two, a provisional pair's own calls show which of its
+   * records that is. The two ALTs' shares add up to more than 1 only if both are turned.
+   */
+  void turnIfTooCommon(
+      List<Listing> insertions,
+      List<Listing> deletions,
+      Function<Listing, String> ids,
+      Function<Listing, Frequency> frequencies) {
+    if (insertions.stream().anyMatch(Listing::isCertain)
+        == deletions.stream().anyMatch(Listing::isCertain)) {
+      return;
+    }
+    for (Pair pair : pairsOf(insertions, deletions, ids)) {
+      if (pair.isProvisional()
+          && frequencies.apply(pair.insertion()).share()
+                  + frequencies.apply(pair.deletion()).share()
+              > 1) {
+        List<Listing> turned = turnRound(pair, insertions, deletions);
+        if (isSettled(pair.insertion())) {
+          settled.addAll(turned);
+        }
+      }
+    }
+  }
+
+  private List<Listing> turnRound(Pair pair, List<Listing> insertions, List<Listing> deletions) {
+    Listing insertion = pair.deletion().turnedRound();
+    Listing deletion = pair.insertion().turnedRound();
+    insertions.set(insertions.indexOf(pair.insertion()), insertion);
+    deletions.set(deletions.indexOf(pair.deletion()), deletion);
+    turnedRound += insertion.turned() ? 2 : -2;
+    return List.of(insertion, deletion);
   }
 
   private static List<Pair> pairsOf(

@@ -3,6 +3,7 @@ package roost.scan.join;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
@@ -18,10 +19,12 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import roost.scan.join.Locus.Listing;
+import roost.scan.selection.VariantIdentity;
 import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.Origin;
 import roost.scan.shuffle.VariantId;
 import roost.scan.text.Names;
+import roost.scan.vcf.Variant;
 
 /**
  * Moves one position's records to the variants that they count for, where their alleles differ:
@@ -91,7 +94,7 @@ final class Joining {
       }
     }
     List.copyOf(variants.keySet()).forEach(this::joinIfOppositeSnps);
-    List.copyOf(variants.keySet()).forEach(this::joinIfOppositeIndels);
+    List.copyOf(variants.keySet()).forEach(this::joinIfOppositeWithOneId);
     homozygous.forEach(this::shareOut);
     variants.putAll(alone);
     return new Outcome(flipped + pairs.turnedRound(), doubtful.size());
@@ -103,6 +106,7 @@ final class Joining {
           List<Listing> opposite = variants.get(alleles.turnedRound());
           if (opposite != null && alleles.isIndel() && alleles.alt().startsWith(alleles.ref())) {
             pairs.align(records, opposite, ids);
+            pairs.turnIfTooCommon(records, opposite, ids, frequencies);
           }
         });
   }
@@ -145,37 +149,49 @@ final class Joining {
     flipped += own.size() + withoutAlt.size();
   }
 
-  /**
-   * A repeat's insertion and deletion may share an rsID. But they are one variant if the REF of
-   * each is as common as the ALT of the other, which leaves no room for a third allele. The rarer
-   * is ALT.
-   */
-  private void joinIfOppositeIndels(Alleles insertion) {
-    Alleles deletion = insertion.turnedRound();
-    if (!insertion.isIndel()
-        || !insertion.alt().startsWith(insertion.ref())
-        || mayBeRightWayRound(insertion)
-        || mayBeRightWayRound(deletion)
-        || !Collections.disjoint(batchesListing(insertion), batchesListing(deletion))
-        || !shareAnId(recordsOf(insertion), recordsOf(deletion))) {
+  /** For what is no SNP, and has no batch that knows its REF. The rarer allele is ALT. */
+  private void joinIfOppositeWithOneId(Alleles first) {
+    Alleles second = first.turnedRound();
+    if (first.compareTo(second) >= 0
+        || !variants.containsKey(second)
+        || mayBeRightWayRound(first)
+        || mayBeRightWayRound(second)
+        || !Collections.disjoint(batchesListing(first), batchesListing(second))) {
       return;
     }
-    Frequency asAlt = frequencyOf(insertion);
-    Frequency asRef = frequencyOf(deletion).ofOtherAllele();
-    if (asAlt.isLike(asRef)) {
-      Alleles kept = asAlt.plus(asRef).share() <= 0.5 ? insertion : deletion;
+    Set<String> shared = namesOf(first);
+    shared.retainAll(namesOf(second));
+    if (shared.isEmpty()) {
+      return;
+    }
+    Frequency asAlt = frequencyOf(first);
+    Frequency asRef = frequencyOf(second).ofOtherAllele();
+    if (!first.isIndel() || areOneIndel(asAlt, asRef, shared)) {
+      Alleles rarer = asAlt.plus(asRef).share() <= 0.5 ? first : second;
+      Alleles kept = Variant.isBases(Names.bytes(rarer.ref())) ? rarer : rarer.turnedRound();
       List<Listing> turning = requireNonNull(variants.remove(kept.turnedRound()));
       turning.forEach(record -> requireNonNull(variants.get(kept)).add(record.turnedRound()));
       flipped += turning.size();
     }
   }
 
-  private boolean shareAnId(List<Listing> some, List<Listing> others) {
-    List<String> own =
-        some.stream().map(ids).filter(not(VariantId.NONE::equals)).distinct().toList();
-    return others.stream()
+  /**
+   * A repeat's insertion and deletion may share an rsID. But they are one variant if the REF of
+   * each is as common as the ALT of the other, which leaves no room for a third allele. They share
+   * a name that spells their alleles only if it sorts them, so that needs less proof.
+   */
+  private static boolean areOneIndel(Frequency asAlt, Frequency asRef, Set<String> names) {
+    return asAlt.isLike(asRef)
+        || (Math.abs(asAlt.share() - asRef.share()) < 0.5
+            && names.stream().anyMatch(VariantIdentity::spellsAlleles));
+  }
+
+  private Set<String> namesOf(Alleles variant) {
+    return recordsOf(variant).stream()
         .map(ids)
-        .anyMatch(id -> own.stream().anyMatch(one -> VariantId.shareAName(one, id)));
+        .filter(not(VariantId.NONE::equals))
+        .flatMap(id -> VariantId.names(id).stream())
+        .collect(toCollection(HashSet::new));
   }
 
   private Frequency frequencyOf(Alleles variant) {

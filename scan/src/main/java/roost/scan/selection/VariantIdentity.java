@@ -66,6 +66,10 @@ public final class VariantIdentity {
     borrowedIds.forEach(id -> addId(id, false));
   }
 
+  public static boolean spellsAlleles(String name) {
+    return SpeltAlleles.in(name) != null;
+  }
+
   private void addId(String id, boolean own) {
     if (id.equals(VariantId.NONE)) {
       return;
