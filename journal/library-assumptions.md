@@ -85,7 +85,7 @@ A tester showed that two of the assumptions above were wrong, so a third model r
 | The term's file is never behind the log | Ratis goes on after a failed write of it | The same |
 
 `LeaderElection` locks a wrapper, not the server, so opening a term can race with a vote. Each order ends with the election shut down or the vote void, with one exception that was left:
-an election thread that stalls for over a second just before it takes office, while its node votes and then stands again, would take office in the wrong term.
+an election thread that stalls for over a second just before it takes office, while its node votes and then stands again, would take office in the wrong term. That is [now fixed](bugs/stalled-election-leads.md).
 
 ## Left as it is
 

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +28,7 @@ class ColdStartTest {
   void start(@TempDir Path root) throws IOException {
     notaries = new TestNotaries();
     group = new TestGroup(root, 5).startAll();
-    group.write(10);
+    group.write(100);
     group.assertAllHoldAcknowledged();
     group.stopAll();
     notaries.sitFor(group);
@@ -74,14 +76,40 @@ class ColdStartTest {
   }
 
   @Test
+  void threeWithoutTheirNotariesApplyNothingUntilAFourthHasIt() throws IOException {
+    notaries.down.addAll(List.of("w1", "w2", "w3"));
+    // The other two still vote, since that takes no large packet.
+    List<Relay> narrow = List.of(group.relay("a", "d"), group.relay("a", "e"));
+    narrow.forEach(Relay::loseLargePackets);
+    group.wipe(lagging);
+    group.start(group.names);
+    TestNode leader = group.node("a");
+
+    awaitAdvice("a", "a fourth metadata node, or the workers w1, w2, w3.");
+
+    for (String name : three) {
+      MemberStatus status = group.node(name).status();
+      assertThat(status.getAppliedIndex()).isLessThan(status.getLastEntry().getIndex());
+    }
+    assertThat(leader.propose("refused")).isCompletedExceptionally();
+    narrow.forEach(Relay::passLargePackets);
+    group.assertAllHoldAcknowledged();
+  }
+
+  @Test
   void afterThatThreeNeedNoWorker() throws IOException {
     notaries.down.addAll(notaries.names);
     notaries.awaitRetirement(group.startAll());
 
     group.stop(group.followers().subList(0, 2));
-    group.write(10);
 
+    group.write(10);
     group.assertAllHoldAcknowledged();
+
+    CompletableFuture<Long> onMajority = new CompletableFuture<>();
+    long before = group.leader().status().getLastEntry().getIndex();
+    group.leader().member.propose(new byte[1], onMajority::complete).join();
+    assertThat(onMajority).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(before + 1);
   }
 
   private RecoverReply recoverThree() throws IOException {

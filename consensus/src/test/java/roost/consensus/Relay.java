@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.apache.ratis.util.IOUtils;
 import roost.wire.rpc.Addresses;
 
 /** A loopback port that outlives the member behind it, and can be cut. */
@@ -17,17 +18,22 @@ final class Relay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 128, InetAddress.getLoopbackAddress());
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Supplier<Optional<String>> target;
+  private volatile boolean isCut;
   private volatile long nanosPerByte;
   private volatile int largestPacket = Integer.MAX_VALUE;
 
   /** The target is asked for each connection and each read, and is empty while the way is cut. */
   Relay(Supplier<Optional<String>> target) throws IOException {
-    this.target = target;
+    this.target = () -> isCut ? Optional.empty() : target.get();
     Thread.startVirtualThread(this::accept);
   }
 
   String address() {
     return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
+  }
+
+  void setCut(boolean cut) {
+    isCut = cut;
   }
 
   /** Limits each connection. */
@@ -38,6 +44,12 @@ final class Relay implements AutoCloseable {
   /** As with a wrong MTU, a connection hangs at the first large message. */
   void loseLargePackets() {
     largestPacket = 1400;
+  }
+
+  /** Also ends the connections that hang. */
+  void passLargePackets() {
+    largestPacket = Integer.MAX_VALUE;
+    sockets.forEach(socket -> IOUtils.cleanup(null, socket));
   }
 
   private void accept() {

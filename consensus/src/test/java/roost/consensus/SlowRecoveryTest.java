@@ -67,6 +67,29 @@ class SlowRecoveryTest {
     }
   }
 
+  /** Here b has the best log. Once a has the same, it is a that must stand. */
+  @Test
+  void aRecoveryOutlastsALeaderThatFallsBeforeTheOthersCanVote() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3).startAll()) {
+      group.write(3);
+      group.assertAllHoldAcknowledged();
+      group.stopAll();
+      group.wipe(List.of("a"));
+      group.relay("a", "b").setCut(true);
+      group.start(List.of("a", "b"));
+
+      CompletableFuture<RecoverReply> recovery = recoverVia(group, "b");
+      group.awaitTrue("b to serve", () -> group.node("b").status().getLeader());
+      group.relay("b", "a").setCut(true);
+      group.awaitTrue("b to fall", () -> group.node("b").status().getFollows().isEmpty());
+      group.relay("a", "b").setCut(false);
+      group.relay("b", "a").setCut(false);
+
+      assertThat(recovery.join().getAbsentList()).containsExactly("c");
+      group.assertAllHoldAcknowledged();
+    }
+  }
+
   private static void loseAllButA(TestGroup group) throws IOException {
     Random random = new Random(1);
     byte[] noise = new byte[STATE_BYTES / 100 / 2];

@@ -161,8 +161,7 @@ final class AdmissionDriver {
     settleAddresses(role);
     String leader = role.leader();
     Admission.Step step = leader.isEmpty() ? decide(excused) : new Admission.Follow(leader);
-    boolean candidate =
-        step instanceof Admission.Restart restart && restart.candidate().equals(peers.self());
+    boolean candidate = step instanceof Admission.Restart restart && isCandidateIn(restart);
     if (!candidate) {
       standing.standBefore(Map.of());
     }
@@ -182,6 +181,12 @@ final class AdmissionDriver {
         }
       }
     }
+  }
+
+  /** Only this member knows of its recovery, so it stands though another's log has drawn level. */
+  private boolean isCandidateIn(Admission.Restart restart) {
+    return restart.candidate().equals(peers.self())
+        || restart.electorate().size() < peers.names().size();
   }
 
   /** Under a leader only the log says where members are, so the leader logs where it found them. */

@@ -115,7 +115,7 @@ final class Ratis implements AutoCloseable {
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(peers.self()))
             .setGroup(RaftGroup.valueOf(LogFolder.GROUP, members))
-            .setStateMachine(new RatisMachine(replica, trimmer, files, listener))
+            .setStateMachine(new RatisMachine(replica, trimmer, files, transport.votes(), listener))
             .setProperties(RatisSettings.of(current.raft(), limits))
             .setParameters(transport.asParameters())
             .setOption(RaftStorage.StartupOption.RECOVER)

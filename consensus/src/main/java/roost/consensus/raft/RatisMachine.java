@@ -27,12 +27,15 @@ final class RatisMachine extends BaseStateMachine {
   private final Replica replica;
   private final Trimmer trimmer;
   private final LogFolder files;
+  private final Votes votes;
   private final Engine.Listener listener;
 
-  RatisMachine(Replica replica, Trimmer trimmer, LogFolder files, Engine.Listener listener) {
+  RatisMachine(
+      Replica replica, Trimmer trimmer, LogFolder files, Votes votes, Engine.Listener listener) {
     this.replica = replica;
     this.trimmer = trimmer;
     this.files = files;
+    this.votes = votes;
     this.listener = listener;
     setLastAppliedTermIndex(replica.applied());
   }
@@ -78,7 +81,11 @@ final class RatisMachine extends BaseStateMachine {
   }
 
   private long committed() throws IOException {
-    return getServer().join().getDivision(LogFolder.GROUP).getRaftLog().getLastCommittedIndex();
+    return division().getRaftLog().getLastCommittedIndex();
+  }
+
+  private RaftServer.Division division() throws IOException {
+    return getServer().join().getDivision(LogFolder.GROUP);
   }
 
   @Override
@@ -119,8 +126,36 @@ final class RatisMachine extends BaseStateMachine {
     listener.failed(cause);
   }
 
+  /** A new leader hears this before it logs its first entry. */
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+    if (leader.equals(member.getPeerId())) {
+      try {
+        requireElected();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     listener.roleChanged();
+  }
+
+  /** The entry's term has been read by now. */
+  @Override
+  public TransactionContext preAppendTransaction(TransactionContext entry) throws IOException {
+    requireElected();
+    return entry;
+  }
+
+  /** The term's real leader may log other entries at the same positions. */
+  private void requireElected() throws IOException {
+    long term = division().getInfo().getCurrentTerm();
+    if (!votes.haveWon(term)) {
+      IOException failure =
+          new IOException(
+              "A stalled election made it lead in term %d, which it has not won. Its folder is sound"
+                  .formatted(term));
+      listener.failed(failure);
+      throw failure;
+    }
   }
 }

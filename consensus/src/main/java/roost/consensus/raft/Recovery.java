@@ -23,11 +23,13 @@ import roost.wire.proto.RecoverReply;
 
 /**
  * Serves {@code roost meta recover}: the member with the most up-to-date log stands before those
- * that answer now. A call lasts until that member serves, however long it takes to fill the others.
+ * that answer now. A call lasts until that member serves, however long it takes to fill the others,
+ * and until they can elect a leader by themselves.
  */
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final Duration ADMISSION_PATIENCE = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(50);
 
   /** A broken transfer can cost a term. A member that loses this many can't lead. */
@@ -97,7 +99,7 @@ final class Recovery {
       LOG.warn("{} goes on without {}, on an operator's order", peers.self(), absent);
       skipTerms();
       driver.excuse(absent);
-      outcome.complete(awaitLeader().addAllAbsent(absent).build());
+      outcome.complete(awaitVoters(present).addAllAbsent(absent).build());
     } catch (IOException | InterruptedException | RuntimeException e) {
       outcome.completeExceptionally(unfinished(absent, e));
     } finally {
@@ -133,6 +135,29 @@ final class Recovery {
                 + " others lack. %s")
             .formatted(String.join(", ", absent), cause.getMessage()),
         cause);
+  }
+
+  /** Until a quorum can vote, only this recovery can replace a leader that falls. */
+  private RecoverReply.Builder awaitVoters(Set<String> present)
+      throws IOException, InterruptedException {
+    RecoverReply.Builder reply = awaitLeader();
+    long since = System.nanoTime();
+    while (votersAmong(present) < peers.quorum()
+        && System.nanoTime() - since < ADMISSION_PATIENCE.toNanos()) {
+      Thread.sleep(POLL);
+      reply.setLeader(awaitLeader().getLeader());
+    }
+    return reply;
+  }
+
+  private long votersAmong(Set<String> present) {
+    long others =
+        present.stream()
+            .filter(name -> !name.equals(peers.self()))
+            .flatMap(name -> peers.status(name).stream())
+            .filter(MemberStatus::getVoter)
+            .count();
+    return others + (engine.isVoter() ? 1 : 0);
   }
 
   private RecoverReply.Builder awaitLeader() throws IOException, InterruptedException {

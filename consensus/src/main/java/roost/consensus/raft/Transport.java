@@ -56,6 +56,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final BooleanSupplier appending;
   private final CheckedSupplier<Seating, IOException> lastSeating;
   private final Candidacy candidacy;
+  private final Votes votes;
   private final SnapshotSender snapshots;
   private final Engine.Listener listener;
   private volatile @Nullable RaftServer server;
@@ -97,6 +98,11 @@ final class Transport implements ServerFactory, RaftServerRpc {
     this.snapshots = snapshots;
     this.listener = listener;
     proof = new LeaderProof(-1, peers.quorum());
+    votes = new Votes(peers.quorum());
+  }
+
+  Votes votes() {
+    return votes;
   }
 
   Parameters asParameters() {
@@ -155,10 +161,19 @@ final class Transport implements ServerFactory, RaftServerRpc {
     listener.roleChanged();
   }
 
-  /** Ratis sees a granted vote only if it may count. */
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     String member = request.getServerRequest().getReplyId().toStringUtf8();
+    RequestVoteReplyProto reply = voteOf(member, request);
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      votes.granted(request.getCandidateTerm(), member);
+    }
+    return reply;
+  }
+
+  /** Ratis sees a granted vote only if it may count. */
+  private RequestVoteReplyProto voteOf(String member, RequestVoteRequestProto request)
+      throws IOException {
     // Until a truncation has run, the flush index counts the entries that it will remove. As
     // leader, this member would take that for its own copy of the entries that it logs in their
     // places.
