@@ -14,6 +14,6 @@ That refusal is there for workers that were not started, and none of those can b
 
 **Rejected.** Reporting before the mends would make every emptied worker list all its blocks as damaged in each heartbeat. Reading everything after a restore would take days.
 
-**Left.** A freed file that covers no whole page leaves zeros and no hole. A read or the scrubber finds it.
+**Later.** A freed file that covers no whole page leaves zeros and no hole. That has [its own fix](fsck-passes-small-freed-file.md).
 
 **Tests.** `AcknowledgedCopiesTest.afterARestoreNothingIsAcknowledgedOnBytesThatMayHaveBeenFreed` and `LivenessTest.aHolderThatWithdrawsItsCopyOrRestartsIsNotTrusted`.

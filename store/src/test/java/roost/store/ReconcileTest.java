@@ -290,6 +290,18 @@ class ReconcileTest {
   }
 
   @Test
+  void olderMetadataHearsOfAFreedFileThatLeftNoHole() throws Exception {
+    cluster.meta.keepOnly(block, middle, last);
+    Arrays.fill(whole, 0, (int) middle.getOffset(), (byte) 0);
+    await("it is freed", () -> isIntact("a1") && isIntact("a2") && isIntact("b1"));
+
+    cluster.meta.keepOnly(block, first, middle, last);
+    cluster.meta.edit(group -> group.setDeletionHeld(true));
+
+    await("a1 says so", () -> cluster.meta.lastBeat("a1").getPunchedBlocksList().contains(block));
+  }
+
+  @Test
   void aLongRepairKeepsNoDeletedBytesAndFetchesNone() throws Exception {
     List<Long> blocks = new ArrayList<>(List.of(block));
     while (blocks.size() < 40) {

@@ -34,9 +34,9 @@ final class Holes {
 
   private Holes() {}
 
-  /** The start of the first hole in each range that has one. The file's end counts as a hole. */
+  /** An offset in each range that may have been punched. The file's end counts as a hole. */
   static List<Long> findIn(Path file, List<Range> ranges) throws IOException {
-    List<Long> found = new ArrayList<>();
+    List<Long> found = new ArrayList<>(PunchRecord.findIn(file, ranges));
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment state = arena.allocate(CALL_STATE);
       int descriptor =
@@ -69,6 +69,8 @@ final class Holes {
         call(file, CLOSE, state, descriptor);
       }
     }
+    // Afterwards, since it may need the room.
+    PunchRecord.write(file, holes);
   }
 
   private static long call(
