@@ -8,6 +8,6 @@
 
 **Fix.** It wants none from a drained worker that holds nothing. Repeating `drain` for a worker that has been forgotten now succeeds too.
 
-**Left.** Until `upgrade finish`, the worker can be listed again after a failover. The tester's script still fails, though its resume now succeeds.
+**Left.** Until `upgrade finish`, the worker could be listed again after a failover, so the tester's script still failed. See [the later fix](retired-workers-still-count.md).
 
 **Test.** `BackupTest.aDrainedWorkerThatIsSwitchedOffHoldsUpNoResume`.

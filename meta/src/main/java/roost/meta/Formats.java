@@ -54,11 +54,9 @@ final class Formats {
    * must still be able to go back to an older build and replay the entry.
    */
   static int raised(RaiseFormat raise, int active, Topology topology) throws RoostException {
+    // The leader has seen to the retired workers that still run.
     List<String> behind =
-        topology.workers().stream()
-            // Format 5 can't forget a drained worker. The leader has seen to those that still run.
-            .filter(
-                worker -> !worker.getDraining() || !topology.groupsOf(worker.getName()).isEmpty())
+        topology.workersInUse().stream()
             .map(WorkerInfo::getName)
             .filter(name -> topology.worker(name).getSoftware().getFormat() < raise.getFormat())
             .toList();

@@ -211,12 +211,20 @@ public final class LossWatch {
   private synchronized Optional<Command.Builder> endOfHearing(Controller leader) {
     boolean due =
         state.cluster().hasWitnessedIndex()
-            && 2 * examined.size() > state.topology().workers().size()
+            && hasExaminedMost()
             && !leader.awaitsReports()
             && !isRedoDue();
     return due
         ? Optional.of(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setWorkersHeard(true)))
         : Optional.empty();
+  }
+
+  private boolean hasExaminedMost() {
+    long unheard =
+        state.topology().workersInUse().stream()
+            .filter(worker -> !examined.contains(worker.getName()))
+            .count();
+    return examined.size() > unheard;
   }
 
   /** A command that was due has been applied. */

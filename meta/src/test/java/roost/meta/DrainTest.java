@@ -9,6 +9,7 @@ import static roost.wire.proto.ErrorCode.UNAVAILABLE;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +26,8 @@ import roost.wire.proto.WorkerState;
 
 /** Taking workers out of a cluster, for a moment or for good. */
 class DrainTest {
+  private static final List<String> STAYING = List.of("r1w2", "r2w1", "r2w2");
+
   private static TestCluster loaded(int racks, int each) throws IOException {
     TestCluster cluster = new TestCluster(racks, each, 1);
     cluster.writeEverywhere(8);
@@ -139,6 +142,20 @@ class DrainTest {
   }
 
   @Test
+  void aDeadWorkerIsNotAmongTheThreeThatMustStay() throws IOException {
+    TestCluster cluster = loaded(2, 2);
+    cluster.stop("r1w1");
+    cluster.run(4);
+
+    assertRefused(UNAVAILABLE, "2 would stay", () -> cluster.setDraining(true, "r2w1"));
+    cluster.stop("r1w2");
+    cluster.run(4);
+    cluster.setDraining(true, "r1w1");
+    cluster.start("r1w1");
+    cluster.setDraining(true, "r1w1");
+  }
+
+  @Test
   void aDeadWorkerThatIsDrainedIsReplacedAtOnceAndThenForgotten() throws IOException {
     TestCluster cluster = loaded(4, 3);
     cluster.stop("r1w1");
@@ -172,6 +189,75 @@ class DrainTest {
     assertThat(cluster.log.state.topology().draining()).containsExactly("r1w1");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aDrainCanBeRepeatedOnceItsWorkerIsGone(int format) throws IOException {
+    TestCluster cluster = withDepartedWorker(format);
+
+    cluster.setDraining(true, "r1w1");
+
+    assertThat(names(cluster)).isEqualTo(STAYING);
+  }
+
+  @Test
+  void aNewLeaderDoesNotWaitAnewForARetiredWorker() throws IOException {
+    TestCluster cluster = withDepartedWorker(5);
+
+    cluster.failOver();
+    cluster.run(6);
+
+    assertThat(names(cluster)).doesNotContain("r1w1");
+    cluster.start("r1w1");
+    assertThat(drain(cluster, "r1w1").getDone()).isTrue();
+  }
+
+  @Test
+  void retiredWorkersAreNoPartOfTheMajorityThatANewLeaderMustHear() throws IOException {
+    TestCluster cluster = withRetired(5, "r3w1", "r3w2", "r3w3", "r3w4");
+    cluster.failOver();
+    TestLog log = cluster.log;
+    LossWatch watch = new LossWatch(log.state, log.term, () -> 0, cluster.random);
+    log.upkeep(Upkeep.newBuilder());
+    cluster.run(6);
+    for (String name : STAYING) {
+      watch.hear(
+          Heartbeat.newBuilder().setWorker(name).setIncarnation(log.incarnation(name)).build());
+    }
+
+    assertThat(watch.due(log.store, cluster.leader).map(due -> due.getUpkeep().getWorkersHeard()))
+        .contains(true);
+  }
+
+  @Test
+  void retiredWorkersDoNotMakeADeathARacksOutage() throws IOException {
+    TestCluster cluster = withRetired(5, "r3w2", "r3w3");
+    cluster.start("r3w1");
+    cluster.write("r3w1");
+    cluster.run(2);
+
+    cluster.stop("r3w1");
+    cluster.run(2 * REPAIR_SECONDS);
+
+    assertThat(cluster.isHealthy()).isTrue();
+  }
+
+  @Test
+  void retiredWorkersDoNotMakeThreeDeathsAMassSilence() throws IOException {
+    TestCluster cluster = withRetired(5, "r3w1", "r3w2", "r4w1", "r4w2", "r5w1");
+    String[] dying = {"r1w1", "r1w3", "r2w3"};
+    for (String name : dying) {
+      cluster.start(name);
+      cluster.write(name);
+    }
+    cluster.run(2);
+
+    cluster.stop(dying);
+    cluster.run(5);
+    cluster.setDraining(true, "r1w1");
+
+    assertThat(drain(cluster, "r1w1").getBlocker()).doesNotContain("many workers");
+  }
+
   @Test
   void aDrainedWorkerThatIsGoneHoldsUpNoUpgradeAndStaysDrained() throws IOException {
     TestCluster cluster = withDepartedWorker(5);
@@ -194,15 +280,20 @@ class DrainTest {
   }
 
   private static TestCluster withDepartedWorker(int format) throws IOException {
+    return withRetired(format, "r1w1");
+  }
+
+  /** In format 5 they stay on record. */
+  private static TestCluster withRetired(int format, String... retired) throws IOException {
     TestCluster cluster = new TestCluster(0, 0, 1);
     cluster.log.format = format;
-    for (String name : List.of("r1w1", "r1w2", "r2w1", "r2w2")) {
+    for (String name : Stream.concat(Stream.of(retired), STAYING.stream()).toList()) {
       cluster.start(name);
     }
-    cluster.setDraining(true, "r1w1");
-    cluster.stop("r1w1");
+    cluster.setDraining(true, retired);
+    cluster.stop(retired);
     cluster.run(2 * REPAIR_SECONDS);
-    assertThat(names(cluster)).doesNotContain("r1w1");
+    assertThat(names(cluster)).isEqualTo(STAYING);
     return cluster;
   }
 
@@ -279,6 +370,21 @@ class DrainTest {
 
     assertThat(objections(cluster, "r1w3")).anyMatch(reason -> reason.contains("share a machine"));
     assertThat(objections(cluster, "r1w2")).isEmpty();
+  }
+
+  @Test
+  void aHolderMayNotStopWithAWorkerThatIsAboutToReplaceAnother() throws IOException {
+    TestCluster cluster = new TestCluster(1, 4, 1);
+    GroupRecord group = cluster.write("r1w1");
+    cluster.copying = false;
+    cluster.setDraining(true, "r1w1");
+    cluster.run(2);
+    String joiner = cluster.group(group.getId()).getJoining();
+
+    assertThat(objections(cluster, joiner)).isEmpty();
+    assertThat(objections(cluster, joiner, "r1w1")).isEmpty();
+    assertThat(objections(cluster, joiner, group.getHolders(1)))
+        .anyMatch(reason -> reason.contains("copies of the same data"));
   }
 
   @Test

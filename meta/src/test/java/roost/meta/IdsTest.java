@@ -272,7 +272,7 @@ class IdsTest {
   @ParameterizedTest
   @ValueSource(ints = {5, 6})
   void aLeaderThatDiesBeforeTheWitnessReportsHidesNoLoss(int format) throws RoostException {
-    TestLog log = withBlock(format);
+    TestLog log = TestLog.withBlock(format);
     AppliedIndex lostSave = new Leader(log).nextSave();
     log.failOver();
     Leader brief = new Leader(log);
@@ -336,7 +336,7 @@ class IdsTest {
   @ParameterizedTest
   @ValueSource(ints = {5, 6})
   void aSaveThatWaitedWhileTheFirstReportsCameIsWitnessed(int format) throws RoostException {
-    TestLog log = withBlock(format);
+    TestLog log = TestLog.withBlock(format);
     log.failOver();
     Leader lost = new Leader(log);
     Command.Builder save = TestLog.createFiles(log.file("/saved", 10));
@@ -344,7 +344,7 @@ class IdsTest {
     WORKERS.forEach(worker -> lost.hear(worker, Heartbeat.newBuilder()));
     assertThat(lost.watch.holdsBack(save, () -> true)).isFalse();
     log.run(save);
-    Leader next = new Leader(withBlock(format));
+    Leader next = new Leader(TestLog.withBlock(format));
     next.hear("a", lost.watch.applied());
 
     assertThat(next.watch.hasLossToLog()).isTrue();
@@ -449,16 +449,6 @@ class IdsTest {
     }
 
     assertThat(jobs).doesNotHaveDuplicates();
-  }
-
-  private static TestLog withBlock(int format) throws RoostException {
-    TestLog log = new TestLog();
-    log.format = format;
-    for (String name : WORKERS) {
-      log.register(name, "rack", name);
-    }
-    log.openBlock();
-    return log;
   }
 
   private final class Leader {

@@ -275,6 +275,9 @@ class MetaNodeTest {
 
       assertThat(changes).extracting(Future::state).containsOnly(Future.State.SUCCESS);
     }
+    assertThat(meta.call(MetaMethods.WORKERS, Empty.getDefaultInstance()).getUnwitnessedSaves())
+        .as("only the change from before there was a worker")
+        .isEqualTo(1);
   }
 
   @Test

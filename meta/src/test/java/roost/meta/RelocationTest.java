@@ -187,6 +187,29 @@ class RelocationTest {
   }
 
   @Test
+  void aStandbyOnAThirdMachineStaysUntilTheHoldersAreOnThree() throws RoostException {
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    cluster.start("r1w4", "r1w1");
+    cluster.start("r1w5");
+    Relocate.Builder relocate = Relocate.newBuilder().setResume(true);
+    for (String worker : List.of("r1w1", "r1w2", "r1w4", "r1w5")) {
+      cluster.workers.get(worker).copies.put(group.getId(), group.getEpoch());
+      relocate.addInventories(hasBlock(worker, group, 1, 10));
+    }
+    cluster.workers.get("r1w3").copies.clear();
+    cluster.workers.get("r1w3").freeBytes = 0;
+    cluster.copying = false;
+
+    resumeAfterLostChanges(cluster, relocate);
+    cluster.run(10);
+
+    assertThat(cluster.steps.getFirst().getReleaseStandbys()).isFalse();
+    assertThat(cluster.group(group.getId()).getStandbysList()).isEmpty();
+    assertThat(cluster.isHealthy()).isTrue();
+  }
+
+  @Test
   void outsidersKeepABlockUntilThreeServeItOnlyIfItsGroupIsOlderThanAResume()
       throws RoostException {
     TestCluster cluster = new TestCluster(1, 3, 1);

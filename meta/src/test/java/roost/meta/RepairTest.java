@@ -198,6 +198,18 @@ class RepairTest {
   }
 
   @Test
+  void blocksInOneRackAreCountedWhileAnotherIsLive() throws IOException {
+    TestCluster cluster = loaded(1, 4, 1);
+    assertThat(cluster.health().getInOneRack()).isZero();
+
+    cluster.start("r2w1");
+    assertThat(cluster.health().getInOneRack()).isEqualTo(4);
+
+    cluster.run(10);
+    assertThat(cluster.health().getInOneRack()).isZero();
+  }
+
+  @Test
   void holdersThatTurnOutToShareAMachineAreParted() throws IOException {
     TestCluster cluster = loaded(2, 3, 0);
     GroupRecord group = cluster.write("r1w1");

@@ -281,10 +281,9 @@ final class TestCluster {
   }
 
   void setDraining(boolean draining, String... names) throws RoostException {
-    log.run(
-        Command.newBuilder()
-            .setSetDraining(
-                SetDraining.newBuilder().addAllWorkers(List.of(names)).setDraining(draining)));
+    SetDraining order =
+        SetDraining.newBuilder().addAllWorkers(List.of(names)).setDraining(draining).build();
+    log.run(Command.newBuilder().setSetDraining(leader.checked(order)));
   }
 
   long blocksOn(String worker) {

@@ -57,6 +57,9 @@ class ChangingAClusterTest {
       cluster.ok("get", "/cohort", scratch.resolve("read"));
       assertSameFiles(scratch.resolve("read"), scratch.resolve("cohort"));
       await(() -> workers(cluster).getWorkersCount() == 3);
+      assertThat(cluster.ok("drain", "r1w1").out())
+          .as("once it is forgotten")
+          .contains("may be switched off");
       await(() -> cluster.roost("status").exitCode() == 0);
       cluster.ok("fsck");
       scan(cluster, "/shrunk");

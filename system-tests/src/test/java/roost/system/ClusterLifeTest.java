@@ -26,6 +26,9 @@ class ClusterLifeTest {
 
       cluster.stopNodes();
       assertThat(cluster.nodes()).hasSize(11).allMatch(node -> has(node, "state", "down"));
+      for (String log : List.of("meta1.0.log", "meta1.out", "r1w1.0.log")) {
+        assertThat(cluster.dir().resolve("logs/" + log)).content().contains("it got SIGTERM");
+      }
       TestCluster.Outcome stopped = cluster.roost("status");
       assertThat(stopped.exitCode()).isEqualTo(1);
       assertThat(stopped.out().lines().filter(line -> line.contains("silent"))).hasSize(5);

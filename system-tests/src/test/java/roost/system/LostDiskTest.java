@@ -45,7 +45,9 @@ class LostDiskTest {
 
       assertThat(cluster.ok("fsck").out())
           .contains("r1w1", first + ": it was emptied or unmounted");
-      assertThat(cluster.roost("status").out()).contains(first + ": it was emptied");
+      TestCluster.Outcome status = cluster.roost("status");
+      assertThat(status.out()).contains(first + ": it was emptied");
+      assertThat(status.exitCode()).isEqualTo(1);
       assertThat(blocks(others)).isEqualTo(onFirst + onOthers);
       JsonObject report =
           cluster

@@ -76,7 +76,7 @@ class RollingUpgradeTest {
     }
   }
 
-  private static void upgradeGoBackAndFinish(TestCluster old, TestCluster next) {
+  private static void upgradeGoBackAndFinish(TestCluster old, TestCluster next) throws Exception {
     restart(old, MACHINES, next);
     assertAllUpgraded(old, OLD);
     assertThat(old.roost("status").out()).contains("Run `roost upgrade finish`");
@@ -87,8 +87,20 @@ class RollingUpgradeTest {
     assertThat(early.err()).contains("older Roost: meta1", "r1w1");
 
     restart(old, GOING_BACK, next);
+    assertADeadWorkerIsNotCountedOn(old, next);
     old.ok("upgrade", "finish");
     assertAllUpgraded(old, NEW);
+  }
+
+  private static void assertADeadWorkerIsNotCountedOn(TestCluster old, TestCluster next)
+      throws Exception {
+    List<ProcessHandle> worker = old.processes(List.of("r1w1"));
+    old.ok("can-stop", "--wait", "r1w1");
+    TestCluster.kill(worker);
+    assertThat(old.roost("upgrade", "finish").err()).contains("older Roost: r1w1");
+    assertThat(old.roost("drain", "--detach", "r2w1").err()).contains("2 would stay");
+    next.startNodes();
+    TestCluster.await(() -> old.roost("status").exitCode() == 0);
   }
 
   private static void assertCannotGoBack(TestCluster old, String node) {

@@ -15,7 +15,9 @@ import roost.wire.proto.Health;
 /** {@code roost fsck}. */
 @Command(
     name = "fsck",
-    description = {"Check that every block has three live copies. Exits 1 if not."},
+    description = {
+      "Check that every block has three live copies, in two racks if two are live. Exits 1 if not."
+    },
     footer = {"%nExample:", "  roost fsck --json"})
 public final class FsckCommand implements Callable<Integer> {
   @Mixin Connection connection = new Connection();
@@ -54,7 +56,8 @@ public final class FsckCommand implements Callable<Integer> {
   }
 
   private int summarize(Health health) throws IOException {
-    boolean healthy = health.getUnderReplicated() == 0 && health.getMissing() == 0;
+    boolean healthy =
+        health.getUnderReplicated() + health.getMissing() + health.getInOneRack() == 0;
     int code =
         Stdout.lines(
             out -> {
@@ -64,6 +67,9 @@ public final class FsckCommand implements Callable<Integer> {
                 line.name("missing").value(health.getMissing());
                 if (health.getUnchecked() > 0) {
                   line.name("unchecked").value(health.getUnchecked());
+                }
+                if (health.getInOneRack() > 0) {
+                  line.name("in_one_rack").value(health.getInOneRack());
                 }
                 line.name("lost_disks").beginArray();
                 for (String disk : health.getLostDisksList()) {
@@ -85,6 +91,10 @@ public final class FsckCommand implements Callable<Integer> {
   private static String describe(Health health, boolean healthy) {
     if (healthy) {
       return "Healthy: all " + health.getBlocks() + " blocks have three live copies.";
+    }
+    if (health.getUnderReplicated() + health.getMissing() == 0) {
+      return "Unhealthy: of %d blocks, %d have all their copies in one rack. Repair moves one to another rack that has room."
+          .formatted(health.getBlocks(), health.getInOneRack());
     }
     return "Unhealthy: of %d blocks, %d have too few live copies and %d have none. %s"
         .formatted(

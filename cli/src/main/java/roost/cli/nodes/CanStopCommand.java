@@ -83,7 +83,8 @@ public final class CanStopCommand implements Callable<Integer> {
       reasons.addAll(meta.call(MetaMethods.CAN_STOP, workers.build()).getReasonsList());
       if (reasons.isEmpty()) {
         WorkerList all = meta.call(MetaMethods.WORKERS, Empty.getDefaultInstance());
-        reasons.addAll(Knocks.unanswered(all, nodes, meta.rpc()));
+        Knocks.unanswered(all, nodes, meta.rpc())
+            .forEach((name, address) -> reasons.add(name + " can't be reached at " + address));
       }
     } catch (RoostException e) {
       if (e.code() != ErrorCode.UNAVAILABLE) {

@@ -2,8 +2,8 @@ package roost.cli.nodes;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import roost.wire.proto.WorkerInfo;
@@ -15,27 +15,27 @@ import roost.wire.rpc.Rpc;
 final class Knocks {
   private Knocks() {}
 
-  /** A complaint about each worker that reports, is to stay, and takes no connection. */
-  static List<String> unanswered(WorkerList workers, List<String> stopping, Rpc rpc) {
-    Set<String> complaints = new ConcurrentSkipListSet<>();
+  /** By name, the address of each worker that reports, is to stay, and takes no connection. */
+  static Map<String, String> unanswered(WorkerList workers, List<String> stopping, Rpc rpc) {
+    Map<String, String> closed = new ConcurrentSkipListMap<>();
     try (ExecutorService knockers = Executors.newVirtualThreadPerTaskExecutor()) {
       for (WorkerState state : workers.getWorkersList()) {
         WorkerInfo worker = state.getWorker();
         if (!worker.getSilent()
             && !state.getDrain().getDone()
             && !stopping.contains(worker.getName())) {
-          knockers.execute(() -> knock(worker, rpc, complaints));
+          knockers.execute(() -> knock(worker, rpc, closed));
         }
       }
     }
-    return List.copyOf(complaints);
+    return closed;
   }
 
-  private static void knock(WorkerInfo worker, Rpc rpc, Set<String> complaints) {
+  private static void knock(WorkerInfo worker, Rpc rpc, Map<String, String> closed) {
     try {
       rpc.knock(worker.getAddress(), Rpc.SILENCE);
     } catch (IOException e) {
-      complaints.add(worker.getName() + " can't be reached at " + worker.getAddress());
+      closed.put(worker.getName(), worker.getAddress());
     }
   }
 }

@@ -39,7 +39,7 @@ public class LogOptions {
   public void start(String node) throws IOException {
     LogManager.getLogManager().reset();
     Logger root = Logger.getLogger("");
-    root.addHandler(handler(node));
+    root.addHandler(new SignalNote(handler(node), dir == null));
     setLevel("org.apache.ratis", Level.WARNING);
     setLevel("org.eclipse.jetty", Level.WARNING);
     String debugged = System.getProperty("roost.debug");

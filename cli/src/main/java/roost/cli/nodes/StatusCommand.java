@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.joining;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,7 +33,7 @@ import roost.wire.rpc.Rpc;
 @Command(
     name = "status",
     description = {
-      "Show each node of any cluster. Exits 1 unless one leads and all have caught up.",
+      "Show each node of any cluster. Exits 1 unless one leads, and all are well and caught up.",
       "Works without a quorum, but only a leader knows the workers."
     },
     footer = "%nExample:%n  roost status --conf client.conf")
@@ -48,22 +50,23 @@ public final class StatusCommand implements Callable<Integer> {
   @Option(names = "--json", description = "One object a node: name, rack, address, state, remark.")
   boolean json;
 
-  private record Row(
-      String name, @Nullable String rack, String address, String state, String remark) {}
+  record Row(String name, @Nullable String rack, String address, String state, String remark) {}
 
   @Override
   public Integer call() throws IOException {
     ClientConfig config = conf.config();
     Census census;
     String upgrade;
+    List<Row> workerRows;
     try (Rpc rpc = config.rpc()) {
       census = Census.take(MetaCommand.members(config), rpc);
+      workerRows = workerRows(census.workers().values(), rpc);
       upgrade = json ? "" : UpgradeCommand.reminder(census, rpc);
     }
     Map<String, String> addresses = census.addresses();
     List<Row> rows = new ArrayList<>();
     addresses.forEach((name, address) -> rows.add(memberRow(name, address, census)));
-    census.workers().values().forEach(worker -> rows.add(workerRow(worker)));
+    rows.addAll(workerRows);
     if (json) {
       rows.forEach(row -> System.out.println(json(row)));
     } else {
@@ -78,6 +81,7 @@ public final class StatusCommand implements Callable<Integer> {
     WorkerList workers = census.workerList();
     return workers != null
             && workers.getFailingChore().isEmpty()
+            && workers.getWorkersList().stream().noneMatch(StatusCommand::lacksADisk)
             && List.of(LEADER, READY, DRAINING, DRAINED).containsAll(states)
         ? 0
         : 1;
@@ -126,8 +130,29 @@ public final class StatusCommand implements Callable<Integer> {
     return String.join("; ", parts);
   }
 
-  private static Row workerRow(WorkerState worker) {
+  private static boolean lacksADisk(WorkerState worker) {
+    return worker.getLostDisksCount() > 0 && !worker.getDrain().getDone();
+  }
+
+  static List<Row> workerRows(Collection<WorkerState> workers, Rpc rpc) {
+    WorkerList.Builder seemWell = WorkerList.newBuilder();
+    workers.stream()
+        .filter(worker -> List.of(READY, DRAINING).contains(stateOf(worker)))
+        .forEach(seemWell::addWorkers);
+    Set<String> closed = Knocks.unanswered(seemWell.build(), List.of(), rpc).keySet();
+    return workers.stream().map(worker -> workerRow(worker, closed)).toList();
+  }
+
+  private static Row workerRow(WorkerState worker, Set<String> closed) {
     WorkerInfo info = worker.getWorker();
+    if (closed.contains(info.getName())) {
+      return new Row(
+          info.getName(),
+          info.getRack(),
+          info.getAddress(),
+          WorkerStanding.CUT_OFF.word(),
+          "it takes no connection from this machine");
+    }
     return new Row(
         info.getName(), info.getRack(), info.getAddress(), stateOf(worker), remarkOn(worker));
   }

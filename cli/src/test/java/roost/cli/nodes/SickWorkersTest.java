@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import roost.wire.proto.Drain;
 import roost.wire.proto.WorkerList;
@@ -46,7 +47,11 @@ class SickWorkersTest {
       workers.getWorkersBuilder(1).getDrainBuilder().setDone(true);
 
       assertThat(Knocks.unanswered(workers.build(), List.of("stopping"), rpc))
-          .containsExactly("staying can't be reached at " + address);
+          .isEqualTo(Map.of("staying", address));
+      workers.getWorkersBuilder(3).setCaughtUp(true);
+      assertThat(StatusCommand.workerRows(workers.getWorkersList(), rpc))
+          .map(StatusCommand.Row::state)
+          .containsExactly("silent", "drained", "catching up", "cut off");
     }
   }
 }

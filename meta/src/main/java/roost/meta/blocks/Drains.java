@@ -1,6 +1,7 @@
 package roost.meta.blocks;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.meta.stored.GroupRecord;
 import roost.meta.stored.WorkerRecord;
@@ -37,8 +38,9 @@ public final class Drains {
         topology.groupsOf(name).forEach(group -> adjust(group, name, draining, groups));
       }
     }
-    if (draining) {
-      requireEnoughLeft(order.getWorkersList(), topology);
+    long machines = machinesLeft(order.getWorkersList(), topology, _ -> true);
+    if (draining && machines < Frames.COPIES) {
+      throw tooFew(order.getWorkersList(), machines, "Add workers first");
     }
   }
 
@@ -60,22 +62,35 @@ public final class Drains {
     }
   }
 
-  private static void requireEnoughLeft(List<String> leaving, Topology topology)
-      throws RoostException {
-    long machines =
-        topology.workers().stream()
-            .filter(worker -> !worker.getDraining() && !leaving.contains(worker.getName()))
-            .map(WorkerInfo::getMachine)
-            .distinct()
-            .count();
-    if (machines < Frames.COPIES) {
-      throw new RoostException(
-          ErrorCode.UNAVAILABLE,
-          """
-          Cannot drain %s: data needs %d machines, and %d would stay. Nothing was changed. Add \
-          workers first\
-          """
-              .formatted(String.join(", ", leaving), Frames.COPIES, machines));
+  /**
+   * The leader's check, since the log doesn't know who is dead. Draining only dead or draining
+   * workers takes nothing away.
+   */
+  public static void requireEnoughAlive(
+      SetDraining order, Topology topology, Predicate<String> isAlive) throws RoostException {
+    List<String> leaving = order.getWorkersList();
+    long machines = machinesLeft(leaving, topology, isAlive);
+    if (order.getDraining()
+        && machines < Math.min(Frames.COPIES, machinesLeft(leaving, topology, _ -> true))
+        && leaving.stream().filter(topology::isInService).anyMatch(isAlive)) {
+      throw tooFew(leaving, machines, "Start the silent workers, or add others");
     }
+  }
+
+  private static long machinesLeft(
+      List<String> leaving, Topology topology, Predicate<String> isAlive) {
+    return topology.workers().stream()
+        .filter(worker -> !worker.getDraining() && !leaving.contains(worker.getName()))
+        .filter(worker -> isAlive.test(worker.getName()))
+        .map(WorkerInfo::getMachine)
+        .distinct()
+        .count();
+  }
+
+  private static RoostException tooFew(List<String> leaving, long machines, String advice) {
+    return new RoostException(
+        ErrorCode.UNAVAILABLE,
+        "Cannot drain %s: data needs %d machines, and %d would stay. Nothing was changed. %s"
+            .formatted(String.join(", ", leaving), Frames.COPIES, machines, advice));
   }
 }

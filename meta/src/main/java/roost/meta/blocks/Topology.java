@@ -154,6 +154,18 @@ public final class Topology {
     return workers.containsKey(name) && !draining.contains(name);
   }
 
+  /**
+   * Whether a worker is drained of all groups. Format 5 keeps it on record even once it is gone.
+   */
+  public boolean isRetired(String name) {
+    return draining.contains(name) && groupsByMember.getOrDefault(name, Set.of()).isEmpty();
+  }
+
+  /** The {@link #workers} that are not {@link #isRetired retired}. */
+  public List<WorkerInfo> workersInUse() {
+    return workers().stream().filter(worker -> !isRetired(worker.getName())).toList();
+  }
+
   /** Whether a block takes commits. */
   public boolean isOpen(long block) {
     GroupRecord group = groups.get(Frames.group(block));

@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import roost.meta.blocks.Drains;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.CommitCheck;
 import roost.meta.liveness.Copies;
@@ -47,6 +48,7 @@ import roost.wire.proto.KeepBlocks;
 import roost.wire.proto.KeptBlocks;
 import roost.wire.proto.Objections;
 import roost.wire.proto.OpenBlock;
+import roost.wire.proto.SetDraining;
 import roost.wire.proto.Upkeep;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerList;
@@ -318,7 +320,8 @@ public final class Controller {
       placement.obstacle().ifPresent(list::setWriteObstacle);
     }
     for (WorkerInfo worker : topology.workers()) {
-      if (Forgetting.isGone(worker, topology, roster, departures, settings.repairDelay)) {
+      if (Forgetting.isGone(
+          worker, topology, roster, departures, settings.repairDelay, log.format())) {
         continue;
       }
       String name = worker.getName();
@@ -350,6 +353,13 @@ public final class Controller {
   public Objections objectionsToStopping(List<String> workers) throws RoostException {
     readClock();
     return new StopCheck(topology, roster, writes).objections(workers);
+  }
+
+  /** See {@link Drains#requireEnoughAlive}. */
+  public SetDraining checked(SetDraining order) throws RoostException {
+    readClock();
+    Drains.requireEnoughAlive(order, topology, name -> roster.status(name) != Status.SILENT);
+    return order;
   }
 
   /** Marks the holders that readers should try last. */

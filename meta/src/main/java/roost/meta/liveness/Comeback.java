@@ -41,7 +41,7 @@ public final class Comeback {
   public void look() {
     int all = 0;
     long away = 0;
-    for (WorkerInfo worker : topology.workers()) {
+    for (WorkerInfo worker : topology.workersInUse()) {
       all++;
       away += !roster.isLive(worker.getName()) && roster.holdsData(worker.getName()) ? 1 : 0;
     }
@@ -66,6 +66,7 @@ public final class Comeback {
 
   private boolean seemsDeaf() {
     return HealthView.isMass(
-        topology.workers().stream().filter(each -> roster.status(each.getName()) == Status.SILENT));
+        topology.workersInUse().stream()
+            .filter(each -> roster.status(each.getName()) == Status.SILENT));
   }
 }

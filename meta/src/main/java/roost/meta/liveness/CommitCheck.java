@@ -33,11 +33,7 @@ public final class CommitCheck {
 
   /** Call it at each tick. */
   public void look() {
-    spanRacks =
-        roster.spansRacks(
-            topology.workers().stream()
-                .filter(worker -> roster.isWorking(worker.getName()) && !worker.getDraining())
-                .toList());
+    spanRacks = copies.mustSpanRacks();
   }
 
   /** Whether a block is sealed, or lacks three live machines or a second rack. */

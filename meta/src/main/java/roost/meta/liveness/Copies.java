@@ -96,9 +96,18 @@ public final class Copies {
         : !roster.mayBeBackSoon(source);
   }
 
+  /** Whether the workers in service make a second rack possible. */
+  boolean mustSpanRacks() {
+    return roster.spansRacks(
+        topology.workers().stream()
+            .filter(worker -> roster.isWorking(worker.getName()) && !worker.getDraining())
+            .toList());
+  }
+
   /** Copies that are cut off start no repair, but readers can't count on them. */
   public Health health(LongPredicate hasLiveBytes) {
     Health.Builder health = Health.newBuilder();
+    boolean mustSpanRacks = mustSpanRacks();
     for (GroupRecord group : topology.groups()) {
       List<String> holders =
           serving(group).stream().filter(name -> !roster.cutOff().contains(name)).toList();
@@ -118,7 +127,11 @@ public final class Copies {
           others--;
         }
       }
-      count(health, others, Math.min(most, machines(holders)));
+      long usual = Math.min(most, machines(holders));
+      count(health, others, usual);
+      if (mustSpanRacks && usual == Frames.COPIES && racks(holders) == 1) {
+        health.setInOneRack(health.getInOneRack() + others);
+      }
       long missing = health.getMissing() - missingBefore;
       boolean unchecked = missing > 0 && isBeingChecked(group);
       if (unchecked) {

@@ -32,11 +32,16 @@ public final class Forgetting {
       String name = worker.getName();
       // Read first, so that a restart in between voids the order.
       long incarnation = roster.incarnation(name);
-      boolean wouldEndDrain = worker.getDraining() && format < Drains.LASTING_SINCE_FORMAT;
-      if (!wouldEndDrain && isGone(worker, topology, roster, departures, repairDelay)) {
+      if (!staysOnRecord(worker, format)
+          && isGone(worker, topology, roster, departures, repairDelay, format)) {
         upkeep.putForgetWorkers(name, incarnation).setKeepMounts(true);
       }
     }
+  }
+
+  /** Whether forgetting the worker would end its drain. */
+  private static boolean staysOnRecord(WorkerInfo worker, int format) {
+    return worker.getDraining() && format < Drains.LASTING_SINCE_FORMAT;
   }
 
   /** Whether nothing needs a worker, and it has been silent for long enough to leave the list. */
@@ -45,11 +50,14 @@ public final class Forgetting {
       Topology topology,
       Roster roster,
       Departures departures,
-      Duration repairDelay) {
+      Duration repairDelay,
+      int format) {
     String name = worker.getName();
     int delays = worker.getDraining() ? 1 : DELAYS_FOR_THE_DEAD;
+    // Or each new leader would list it for another delay.
+    boolean mayHaveLeftBefore = staysOnRecord(worker, format) && !roster.hasReported(name);
     return roster.status(name) == Status.SILENT
-        && roster.quietMillis(name) >= delays * repairDelay.toMillis()
+        && (mayHaveLeftBefore || roster.quietMillis(name) >= delays * repairDelay.toMillis())
         && topology.groupsOf(name).isEmpty()
         && departures.whyNeeded(name).isEmpty();
   }

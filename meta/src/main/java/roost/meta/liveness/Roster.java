@@ -233,6 +233,11 @@ public final class Roster {
     return nowMillis - contact(worker).vitals.reportMillis();
   }
 
+  /** Whether this process of the worker has ever reported to this leader. */
+  boolean hasReported(String worker) {
+    return !report(worker).getWorker().isEmpty();
+  }
+
   /** Whether some worker has yet to report, and has been expected for less than this long. */
   public boolean awaitsAny(long withinMillis) {
     return topology.workers().stream()

@@ -1,5 +1,6 @@
 package roost.meta.liveness;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -62,7 +63,11 @@ public final class StopCheck {
 
   private Optional<String> tooFewLeft(GroupRecord group, List<String> stopping) {
     List<String> holders = group.getHoldersList().stream().sorted().toList();
-    List<String> going = holders.stream().filter(stopping::contains).toList();
+    List<String> going = new ArrayList<>(holders.stream().filter(stopping::contains).toList());
+    // It may take the place of a holder that stays, at any moment.
+    if (stopping.contains(group.getJoining()) && !going.contains(group.getRelieving())) {
+      going.add(group.getJoining());
+    }
     List<String> staying = holders.stream().filter(holder -> !going.contains(holder)).toList();
     if (going.size() > 1) {
       return Optional.of(String.join(" and ", going) + " hold copies of the same data");

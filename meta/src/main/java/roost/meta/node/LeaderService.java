@@ -95,18 +95,20 @@ final class LeaderService {
               "The command lacks an id, or is of a kind that this cluster takes from no client"));
     }
     Command.Builder complete = command.toBuilder().setSender(sender(caller));
-    if (command.hasOpenBlock()) {
-      current.noteWrite();
-      try {
+    try {
+      if (command.hasOpenBlock()) {
+        current.noteWrite();
         complete.setOpenBlock(place(current, command.getOpenBlock()));
-      } catch (RoostException e) {
-        if (e.code() == ErrorCode.NOT_LEADER) {
-          throw e;
-        }
-        // A leader that is cut off hears no workers, and must not speak for the cluster.
-        leadership.confirm();
-        return refusal(withHold(e, current));
+      } else if (command.hasSetDraining()) {
+        var _ = current.call(leader -> leader.checked(command.getSetDraining()));
       }
+    } catch (RoostException e) {
+      if (e.code() == ErrorCode.NOT_LEADER) {
+        throw e;
+      }
+      // A leader that is cut off hears no workers, and must not speak for the cluster.
+      leadership.confirm();
+      return refusal(withHold(e, current));
     }
     if (command.hasSubmitJob()) {
       // Its id must pass those that the workers remember.

@@ -11,6 +11,7 @@ import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.RaiseFormat;
 import roost.wire.proto.Reply;
+import roost.wire.proto.Software;
 import roost.wire.proto.UpgradeState;
 import roost.wire.proto.WorkerState;
 import roost.wire.rpc.Rpc;
@@ -34,14 +35,23 @@ record UpgradeService(
         UpgradeState.newBuilder().setActiveFormat(proposer.state().activeFormat());
     for (WorkerState listed : leadership.term().callWithLog(Controller::workers).getWorkersList()) {
       String name = listed.getWorker().getName();
-      state.putWorkers(name, topology.worker(name).getSoftware());
+      // It may have been taken back to an older build since it last started.
+      boolean unknown = listed.getWorker().getSilent() && !topology.isRetired(name);
+      state.putWorkers(
+          name, unknown ? Software.getDefaultInstance() : topology.worker(name).getSoftware());
     }
     return state.build();
   }
 
   private UpgradeState finish() throws RoostException, InterruptedException {
+    leadership.confirm();
+    Census census = Census.take(members, rpc);
+    // A silent member is reason enough, and the caller would not wait for both.
+    if (census.unanswered().isEmpty()) {
+      leadership.term().awaitFreshReports();
+    }
     UpgradeState before = state();
-    Rollout rollout = Rollout.of(Census.take(members, rpc), before);
+    Rollout rollout = Rollout.of(census, before);
     if (rollout.isFinished()) {
       return before;
     }

@@ -78,6 +78,8 @@ public final class Repair {
     hasSecondRack = targets.workers().stream().map(WorkerInfo::getRack).distinct().count() > 1;
     vanishedRacks =
         topology.workers().stream()
+            .filter(
+                worker -> roster.isLive(worker.getName()) || !topology.isRetired(worker.getName()))
             .collect(Collectors.groupingBy(WorkerInfo::getRack))
             .entrySet()
             .stream()
