@@ -31,6 +31,7 @@ import roost.wire.MetaClient;
 import roost.wire.access.Credential;
 import roost.wire.access.Receipts;
 import roost.wire.access.Security;
+import roost.wire.methods.AccessMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Command;
@@ -51,11 +52,13 @@ import roost.wire.proto.OpenedBlock;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.RegisterWorker;
 import roost.wire.proto.Reply;
+import roost.wire.proto.Revocations;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
 import roost.wire.proto.SubmitJob;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.Upkeep;
+import roost.wire.proto.Withdraw;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WriteReceipt;
 import roost.wire.rpc.Exchange;
@@ -133,6 +136,28 @@ class MetaNodeTest {
       Thread.sleep(20);
     }
     assertThat(meta.call(MetaMethods.HEALTH, Empty.getDefaultInstance()).getBlocks()).isZero();
+  }
+
+  @Test
+  void aWithdrawalThatOnlyAWorkerRemembersIsMadeAgainUnlessItWasUndone() throws Exception {
+    register("a", witness.address());
+    report("a");
+    meta.mutate(
+        Command.newBuilder().setWithdraw(Withdraw.newBuilder().setAnalyst("bob").setUndo(true)));
+    Heartbeat.Builder beat =
+        Heartbeat.newBuilder().setWorker("a").setIncarnation(incarnations.get("a"));
+    long undone = meta.call(MetaMethods.HEARTBEAT, beat.build()).getRevocations().getIndex();
+
+    List<String> withdrawn = List.of();
+    for (int i = 0; i < 500 && withdrawn.isEmpty(); i++) {
+      beat.setRemembered(Revocations.newBuilder().setIndex(undone - 1).addWithdrawn("bob"));
+      meta.call(MetaMethods.HEARTBEAT, beat.build());
+      beat.setRemembered(Revocations.newBuilder().setIndex(undone + 1).addWithdrawn("eve"));
+      meta.call(MetaMethods.HEARTBEAT, beat.build());
+      Thread.sleep(20);
+      withdrawn = meta.call(AccessMethods.PEOPLE, Empty.getDefaultInstance()).getWithdrawnList();
+    }
+    assertThat(withdrawn).containsExactly("eve");
   }
 
   @Test

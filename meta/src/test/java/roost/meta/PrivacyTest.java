@@ -22,9 +22,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.consensus.Transaction;
 import roost.consensus.storage.BufferedTransaction;
-import roost.meta.access.Withdrawals;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Snapshots;
 import roost.testing.KnownBug;
@@ -393,13 +393,13 @@ class PrivacyTest {
   }
 
   @Test
-  @KnownBug("A restored backup undoes later withdrawals")
-  void aWithdrawalOutlastsTheRestoreOfAnEarlierBackup() throws IOException {
+  @KnownBug("A restored backup undoes later purges and revocations")
+  void aRevocationOutlastsTheRestoreOfAnEarlierBackup() throws IOException {
     Transaction backup = new BufferedTransaction(log.store.snapshot());
-    run("admin", Command.newBuilder().setWithdraw(Withdraw.newBuilder().setAnalyst("bob")));
+    run("bob", share("/bob", it -> it.addRevoke("ann").addRevoke("carl")));
     Restoration.freeze(log.index, backup);
 
-    assertThat(Withdrawals.has(backup, "bob")).isTrue();
+    assertThat(FolderShares.isShared(backup, log.link("/bob/in").getFolder())).isFalse();
   }
 
   @Test

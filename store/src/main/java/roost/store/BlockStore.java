@@ -313,6 +313,9 @@ public final class BlockStore implements AutoCloseable {
     }
     lastReply = reply;
     guard.hear(reply);
+    if (reply.getActiveFormat() >= 6) {
+      ids.known().learnRevocations(guard.revocations());
+    }
     reconciler.assign(reply.getAssignmentsList(), reply.getRepairReserveBytes());
     writes.retireSealed(reply.getSealedBlocksList());
     if (reply.getWantsWitness() && !isWitnessing.getAndSet(true)) {

@@ -75,6 +75,7 @@ final class IdMemory implements KnownEras {
     for (Path folder : folders) {
       SpentIds stored = SpentIdsFile.read(folder);
       known.reach(stored.getHorizon());
+      known.learnRevocations(stored.getRevocations());
       known.learnApplied(stored.getAppliedIndex(), stored.getReign());
       long[] indexAndReign = indexFile(folder).read(2);
       known.learnApplied(indexAndReign[0], indexAndReign[1]);

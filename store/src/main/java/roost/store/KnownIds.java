@@ -12,6 +12,7 @@ import roost.wire.proto.Era;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.Horizon;
+import roost.wire.proto.Revocations;
 import roost.wire.proto.SpentIds;
 
 /**
@@ -27,6 +28,7 @@ public final class KnownIds {
   private Horizon horizon = Horizon.getDefaultInstance();
   private Era lastListed = Era.getDefaultInstance();
   private AppliedIndex applied = AppliedIndex.getDefaultInstance();
+  private Revocations revocations = Revocations.getDefaultInstance();
   private long changes = 1;
 
   /** Messages name {@code place} as where the worker's bytes are. */
@@ -55,6 +57,14 @@ public final class KnownIds {
     }
   }
 
+  /** So that a withdrawal outlasts the restore of an older backup. */
+  synchronized void learnRevocations(Revocations told) {
+    if (told.getIndex() > revocations.getIndex()) {
+      changes += told.getWithdrawnCount() + revocations.getWithdrawnCount() > 0 ? 1 : 0;
+      revocations = told;
+    }
+  }
+
   synchronized AppliedIndex applied() {
     return applied;
   }
@@ -65,7 +75,11 @@ public final class KnownIds {
   }
 
   synchronized SpentIds toStored() {
-    return SpentIds.newBuilder()
+    SpentIds.Builder stored = SpentIds.newBuilder();
+    if (revocations.getIndex() > 0) {
+      stored.setRevocations(revocations);
+    }
+    return stored
         .setHorizon(horizon)
         .addAllEras(eras.values())
         .setAppliedIndex(applied.getIndex())
@@ -98,6 +112,9 @@ public final class KnownIds {
         .setLastEra(lastListed)
         .setAppliedIndex(applied.getIndex())
         .setReign(applied.getReign());
+    if (revocations.getWithdrawnCount() > 0) {
+      heartbeat.setRemembered(revocations);
+    }
     if (!eras.isEmpty()) {
       heartbeat.setHighestEra(eras.lastEntry().getValue());
     }

@@ -1,5 +1,6 @@
 package roost.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.system.TestCluster.await;
 
@@ -26,6 +27,8 @@ import roost.client.Upload;
 import roost.client.cluster.Namespace;
 import roost.client.jobs.JobClient;
 import roost.system.TestCluster.Outcome;
+import roost.wire.methods.AccessMethods;
+import roost.wire.proto.Empty;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
 import roost.wire.proto.ReadTicket;
@@ -314,7 +317,7 @@ class AccessTest extends Institutions {
 
     put("ann", "/ann/revoked/f", SECRET);
     client("ann").access().share("/ann/revoked", List.of("bob"), List.of());
-    cluster.backUpAndRestore();
+    restoreABackupFromBeforeAWithdrawal();
     assertThat(client("ann").open("/ann/lasting/f")).hasContent("lasts\n");
     assertDenied(() -> client("bob").open("/ann/revoked/f"));
     assertDenied(() -> client("eve").stat("/eve"));
@@ -355,6 +358,24 @@ class AccessTest extends Institutions {
       assertThat(places).hasSizeGreaterThan(1);
     }
     assertThat(client("ann").open("/ann/big")).hasBinaryContent(bytes);
+  }
+
+  private static void restoreABackupFromBeforeAWithdrawal() throws Exception {
+    Path backup = scratch.resolve("backup.gz");
+    cluster.ok("meta", "backup", backup);
+    client("admin").access().withdraw("latecomer");
+    await(
+        () ->
+            Files.readString(cluster.dir().resolve("r1w1/spent-ids"), ISO_8859_1)
+                .contains("latecomer"));
+    cluster.restore(backup);
+    await(
+        () ->
+            client("admin")
+                .meta()
+                .call(AccessMethods.PEOPLE, Empty.getDefaultInstance())
+                .getWithdrawnList()
+                .contains("latecomer"));
   }
 
   private static void assertStillHolds() throws IOException {

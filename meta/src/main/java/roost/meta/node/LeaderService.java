@@ -32,6 +32,7 @@ import roost.wire.proto.PeersRequest;
 import roost.wire.proto.Reply;
 import roost.wire.proto.Revocations;
 import roost.wire.proto.Sender;
+import roost.wire.proto.Withdraw;
 import roost.wire.proto.WorkerList;
 import roost.wire.rpc.RpcServer;
 
@@ -238,10 +239,26 @@ final class LeaderService {
         current.call(leader -> leader.heartbeat(beat)).toBuilder().mergeFrom(ids);
     reply.setWantsWitness(current.hearWitness(beat, ids));
     Revocations revocations = state.revocations();
+    if (beat.getRemembered().getIndex() > revocations.getIndex()) {
+      repeatWithdrawals(beat, revocations, current);
+    }
     return (revocations.getIndex() == beat.getRevokedIndex()
             ? reply
             : reply.setRevocations(revocations))
         .build();
+  }
+
+  /** The worker knows them from changes that a restore or a recovery has lost. */
+  private void repeatWithdrawals(Heartbeat beat, Revocations logged, Term current) {
+    for (String analyst : beat.getRemembered().getWithdrawnList()) {
+      Command.Builder again =
+          Command.newBuilder().setWithdraw(Withdraw.newBuilder().setAnalyst(analyst));
+      if (!logged.getWithdrawnList().contains(analyst)
+          && state.topology().isCurrent(beat.getWorker(), beat.getIncarnation())
+          && current.losses().setFloor(again)) {
+        var _ = proposer.propose(again);
+      }
+    }
   }
 
   private Manifest manifest(ManifestRequest request) throws RoostException {

@@ -1,0 +1,13 @@
+# A restored backup let a withdrawn analyst back in
+
+**Found by** a model that checked the release.
+
+**How it showed.** An analyst who was withdrawn after the backup could use the cluster again, unless the admin remembered her.
+
+**Cause.** Only the metadata knew of a withdrawal.
+
+**Fix.** Workers keep the latest list in `spent-ids`, and report it. A leader whose own list is older withdraws those analysts again. It never readmits one that way.
+
+**Test.** `MetaNodeTest.aWithdrawalThatOnlyAWorkerRemembersIsMadeAgainUnlessItWasUndone`, `AccessTest.rightsAndTheTrailOutlastAFailoverAndARestore`.
+
+**Cost and limits.** This holds from format 6. Each heartbeat carries the names. It misses a withdrawal of the last seconds before the workers stopped, and all of them if any right is revoked before the workers have reported. So the admin should still check. Workers know no shares or names, so they can't bring back revocations or purges.
