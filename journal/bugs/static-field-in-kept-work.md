@@ -8,6 +8,6 @@ Found by the developers, as what remained of [the same bug in shared values](sha
 
 **Cost.** A kept job's jar is loaded twice in each runner, with its static data. Java lets only one loader load a native library from one path.
 
-**Not fixed.** An argument that a job leaves out of `keep`'s text still gives stale output. Roost can't see which arguments a mapper uses, and keying on all of them would end reuse between jobs, which is what `keep` is for.
+An argument that a job leaves out of `keep`'s text was [fixed later](argument-left-out-of-keep.md).
 
 **Tests.** `AttemptTest.keptWorkSeesNothingThatTheCheckLeftInTheJobsOwnObjects`, which was seen failing, and `JobClassesTest.keptWorkHasClassesOfItsOwn`.

@@ -30,6 +30,15 @@ public interface Job {
   }
 
   /**
+   * The arguments with which a jar's job is defined for its {@link Pipeline#keep kept} mappers and
+   * gatherers. Only jobs for which they are equal share what is kept. So drop or replace those that
+   * only other steps use.
+   */
+  default List<String> keptArgs(List<String> args) {
+    return args;
+  }
+
+  /**
    * Promises that all stages with the same {@link Pipeline#keep version} have the same formats,
    * mappers and codecs. They then share what is kept. Otherwise each stage keeps its own.
    */

@@ -100,13 +100,14 @@ public record Pipeline<R, K, V>(
    *
    * <p>The input is then read in splits that are the same in every job. What the format and the
    * mapper emit, post and count for a split must depend only on the file's bytes, its {@link
-   * InputFormat#kind kind} and {@link InputFormat#sideFiles side files}, the split's range and
-   * {@code version}: not on its path, on references, or on other splits. {@link Mapper#finish} may
-   * emit nothing, and {@link Emitter#partitionOf} and {@link Emitter#emitTo} are refused. A key's
-   * values come in the order of their {@link TaskContext#source files} and then of emission.
+   * InputFormat#kind kind} and {@link InputFormat#sideFiles side files}, the split's range, the
+   * arguments and {@code version}: not on its path, on references, or on other splits. {@link
+   * Mapper#finish} may emit nothing, and {@link Emitter#partitionOf} and {@link Emitter#emitTo} are
+   * refused. A key's values come in the order of their {@link TaskContext#source files} and then of
+   * emission.
    *
-   * @param version must change with any argument that changes what is emitted, posted or counted.
-   *     New code in a job's jar needs no new version.
+   * @param version jobs with different ones share nothing. Nor do those with other code in their
+   *     jar, or other {@link Job#keptArgs arguments}.
    */
   public Pipeline<R, K, V> keep(String version) {
     return with(steps -> steps.keptVersion = version);

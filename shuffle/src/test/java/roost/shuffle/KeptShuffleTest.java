@@ -29,11 +29,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.api.FileId;
 import roost.folders.WorkerFolder;
 import roost.shuffle.TestCluster.Worker;
 import roost.shuffle.TestJob.Pair;
 import roost.shuffle.kept.StateFile;
-import roost.testing.KnownBug;
+import roost.shuffle.records.Origin;
+import roost.shuffle.task.MapOutput;
 import roost.wire.RoostException;
 import roost.wire.proto.KeptCells;
 import roost.wire.proto.OutputsMissing;
@@ -53,7 +55,7 @@ class KeptShuffleTest {
   private final List<Integer> files = new ArrayList<>(IntStream.range(0, 30).boxed().toList());
   private final Set<Integer> mapped = new TreeSet<>();
   private long crossRackBytes;
-  private boolean barredMirrors;
+  private Set<Integer> mapsWithoutMirrors = Set.of();
   private int nights;
 
   @BeforeEach
@@ -95,7 +97,7 @@ class KeptShuffleTest {
       }
       assertThat(got.equals(expected)).as("every record, once and in order").isTrue();
       crossRackBytes = job.crossRackBytes();
-      barredMirrors = job.mirrorsBarred;
+      mapsWithoutMirrors = job.mapsWithoutMirrors;
     }
     return Set.copyOf(mapped);
   }
@@ -104,7 +106,7 @@ class KeptShuffleTest {
     if (!job.missing.isEmpty()) {
       for (OutputsMissing report : job.missing) {
         if (report.getOnlyMirrors()) {
-          job.mirrorsBarred = true;
+          job.mapsWithoutMirrors.addAll(report.getMapsList());
         } else {
           job.barred.add(report.getSource());
         }
@@ -124,13 +126,16 @@ class KeptShuffleTest {
     List<Worker> live = cluster.workers.stream().filter(worker -> worker.up).toList();
     for (int i = 0; i < MAPS; i++) {
       int map = i;
-      List<Integer> own =
-          files.reversed().stream().filter(file -> file / nights % MAPS == map).toList();
+      List<Integer> own = files.reversed().stream().filter(file -> mapOf(file) == map).toList();
       mapped.addAll(
           job.mapKept(
               map, live.get((map + nights - 1) % live.size()), own, KeptShuffleTest::pairs));
     }
     job.name();
+  }
+
+  private int mapOf(int file) {
+    return file / nights % MAPS;
   }
 
   private void restartAll() throws IOException {
@@ -221,7 +226,7 @@ class KeptShuffleTest {
       TestCluster.await(() -> !job.missing.isEmpty());
       assertThat(job.missing)
           .allMatch(report -> report.getSource().equals("w0") && report.getOnlyMirrors());
-      job.mirrorsBarred = true;
+      IntStream.range(0, MAPS).forEach(job.mapsWithoutMirrors::add);
       mapAll(job);
       assertThat(mapped).isEqualTo(theirs);
       job.awaitReady();
@@ -327,7 +332,9 @@ class KeptShuffleTest {
     while (!night(PARTITIONS).isEmpty()) {
       assertThat(harmedAtSource).containsAll(mapped);
       // A sound mirror will do, unless a home needs other slices than it has.
-      assertThat(barredMirrors || harmedAtMirror.containsAll(mapped)).isTrue();
+      assertThat(mapped)
+          .allMatch(
+              file -> harmedAtMirror.contains(file) || mapsWithoutMirrors.contains(mapOf(file)));
       harmedAtSource.removeAll(mapped);
     }
   }
@@ -455,20 +462,28 @@ class KeptShuffleTest {
   }
 
   @Test
-  @KnownBug("The records of maps that were refused stay in their homes' runs until the job ends")
-  void refusedAttemptsLeaveTheDisksBeforeTheReduces() throws Exception {
+  void refusedAttemptsLeaveHomesThatAreEmptiedAndWhatWasKeptReturns() throws Exception {
     try (TestJob job = cluster.keptJob(PARTITIONS, PARTITIONS)) {
-      job.acceptsMaps = false;
-      for (int attempt = 0; attempt < 40; attempt++) {
-        job.mapKept(0, cluster.worker(0), List.of(40), KeptShuffleTest::pairs);
+      try (MapOutput refused = job.begin(cluster.worker(0))) {
+        FileId file = new FileId(TestCluster.BLOCK, 40L * TestCluster.FILE_BYTES);
+        TestCluster.await(
+            () -> {
+              TestJob.emit(refused, Origin.ofCell(refused.id(), 0, file, 0), pairs(40));
+              return copiesOf(40, cluster.worker(1)) > 0;
+            });
       }
-      TestCluster.await(() -> copiesOf(40, cluster.worker(1)) > 0);
-      job.acceptsMaps = true;
-      job.mapKept(0, cluster.worker(0), List.of(40), _ -> pairs(41));
+      job.emptyHomes();
+      files.add(41);
+      assertThat(job.mapKept(0, cluster.worker(0), files, KeptShuffleTest::pairs))
+          .containsExactly(41);
       job.name();
       job.awaitReady();
 
-      assertThat(copiesOf(40, cluster.worker(1))).isZero();
+      TestCluster.await(() -> copiesOf(40, cluster.worker(1)) == 0);
+      assertThat(
+              job.reduceAll()
+                  .equals(TestJob.sorted(files.stream().flatMap(file -> pairs(file).stream()))))
+          .isTrue();
     }
   }
 

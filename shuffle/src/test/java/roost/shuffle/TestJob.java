@@ -66,7 +66,7 @@ final class TestJob implements AutoCloseable {
   /** Homes don't pull from these, which to them is as if all homes had stalled. */
   final Set<Worker> unlisted = new HashSet<>();
 
-  boolean mirrorsBarred;
+  final Set<Integer> mapsWithoutMirrors = new HashSet<>();
   boolean acceptsMaps = true;
   final AtomicBoolean throwsOnce = new AtomicBoolean();
   int maps;
@@ -135,6 +135,14 @@ final class TestJob implements AutoCloseable {
         .forEach(worker -> shuffles.get(worker).setUp(setup.build()));
   }
 
+  /** As the scheduler does it: every partition leaves its home for a moment. */
+  void emptyHomes() {
+    for (int step : List.of(1, -1)) {
+      Collections.rotate(Arrays.asList(homes), step);
+      setUp();
+    }
+  }
+
   void kill(Worker worker) throws IOException {
     shuffles.remove(worker).close();
     worker.stop();
@@ -190,7 +198,9 @@ final class TestJob implements AutoCloseable {
             .getOutputsList()
             .stream()
             .filter(
-                each -> !barred.contains(each.getSource()) && !(mirrorsBarred && each.getMirror()))
+                each ->
+                    !barred.contains(each.getSource())
+                        && !(mapsWithoutMirrors.contains(map) && each.getMirror()))
             // As the runner's Adoption does: the homes are surer to have the newer.
             .sorted(
                 Comparator.comparing(FoundOutput::getMirror)

@@ -66,9 +66,13 @@ class PiecesTest {
     assertThat(cluster.ok("cat", "/all/part-00000.txt").out())
         .isEqualTo("start\n" + lines(0, NUMBERS) + (NUMBERS + 1) + " lines\n");
     assertThat(cluster.ok("cat", "/all/copy/part-00000").out()).isEqualTo(lines(0, NUMBERS));
-    assertThat(cluster.ok("ls", "/all").out().lines())
-        .filteredOn(line -> !line.contains("note-"))
-        .hasSize(2);
+    int pieces = report.get("pieces").getAsInt();
+    assertThat(cluster.ok("ls", "/all").out().lines()).hasSize(2 + pieces);
+    Path all = scratch.resolve("all");
+    cluster.ok("get", "/all", all);
+    for (int piece = 0; piece < pieces; piece++) {
+      assertThat(Files.readString(all.resolve("note-" + piece))).isEqualTo("\n");
+    }
     cluster.ok("run", jar, "--input=/all/copy", "--output=/again", "--maps=7", "--", "/in");
     assertThat(cluster.ok("cat", "/again/copy").out()).isEqualTo(lines(0, NUMBERS));
   }

@@ -199,7 +199,7 @@ class ReuseTest {
   }
 
   @Test
-  void aUsersPipelineIsReusedUntilItsVersionOrItsCodeChanges() throws Exception {
+  void aUsersPipelineIsReusedUntilItsArgumentsOrItsCodeChange() throws Exception {
     String classes = scratch.resolve("classes").toString();
     String jar = scratch.resolve("jobs.jar").toString();
     String path = System.getProperty("java.class.path");
@@ -210,6 +210,9 @@ class ReuseTest {
 
     assertThat(run(command, "1")).isEqualTo(new Answer("1\n3\n|", 0));
     assertThat(run(command, "1")).isEqualTo(new Answer("1\n3\n|", 6));
+    assertThat(run(command, "1", "more")).isEqualTo(new Answer("2\n4\n|", 0));
+    assertThat(run(command, "1", "--plus")).isEqualTo(new Answer("+1\n+3\n|", 6));
+    assertThat(run(command + " --no-reuse", "1", "--plus")).isEqualTo(new Answer("+1\n+3\n|", 0));
     assertThat(run(command, "2")).isEqualTo(new Answer("2\n6\n|", 0));
 
     String source = Files.readString(Path.of("src/test/resources/user-jobs/Lengths.java"));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import roost.cli.Main;
 import roost.cli.ProgressLine;
 import roost.cli.Terminal;
@@ -22,7 +23,14 @@ final class JobWait {
 
   /** Returns the exit code. */
   static int follow(JobClient jobs, long id, boolean json) throws IOException {
-    JobRecord job = awaitEnd(jobs, id);
+    return tell(awaitEnd(jobs, id, null), json);
+  }
+
+  static int follow(JobClient jobs, JobRecord submitted, boolean json) throws IOException {
+    return tell(awaitEnd(jobs, submitted.getId(), submitted), json);
+  }
+
+  private static int tell(JobRecord job, boolean json) {
     if (json) {
       System.out.println(JobJson.of(job));
     }
@@ -37,13 +45,15 @@ final class JobWait {
   }
 
   /** A job outlives any outage of the metadata nodes, so the wait does too. */
-  private static JobRecord awaitEnd(JobClient jobs, long id) throws IOException {
+  private static JobRecord awaitEnd(JobClient jobs, long id, @Nullable JobRecord known)
+      throws IOException {
     String outage = "Still waiting for job %d, which goes on when it can".formatted(id);
     AtomicReference<String> progress = new AtomicReference<>("Job " + id);
     try (ProgressLine line = ProgressLine.start(progress::get)) {
       while (true) {
         try {
-          return jobs.await(id, running -> progress.set(JobText.progress(running)));
+          known = known == null ? jobs.status(id) : known;
+          return jobs.await(known, running -> progress.set(JobText.progress(running)));
         } catch (RoostException e) {
           if (e.code() != ErrorCode.UNAVAILABLE) {
             throw e;

@@ -24,9 +24,11 @@ final class Shapes {
     if (stages.getLast().pipeline().reducer() == null && spec.getReduces() != 0) {
       throw new IllegalArgumentException("This job has no reducer, so --reduces must be 0");
     }
+    List<String> args = List.copyOf(spec.getArgsList());
+    requireSameKeptStages(job, args, stages);
     boolean mapOnly = spec.hasReduces() && spec.getReduces() == 0;
     for (int i = 0; i < stages.size(); i++) {
-      spec.addStages(shape(job, stages.get(i), i, mapOnly && i == stages.size() - 1));
+      spec.addStages(shape(job, args, stages.get(i), i, mapOnly && i == stages.size() - 1));
     }
     if (spec.getInput().isEmpty()
         && !spec.hasMaps()
@@ -40,7 +42,23 @@ final class Shapes {
     }
   }
 
-  private static JobSpec.Builder shape(Job job, Stage stage, int number, boolean mapOnly) {
+  private static void requireSameKeptStages(Job job, List<String> args, List<Stage> stages) {
+    List<String> kept = job.keptArgs(args);
+    if (!kept.equals(args) && !keptTexts(job.stages(kept)).equals(keptTexts(stages))) {
+      throw new IllegalArgumentException(
+          "With its keptArgs, this job has other stages, or other texts in keep or selects");
+    }
+  }
+
+  private static List<String> keptTexts(List<Stage> stages) {
+    return stages.stream()
+        .map(Stage::pipeline)
+        .map(each -> each.keptVersion() + " " + each.keptSelection())
+        .toList();
+  }
+
+  private static JobSpec.Builder shape(
+      Job job, List<String> args, Stage stage, int number, boolean mapOnly) {
     Pipeline<?, ?, ?> pipeline = stage.pipeline();
     JobSpec.Builder shape =
         JobSpec.newBuilder()
@@ -52,7 +70,7 @@ final class Shapes {
                   case NOTHING -> StageInput.NO_INPUT;
                 })
             .setFilesLast(stage.filesLast())
-            .setKeptForm(KeptForm.of(job, stage, number))
+            .setKeptForm(KeptForm.of(job, args, stage, number))
             .setKeptSelection(Objects.requireNonNullElse(pipeline.keptSelection(), ""))
             .setSplittable(pipeline.input().splittable())
             .setRangePartitioned(pipeline.partitioner() instanceof Partitioner.ByRange)

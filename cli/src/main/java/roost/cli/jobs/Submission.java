@@ -44,7 +44,7 @@ final class Submission {
       return 0;
     }
     try {
-      return JobWait.follow(jobs, record.getId(), json);
+      return JobWait.follow(jobs, record, json);
     } catch (RoostException e) {
       throw new RoostException(
           ErrorCode.OUTCOME_UNKNOWN,

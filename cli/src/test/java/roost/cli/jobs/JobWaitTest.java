@@ -1,10 +1,12 @@
 package roost.cli.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.client.ClientConfig;
@@ -38,5 +40,31 @@ class JobWaitTest {
       }
     }
     assertThat(calls).hasValue(3);
+  }
+
+  @Test
+  void anotherJobThatHasItsIdAfterAnOutageIsNotTakenForIt() throws IOException {
+    AtomicInteger calls = new AtomicInteger();
+    try (RpcServer leader = new RpcServer("127.0.0.1:0", "secret")) {
+      leader.handle(
+          SchedulerMethods.JOB_STATUS,
+          _ ->
+              switch (calls.incrementAndGet()) {
+                case 1 ->
+                    JobRecord.newBuilder().setState(JobState.RUNNING).setSubmittedMillis(5).build();
+                case 2 -> throw new RoostException(ErrorCode.UNAVAILABLE, "No quorum");
+                default ->
+                    JobRecord.newBuilder()
+                        .setState(JobState.SUCCEEDED)
+                        .setSubmittedMillis(9)
+                        .build();
+              });
+      leader.start();
+      ClientConfig config = new ClientConfig(List.of(leader.address()), "secret");
+      try (RoostClient client = RoostClient.connect(config, null)) {
+        assertThatThrownBy(() -> JobWait.follow(new JobClient(client), 1, false))
+            .hasMessageContaining("another job has its id");
+      }
+    }
   }
 }

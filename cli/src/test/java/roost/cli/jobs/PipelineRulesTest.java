@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import roost.api.Codec;
 import roost.api.Job;
@@ -48,15 +49,15 @@ class PipelineRulesTest {
   void eachStageHasItsOwnFormUnlessItsJobSaysThatTheyMapAlike() {
     Stage stage = new Stage("count", RANGED.keep("1"));
     Job job = _ -> RANGED;
-    assertThat(KeptForm.of(job, stage, 0))
-        .isNotEqualTo(KeptForm.of(job, stage, 1))
+    assertThat(KeptForm.of(job, List.of(), stage, 0))
+        .isNotEqualTo(KeptForm.of(job, List.of(), stage, 1))
         .isNotEqualTo(formOf(job, stage.pipeline()));
-    assertThat(KeptForm.of(new ScanJob(), stage, 2))
+    assertThat(KeptForm.of(new ScanJob(), List.of(), stage, 2))
         .isEqualTo(formOf(new FitJob(), stage.pipeline()));
   }
 
   private static String formOf(Job job, Pipeline<?, ?, ?> pipeline) {
-    return KeptForm.of(job, new Stage("", pipeline), 0);
+    return KeptForm.of(job, List.of(), new Stage("", pipeline), 0);
   }
 
   private static void assertRefused(Pipeline<?, ?, ?> pipeline, boolean reduces, String words) {

@@ -66,10 +66,24 @@ public final class JobClient {
 
   /** Waits for the job to end, and passes on its state about twice a second meanwhile. */
   public JobRecord await(long job, Consumer<JobRecord> progress) throws IOException {
-    JobRecord record = status(job, POLL_MILLIS);
+    return await(status(job, POLL_MILLIS), progress);
+  }
+
+  /**
+   * The same from a known state, such as {@link #submit} returns. After lost changes, this can't
+   * take another job with the same id for that one.
+   */
+  public JobRecord await(JobRecord job, Consumer<JobRecord> progress) throws IOException {
+    JobRecord record = job;
     while (record.getState() == JobState.RUNNING) {
       progress.accept(record);
-      record = status(job, POLL_MILLIS);
+      record = status(job.getId(), POLL_MILLIS);
+      if (record.getSubmittedMillis() != job.getSubmittedMillis()) {
+        throw new RoostException(
+            ErrorCode.NOT_FOUND,
+            "Job %d went with changes that the metadata lost, and another job has its id now"
+                .formatted(job.getId()));
+      }
     }
     return record;
   }

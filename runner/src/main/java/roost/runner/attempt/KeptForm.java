@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.UUID;
 import roost.api.Job;
 import roost.api.Stage;
 import roost.runner.input.Build;
@@ -13,7 +14,7 @@ public final class KeptForm {
   private KeptForm() {}
 
   /** Empty for other pipelines. A job's loader is named for its jar's content. */
-  public static String of(Job job, Stage stage, int number) {
+  public static String of(Job job, List<String> args, Stage stage, int number) {
     String version = stage.pipeline().keptVersion();
     Class<?> type = job.keptAs();
     return version == null
@@ -22,8 +23,18 @@ public final class KeptForm {
             " ",
             Build.id(),
             type.getClassLoader().getName(),
-            type.getName(),
+            type.getName() + (isOfAJar(job) ? "/" + digest(job.keptArgs(args)) : ""),
             endOf(job, stage, number));
+  }
+
+  /** Roost's own jobs have the arguments that matter in their versions. */
+  private static boolean isOfAJar(Job job) {
+    return !job.getClass().getClassLoader().equals(Job.class.getClassLoader());
+  }
+
+  private static UUID digest(List<String> args) {
+    List<String> encoded = args.stream().map(arg -> arg.length() + ":" + arg).toList();
+    return UUID.nameUUIDFromBytes(encoded.toString().getBytes(UTF_8));
   }
 
   /** Whether a form would serve another stage too. Those of format 5's command name no stage. */

@@ -1,6 +1,7 @@
 package roost.runner.attempt;
 
 import java.io.InterruptedIOException;
+import java.util.OptionalDouble;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ public final class Progress {
   private final AtomicInteger waits = new AtomicInteger();
   private volatile float fraction;
   private volatile String status = "";
+  private volatile OptionalDouble readShare = OptionalDouble.empty();
   private volatile boolean stopped;
 
   /** Notes a step, or throws if the attempt has been stopped. Cheap enough for every record. */
@@ -26,6 +28,12 @@ public final class Progress {
 
   public void reached(double fraction) {
     this.fraction = (float) Math.clamp(fraction, 0, 1);
+  }
+
+  /** For a kept map: the part of its input that it is known to have to read. */
+  public void mustRead(double share) {
+    readShare = OptionalDouble.of(share);
+    advance();
   }
 
   public void advance() {
@@ -54,8 +62,11 @@ public final class Progress {
    * hung attempt times out.
    */
   public AttemptProgress.@Nullable Builder takeIfAdvanced() {
-    return advanced.getAndSet(false) || waits.get() > 0
-        ? AttemptProgress.newBuilder().setFraction(fraction).setStatus(status)
-        : null;
+    if (!advanced.getAndSet(false) && waits.get() <= 0) {
+      return null;
+    }
+    var progress = AttemptProgress.newBuilder().setFraction(fraction).setStatus(status);
+    readShare.ifPresent(share -> progress.setReadShare((float) share));
+    return progress;
   }
 }

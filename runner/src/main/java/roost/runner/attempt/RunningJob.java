@@ -3,6 +3,7 @@ package roost.runner.attempt;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import roost.api.Job;
 import roost.api.Pipeline;
@@ -67,15 +68,19 @@ public final class RunningJob {
 
   /** Defines the job on first use, and lends its class loader to the calling thread. */
   Pipeline<?, ?, ?> enter(ClusterFaults faults) throws IOException {
-    return enter(definitions, loader, faults);
+    return enter(definitions, loader, (_, args) -> args, faults);
   }
 
   /** The same with a second definition, in whose objects no other attempt can leave anything. */
   Pipeline<?, ?, ?> enterAsKeptWork(ClusterFaults faults) throws IOException {
-    return enter(ofKeptWork, loader::loadForKeptWork, faults);
+    return enter(ofKeptWork, loader::loadForKeptWork, Job::keptArgs, faults);
   }
 
-  private Pipeline<?, ?, ?> enter(SharedValues values, Loader from, ClusterFaults faults)
+  private Pipeline<?, ?, ?> enter(
+      SharedValues values,
+      Loader from,
+      BiFunction<Job, List<String>, List<String>> shownArgs,
+      ClusterFaults faults)
       throws IOException {
     Definition definition =
         (Definition)
@@ -85,7 +90,7 @@ public final class RunningJob {
                 () -> {
                   Job job = faults.call(() -> from.load(setup));
                   List<String> args = List.copyOf(setup.getJob().getSpec().getArgsList());
-                  List<Stage> stages = job.stages(args);
+                  List<Stage> stages = job.stages(shownArgs.apply(job, args));
                   int number = Runs.stageOf(setup.getJob().getId());
                   SpecCheck.require(setup.getJob().getSpec(), job, stages, number);
                   return new Definition(

@@ -93,6 +93,7 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
     }
     InputSelection.refuseTwins(
         attempt.launch().getTwinsList(), JobInputs.of(spec), pipeline.input());
+    attempt.progress().mustRead(0);
     Carried carried = Carried.find(attempt);
     if (attempt.launch().getCarry().getOutputsCount() > 0) {
       attempt.setInput(
@@ -212,6 +213,8 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   }
 
   private void map(List<Cell> cells, Drafts drafts) throws IOException {
+    double bytes = (double) cells.stream().mapToLong(Cell::bytes).sum();
+    attempt.progress().mustRead(bytes / Math.max(1, bytes + attempt.usage().getReusedInput()));
     try (SplitReader<R, K, V> input =
         new SplitReader<>(attempt, pipeline, cells.stream().map(Cell::split).toList())) {
       file = null;

@@ -6,9 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import roost.wire.Runs;
@@ -39,7 +37,7 @@ public final class Arbiter {
   // files, and those that its attempts had not finished.
   private static final long LOCAL_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long FILES_NANOS = Duration.ofMinutes(2).toNanos();
-  private static final long ABANDONED_NANOS = Duration.ofMinutes(15).toNanos();
+  static final long ABANDONED_NANOS = Duration.ofMinutes(15).toNanos();
 
   /**
    * What a job takes of the disks.
@@ -54,7 +52,6 @@ public final class Arbiter {
   }
 
   private final Ledgers ledgers;
-  private final Map<Tenant, Prospects> prospectsByJob = new HashMap<>();
   private long newestJob;
 
   /** A refusal from before this says nothing of the room that there is now. */
@@ -71,11 +68,10 @@ public final class Arbiter {
 
   /** Call it each second. */
   public void decide(List<? extends Tenant> jobs, Outlook.Trash trash, long now) {
-    prospectsByJob.keySet().retainAll(Set.copyOf(jobs));
     trashGaveAt = trash == Outlook.Trash.GIVING ? now : trashGaveAt;
     Map<Ledgers.Volumes, Long> rooms = jobs.isEmpty() ? Map.of() : ledgers.rooms();
     for (Tenant job : jobs) {
-      prospectsByJob.computeIfAbsent(job, _ -> new Prospects(now)).noteRooms(rooms, now);
+      job.prospects().noteRooms(rooms, now);
       newestJob = Math.max(newestJob, Runs.jobOf(job.run()));
       job.refusals()
           .noteWriters(
@@ -130,11 +126,12 @@ public final class Arbiter {
 
     private void judge(Holding stuck, List<Holding> after) {
       Tenant job = stuck.job;
-      Prospects prospects = Objects.requireNonNull(prospectsByJob.get(job));
+      Prospects prospects = job.prospects();
       boolean roomIsDue = Runs.jobOf(job.run()) <= newestThatWaits;
       boolean excused =
           stuck.share < SMALL_SHARE
               || (roomIsDue && now < nobodyFailsUntil)
+              || matters(job.stoppedBytesInItsWay(ledgers.roomBytes()), stuck)
               || prospects.filledBytes(ledgers.rooms()) > OUTWEIGHED * sum(ranked, Holding::bytes)
               || matters(
                   sum(ranked, each -> each.getsOn() ? each.localBytes : each.bytes) - stuck.bytes,
@@ -154,7 +151,7 @@ public final class Arbiter {
           after.stream()
               .filter(each -> each.job.priority() < job.priority() || !each.getsOn())
               .toList();
-      if (trash == Outlook.Trash.MAY_GIVE) {
+      if (trash == Outlook.Trash.MAY_GIVE && !job.refusals().outgrewEveryDisk()) {
         job.askTheTrash(stuck.bytes);
       } else if (matters(sum(yielding, Holding::bytes), stuck)) {
         if (!roomIsDue || now >= nobodyYieldsUntil) {

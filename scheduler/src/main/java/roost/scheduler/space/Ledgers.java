@@ -15,12 +15,13 @@ public final class Ledgers {
   /** Equal for workers that share their disks, as those of a local cluster do. */
   record Volumes(String host, Set<Long> devices) {}
 
-  private record Entry(Volumes volumes, long diskBytes, SpaceStatement statement) {}
+  private record Entry(Volumes volumes, long diskBytes, SpaceStatement statement, long serial) {}
 
   private static final Entry UNKNOWN =
-      new Entry(new Volumes("", Set.of()), 0, SpaceStatement.getDefaultInstance());
+      new Entry(new Volumes("", Set.of()), 0, SpaceStatement.getDefaultInstance(), 0);
 
   private final Map<String, Entry> byWorker = new HashMap<>();
+  private long statements;
 
   /** A worker of an earlier release has no ledger, and is taken to have room until it refuses. */
   public void attached(Attach attach) {
@@ -38,11 +39,18 @@ public final class Ledgers {
                 : SpaceStatement.newBuilder()
                     .setRoomiestBytes(size)
                     .setShuffleRoomBytes(size)
-                    .build()));
+                    .build(),
+            ++statements));
   }
 
   public void stated(String worker, SpaceStatement statement) {
-    byWorker.computeIfPresent(worker, (_, old) -> new Entry(old.volumes, old.diskBytes, statement));
+    byWorker.computeIfPresent(
+        worker, (_, old) -> new Entry(old.volumes, old.diskBytes, statement, ++statements));
+  }
+
+  /** How many have come so far. */
+  public long statements() {
+    return statements;
   }
 
   public void lost(String worker) {
@@ -67,7 +75,11 @@ public final class Ledgers {
   }
 
   long diskBytes() {
-    return sum(byVolumes(Entry::diskBytes));
+    return sum(byVolumes(0, Entry::diskBytes));
+  }
+
+  long mostDiskBytes() {
+    return byWorker.values().stream().mapToLong(Entry::diskBytes).max().orElse(0);
   }
 
   long roomBytes() {
@@ -85,17 +97,21 @@ public final class Ledgers {
   }
 
   Map<Volumes, Long> rooms() {
-    return byVolumes(entry -> entry.statement.getRoomBytes());
+    return roomsStatedAfter(0);
+  }
+
+  Map<Volumes, Long> roomsStatedAfter(long serial) {
+    return byVolumes(serial, entry -> entry.statement.getRoomBytes());
   }
 
   private static long sum(Map<Volumes, Long> bytes) {
     return bytes.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  private Map<Volumes, Long> byVolumes(ToLongFunction<Entry> bytes) {
+  private Map<Volumes, Long> byVolumes(long afterSerial, ToLongFunction<Entry> bytes) {
     Map<Volumes, Long> byVolumes = new HashMap<>();
-    byWorker
-        .values()
+    byWorker.values().stream()
+        .filter(each -> each.serial > afterSerial)
         .forEach(each -> byVolumes.merge(each.volumes, bytes.applyAsLong(each), Math::max));
     return byVolumes;
   }

@@ -7,14 +7,16 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** What the {@link Arbiter} remembers of a job, to tell whether waiting can still help it. */
-final class Prospects {
-  /** Statements from just after a job's start may have been measured before it. */
+public final class Prospects {
+  /** After this, a worker that has said nothing new still has the room that it last stated. */
   private static final long STATEMENT_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** A worker that goes again so long after it first went is in a loop, and is not waited for. */
   private static final long LOOP_NANOS = Duration.ofMinutes(5).toNanos();
 
+  private final Ledgers ledgers;
   private final long began;
+  private final long earlierStatements;
 
   /** Since the job last got further. */
   private final Map<String, Long> firstWent = new HashMap<>();
@@ -26,12 +28,27 @@ final class Prospects {
   private int tasksDone;
   private int excusedSeconds;
 
-  Prospects(long now) {
+  public Prospects(Ledgers ledgers, long now) {
+    this.ledgers = ledgers;
     began = now;
+    earlierStatements = ledgers.statements();
+  }
+
+  /** Call it at each tick. Workers state their room when they first hear of a job. */
+  public void noteFirstRooms(long now) {
+    if (now - began < STATEMENT_NANOS) {
+      ledgers
+          .roomsStatedAfter(earlierStatements)
+          .forEach((volumes, room) -> bestRooms.merge(volumes, room, Math::max));
+    }
   }
 
   void noteRooms(Map<Ledgers.Volumes, Long> rooms, long now) {
-    if (now - began >= STATEMENT_NANOS && filledBytes(rooms) <= 0) {
+    if (now - began < STATEMENT_NANOS) {
+      return;
+    }
+    rooms.forEach(bestRooms::putIfAbsent);
+    if (filledBytes(rooms) <= 0) {
       bestRooms.putAll(rooms);
     }
   }

@@ -18,6 +18,8 @@ public final class Refusals {
   /** A disk is worth a try if it has this many times the room that a task has outgrown. */
   private static final double ROOMIER = 1.25;
 
+  private static final double USABLE_SHARE = 15 / 16.0;
+
   private static final Comparator<AttemptFailure> BY_BYTES =
       Comparator.comparingLong(AttemptFailure::getWrittenBytes);
 
@@ -160,6 +162,16 @@ public final class Refusals {
   public void succeeded(String task, boolean firstTime) {
     outgrownByTask.remove(task);
     stuckTasks.keySet().removeIf(each -> firstTime || each.equals(task) || each.equals(EVERY_TASK));
+  }
+
+  /** Whether a stuck task's own files have filled the largest worker, but for the margin. */
+  boolean outgrewEveryDisk() {
+    double most = USABLE_SHARE * ledgers.mostDiskBytes();
+    return failures.values().stream()
+        .flatMap(byTask -> byTask.entrySet().stream())
+        .anyMatch(
+            each ->
+                stuckTasks.containsKey(each.getKey()) && each.getValue().getLocalBytes() > most);
   }
 
   public boolean isStuck() {

@@ -12,8 +12,16 @@ public interface Tenant {
 
   Refusals refusals();
 
+  Prospects prospects();
+
   /** All copies of what it has written to files, with those of running and refused attempts. */
   long storedBytes();
+
+  /**
+   * All copies of its {@link StoppedOutput}, if its finished parts show that it would fit without
+   * them. Otherwise 0.
+   */
+  long stoppedBytesInItsWay(long roomBytes);
 
   /** The most that an attempt has written which now waits for room. Empty if none does. */
   OptionalLong waitingOutputBytes();

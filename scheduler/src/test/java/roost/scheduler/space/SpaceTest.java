@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Script;
@@ -183,6 +184,48 @@ class SpaceTest extends SpaceScenario {
   }
 
   @Test
+  void aJobThatWouldFitWaitsForItsStoppedAttemptsOutputToGoButNoLonger() {
+    stopAWriterOf(3);
+
+    eachSecond(13 * 60, () -> failMaps(DISK_BYTES / 8));
+    assertThat(script.proposed).isEmpty();
+    eachSecond(3 * 60, () -> failMaps(DISK_BYTES / 8));
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  @KnownBug("Without a finished part, nothing tells that the job would fit")
+  void soDoesOneThatHasFinishedNoPart() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    writes(script.only(MAP), DISK_BYTES / 4, 0);
+    script.fail(script.only(MAP), Blame.CLUSTER, "stopped");
+
+    eachSecond(60, () -> failMaps(DISK_BYTES / 3));
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"too many tasks, 30, 8", "a task that runs away, 3, 1"})
+  void aJobThatWouldNotFitEitherWayDoesNotWaitForThat(String what, int maps, int partOfADisk) {
+    stopAWriterOf(maps);
+
+    eachSecond(15, () -> failMaps(DISK_BYTES / partOfADisk));
+    assertThat(proposedEnd()).as(what).isEqualTo(JobState.FAILED);
+  }
+
+  private void stopAWriterOf(int maps) {
+    script.submit(spec().setMaps(maps).setReduces(0));
+    measure(Trash.NOTHING, 0, 0, 0);
+    Run done = script.runs.get(0);
+    Run stopped = script.runs.get(1);
+    var part = Inputs.file("part", Inputs.extent(1, 2, 0, DISK_BYTES / 4));
+    script.finish(done, Script.resultOf(done).addFiles(part));
+    script.commitResults();
+    writes(stopped, DISK_BYTES / 4, 0);
+    script.fail(stopped, Blame.CLUSTER, "stopped");
+  }
+
+  @Test
   void whatAStoppedAttemptHadWrittenIsStillTheJobs() {
     script.submit(spec().setMaps(1).setReduces(0));
     writes(script.only(MAP), DISK_BYTES / 4, 0);
@@ -298,6 +341,17 @@ class SpaceTest extends SpaceScenario {
   }
 
   @Test
+  @KnownBug("Only the room itself shows whether a job would fit in it")
+  void noJobStartsOverForOneThatThenFails() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    submitSecondJob();
+
+    eachSecond(60, () -> script.running(MAP).forEach(run -> script.outgrow(run, DISK_BYTES / 2)));
+
+    assertThat(script.proposed).allMatch(command -> command.getEndJob().getYieldsTo() == 0);
+  }
+
+  @Test
   void aSmallJobLosesNothingToAnOlderOneThatIsTooLarge() {
     script.submit(spec().setMaps(1).setReduces(0));
     submitSecondJob();
@@ -348,12 +402,12 @@ class SpaceTest extends SpaceScenario {
     waitForRoomThatOthersTook();
   }
 
-  @Test
-  @KnownBug("the room of a job's first two seconds is not noted")
-  void aJobWhoseRoomOthersTookAtItsStartWaits() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1000})
+  void aJobWhoseRoomOthersTookAtItsStartWaits(int millis) {
     script.submit(spec().setMaps(1).setReduces(0));
     measure(Trash.NOTHING, DISK_BYTES, DISK_BYTES, DISK_BYTES);
-    script.pass(Duration.ofSeconds(1));
+    script.pass(Duration.ofMillis(millis));
     measure(Trash.NOTHING, 0, 0, 0);
     eachSecond(60, () -> failMaps(DISK_BYTES / 100));
     assertThat(script.proposed).isEmpty();

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import roost.scheduler.space.Outlook.Trash;
+import roost.testing.KnownBug;
 import roost.wire.proto.JobState;
 
 /** When a stuck job asks the trash for room. */
@@ -44,6 +45,25 @@ class StuckJobTrashTest extends SpaceScenario {
     script.pass(Duration.ofSeconds(30));
 
     assertThat(script.proposed).isEmpty();
+    assertThat(script.roomWantedFor).isEmpty();
+  }
+
+  @Test
+  void aTaskThatHadAWholeDiskFailsWithoutAskingTheTrash() {
+    outgrowEveryDiskAt(DISK_BYTES);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  @KnownBug("Only the room itself shows whether a task would fit in it")
+  void soDoesAnEndlessOneOnDisksThatAreHalfFull() {
+    outgrowEveryDiskAt(DISK_BYTES / 2);
+  }
+
+  private void outgrowEveryDiskAt(long bytes) {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.MAY_GIVE, bytes, bytes, bytes);
+    eachSecond(30, () -> failOnHolders(0, bytes));
     assertThat(script.roomWantedFor).isEmpty();
   }
 

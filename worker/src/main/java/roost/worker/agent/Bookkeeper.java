@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import roost.folders.SpaceLedger;
 import roost.folders.Trees;
@@ -25,15 +26,21 @@ final class Bookkeeper {
 
   private final SpaceLedger ledger;
   private final Collection<HostedJob> jobs;
+  private final IntSupplier attempts;
   private final Consumer<WorkerEvent> scheduler;
   private volatile SpaceStatement stated;
   private volatile Map<Long, Long> workBytes = Map.of();
   private volatile long walkDue = System.nanoTime();
 
   /** {@code jobs} is a live view. */
-  Bookkeeper(SpaceLedger ledger, Collection<HostedJob> jobs, Consumer<WorkerEvent> scheduler) {
+  Bookkeeper(
+      SpaceLedger ledger,
+      Collection<HostedJob> jobs,
+      IntSupplier attempts,
+      Consumer<WorkerEvent> scheduler) {
     this.ledger = ledger;
     this.jobs = jobs;
+    this.attempts = attempts;
     this.scheduler = scheduler;
     stated = ledger.statement();
   }
@@ -119,11 +126,20 @@ final class Bookkeeper {
           .setLocalBytes(failure.getLocalBytes() + removed)
           .setWrittenBytes(failure.getWrittenBytes() + removed);
     }
-    if (ledger.catchUp(
-        (long) (2.0 * Math.max(reviewed.getLocalBytes(), reviewed.getUnprovenBytes())))) {
+    if (ledger.catchUp(bytesToFree(reviewed.build()))) {
       reviewed.setBlame(Blame.CLUSTER);
     }
     state();
     return reviewed.build();
+  }
+
+  /** None if all attempts here could have written as much, and left room on every disk. */
+  private long bytesToFree(AttemptFailure failure) {
+    double wrote = (double) Math.max(failure.getLocalBytes(), failure.getUnprovenBytes());
+    double together = wrote * attempts.getAsInt();
+    boolean credible =
+        failure.getBlame() == Blame.SPACE
+            || ledger.measure().stream().anyMatch(disk -> disk.spareBytes() <= together);
+    return credible ? (long) (2 * wrote) : 0;
   }
 }

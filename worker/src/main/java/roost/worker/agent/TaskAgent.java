@@ -76,7 +76,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     this.cache = cache;
     this.reader = reader;
     this.access = access;
-    bookkeeper = new Bookkeeper(ledger, jobs.values(), reporter::send);
+    bookkeeper = new Bookkeeper(ledger, jobs.values(), this::attempts, reporter::send);
     supervisor =
         new Supervisor(identity.getSlots(), code -> runners.apply(this, code), this::onEnded);
   }
@@ -127,6 +127,10 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     }
   }
 
+  private synchronized int attempts() {
+    return supervisor.attempts().size();
+  }
+
   private void settle(AttemptId attempt) {
     HostedJob job = jobs.get(attempt.getJob());
     if (job != null) {
@@ -164,6 +168,8 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
               WorkerFolder.stagedFor(setup.getJob().getOwner()).resolve(name),
               shuffle.open(id, reporter::send));
       jobs.put(id, job);
+      // The scheduler must know what room the job began with.
+      PlatformThreads.startOwn(bookkeeper::state);
     }
     job.setup = setup;
     job.shuffle.setUp(setup);
@@ -313,6 +319,9 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
 
   private void onEnded(AttemptEnded ended) {
     LOG.debug("Ended {}", ended.getAttempt().getPhase());
+    if (jobs.containsKey(ended.getAttempt().getJob())) {
+      FailureLine.of(ended).ifPresent(LOG::info);
+    }
     reporter.ended(jobs.get(ended.getAttempt().getJob()), ended);
   }
 

@@ -29,6 +29,8 @@ import roost.wire.proto.RunnerOrder;
  * up no try and the guilty one can't hide.
  */
 public final class Supervisor {
+  public static final String KILLED = "Killed by the scheduler";
+
   private static final int KILL_GRACE_SECONDS = 5;
 
   /** Under load a sound task is slow to stop too, and its neighbours would lose all their work. */
@@ -125,7 +127,7 @@ public final class Supervisor {
   public void kill(AttemptId id) {
     Attempt attempt = attempts.get(id);
     if (attempt != null) {
-      stop(attempt, Blame.CLUSTER, "Killed by the scheduler");
+      stop(attempt, Blame.CLUSTER, KILLED);
     }
   }
 

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.folders.SpaceLedger;
-import roost.testing.KnownBug;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.WorkerEvent;
@@ -19,7 +18,9 @@ class BookkeeperTest {
   private final List<WorkerEvent> sent = new ArrayList<>();
   private final SpaceLedger ledger =
       new SpaceLedger(List.of(Path.of("disk")), _ -> new SpaceLedger.Gauge(1000, free));
-  private final Bookkeeper bookkeeper = new Bookkeeper(ledger, List.of(), sent::add);
+  private int attempts = 1;
+  private final Bookkeeper bookkeeper =
+      new Bookkeeper(ledger, List.of(), () -> attempts, sent::add);
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
@@ -52,15 +53,16 @@ class BookkeeperTest {
     two.watch();
     free = 1000;
     assertThat(
-            new Bookkeeper(two, List.of(), sent::add)
+            new Bookkeeper(two, List.of(), () -> attempts, sent::add)
                 .review(AttemptFailure.newBuilder().setUnprovenBytes(5000).build()))
         .returns(Blame.SPACE, AttemptFailure::getBlame)
         .returns(1000L, AttemptFailure::getLocalBytes);
   }
 
-  @Test
-  @KnownBug("a task's word of a full disk is enough to evict")
-  void aTaskThatWroteLessThanIsFreeCostsNoKeptOutput() {
+  @ParameterizedTest
+  @CsvSource({"1, 500", "2, 800"})
+  void tasksThatWroteLessThanIsFreeCostNoKeptOutput(int atOnce, long freeAfterwards) {
+    attempts = atOnce;
     free = 500;
     ledger.open(
         SpaceLedger.Kind.KEPT,
@@ -70,7 +72,7 @@ class BookkeeperTest {
           return true;
         });
     var _ = bookkeeper.review(AttemptFailure.newBuilder().setUnprovenBytes(400).build());
-    assertThat(free).isEqualTo(500);
+    assertThat(free).isEqualTo(freeAfterwards);
   }
 
   @Test

@@ -22,6 +22,9 @@ final class Stragglers {
   /** Before this, a cold JVM or a busy core explains any delay. */
   private static final long YOUNGEST_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Adopting is so quick that a cold JVM takes many times as long as a warm one. */
+  private static final long YOUNGEST_ADOPTER_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final long SMALLEST_GAIN_NANOS = Duration.ofMillis(500).toNanos();
 
   /** Where no pace tells how long a fresh attempt would take. */
@@ -63,7 +66,9 @@ final class Stragglers {
         if (freeWorker(job, attempt.task, job.placeOf(attempt.task), idle, 0) != null) {
           taskSet.kill(attempt);
         }
-      } else if ((pace > 0 && isSlow(attempt, pace)) || (unpaced && lingers(job, attempt))) {
+      } else if ((pace > 0 && isSlow(attempt, pace))
+          || (unpaced && lingers(job, attempt))
+          || (job.adopts(taskSet) && adoptsSlowly(attempt))) {
         slow.add(attempt);
       }
     }
@@ -116,6 +121,14 @@ final class Stragglers {
     long now = context.now();
     return attempt.elapsed(now) > YOUNGEST_NANOS
         && attempt.remaining(now) > SLOWNESS * pace * attempt.task.cost + SMALLEST_GAIN_NANOS;
+  }
+
+  private boolean adoptsSlowly(Attempt attempt) {
+    if (attempt.readShare().isEmpty() || attempt.elapsed(context.now()) < YOUNGEST_ADOPTER_NANOS) {
+      return false;
+    }
+    double pace = attempt.taskSet.nanosPerCostReading(attempt.readShare().getAsDouble());
+    return pace > 0 && isSlow(attempt, pace);
   }
 
   /** Until some attempt of its phase has ended, any that advances may be as fast as can be. */

@@ -2,6 +2,7 @@ package roost.scheduler.core.jobs;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -15,6 +16,7 @@ import roost.scheduler.core.workers.Roster;
 import roost.scheduler.core.workers.Worker;
 import roost.scheduler.space.FullHomes;
 import roost.scheduler.space.Litter;
+import roost.scheduler.space.Prospects;
 import roost.scheduler.space.Refusals;
 import roost.scheduler.space.Tenant;
 import roost.wire.Frames;
@@ -27,6 +29,8 @@ import roost.wire.proto.TaskResult;
 
 /** Shows one job to {@code roost.scheduler.space}, and carries out what that decides. */
 final class JobSpace implements Tenant {
+  /** A task that has written so many times the largest finished part may never end. */
+  private static final int RUNAWAY = 2;
 
   final FullHomes fullHomes;
 
@@ -35,6 +39,7 @@ final class JobSpace implements Tenant {
   private final Job job;
   private final Refusals refusals;
   private final Litter litter;
+  private final Prospects prospects;
 
   /** What earlier stages' files still hold. */
   private final long temporaryBytes;
@@ -49,10 +54,12 @@ final class JobSpace implements Tenant {
     this.temporaryBytes = temporaryBytes;
     refusals = new Refusals(context.ledgers);
     fullHomes = new FullHomes(context.ledgers, refusals);
+    prospects = new Prospects(context.ledgers, context.now());
     litter = new Litter(context.ledgers, job.id);
   }
 
   void refused(Attempt attempt, AttemptEnded ended) {
+    attempt.lackedRoom = true;
     Task task = attempt.task;
     Worker worker = attempt.worker;
     complaint = task + " on " + worker.name() + ": " + Errors.messageOf(ended);
@@ -75,7 +82,6 @@ final class JobSpace implements Tenant {
     clearLitterIfDue();
   }
 
-  /** Not where homes have what earlier jobs kept, which would all be pulled again. */
   private void clearLitterIfDue() {
     if (litter.noteReach()) {
       fullHomes.forgetMoves();
@@ -83,7 +89,6 @@ final class JobSpace implements Tenant {
     long wastedBytes =
         job.tally.report().getUsage().getShuffleBytes() - job.shuffle.sources.logBytes();
     if (refusals.isStuck()
-        && !job.adopts(job.tasks.maps)
         && !job.shuffle.awaitedHomes().isEmpty()
         && litter.takeTurnToClear(wastedBytes, expectedBytes())) {
       job.shuffle.rehouse(fullHomes.emptyInPlace(job.shuffle.neededPartitions()));
@@ -121,6 +126,7 @@ final class JobSpace implements Tenant {
   }
 
   void tick() {
+    prospects.noteFirstRooms(context.now());
     if (fullHomes.tick(context.now())) {
       fullHomes
           .plan(job.shuffle.neededPartitions(), names(job.crew.inService()), expectedBytes())
@@ -139,10 +145,14 @@ final class JobSpace implements Tenant {
 
   /** Without the copies. */
   long outputBytes() {
+    return finishedParts().getSum();
+  }
+
+  private LongSummaryStatistics finishedParts() {
     return job.tasks.parts().tasks.stream()
         .flatMap(task -> Stream.ofNullable(task.result))
         .mapToLong(TaskResult::getFileBytes)
-        .sum();
+        .summaryStatistics();
   }
 
   SpaceUse use() {
@@ -167,14 +177,39 @@ final class JobSpace implements Tenant {
   }
 
   @Override
+  public Prospects prospects() {
+    return prospects;
+  }
+
+  @Override
   public long storedBytes() {
+    return Frames.COPIES * (temporaryBytes + outputBytes() + unfinishedOutput().getSum());
+  }
+
+  /** The most that an attempt has written, for each task that is not done and has written any. */
+  private LongSummaryStatistics unfinishedOutput() {
     Map<String, Long> byTask = refusals.abandonedBytes();
     job.tasks.sets.stream()
         .flatMap(taskSet -> taskSet.tasks.stream())
         .filter(task -> task.mostOutputBytes > 0 && !task.done())
         .forEach(task -> byTask.merge(task.toString(), task.mostOutputBytes, Math::max));
-    long unfinished = byTask.values().stream().mapToLong(Long::longValue).sum();
-    return Frames.COPIES * (temporaryBytes + outputBytes() + unfinished);
+    return byTask.values().stream().mapToLong(Long::longValue).summaryStatistics();
+  }
+
+  @Override
+  public long stoppedBytesInItsWay(long roomBytes) {
+    TaskSet parts = job.tasks.parts();
+    long stopped = parts.stoppedOutput.bytes(context.now());
+    if (stopped == 0 || parts.done() == 0) {
+      return 0;
+    }
+    LongSummaryStatistics finished = finishedParts();
+    LongSummaryStatistics unfinished = unfinishedOutput();
+    boolean fits =
+        unfinished.getMax() <= RUNAWAY * finished.getMax()
+            && (parts.tasks.size() - parts.done()) * finished.getAverage()
+                <= stopped + unfinished.getSum() + (double) roomBytes / Frames.COPIES;
+    return fits ? Frames.COPIES * stopped : 0;
   }
 
   private Stream<Attempt> running() {

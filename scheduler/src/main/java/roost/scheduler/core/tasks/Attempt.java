@@ -1,6 +1,7 @@
 package roost.scheduler.core.tasks;
 
 import java.time.Duration;
+import java.util.OptionalDouble;
 import roost.scheduler.core.workers.Worker;
 import roost.scheduler.slots.Entitlement;
 import roost.scheduler.slots.Occupant;
@@ -15,6 +16,9 @@ public final class Attempt implements Occupant {
   public final Worker worker;
   private final Entitlement entitlement;
 
+  /** It has ended for lack of space. */
+  public boolean lackedRoom;
+
   private long startedAt;
   private long advancedAt;
   private double startFraction;
@@ -22,6 +26,7 @@ public final class Attempt implements Occupant {
   private String status = "";
   private long outputBytes;
   private Duration roomWait = Duration.ZERO;
+  private OptionalDouble readShare = OptionalDouble.empty();
 
   Attempt(
       AttemptId id, TaskSet taskSet, Task task, Worker worker, Entitlement entitlement, long now) {
@@ -70,6 +75,9 @@ public final class Attempt implements Occupant {
     outputBytes = progress.getOutputBytes();
     task.mostOutputBytes = Math.max(task.mostOutputBytes, outputBytes);
     roomWait = Duration.ofMillis(progress.getRoomWaitMillis());
+    if (progress.hasReadShare()) {
+      readShare = OptionalDouble.of(progress.getReadShare());
+    }
     if (progress.getFraction() > fraction) {
       fraction = Math.min(1, progress.getFraction());
       advancedAt = now;
@@ -82,6 +90,11 @@ public final class Attempt implements Occupant {
 
   public double fraction() {
     return fraction;
+  }
+
+  /** The part of its input that a kept map can't adopt, once it has said so. */
+  public OptionalDouble readShare() {
+    return readShare;
   }
 
   public long outputBytes() {

@@ -22,6 +22,7 @@ import roost.scheduler.core.workers.Roster;
 import roost.scheduler.core.workers.Worker;
 import roost.scheduler.slots.Entitlement;
 import roost.scheduler.slots.Lane;
+import roost.scheduler.space.StoppedOutput;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Locality;
 import roost.wire.proto.Mark;
@@ -58,6 +59,7 @@ public final class TaskSet {
   public final List<Task> tasks = new ArrayList<>();
   public final Backlog backlog;
   public final Warmth warmth = new Warmth();
+  public final StoppedOutput stoppedOutput = new StoppedOutput();
   public final Counters counters = new Counters();
   private final Context context;
   private final Roster roster;
@@ -80,6 +82,7 @@ public final class TaskSet {
   private long resultBytes;
   private final Pace pace = new Pace();
   private final Pace readingPace = new Pace();
+  private double costRead;
 
   public TaskSet(
       Context context,
@@ -185,6 +188,17 @@ public final class TaskSet {
     return readingPace.nanosPerCost();
   }
 
+  /**
+   * The same for a map that reads this share of its input. It errs high, as if reading had taken
+   * all of the finished attempts' time.
+   */
+  public double nanosPerCostReading(double share) {
+    if (share == 0) {
+      return nanosPerCost();
+    }
+    return costRead == 0 ? 0 : Math.max(nanosPerCost(), share * pace.nanos / costRead);
+  }
+
   public Attempt start(AttemptId id, Task task, Worker worker, Lane lane, Entitlement entitlement) {
     Attempt attempt = new Attempt(id, this, task, worker, entitlement, context.now());
     backlog.remove(task);
@@ -207,8 +221,10 @@ public final class TaskSet {
       warmth.finished(attempt, context.now());
       Locality read = usage.getInput();
       long bytes = read.getLocal() + read.getRack() + read.getRemote();
+      double costOfReading = cost * bytes / Math.max(1, bytes + usage.getReusedInput());
+      costRead += costOfReading;
       if (bytes > usage.getReusedInput()) {
-        readingPace.add(nanos, cost * bytes / (bytes + usage.getReusedInput()));
+        readingPace.add(nanos, costOfReading);
       }
     }
     remove(attempt);
@@ -216,7 +232,7 @@ public final class TaskSet {
 
   /** Takes an attempt off its worker, and lets its task run again at once. */
   public void abandon(Attempt attempt) {
-    remove(attempt);
+    writeOff(attempt);
     requeue(attempt.task);
   }
 
@@ -232,7 +248,7 @@ public final class TaskSet {
 
   /** Like {@link #abandon}, but the task waits longer each time. */
   public void backOff(Attempt attempt, String reason) {
-    remove(attempt);
+    writeOff(attempt);
     Task task = attempt.task;
     int failures = task.clusterFailures++;
     if (open && task.attempts.isEmpty() && failures > 0) {
@@ -322,6 +338,13 @@ public final class TaskSet {
     if (open && idle && !backlog.contains(task) && canStart.test(task)) {
       backlog.add(task);
     }
+  }
+
+  private void writeOff(Attempt attempt) {
+    if (!attempt.lackedRoom) {
+      stoppedOutput.add(attempt.outputBytes(), context.now());
+    }
+    remove(attempt);
   }
 
   private void remove(Attempt attempt) {

@@ -17,6 +17,7 @@ import roost.scheduler.Inputs;
 import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
 import roost.scheduler.core.events.Event;
+import roost.testing.KnownBug;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
@@ -122,6 +123,18 @@ class SharingTest {
     }
 
     assertThat(steps).as("it takes two alone").isLessThanOrEqualTo(7);
+  }
+
+  @Test
+  @KnownBug("Jobs that will hang look as small as it does until they have run")
+  void aSmallJobAmidABurstOfJobsThatHangStartsSoon() {
+    for (int job = 1; job <= 65; job++) {
+      submit(job, "ann", NORMAL, 2, MIB);
+    }
+    for (int second = 0; second < 10 && !running().contains(33L); second++) {
+      script.pass(Duration.ofSeconds(1));
+    }
+    assertThat(running()).contains(33L);
   }
 
   @Test

@@ -25,9 +25,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
+import roost.scheduler.core.events.Event;
+import roost.scheduler.space.Outlook;
 import roost.testing.KnownBug;
 import roost.wire.Layout;
 import roost.wire.proto.AttemptFailure;
+import roost.wire.proto.AttemptProgress;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
@@ -37,6 +40,8 @@ import roost.wire.proto.KeptLayout;
 import roost.wire.proto.PartitionHome;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.SpaceStatement;
+import roost.wire.proto.SpaceUse;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.Usage;
 import roost.wire.proto.WorkerEvent;
@@ -479,6 +484,49 @@ class KeptShuffleTest {
     WORKERS.forEach(this::answer);
 
     assertThat(script.running(MAP)).hasSize(3).allMatch(run -> sourcesOf(run).contains("b2"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "0.02, 2", "1, 1"})
+  void aSlowMapIsHeldAgainstWhatItHasToRead(float readShare, int attempts) {
+    source("a1", layout(1, "b", "d", "f"), GIB);
+    begin(4);
+    script.pass(Duration.ofSeconds(2));
+    Usage.Builder usage = Usage.newBuilder().setReusedInput(98 * MIB);
+    usage.getInputBuilder().setLocal(2 * MIB);
+    script.usage = usage.build();
+    script.running(MAP).stream().skip(1).forEach(script::finish);
+
+    Run slow = script.only(MAP);
+    var progress = AttemptProgress.newBuilder().setAttempt(slow.id()).setReadShare(readShare);
+    script.say(slow.worker(), WorkerEvent.newBuilder().setProgress(progress));
+    script.pass(Duration.ofSeconds(2));
+    assertThat(script.runs).hasSize(1);
+    script.pass(Duration.ofSeconds(8));
+    assertThat(script.runs).hasSize(attempts);
+  }
+
+  @Test
+  void aLaterNightsHomesDropWhatRefusedMapsSentThem() {
+    source("a1", layout(1, "b", "d", "f"), GIB);
+    begin(4);
+    script.usage = Usage.newBuilder().setShuffleBytes(GIB / 8).build();
+    script.on(new Event.Measured(Outlook.unknown(Outlook.Trash.GIVING)));
+
+    for (long held : List.of(0L, GIB / 2)) {
+      script.ordersTo("a1").clear();
+      SpaceStatement.Builder ledger = SpaceStatement.newBuilder().setRoomBytes(GIB / 8);
+      ledger.putJobs(JOB, SpaceUse.newBuilder().setShuffleBytes(held).build());
+      WORKERS.forEach(worker -> script.say(worker, WorkerEvent.newBuilder().setSpace(ledger)));
+      for (int second = 0; second < 10; second++) {
+        script.running(MAP).forEach(run -> script.outgrow(run, GIB / 8));
+        script.pass(Duration.ofSeconds(1));
+      }
+      assertThat(script.ordersTo("a1"))
+          .as("once for its progress, and once for more room")
+          .filteredOn(order -> order.getHomesChanged().getGoneCount() > 0)
+          .hasSize(1);
+    }
   }
 
   @Test

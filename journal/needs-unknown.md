@@ -1,0 +1,21 @@
+# What a job will need is unknown
+
+## The problem
+
+A task that fits on no disk can empty the trash. An older job that can't fit even alone makes newer ones start over, and then fails. Both losses are in vain.
+
+## Why no rule ends that
+
+Take two tasks that write the same bytes until the disk is full. One needs a byte more, and the other never ends. The scheduler has heard the same of both.
+The first must get the room, since a job that fits must not fail. So the second gets it too. The same holds for two jobs.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Give up on a task that was refused though its worker's room was nearly a whole disk | Built first. `RoomierWorkerTest` failed, rightly: other tasks may have taken that room meanwhile |
+| **Spare the trash if the task's own files took 15/16 of the largest worker's disks** | Chosen. It covers a runaway task on a nearly empty cluster whose workers have one disk each. Test: `StuckJobTrashTest.aTaskThatHadAWholeDiskFailsWithoutAskingTheTrash` |
+| Fail a job by an estimate from its finished tasks | On paper. The longest run first, so it would fail jobs that fit. An estimate may [only make a job wait](bugs/jobs-that-fit-failed.md) |
+| Let jobs that gave way begin again one at a time | On paper. Small ones would wait behind large ones for nothing. The oldest never gives way, so all end as it is |
+
+What remains has two expected failures: `StuckJobTrashTest.soDoesAnEndlessOneOnDisksThatAreHalfFull` and `SpaceTest.noJobStartsOverForOneThatThenFails`.
