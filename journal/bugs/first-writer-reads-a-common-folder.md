@@ -8,6 +8,6 @@
 
 **Fix.** In such a folder she is a guest, who can also end its shares. If all in it is hers, her first share for writing makes her its host. A restore makes no new host.
 
-**Test.** `PrivacyTest.theFirstWriterOfACommonFolderNeitherReadsNorSharesTheOthersFiles` and `anOldFolderThatIsAllHersIsHersToShareAndToHost`.
+**Test.** `UpgradedRightsTest.theFirstWriterOfACommonFolderNeitherReadsNorSharesTheOthersFiles` and `anOldFolderThatIsAllHersIsHersToShareAndToHost`.
 
-**Cost and limits.** Nothing stored tells a common folder from a personal one to which others were invited. So the second needs an admin's `chown` before its owner reads their files again. Shares that she gave under format 5 stay whole. The test of "all hers" ignores the trash.
+**Cost and limits.** Nothing stored tells a common folder from a personal one to which others were invited. So the second needs an admin's `chown` before its owner reads their files again. Shares that she gave under format 5 stay whole.

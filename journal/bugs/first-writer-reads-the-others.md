@@ -8,6 +8,6 @@
 
 **Fix.** Only a host has rights over others' entries: see [hosts and guests](../hosts-and-guests.md). A top folder from before there were rights has no host until an admin gives it to somebody.
 
-**Test.** `PrivacyTest.theWriterWhoMadeAFolderHasNoRightToWhatOthersAddToIt`, `anUpgradeLetsNobodyRemoveOthersFilesFromACommonFolder` and `theLeaderGuardsOthersFilesBeforeTheUpgradeIsFinished`.
+**Test.** `PrivacyTest.theWriterWhoMadeAFolderHasNoRightToWhatOthersAddToIt`, `UpgradedRightsTest.anUpgradeLetsNobodyRemoveOthersFilesFromACommonFolder` and `theLeaderGuardsOthersFilesBeforeTheUpgradeIsFinished`.
 
 **Cost and limits.** A guest can no longer move or remove her subfolder once somebody else has added to it.

@@ -3,12 +3,12 @@ package roost.meta;
 import java.util.Optional;
 import roost.consensus.View;
 import roost.meta.namespace.Actor;
+import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.TrashListing;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
-import roost.wire.proto.Failure;
 import roost.wire.proto.RemovedPart;
 import roost.wire.proto.Replaces;
 import roost.wire.proto.Reply;
@@ -42,10 +42,27 @@ public record EarlyRights(View view, Rehearsals rehearsals) {
         return Optional.empty();
       }
     }
-    Optional<RoostException> denied = denial(command.build(), Rights.GUESTS_SINCE_FORMAT);
-    return denied.isPresent() && denial(command.build(), Rights.SINCE_FORMAT).isEmpty()
-        ? denied
-        : Optional.empty();
+    Reply byNew = outcome(command, Rights.GUESTS_SINCE_FORMAT);
+    if (isDenied(byNew) && !isDenied(outcome(command, Rights.SINCE_FORMAT))) {
+      return Optional.of(new RoostException(byNew.getFailure()));
+    }
+    // A purge may take its path, and be refused only what the trash holds from there.
+    String ofTrash = byNew.getPurged().getRefusal();
+    if (!ofTrash.isEmpty()
+        && outcome(command, Rights.SINCE_FORMAT).getPurged().getRefusal().isEmpty()) {
+      return Optional.of(new RoostException(ErrorCode.DENIED, ofTrash));
+    }
+    if (command.hasShare()
+        && !byNew.hasFailure()
+        && FolderShares.needsGuestsFormat(
+            view, Actor.of(command.build(), Rights.SINCE_FORMAT), command.getShare())) {
+      return Optional.of(
+          new RoostException(
+              ErrorCode.DENIED,
+              "You are not the host of %s, so you can give this share only after `roost upgrade finish`. Nothing was changed. Ask an admin"
+                  .formatted(command.getShare().getPath())));
+    }
+    return Optional.empty();
   }
 
   private void chooseRemoval(Command.Builder command) throws RoostException {
@@ -59,20 +76,13 @@ public record EarlyRights(View view, Rehearsals rehearsals) {
     return TrashListing.latest(view, Actor.of(restore, format), restore.getRestore().getPart());
   }
 
-  private Optional<RoostException> denial(Command command, int format) throws RoostException {
-    Command stamped = command.toBuilder().setFormat(format).clearWantedAt().build();
+  private Reply outcome(Command.Builder command, int format) throws RoostException {
     return rehearsals
-        .outcome(stamped, view)
-        .map(EarlyRights::refusalIn)
-        .filter(failure -> failure.getCode() == ErrorCode.DENIED)
-        .map(RoostException::new);
+        .outcome(command.clone().setFormat(format).clearWantedAt().build(), view)
+        .orElse(Reply.getDefaultInstance());
   }
 
-  /** A purge may take its path, and be refused only what the trash holds from there. */
-  private static Failure refusalIn(Reply reply) {
-    String ofTrash = reply.getPurged().getRefusal();
-    return ofTrash.isEmpty()
-        ? reply.getFailure()
-        : Failure.newBuilder().setCode(ErrorCode.DENIED).setMessage(ofTrash).build();
+  private static boolean isDenied(Reply reply) {
+    return reply.getFailure().getCode() == ErrorCode.DENIED;
   }
 }

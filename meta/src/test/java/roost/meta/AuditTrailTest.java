@@ -196,6 +196,18 @@ class AuditTrailTest {
         .containsExactly("admin upgrade []", "(roost) purge [/early]", "admin recover []");
   }
 
+  @Test
+  void theStartOfAnUploadIsRecordedOnlyIfItIsRefused() throws IOException {
+    log.run(by("ann", TestLog.makeFolder("/ann")));
+    for (String who : List.of("ann", "bob")) {
+      Command.Builder begin = Command.newBuilder();
+      var _ = begin.getChangeObjectBuilder().setPath("/ann/large").getBeginUploadBuilder();
+      log.apply(log.stamp(by(who, begin)));
+    }
+
+    assertThat(trail("admin", "/ann/large")).containsExactly("bob write [/ann/large] refused");
+  }
+
   private List<String> trail(String reader, String path) throws RoostException {
     return AuditTrail.page(log.store, AuditRequest.newBuilder().setPath(path).build(), reader)
         .getEntriesList()

@@ -38,7 +38,6 @@ import roost.wire.proto.Priority;
 import roost.wire.proto.Purged;
 import roost.wire.proto.ReadRight;
 import roost.wire.proto.RemovedPart;
-import roost.wire.proto.Replaces;
 import roost.wire.proto.Withdraw;
 
 /** A right to write gives none over others' files, and nothing past outlives a revocation. */
@@ -157,19 +156,6 @@ class PrivacyTest {
     put("carl", "/ann/in/june/c");
   }
 
-  @Test
-  void anUpgradeLetsNobodyRemoveOthersFilesFromACommonFolder() throws IOException {
-    TestLog old = new TestLog();
-    old.format = 4;
-    old.run(by("ann", makeFolder("/results/anns")));
-    old.run(by("bob", makeFolder("/results/bobs")));
-    old.countAll();
-    old.format = 6;
-    assertRefused(DENIED, "of bob", () -> old.run(by("ann", purge("/results"))));
-    assertRefused(DENIED, "belongs to bob", () -> old.run(by("ann", purge("/results/bobs"))));
-    old.run(by("ann", purge("/results/anns")));
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"/ann", "/ann/export"})
   void aRevocationClosesSnapshotsOfASourceThatWasMovedAsideAndRemoved(String revoked)
@@ -240,62 +226,6 @@ class PrivacyTest {
     latest.getRestoreBuilder().setOrLater(true);
     run("dora", latest);
     assertThat(log.link("/ann/in/manifest").getOwner()).isEqualTo("dora");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {5, 6})
-  void aRestorePassesOverAnEmptyFolderThatTheTrashDoesNotList(int format) throws IOException {
-    TestLog any = TestLog.withBlock(format);
-    any.put("/table/part");
-    any.countAll();
-    any.run(toTrash("/table"));
-    any.run(makeFolder("/table"));
-    Command.Builder scaffolding = toTrash("/table");
-    scaffolding.getRemoveBuilder().setUnlistedIfNoFiles(true);
-    any.run(scaffolding);
-
-    Command.Builder latest = by("admin", restore(any.trash("/").getFirst(), "/table"));
-    latest.getRestoreBuilder().setOrLater(true);
-    lead(any, latest);
-    assertThat(any.paths()).contains("/table/part");
-  }
-
-  @Test
-  void theLeaderGuardsOthersFilesBeforeTheUpgradeIsFinished() throws IOException {
-    TestLog old = TestLog.withBlock(5);
-    old.run(by("ann", makeFolder("/in")));
-    old.countAll();
-    old.run(by("ann", share("/in", it -> it.addWrite("@everyone"))));
-    old.run(by("bob", createFiles(old.file("/in/may/b", 1))));
-    old.run(by("dora", createFiles(old.file("/in/may/d", 1))));
-
-    for (Command.Builder command :
-        List.of(
-            purge("/in/may"),
-            toTrash("/in/may/d"),
-            move("/in/may", "/mine"),
-            snapshot("/in/may", "/mine"),
-            job("/in/may", ""),
-            createFiles(
-                old.file("/in/may/d", 1).toBuilder().setReplaces(Replaces.ANY_FILE).build()))) {
-      assertRefused(DENIED, "lack that right", () -> lead(old, by("bob", command)));
-    }
-    old.run(by("dora", toTrash("/in/may/d")));
-    assertRefused(DENIED, "not shared with bob", () -> lead(old, by("bob", purge("/in/may"))));
-    lead(old, by("bob", purge("/in/may/b")));
-  }
-
-  /** As a leader handles a user's command. */
-  private static void lead(TestLog log, Command.Builder command) throws RoostException {
-    if (EarlyRights.isNeeded(command.build(), log.format)) {
-      var objection =
-          new EarlyRights(log.store, new Rehearsals(log.state, log.store::snapshot))
-              .objection(command);
-      if (objection.isPresent()) {
-        throw objection.orElseThrow();
-      }
-    }
-    log.run(command);
   }
 
   @Test
@@ -464,7 +394,12 @@ class PrivacyTest {
     run("bob", move("/ann/in/june/c", "/bob/c"));
 
     assertRefused(DENIED, "snapshot", () -> run("bob", purge("/ann/in/may")));
+    assertRefused(DENIED, "snapshot", () -> run("bob", move("/ann/in/may", "/top")));
+    run("bob", move("/ann/in/may", "/ann/in/renamed"));
+    run("bob", move("/ann/in/renamed", "/ann/in/may"));
     run("bob", toTrash("/ann/in/may"));
+    assertRefused(
+        DENIED, "snapshot", () -> run("bob", restore(log.trash("/").getFirst(), "/bob/may")));
     assertRefused(DENIED, "snapshot", () -> run("bob", purge("/ann/in/may")));
     run("bob", purge("/ann/in/june"));
     assertThat(log.seenBy("ann", "/freeze")).contains("/freeze/may/sub/d");
@@ -495,52 +430,6 @@ class PrivacyTest {
     assertThat(new JobRecords(log.store).running())
         .extracting(JobRecord::getOwner)
         .containsExactly("admin");
-  }
-
-  @Test
-  void theFirstWriterOfACommonFolderNeitherReadsNorSharesTheOthersFiles() throws IOException {
-    TestLog old = closedAfterAnUpgrade();
-    old.run(by("ann", share("/results", it -> it.addRead("carl").addRead("ann"))));
-
-    for (String who : List.of("ann", "carl")) {
-      assertThat(old.seenBy(who, "/results")).containsExactly("/results/anns");
-      assertRefused(DENIED, "lack", () -> old.run(by(who, job("/results", ""))));
-      assertRefused(DENIED, "lack", () -> old.run(by(who, snapshot("/results", "/mine"))));
-    }
-    assertRefused(
-        DENIED,
-        "only for reading",
-        () -> old.run(by("ann", share("/results", it -> it.addWrite("carl")))));
-    old.run(by("admin", toTrash("/results")));
-    old.run(by("admin", restore(old.trash("/results/bobs").getFirst(), "/results/bobs")));
-    assertThat(old.seenBy("ann", "/results")).isEmpty();
-  }
-
-  @Test
-  void anOldFolderThatIsAllHersIsHersToShareAndToHost() throws IOException {
-    TestLog old = closedAfterAnUpgrade();
-    old.run(by("ann", job("/ann", "")));
-    old.run(by("ann", share("/ann", it -> it.addRevoke("erin"))));
-    old.run(by("ann", share("/ann/in", it -> it.addWrite("dora"))));
-    old.run(by("dora", makeFolder("/ann/in/d")));
-
-    assertThat(old.seenBy("erin", "/")).isEmpty();
-    assertThat(old.seenBy("ann", "/ann/in")).containsExactly("/ann/in/d");
-    old.run(by("ann", purge("/ann/in/d")));
-  }
-
-  private static TestLog closedAfterAnUpgrade() throws RoostException {
-    TestLog old = new TestLog();
-    old.format = 4;
-    old.run(by("ann", makeFolder("/ann/in")));
-    old.run(by("ann", makeFolder("/results/anns")));
-    old.run(by("bob", makeFolder("/results/bobs")));
-    old.countAll();
-    old.format = 5;
-    old.run(by("admin", share("/", it -> it.addRevoke("@everyone"))));
-    old.run(by("ann", share("/ann", it -> it.addRead("erin"))));
-    old.format = 6;
-    return old;
   }
 
   @Test

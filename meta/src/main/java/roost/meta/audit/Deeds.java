@@ -66,7 +66,16 @@ public final class Deeds {
         : command.hasSetDraining() || command.hasRelocate()) {
       return List.of();
     }
-    return describe(command).stream()
+    // An upload that may begin is recorded at its end.
+    boolean refusedUpload =
+        refused
+            && command.getChangeObject().hasBeginUpload()
+            && command.getFormat() >= EXACT_SINCE_FORMAT;
+    List<AuditEntry.Builder> deeds =
+        refusedUpload
+            ? List.of(deed("write", command.getChangeObject().getPath()).setShallow(true))
+            : describe(command);
+    return deeds.stream()
         .map(deed -> deed.setWho(who).setMillis(command.getTimeMillis()).setRefused(refused))
         .map(deed -> withSnapshots(deed, reply.getPurged().getSnapshotsList()))
         .map(deed -> (reply.hasJob() ? deed.setJob(reply.getJob().getId()) : deed).build())

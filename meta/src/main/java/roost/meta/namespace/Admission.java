@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.meta.stored.Link;
 import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Shares;
 
 /**
@@ -19,6 +20,7 @@ public final class Admission {
   private final Link entry;
   private final boolean applies;
   private final List<String> formerHosts;
+  private final List<String> formerHostsOfContent;
   private final @Nullable Long formerParent;
 
   /** Make it while the entry is still in its old place. */
@@ -28,11 +30,15 @@ public final class Admission {
     this.entry = entry;
     applies = actor.format() >= Rights.GUESTS_SINCE_FORMAT && !actor.admin() && entry.hasFolder();
     formerHosts = applies ? hosts() : List.of();
+    formerHostsOfContent = applies ? hostsOf(entry.getFolder()) : List.of();
     formerParent = applies ? Lineage.above(store, entry.getFolder()) : null;
   }
 
   /** Returns whether a share has ended, or covers less. */
   public boolean settleAt(FilePath path) throws RoostException {
+    if (applies) {
+      requireNoPastOfOthers(path);
+    }
     if (!applies
         || path.parent().isRoot()
         || FolderShares.isAtHome(store, path.parent(), actor.owner())
@@ -56,13 +62,30 @@ public final class Admission {
     return !brought.isEmpty();
   }
 
+  /** A new host could read and purge all that snapshots show in the folder. */
+  private void requireNoPastOfOthers(FilePath path) throws RoostException {
+    if (!formerHostsOfContent.contains(actor.owner())
+        && !formerHostsOfContent.containsAll(hostsOf(entry.getFolder()))
+        && entry.getSnapshot() == 0
+        && !FrozenLinks.keepOnly(store, actor::mayChangeWhatIsOwnedBy, entry)) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "Cannot put the folder at %s: a snapshot may show others' files in it. Nothing was changed. Move your files instead, or ask its host"
+              .formatted(path));
+    }
+  }
+
   private boolean isInside(long folder) {
     return folder == entry.getFolder()
         || FolderShares.above(store, folder).contains(entry.getFolder());
   }
 
   private boolean isHostedByHer(long folder) {
-    return Hosts.along(store, Rights.wayTo(store, folder, "")).contains(actor.owner());
+    return hostsOf(folder).contains(actor.owner());
+  }
+
+  private List<String> hostsOf(long folder) {
+    return Hosts.along(store, Rights.wayTo(store, folder, ""));
   }
 
   /** Those of the folder that it is in, or its own if it is at the top. */

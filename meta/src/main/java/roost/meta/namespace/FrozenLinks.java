@@ -17,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.stored.FrozenCopies;
@@ -258,19 +259,19 @@ final class FrozenLinks {
   }
 
   /**
-   * Whether all that snapshots keep below this folder is one owner's. False if it is too much to
+   * Whether all that snapshots keep below this folder is these owners'. False if it is too much to
    * tell.
    */
-  boolean keepsOnly(String owner, Link top) {
+  static boolean keepOnly(View view, Predicate<String> owners, Link top) {
     Deque<Link> left = new ArrayDeque<>(List.of(top));
     Set<Long> seen = new HashSet<>();
     int looks = 0;
     for (Link folder = left.poll(); folder != null; folder = left.poll()) {
-      List<Link> entries = changedIn(folder.getFolder());
+      List<Link> entries = changedIn(view, folder.getFolder());
       looks += entries.size();
       for (Link stored : entries) {
         Link entry = Grants.inherit(folder, stored);
-        if (looks > MOST_LOOKS || !FolderTotals.ownersOf(store, entry).equals(Set.of(owner))) {
+        if (looks > MOST_LOOKS || !FolderTotals.ownersOf(view, entry).stream().allMatch(owners)) {
           return false;
         }
         if (entry.hasFolder() && entry.getSnapshot() == 0 && seen.add(entry.getFolder())) {
@@ -282,10 +283,10 @@ final class FrozenLinks {
   }
 
   /** The copies in a folder, and its live entries that lead to more. */
-  private List<Link> changedIn(long folder) {
+  private static List<Link> changedIn(View view, long folder) {
     List<Link> entries = new ArrayList<>();
-    try (View.Cursor copies = Table.FROZEN.scan(store, folder, Tree.FIRST_NAME);
-        View.Cursor trails = Table.TRAILS.scan(store, folder, Tree.FIRST_NAME)) {
+    try (View.Cursor copies = Table.FROZEN.scan(view, folder, Tree.FIRST_NAME);
+        View.Cursor trails = Table.TRAILS.scan(view, folder, Tree.FIRST_NAME)) {
       while (entries.size() <= MOST_LOOKS && copies.next()) {
         Link copy = Values.parse(Link.parser(), copies.value());
         if (copy.getPurged() == 0) {
@@ -293,7 +294,7 @@ final class FrozenLinks {
         }
       }
       while (entries.size() <= MOST_LOOKS && trails.next()) {
-        Link live = Tree.current(store).storedChild(folder, Table.name(trails.key()));
+        Link live = Tree.current(view).storedChild(folder, Table.name(trails.key()));
         if (live != null) {
           entries.add(live);
         }

@@ -14,6 +14,8 @@ import roost.wire.proto.Shares;
  * is a <em>guest</em>, also in the folders that she has made there.
  */
 final class Hosts {
+  private static final int MOST_REMOVALS_ASKED = 20_000;
+
   private Hosts() {}
 
   /**
@@ -37,10 +39,31 @@ final class Hosts {
   static void adopt(Transaction store, long index, Actor actor, FilePath top)
       throws RoostException {
     Link folder = Tree.current(store).get(top);
-    if (!isHosted(store, folder, true)
-        && FolderTotals.ownersOf(store, folder).equals(Set.of(actor.owner()))) {
+    if (!isHosted(store, folder, true) && isAllHers(store, actor.owner(), folder)) {
       new Namespace(store, index, Tree.ROOT, actor).amend(top, link -> link.setWeighed(true));
     }
+  }
+
+  /** With what snapshots and the trash keep of it. False if it is too much to tell. */
+  static boolean isAllHers(View view, String who, Link folder) {
+    if (!FolderTotals.ownersOf(view, folder).equals(Set.of(who))
+        || !FrozenLinks.keepOnly(view, who::equals, folder)) {
+      return false;
+    }
+    try (Children trash = Tree.current(view).children(Trash.FOLDER, Tree.FIRST_NAME)) {
+      int asked = 0;
+      for (Children.Child next = trash.next(); next != null; next = trash.next()) {
+        Link removed = next.link.parse();
+        long from = removed.getRemoval().getFolder();
+        if (++asked > MOST_REMOVALS_ASKED
+            || (!FolderTotals.ownersOf(view, removed).equals(Set.of(who))
+                && (from == folder.getFolder()
+                    || FolderShares.above(view, from).contains(folder.getFolder())))) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Those of a way that begins at a top folder, the outermost first. */

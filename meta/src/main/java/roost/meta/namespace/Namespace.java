@@ -184,7 +184,7 @@ public final class Namespace {
         && frozen != null
         && !reach(Rights.of(store, actor), path).last().clearance().standing().owns()
         && link.getSnapshot() == 0
-        && !frozen.keepsOnly(actor.owner(), link)) {
+        && !FrozenLinks.keepOnly(store, actor.owner()::equals, link)) {
       throw denied("purge " + shown, "a snapshot may show others' files in it");
     }
   }

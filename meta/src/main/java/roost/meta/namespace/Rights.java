@@ -375,7 +375,17 @@ public final class Rights {
     Clearance source = ofFolder(record.getSource(), "");
     return record.getOwnersCount() == 0
         ? source.read()
+            && (!knowsGuests
+                || source.standing().read()
+                || readsAllKept(source.standing(), record.getSource()))
         : record.getOwnersList().stream().allMatch(owner -> reads(source.standing(), owner));
+  }
+
+  /** Format 5 recorded no owners, and others' files may have left the source since. */
+  private boolean readsAllKept(Standing there, long source) {
+    List<Link> way = wayTo(view, source, "");
+    return !way.isEmpty()
+        && FrozenLinks.keepOnly(view, owner -> reads(there, owner), way.getLast());
   }
 
   /** A folder that only earlier formats have changed doesn't know its name. */
