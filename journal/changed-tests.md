@@ -326,12 +326,12 @@ An independent reader (a model) read every change to an existing test up to `065
 | Test | Verdict |
 |---|---|
 | `PowerFaults`, in `cold-start` and `cold-start-from-one-log` | **Looser.** Four nodes need no longer start by themselves, since [that promise went](no-start-of-four.md). The checker of losses is unchanged, and `meta resume` has `--anyway` only where a worker is dead |
-| `ColdStartTest`, `TestNotaries` | The cases of the start of four went with it, and `OperatorTest` still checks a diverged member. **Looser** for what remains for upgrades: nothing checks that three nodes without their notaries show no entry, refuse proposals and name those workers. The only check of the index that `onMajority` reports went too |
+| `ColdStartTest`, `TestNotaries` | The cases of the start of four went with it, and `OperatorTest` still checks a diverged member. **Looser** for what remains for upgrades: nothing checks that three nodes without their notaries show no entry, refuse proposals and name those workers. The only check of the index that `onMajority` reports went too. Both are back, in `threeWithoutTheirNotariesApplyNothingUntilAFourthHasIt` and `afterThatThreeNeedNoWorker`. The first one's leader is not yet a voter, so its refusal proves less than before |
 | `OwnersModelTest` | The same cases, at formats 4 and 5. The new `RightsModelTest` has the rights of format 6, but **no model checks that format's totals and freed bytes** |
 | `CatalogueTest.aPurgedFilesNameGoesThoughNoJobComes` | **Looser in time.** As an expected failure it demanded that the name go at once. It now passes by waiting a day, which is the documented limit |
 | `AccessTest`, after a restore | It follows the new rule that shares rest until the resume. But its `--anyway` would pass over absent workers and missing blocks |
 | `PiecesTest` | A harder job, but **slightly looser:** its listing ignores every `note-` file, and nothing checks their number or bytes |
-| `WitnessesTest` | It now checks each answer. **Slightly looser:** unwitnessed saves were counted exactly, and `LostChangesTest` asks only for more than 0 |
+| `WitnessesTest` | It now checks each answer. **Slightly looser:** unwitnessed saves were counted exactly, and `LostChangesTest` asks only for more than 0. `MetaNodeTest.noChangeIsAcknowledgedWithoutAWitness` now has an exact count |
 | `presigned`, in `s3/writes.py` | Loosened in `97b56cfc`, and as strict again |
 | `LogisticOracle` | Rightly changed: haploid calls move U in steps of 2. It copies the product's rule and threshold, so it is no independent check of those |
 | `OtherFormatsTest` | Its expected failure demanded the refusal of a sound file, and `SampleFilesTest` replaces it. Extra lines beside few variants still pass |

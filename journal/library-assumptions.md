@@ -87,6 +87,21 @@ A tester showed that two of the assumptions above were wrong, so a third model r
 `LeaderElection` locks a wrapper, not the server, so opening a term can race with a vote. Each order ends with the election shut down or the vote void, with one exception that was left:
 an election thread that stalls for over a second just before it takes office, while its node votes and then stands again, would take office in the wrong term. That is [now fixed](bugs/stalled-election-leads.md).
 
+## After 3ae707c4
+
+A model read Ratis's `LeaderStateImpl`, `FollowerInfoImpl` and `LeaderElection` for the assumptions that came with notaries. RocksDB's sources were not opened. These held:
+
+| The code assumes | Why it holds |
+|---|---|
+| A leader commits nothing beyond the match indexes that it is given | `updateCommit` uses only those and its own flush index. Their other writer is in the appender that `Replicator` replaces |
+| Any thread may report a match, with the next index far ahead | The match is an atomic maximum that is never compared with the next index. The report only queues an event, under the queue's lock |
+| Ratis logs its own entries only as a term begins | The others are for changes of configuration, which Roost never makes, and commit indexes, which are switched off |
+| A folder without `.sst` files may be taken for a new database | Roost writes without RocksDB's log, so such a folder holds no state |
+
+**Heartbeats during a snapshot's installation** are answered in the term in which it began, though Ratis's timer may have raised that. This is no bug.
+Until the installation ends, the node gives no vote, takes no entry and logs no command. So a later term can commit only on three other nodes, and one of those is needed to confirm the old leader's read.
+Nor can the node lead to any effect. Before the swap it lacks a committed entry, and can't win. After it, it has only what the old leader had applied.
+
 ## Left as it is
 
 - In that TLS run, bulk in both directions at once timed out: a reader that owes a key update waits for its writer, at both ends. With

@@ -76,7 +76,7 @@ class ColdStartTest {
   }
 
   @Test
-  void threeWithoutTheirNotariesApplyNothingUntilAFourthHasIt() throws IOException {
+  void threeWithoutTheirNotariesApplyNothingUntilAFourthHasIt() throws Exception {
     notaries.down.addAll(List.of("w1", "w2", "w3"));
     // The other two still vote, since that takes no large packet.
     List<Relay> narrow = List.of(group.relay("a", "d"), group.relay("a", "e"));
@@ -86,6 +86,8 @@ class ColdStartTest {
     TestNode leader = group.node("a");
 
     awaitAdvice("a", "a fourth metadata node, or the workers w1, w2, w3.");
+    // Time for a commit that must not come.
+    Thread.sleep(Duration.ofSeconds(1));
 
     for (String name : three) {
       MemberStatus status = group.node(name).status();

@@ -10,6 +10,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.AppliedIndex;
@@ -295,7 +296,16 @@ class IdsTest {
 
   @Test
   void norDoesOneThatHasSavedSinceAnotherWorkerReported() throws RoostException {
-    TestLog log = TestLog.withBlock();
+    assertABriefLeadersSaveHidesNoLoss(TestLog.withBlock());
+  }
+
+  @Test
+  @KnownBug("Format 5 has no reigns, so a brief leader's save takes the index of a lost one")
+  void evenBeforeTheUpgradeIsFinished() throws RoostException {
+    assertABriefLeadersSaveHidesNoLoss(TestLog.withBlock(5));
+  }
+
+  private void assertABriefLeadersSaveHidesNoLoss(TestLog log) throws RoostException {
     AppliedIndex lostSave = new Leader(log).nextSave();
     log.failOver();
     Leader brief = new Leader(log);

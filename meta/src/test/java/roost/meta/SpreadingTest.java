@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.CopyCounts;
 import roost.meta.repair.Deal;
+import roost.testing.KnownBug;
 
 /** Group 1 has ten blocks on r1w1, r1w2 and r1w3, and no other worker has room for them all. */
 class SpreadingTest {
@@ -74,6 +75,26 @@ class SpreadingTest {
     cluster.run(2 * REPAIR_SECONDS);
 
     assertThat(cluster.health().getRepairObstacle()).contains("on another machine");
+  }
+
+  @Test
+  @KnownBug("A drain needs room for a whole group on one worker")
+  void aDrainSharesTheBlocksOutToo() throws IOException {
+    startWithFreeBlocks(5, "r1w4", "r1w5", "r1w6", "r1w7");
+    cluster.setDraining(true, "r1w3");
+    cluster.run(5 * REPAIR_SECONDS);
+
+    assertThat(cluster.groupsOf("r1w3")).isEmpty();
+  }
+
+  @Test
+  @KnownBug("can-stop takes a worker with part of a shared group for one that is catching up")
+  void aWorkerMayStopOnceEveryBlockHasThreeCopies() throws IOException {
+    startWithFreeBlocks(5, "r1w4", "r1w5", "r1w6", "r1w7");
+    cluster.stop("r1w3");
+    cluster.run(5 * REPAIR_SECONDS);
+
+    assertThat(cluster.leader.objectionsToStopping(List.of("r1w1")).getReasonsList()).isEmpty();
   }
 
   @Test

@@ -141,7 +141,10 @@ final class IdMemory implements KnownEras {
           return;
         }
       }
-      throw failures.isEmpty() ? noRoom() : failures.getFirst();
+      // As on full disks, the ids can wait.
+      if (folders.stream().noneMatch(folder -> trySaveIndex(folder, failures))) {
+        throw failures.isEmpty() ? noRoom() : failures.getFirst();
+      }
     } finally {
       saving.unlock();
     }

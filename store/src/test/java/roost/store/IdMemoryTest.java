@@ -172,6 +172,14 @@ class IdMemoryTest {
   }
 
   @Test
+  void aWitnessThatCannotWriteTheIndexSaysSo() throws IOException {
+    Files.createDirectory(root.resolve(IdMemory.INDEX_FILE + ".new"));
+    IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of());
+
+    assertThatThrownBy(() -> ids.witness(7, REIGN)).isInstanceOf(IOException.class);
+  }
+
+  @Test
   void aTornWriteOfTheIndexLeavesTheOneBefore() throws IOException {
     IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of());
     Path file = root.resolve(IdMemory.INDEX_FILE);
@@ -218,7 +226,8 @@ class IdMemoryTest {
     Path obstacle = Files.createDirectories(stuck.resolve(IdMemory.FILE + ".new"));
     IdMemory alone = new IdMemory(List.of(stuck), new Disk(), List.of(LOST));
     assertThatThrownBy(() -> Disk.await(alone.startSave())).isInstanceOf(IOException.class);
-    assertThatThrownBy(() -> alone.witness(7, REIGN)).isInstanceOf(IOException.class);
+    alone.witness(6, REIGN);
+    assertThat(reportOf(stuck).getAppliedIndex()).isEqualTo(6);
     IdMemory ids = new IdMemory(List.of(stuck, sound), new Disk(), List.of(LOST));
 
     Disk.await(ids.startSave());

@@ -176,6 +176,11 @@ public final class Controller {
     return scarce.isEmpty();
   }
 
+  /** Whether {@link #secure} has started the group's repair ahead of the delay. */
+  public boolean isHurried(int group) {
+    return moves.isHurried(group);
+  }
+
   /** False for a moment after a start or an election, when few workers have reported. */
   public boolean isReadyToPlace() {
     readClock();

@@ -280,7 +280,7 @@ final class Term implements AutoCloseable {
     Optional<Upkeep> work = callWithLog(Controller::upkeep);
     call(leader -> leader.healthView().newVerdicts()).forEach(LOG::info);
     if (work.isPresent()) {
-      work.get().getStepsList().forEach(Term::log);
+      work.get().getStepsList().forEach(this::log);
       work.get().getForgetWorkersMap().keySet().forEach(name -> LOG.info("Forgetting {}", name));
       proposer.await(Command.newBuilder().setUpkeep(work.get()));
     }
@@ -400,13 +400,18 @@ final class Term implements AutoCloseable {
     return !over.await(time.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  private static void log(GroupStep step) {
+  private void log(GroupStep step) {
     if (!step.getLeaving().isEmpty()) {
       LOG.info("Group {}: {} replaces {}", step.getGroup(), step.getJoining(), step.getLeaving());
     } else if (step.getReleaseStandbys()) {
       LOG.info("Group {}: its holders are whole, so its standbys leave", step.getGroup());
     } else if (step.getJoining().isEmpty()) {
       LOG.info("Group {}: the move is cancelled", step.getGroup());
+    } else if (step.getRelieving().isEmpty() && call(leader -> leader.isHurried(step.getGroup()))) {
+      LOG.info(
+          "Group {}: {} copies it at once, since a job or an upload waits",
+          step.getGroup(),
+          step.getJoining());
     } else {
       String cause = step.getRelieving().isEmpty() ? "repair" : "relieve " + step.getRelieving();
       LOG.info("Group {}: {} starts to copy it, to {}", step.getGroup(), step.getJoining(), cause);

@@ -69,6 +69,10 @@ public final class Moves {
     hurriedUntil.put(group, roster.nowMillis() + HURRY_MILLIS);
   }
 
+  public boolean isHurried(int group) {
+    return hurriedUntil.containsKey(group);
+  }
+
   /** The steps to take now. */
   public List<GroupStep> plan() {
     comeback.look();
