@@ -353,3 +353,12 @@ It also read these earlier changes.
 | The testers' scripts `large-pairs-kill-workers`, `large-records.sh`, `trash-starves-shuffle.py` and `poison-entry.sh` | The added `set -eo pipefail` and share leave their triggers whole. **The last three can pass with a failed job,** whatever it failed of. Their earlier texts were not compared |
 
 Not read: the new test files but for `SampleFilesTest`, `ReleasedProof` and the outline of `RightsModelTest`; the bodies of those successors; and the other files that changed from `88ea96df` to `534f5ecd`.
+
+## Made stricter again
+
+Their author wrote this, and nobody else has read them.
+
+| Test | Change |
+|---|---|
+| `PiecesTest` | It demands one `note-` file for each piece, with its bytes, and no other entry |
+| `KeptShuffleTest.damagedMissingAndSwappedFilesChangeNoRecord` | Mirrors are barred only for the maps that a home has reported, as the scheduler does it. Only those maps' files are excused |

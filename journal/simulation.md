@@ -82,3 +82,8 @@ The controller's time is half `Repair.plan`, which looks at all 8,000 groups fou
 heartbeats, mostly `Copies.isUrgent`. Nothing was tuned. A first run with 100 million files named them all and planned a job over 30
 million. Then the harness ran out of memory, holding 8,000 launches of 2,000 splits. It now builds each as it arrives. The second run had
 too little CPU to finish.
+
+## A defect that the seeds no longer catch
+
+`adopt-a-reduce-of-an-earlier-gatherer` was missed in 1,000 seeds. `GatherTest.aNewSchedulerStopsAReduceThatBeganBeforeTheLoggedGatherer` now fails under it.
+By reading, `Outcomes` drops such a reduce's result if its digest differs. So the defect shows only if a gatherer runs again on the same digest, and a reduce from before that outlives a change of leader.

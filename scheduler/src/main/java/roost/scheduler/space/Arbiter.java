@@ -33,6 +33,8 @@ public final class Arbiter {
   /** Something else has taken a job's room if jobs hold less than one in so many of those bytes. */
   private static final int OUTWEIGHED = 5;
 
+  private static final int FAR_MORE = 4;
+
   // How long an ended run's bytes take to leave the disks: those on its workers, those of its
   // files, and those that its attempts had not finished.
   private static final long LOCAL_NANOS = Duration.ofSeconds(10).toNanos();
@@ -46,6 +48,18 @@ public final class Arbiter {
    * @param share of all disks, or of one worker's that has refused it, whichever is more
    */
   private record Holding(Tenant job, long localBytes, long bytes, double share) {
+    long fileBytes() {
+      return bytes - localBytes;
+    }
+
+    Holding withoutFiles() {
+      return new Holding(job, localBytes, localBytes, share);
+    }
+
+    long bytesThatMayGo() {
+      return getsOn() ? localBytes : bytes;
+    }
+
     boolean getsOn() {
       return job.hasAttempts() && !job.refusals().isStuck();
     }
@@ -119,12 +133,16 @@ public final class Arbiter {
     void judgeAll() {
       for (int rank = 0; rank < ranked.size() && !runsEnded; rank++) {
         if (ranked.get(rank).job.refusals().isStuck()) {
-          judge(ranked.get(rank), ranked.subList(rank + 1, ranked.size()));
+          Holding stuck = ranked.get(rank);
+          judge(
+              stuck,
+              ranked.subList(0, rank),
+              claimable(ranked.subList(rank + 1, ranked.size()), stuck));
         }
       }
     }
 
-    private void judge(Holding stuck, List<Holding> after) {
+    private void judge(Holding stuck, List<Holding> before, List<Holding> after) {
       Tenant job = stuck.job;
       Prospects prospects = job.prospects();
       boolean roomIsDue = Runs.jobOf(job.run()) <= newestThatWaits;
@@ -134,7 +152,7 @@ public final class Arbiter {
               || matters(job.stoppedBytesInItsWay(ledgers.roomBytes()), stuck)
               || prospects.filledBytes(ledgers.rooms()) > OUTWEIGHED * sum(ranked, Holding::bytes)
               || matters(
-                  sum(ranked, each -> each.getsOn() ? each.localBytes : each.bytes) - stuck.bytes,
+                  sum(before, Holding::bytesThatMayGo) + sum(after, Holding::bytesThatMayGo),
                   stuck);
       boolean excuseEnded = prospects.setExcused(excused);
       if (prospects.awaitsWorker(job, now) || excuseEnded) {
@@ -169,13 +187,26 @@ public final class Arbiter {
     }
 
     private void end(List<Holding> ending, Holding stuck, Consumer<Tenant> how) {
-      boolean files = matters(sum(ending, each -> each.bytes - each.localBytes), stuck);
+      boolean files = matters(sum(ending, Holding::fileBytes), stuck);
       newestThatWaits = newestJob;
       nobodyYieldsUntil = now + (files ? FILES_NANOS : LOCAL_NANOS);
       nobodyFailsUntil = now + (files ? ABANDONED_NANOS : LOCAL_NANOS);
       runsEnded = true;
       ending.forEach(each -> how.accept(each.job));
     }
+  }
+
+  /**
+   * A job whose own files fill the disks has no claim to far smaller ones of its priority. Those
+   * would have to be written again, so one of the jobs must fail either way.
+   */
+  private static List<Holding> claimable(List<Holding> after, Holding stuck) {
+    boolean small = FAR_MORE * sum(after, Holding::fileBytes) < stuck.fileBytes();
+    return after.stream()
+        .map(
+            each ->
+                small && each.job.priority() == stuck.job.priority() ? each.withoutFiles() : each)
+        .toList();
   }
 
   /** From the last in rank, and without those that hold too little to be worth their lost work. */

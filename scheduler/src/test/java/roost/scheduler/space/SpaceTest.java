@@ -305,6 +305,27 @@ class SpaceTest extends SpaceScenario {
   }
 
   @Test
+  void aJobWhoseOutputFillsTheDisksGetsNoSmallerOutputOfANewerOne() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    submitSecondJob();
+
+    eachSecond(
+        15,
+        () ->
+            script
+                .running(MAP)
+                .forEach(
+                    run ->
+                        script.failForSpace(
+                            run, DISK_BYTES / (run.id().getJob() == JOB ? 2 : 30))));
+
+    assertThat(script.proposed)
+        .extracting(Command::getEndJob)
+        .extracting(EndJob::getJob, EndJob::getYieldsTo)
+        .containsExactly(tuple(JOB, 0L));
+  }
+
+  @Test
   void twoJobsThatFitOnlyOneAtATimeBothGoOn() {
     List.of("a1", "a2", "b1").forEach(name -> script.attach(Script.hello(name).setSlots(2)));
     script.submit(spec().setMaps(1).setReduces(0));

@@ -13,6 +13,8 @@ import static roost.wire.proto.Phase.REDUCE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
 import roost.wire.proto.AttemptFailure;
@@ -77,6 +79,24 @@ class GatherTest {
     after.finishAll(MAP);
 
     assertThat(after.running(REDUCE)).hasSize(3).allMatch(GatherTest::readsGathered);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, true", "11, false"})
+  void aNewSchedulerStopsAReduceThatBeganBeforeTheLoggedGatherer(int number, boolean stopped) {
+    script.submit(SPEC);
+    script.finishAll(MAP);
+    gather();
+    var logged = script.commitResults().getFirst().toBuilder();
+    logged.getAttemptBuilder().setEpoch(Script.EPOCH - 1).setNumber(10);
+    var reduce =
+        script.runs.getFirst().id().toBuilder().setEpoch(Script.EPOCH - 1).setNumber(number);
+
+    Script after = new Script("a2", "b1");
+    after.submit(SPEC, logged.build());
+    after.attach(Script.hello("a1").addJobs(JOB).addRunning(reduce));
+
+    assertThat(after.ordersTo("a1").stream().anyMatch(order -> order.hasKill())).isEqualTo(stopped);
   }
 
   @Test
