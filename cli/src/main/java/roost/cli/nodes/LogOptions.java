@@ -7,7 +7,6 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,22 +48,6 @@ public class LogOptions {
     }
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, error) -> root.log(Level.SEVERE, "Thread " + thread.getName() + " failed", error));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> tellOfSignal(node)));
-  }
-
-  /** The JDK runs the hooks from a thread that is named for the signal, and closes the log. */
-  private static void tellOfSignal(String node) {
-    Thread.getAllStackTraces().keySet().stream()
-        .map(Thread::getName)
-        .filter(name -> name.matches("SIG\\w+ handler"))
-        .findAny()
-        .ifPresent(
-            name ->
-                System.err.printf(
-                    "%s %s stops on %s%n",
-                    Instant.now().truncatedTo(ChronoUnit.MILLIS),
-                    node,
-                    name.replace(" handler", "")));
   }
 
   private void setLevel(String logger, Level level) {

@@ -28,7 +28,6 @@ class SignalTest {
 
     node.toHandle().destroy();
 
-    assertThat(new String(node.getErrorStream().readAllBytes(), UTF_8))
-        .contains("w1 stops on SIGTERM");
+    assertThat(new String(node.getErrorStream().readAllBytes(), UTF_8)).contains("it got SIGTERM");
   }
 }
