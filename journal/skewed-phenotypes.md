@@ -21,3 +21,5 @@ It also starts at half of either limit, plus three standard errors. So a large c
 A linear row is defined as least squares with Student's P, and is checked against PLINK 2 to five digits, for skewed phenotypes too. No P can be both that and calibrated. A saddlepoint on the residuals, or ranks by default, would be another test, and a refusal would turn away ordinary traits such as triglycerides. `TableChoicesTest.aSkewedPhenotypeGivesNoFalseHits` shows the excess, as a known bug.
 
 The same holds for two limits of `roost fit`. Its predictions are REGENIE's method to 0.001, which shrinks BETA in large families and fits noise with a dozen cases. Only another method, such as a mixed model, would not.
+
+Nor can gene tests treat missing calls otherwise. The specification counts them as `0/0`, since batches list only what they carry, and its check compares the rows. `FILLED` gives their share, and the manual says to make batch a covariate.

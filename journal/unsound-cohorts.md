@@ -14,12 +14,7 @@
 The first design made `0/0` a sighting too, which cost nothing and refused the job before its reduces. A model tester defeated it with `bcftools norm -m-any` and one site of two ALTs,
 which leaves a few `0/0`. A share needs counts.
 
-`--region` reads only its own keys, widened to 30 kb, which holds about seven SNPs of a usual array. Wherever it joins an A/T or C/G SNP, over nine in ten of those must agree.
-A half-flipped batch then passes once in 128 regions of seven SNPs. Under the earlier rule, a majority, it passed in 29 of 128. A sound cohort that shares no other SNP there is refused.
-
-Two stages before the scan, which compared a provisional cohort across the whole genome, closed both gaps in the in-memory tests. They were taken out again.
-Only the maps know whether a REF is provisional, so every follow-up got another stage over all its input, and its report then showed twice the input as reused.
-They can return once a job's report counts its input once. Keeping a sample of sites with each split would need no stage, but would grow with the number of files.
+`--region` reads only its own keys, widened to 30 kb, which holds about seven SNPs of a usual array. That is too few to judge by, so [two stages come first](bugs/region-judged-batches-nearby.md).
 
 ## Thresholds
 
@@ -51,4 +46,4 @@ Only rsIDs with the same alleles and chromosome count: tools number other IDs an
 ## What is still not noticed
 
 Without rsIDs or contig lengths, a sparse batch on another build is just a batch with other sites, as another array is. Only a reference genome could tell them apart, and the scan has none.
-The same holds for a batch that is on the other strand at its A/T and C/G SNPs alone. `--region` judges by that region only.
+The same holds for a batch that is on the other strand at its A/T and C/G SNPs alone.

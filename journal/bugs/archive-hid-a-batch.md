@@ -10,6 +10,6 @@ Found by the project's own review.
 
 **What no reader can tell.** `cat a.gz b.gz`, cut just after the end marker of `a.gz`, has exactly the bytes of `a.gz`, which is a whole file. Only a checksum from the sender shows that.
 
-**Still open.** Brotli has no signature. The scan refuses it under any name, as random-looking bytes. Other jobs take it for lines, unless its name says so. The same rule there would refuse binary lines, and no Brotli decoder was tried.
+**Brotli** has no signature. The scan refuses it under any name, as random-looking bytes. Other jobs [try to decode it](brotli-passed-for-text.md).
 
 **Test.** `SkippedFilesTest`; `CompressionTest` has the open case. **Cost.** Each scan reads a skipped archive to its end, unless it is excluded.

@@ -12,7 +12,7 @@
 - Files without GT count only if all of their dosages at that variant are nearly whole.
 - A VCF doesn't say who the men are. One that PLINK exported has haploid calls at the ends of X too, so such a variant also stays if it passes with every call taken as diploid.
 
-**What failed.** Rounding dosages gave P = 1e-42 for a sound variant. The last rule would also keep most variants at which every woman is heterozygous, so it needs some diploid homozygote. An exported VCF of men alone has none, and is still dropped at the ends of X unless those are named `XY`: no record could tell the two apart.
+**What failed.** Rounding dosages gave P = 1e-42 for a sound variant. The last rule would also keep most variants at which every woman is heterozygous, so it needs some diploid homozygote. An exported VCF of men alone has none, and is [judged by its position](hwe-at-the-ends-of-x-in-men.md).
 
 **Test.** The five tests of `QualityTest` from `hweJudgesDosagesByTheirCalls` on.
 

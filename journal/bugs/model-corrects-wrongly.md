@@ -9,6 +9,6 @@ Found by an independent tester (a model).
 | `old-pedigree-model-corrects-nothing` | A stored model of siblings 3, 4 and 5 left null χ² at 1.34 | It hashed the IID alone, and these share a fold | `OldFolds` computes such a model's folds again, and refuses it if relatives share them far more often than by chance |
 
 The tester's lead on alternate loci was right too: `chr6_GL000251v2_alt` took predictions that include chromosome 6. It now takes that chromosome's own.
-A name without the chromosome, such as `GL000251.2`, still takes the last row.
+A name without the chromosome, such as `GL000251.2`, is [refused](alternate-locus-without-its-chromosome.md).
 
 **Tests.** In `ModelNamesTest`: `refusesASetOnAFittedContigUnderAnotherName`, `rowsWithoutGenotypesThatShareAnIidLeaveTheModelItsSamples`, `refusesAnOldModelWhoseFoldsKeptFamiliesTogether` and `anAlternateLocusTakesItsChromosomesPredictions`.

@@ -6,6 +6,6 @@ Found by an independent model tester (`inputs`) and the project's own review.
 
 **Cause.** Only some signatures were known, and what a file decompressed to was never looked at.
 
-**Fix.** `NotText` judges both. zlib's two bytes can start a text, so it is tried on the file's first 4 KiB. Brotli has no signature, so a suffix decides, but only for binary content. Brotli under another name still passes.
+**Fix.** `NotText` judges both. zlib's two bytes can start a text, so it is tried on the file's first 4 KiB. Brotli has no signature, so a suffix decides, but only for binary content. Under another name, it is [tried too](brotli-passed-for-text.md).
 
 **Test.** `CompressionTest.refusesDeflatedData` and the three tests after it. **Cost.** Some patterns are matched for each file.

@@ -6,4 +6,4 @@
 
 **Cause.** By reading: each piece of a part writes its own row groups, and where pieces are cut depends on the stored input.
 
-**Not fixed.** Equal bytes would need each part to be encoded again by one task. That was not tried. The guarantees promise equal bytes only for the same stored input. The manual said "the same data", and now agrees with them. It has no test.
+**No promise is broken,** and no row differs. Equal bytes would need each part to be encoded again by one task. That was not tried. The guarantees promise equal bytes only for the same stored input. The manual said "the same data", and now agrees with them. It has no test.

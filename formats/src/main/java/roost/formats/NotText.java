@@ -2,6 +2,7 @@ package roost.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -75,6 +76,7 @@ final class NotText {
     if (kind.isEmpty() && suffix.find() && isBinary(head, seen)) {
       kind = Optional.of("no text, and its name ends with " + suffix.group());
     }
+    kind = kind.or(() -> asBrotli(head, length));
     if (kind.isPresent()) {
       throw refusal(path, "it is " + kind.get());
     }
@@ -85,7 +87,7 @@ final class NotText {
     Compression inner = Compression.ofFile(head, length);
     Optional<String> kind =
         inner == null
-            ? kindOf(head, Math.min(length, HEAD_BYTES))
+            ? kindOf(head, Math.min(length, HEAD_BYTES)).or(() -> asBrotli(head, length))
             : Optional.of("compressed with " + inner.name());
     if (kind.isPresent()) {
       throw refusal(path, "what it decompresses to is " + kind.get());
@@ -120,6 +122,13 @@ final class NotText {
       return Optional.of("compressed with zlib or deflate");
     }
     return Optional.empty();
+  }
+
+  private static Optional<String> asBrotli(byte[] head, int length) {
+    byte[] seen = Arrays.copyOf(head, Math.min(length, HEAD_BYTES));
+    return isBinary(seen, seen.length) && Brotli.starts(seen, length < HEAD_BYTES)
+        ? Optional.of("compressed with Brotli")
+        : Optional.empty();
   }
 
   private static boolean isBinary(byte[] head, int length) {

@@ -3,6 +3,7 @@ package roost.formats;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static roost.formats.Compress.join;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -211,8 +213,26 @@ class CompressionTest {
   }
 
   @Test
-  @KnownBug("Brotli under another name passes for lines of text")
-  void refusesBrotliUnderAnyName() {
+  void refusesBrotliUnderAnyName() throws IOException {
+    try (InputStream longer = requireNonNull(getClass().getResourceAsStream("rows.br"))) {
+      assertRefused(longer.readAllBytes(), "Brotli");
+    }
     assertRefused(HexFormat.of().parseHex("0b0180610a0a03"), "--whole-file");
+  }
+
+  @Test
+  void otherBinaryLinesAreNoBrotli() {
+    Random random = new Random(1);
+    for (int i = 0; i < 300; i++) {
+      byte[] head = new byte[i % 2 == 0 ? NotText.HEAD_BYTES : i];
+      random.nextBytes(head);
+      assertThat(Brotli.starts(head, i % 2 == 1)).isFalse();
+    }
+  }
+
+  @Test
+  @KnownBug("Joined files that are cut exactly between two have the bytes of a whole one")
+  void refusesJoinedFilesThatAreCutBetweenTwo() throws IOException {
+    assertRefused(compress("gzip", "the first of two\n"), "cut");
   }
 }

@@ -53,7 +53,7 @@ final class InputSummary {
       matchedNames.addWritten(in);
       sinkNotes.accept(in);
     }
-    conflicts.refuseAny(context);
+    conflicts.refuseAny(context, counter(RegionScanJob.COMPARED) == 0);
     VariantSitesOnly.refuse(this::counter);
   }
 
@@ -98,6 +98,10 @@ final class InputSummary {
       text.note(
           "Warning: those indels lack some batches' samples. To join them, give PLINK the true REF alleles with --ref-allele, and write VCF or .pgen");
     }
+    if (counter(VariantCount.UNALIGNED_INDELS.counter()) > 0) {
+      text.note(
+          "Warning: an indel that is not left-aligned may have a second row, with other batches' samples. To join them, run bcftools norm -f on each file");
+    }
     List<String> covariates = table.covariates().names();
     text.note("Covariates: " + (covariates.isEmpty() ? "none" : String.join(", ", covariates)));
     table.notes().forEach(text::note);
@@ -108,6 +112,7 @@ final class InputSummary {
       case NOT_EXTRACTED -> extracted != null;
       case LOW_INFO -> options.filters().quality().minInfo() > 0;
       case NOT_HARDY_WEINBERG, HARDY_WEINBERG_UNKNOWN -> options.filters().quality().hwe() > 0;
+      case UNALIGNED_INDELS -> counter(count.counter()) > 0;
       default -> true;
     };
   }

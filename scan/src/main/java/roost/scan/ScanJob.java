@@ -89,6 +89,7 @@ public final class ScanJob implements Job {
   static void forgetInput(TaskContext context, Finisher.Results results) {
     results.counters().entrySet().stream()
         .filter(counter -> !ScanPredictions.COUNTERS.contains(counter.getKey()))
+        .filter(counter -> !counter.getKey().equals(RegionScanJob.COMPARED))
         .forEach(counter -> context.count(counter.getKey(), -counter.getValue()));
   }
 

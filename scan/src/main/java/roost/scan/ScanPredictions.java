@@ -82,7 +82,9 @@ final class ScanPredictions {
   /** Spares a follow-up the next stage, which involves every worker, if no sample is new. */
   private Stage lookForNewSamples() {
     return new Stage(
-        "samples", Locating.withoutKeys(options).check(this::check).finish(this::skipIfNoneIsNew));
+            "samples",
+            Locating.withoutKeys(options).check(this::check).finish(this::skipIfNoneIsNew))
+        .reading(Stage.Input.JOB);
   }
 
   private Stage newSamples() {

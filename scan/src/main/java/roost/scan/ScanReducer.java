@@ -177,6 +177,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
       return;
     }
     counts.add(VariantCount.VARIANTS, 1);
+    rows.setNearAnEndOfX(LocusKey.isNearAnEndOfX(key));
     boolean repeated = check(key, alleles, listings);
     if (conflicts.isEmpty()) {
       offer(key, alleles, listings, repeated ? State.REPEATED : State.SOUND);
@@ -236,7 +237,10 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
         }
       }
     }
-    counts.add(VariantCount.ABSENT_FROM_A_BATCH, covered < classes.count() ? 1 : 0);
+    if (covered < classes.count()) {
+      counts.add(VariantCount.ABSENT_FROM_A_BATCH, 1);
+      counts.add(VariantCount.UNALIGNED_INDELS, alleles.canMoveLeft() ? 1 : 0);
+    }
     counts.add(VariantCount.REPEATED, repeated ? 1 : 0);
     return repeated;
   }

@@ -2,6 +2,7 @@ package roost.scan;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,7 +43,9 @@ class CohortSpellingsTest extends ScanFixture {
   private boolean tableHasFids;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("roost.seeds", 30));
+    return IntStream.concat(
+            IntStream.range(0, Integer.getInteger("roost.seeds", 30)), IntStream.of(102, 117, 160))
+        .distinct();
   }
 
   @ParameterizedTest
@@ -65,7 +68,23 @@ class CohortSpellingsTest extends ScanFixture {
         write("b" + from + "/chr" + contig, contig, batch, from == 0);
       }
     }
-    assertThat(selections(this::anyName, new Plan(700, 3, 2))).isEqualTo(expected);
+    List<String> found = selections(this::anyName, new Plan(700, 3, 2));
+    assertEqualButForLastDigits(found.removeLast(), expected.removeLast());
+    assertThat(found).isEqualTo(expected);
+  }
+
+  /** With a covariate, another order of the samples may round a sixth digit the other way. */
+  private static void assertEqualButForLastDigits(String found, String expected) {
+    String[] cells = found.split("\\s", -1);
+    String[] wanted = expected.split("\\s", -1);
+    assertThat(cells).hasSameSizeAs(wanted);
+    for (int i = 0; i < cells.length; i++) {
+      if (!cells[i].equals(wanted[i])) {
+        double value = Double.parseDouble(wanted[i]);
+        double unit = Math.pow(10, Math.floor(Math.log10(Math.abs(value))) - 5);
+        assertThat(Double.parseDouble(cells[i])).isCloseTo(value, within(1.01 * unit));
+      }
+    }
   }
 
   private void makeCohort() {
@@ -109,8 +128,8 @@ class CohortSpellingsTest extends ScanFixture {
             "--remove gone",
             "--extract list",
             "--region 2",
-            "--condition " + naming.apply(markers.getLast()),
-            "--sets sets.txt --aaf-bins 0.4")) {
+            "--sets sets.txt --aaf-bins 0.4",
+            "--condition " + naming.apply(markers.getLast()))) {
       flags = "--pheno-name Y --dosage DS " + choice;
       tables.add(run(plan).table(""));
     }

@@ -89,7 +89,12 @@ final class MemoryJob implements Finisher.Results {
   /** A second table is looked for beside the first. */
   static MemoryJob run(ScanOptions options, Path table, SortedMap<String, byte[]> files, Plan plan)
       throws IOException {
-    return run(new ScanJob(), options.toArgs(), table, files, plan);
+    return run(
+        options.regions().isEmpty() ? new ScanJob() : new RegionScanJob(),
+        options.toArgs(),
+        table,
+        files,
+        plan);
   }
 
   /** Runs all the stages of a job. Those that read its input must map as the scan does. */

@@ -146,4 +146,25 @@ class ModelNamesTest extends FitFixture {
     assertThat(MemoryJob.run(Scans.options(flags, loco), table, files, Plan.SIMPLE).summary())
         .containsPattern("missing prediction +0\n");
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GL000251.2, GL000220.1",
+    "GL000209.2, GL000209.1",
+    "KI270857.1, KI270880.1",
+    "KN196472.1, KI270742.1",
+    "CHR_HSCHR6_MHC_COX_CTG1, hs37d5",
+    "HG1_PATCH, JH584304.1"
+  })
+  void refusesAnAlternateLocusWhoseNameHidesItsChromosome(String alternate, String other)
+      throws IOException {
+    PredictionList model = model();
+    String flags = "--pheno-name Y" + COVARIATES;
+    files.replaceAll(
+        (_, text) -> new String(text, UTF_8).replace("\nX\t", "\n" + other + "\t").getBytes(UTF_8));
+    assertThat(scan(flags, model, Plan.SIMPLE).table("")).contains(other);
+    files.replaceAll(
+        (_, text) -> new String(text, UTF_8).replace(other, alternate).getBytes(UTF_8));
+    assertRefused(() -> scan(flags, model, Plan.SIMPLE), alternate + " is an alternate locus");
+  }
 }

@@ -1,8 +1,11 @@
 package roost.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -24,11 +27,11 @@ class PlinkBatchesTest extends ScanFixture {
   }
 
   private void batch(String samples, int positions, IntFunction<String> idToInfo) {
-    batch(
-        samples,
-        IntStream.rangeClosed(1, positions)
-            .mapToObj(position -> position + " " + idToInfo.apply(position))
-            .toArray(String[]::new));
+    batch(samples, sites(positions, position -> position + " " + idToInfo.apply(position)));
+  }
+
+  private static String[] sites(int count, IntFunction<String> site) {
+    return IntStream.rangeClosed(1, count).mapToObj(site).toArray(String[]::new);
   }
 
   private static boolean hasNoAlt(String site) {
@@ -163,16 +166,17 @@ class PlinkBatchesTest extends ScanFixture {
   @Test
   void aMajorityOfNeighboursConfirmsNoHalfFlippedBatch() {
     flags += " --region 1:1-1";
-    batch("A B", 6, position -> position == 1 ? ". A T . . ." : ". A G . . .");
+    IntFunction<String> place = i -> (i <= 6 ? i : 100_000 + i) + " . ";
+    batch("A B", sites(40, i -> place.apply(i) + (i == 1 ? "A T" : "A G") + " . . ."));
     batch(
         "C D",
-        6,
-        position -> (position == 1 ? ". T A" : position < 4 ? ". T C" : ". A G") + " . . PR");
-    assertFails("strand", "wider --region");
+        sites(
+            40,
+            i -> place.apply(i) + (i == 1 ? "T A" : i < 4 || i > 23 ? "T C" : "A G") + " . . PR"));
+    assertFails("strand", "19 of 39 SNPs");
   }
 
   @Test
-  @KnownBug("A region judges a batch's strand only by the SNPs nearby")
   void aRegionHasItsStrandJudgedByTheWholeGenome() throws IOException {
     flags += " --region 1:3-3";
     batch("A B", "3 . A T . . .", "9 . A G . . .", "800000 . A G . . .", "900000 . A G . . .");
@@ -180,14 +184,33 @@ class PlinkBatchesTest extends ScanFixture {
     assertFails("strand", "2 of 3 SNPs", "/in/C.vcf");
     batch("C D", "3 . T A . . PR", "900000 . A G . . PR");
     assertThat(variants()).isEqualTo(". A T 4 0.5");
+    batch("C D", "3 . T A . . PR");
+    assertThat(variants()).as("as a whole scan has it").isEqualTo(". A T 4 0.5");
   }
 
   @Test
   void aRegionWithoutEvidenceJoinsNoSnpThatHidesItsStrand() {
     flags += " --region 1:3-3";
-    batch("A B", "3 . A T . . .", "900000 . A G . . .");
-    batch("C D", "3 . T A . . PR", "900000 . T C . . PR");
-    assertFails("strand", "wider --region", "1:3 ", "/in/C.vcf");
+    batch("A B", "3 . A T . . .", "800000 . A G . . .", "900000 . A G . . .");
+    batch("C D", "3 . T A . . PR", "800000 . T C . . PR", "900000 . T C . . PR");
+    assertFails("strand", "2 of 2 SNPs", "/in/C.vcf");
+
+    assertThatThrownBy(this::runAsFormat5)
+        .hasMessageContainingAll("strand", "wider --region", "1:3 ", "/in/C.vcf");
+  }
+
+  @Test
+  @KnownBug("Until the upgrade is finished, a region judges a strand only by the SNPs nearby")
+  void anOlderCommandsRegionHasItsStrandJudgedByTheWholeGenome() {
+    flags += " --region 1:3-3";
+    batch("A B", "3 . A T . . .", "9 . A G . . .", "800000 . A G . . .", "900000 . A G . . .");
+    batch("C D", "3 . T A . . PR", "9 . A G . . PR", "800000 . T C . . PR", "900000 . T C . . PR");
+    assertThatThrownBy(this::runAsFormat5).hasMessageContaining("strand");
+  }
+
+  private void runAsFormat5() throws IOException {
+    Path file = Files.writeString(folder.resolve("pheno.tsv"), table);
+    MemoryJob.run(new ScanJob(), Scans.options(flags).toArgs(), file, files, MemoryJob.Plan.SIMPLE);
   }
 
   @Test

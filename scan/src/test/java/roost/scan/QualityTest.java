@@ -1,5 +1,7 @@
 package roost.scan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -93,6 +95,18 @@ class QualityTest extends ScanFixture {
     assertHwe(0, 1);
     variant("X", "GT", 30, "0", 30, "1", 30, "0/0", 30, "1/1");
     assertHwe(1, 0);
+  }
+
+  @Test
+  void hweKeepsTheEndsOfXInAnExportOfMenAlone() throws IOException {
+    flags += " --hwe 0.01";
+    variant("X", "GT", 30, "0", 60, "0/1", 30, "1");
+    String text = new String(requireNonNull(files.get("a.vcf")), UTF_8);
+    for (int position : new int[] {2_000_000, 50_000_000, 155_800_000}) {
+      file("a.vcf", text.replace("X\t2\t", "X\t" + position + "\t"));
+      int inTheMiddle = position == 50_000_000 ? 1 : 0;
+      assertHwe(inTheMiddle, 1 - inTheMiddle);
+    }
   }
 
   @Test

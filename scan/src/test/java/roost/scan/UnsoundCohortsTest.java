@@ -153,13 +153,18 @@ class UnsoundCohortsTest extends ScanFixture {
 
   @Test
   void onePersonFilesWithSomeReferenceCallsAreRefused() {
+    onePersonFiles(1);
+    assertFails("joint-call");
+  }
+
+  private void onePersonFiles(int fifthsOfReference) {
     for (int person = 0; person < 6; person++) {
       int first = 1 + person;
       String[] records = new String[20];
-      Arrays.setAll(records, i -> record(first + 2 * i, i % 5 == 0 ? "GT 0/0" : "GT 0/1"));
+      Arrays.setAll(
+          records, i -> record(first + 2 * i, i % 5 < fifthsOfReference ? "GT 0/0" : "GT 0/1"));
       file(person + ".vcf", vcf(Character.toString('A' + person), records));
     }
-    assertFails("joint-call");
   }
 
   @Test
@@ -181,6 +186,8 @@ class UnsoundCohortsTest extends ScanFixture {
     batch("A B C", 6000, i -> "1 %d rs%d A C".formatted(i, i));
     batch("G H I", 6000, i -> "1 %d rs%d A C".formatted(i, i));
     batch("D E F", 60, i -> "%s %d rs%d C A".formatted(contig, shift + 100 * i, 100 * i));
+    assertFails("build", "/in/D.vcf");
+    flags += " --region 1:100-200";
     assertFails("build", "/in/D.vcf");
   }
 
@@ -227,5 +234,45 @@ class UnsoundCohortsTest extends ScanFixture {
     batch("A B C", 1, _ -> "1 100 rs1 CA C");
     batch("D E F", 1, _ -> "1 101 rs1 AA A");
     assertThat(rows()).hasSize(1);
+  }
+
+  @Test
+  void aRegionWhoseBatchesAgreeReadsNothingElse() throws IOException {
+    flags += " --region 1:1-5";
+    IntFunction<String> site = i -> "1 %d rs%d A C".formatted(i <= 5 ? i : 90_000 + i, i);
+    batch("A B C", 50, site);
+    batch("D E F", 50, site);
+    assertThat(run().mostKeysReduced()).isEqualTo(5);
+  }
+
+  @Test
+  void anIndelThatIsNotLeftAlignedIsNamedIfABatchLacksIt() throws IOException {
+    batch("A B C", 2, i -> i == 1 ? "1 100 . CA C" : "1 200 . TGT T");
+    batch("D E F", 2, i -> i == 1 ? "1 101 . AA A" : "1 200 . TGT T");
+    assertThat(counted("Indels that are not left-aligned")).isEqualTo(1);
+    assertThat(run().summary()).contains("bcftools norm -f");
+  }
+
+  @Test
+  @KnownBug("Sparse batches on two builds pass without contig lengths and rsIDs")
+  void unnamedSnpsAtShiftedPositionsAreRefused() {
+    batch("A B C", 30, i -> "1 %d . A C".formatted(1000 * i));
+    batch("D E F", 30, i -> "1 %d . A C".formatted(1000 * i + 7 * i * i));
+    assertFails("build");
+  }
+
+  @Test
+  @KnownBug("One-person files pass if 40% of their calls are 0/0")
+  void onePersonFilesWithManyReferenceCallsAreRefused() {
+    onePersonFiles(2);
+    assertFails("joint-call");
+  }
+
+  @Test
+  @KnownBug("A code for missing that is as rare as the real values is fitted as a number")
+  void aRareCodeAmongRealValuesIsRefused() {
+    table = "IID Y\nA 71.5\nB 99\nC 104.2\nD 93\nE 87.5\nF 101\n";
+    records(record(1, CALLS + " 0/0 0/1 0/1"));
+    assertFails("--missing-code");
   }
 }

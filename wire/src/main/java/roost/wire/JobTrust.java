@@ -14,7 +14,8 @@ public final class JobTrust {
    * output it shares, as in {@code roost.api.Job#keptAs}.
    */
   private static final Map<String, String> ROOSTS_OWN =
-      Map.of(SCAN, SCAN, "roost.scan.FitJob", SCAN, IMPORT, IMPORT);
+      Map.of(
+          SCAN, SCAN, "roost.scan.FitJob", SCAN, "roost.scan.RegionScanJob", SCAN, IMPORT, IMPORT);
 
   private JobTrust() {}
 

@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import roost.api.Job;
 import roost.client.RoostClient;
+import roost.scan.RegionScanJob;
 import roost.scan.ScanJob;
 import roost.scan.ScanOptions;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableRoom;
+import roost.wire.methods.UpgradeMethods;
+import roost.wire.proto.Empty;
 
 @Command(
     name = "scan",
@@ -56,12 +60,27 @@ public final class ScanCommand implements Callable<Integer> {
       options = choices.with(tables, calls, plotFolder != null);
       job.setFilesPerReduce(options.filesPerPart(tested));
       int exitCode =
-          job.run(new ScanJob(), "scan", options.toArgs(), options.references(), List.of(), null);
+          job.run(
+              codeFor(options, client),
+              "scan",
+              options.toArgs(),
+              options.references(),
+              List.of(),
+              null);
       if (exitCode == 0 && plotFolder != null) {
         new ScanDrawing(client, plotFolder).draw(job.output(), options);
       }
       return exitCode;
     }
+  }
+
+  private static Job codeFor(ScanOptions options, RoostClient client) throws IOException {
+    if (options.regions().isEmpty()) {
+      return new ScanJob();
+    }
+    int format =
+        client.meta().call(UpgradeMethods.STATE, Empty.getDefaultInstance()).getActiveFormat();
+    return format >= RegionScanJob.SINCE_FORMAT ? new RegionScanJob() : new ScanJob();
   }
 
   private void checkUsage() {

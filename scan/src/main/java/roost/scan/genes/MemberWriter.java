@@ -49,6 +49,11 @@ public final class MemberWriter implements ChosenVariants {
   }
 
   @Override
+  public void setNearAnEndOfX(boolean near) {
+    reader.setNearAnEndOfX(near);
+  }
+
+  @Override
   public void offer(NamedVariant variant) throws IOException {
     read.clear();
     leftOut =

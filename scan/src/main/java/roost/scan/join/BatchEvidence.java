@@ -75,4 +75,9 @@ public final class BatchEvidence {
   public boolean showsSamplesCalledAlone() {
     return loneSamples.wereCalledAlone();
   }
+
+  /** Whether these few positions leave no reason to compare the others. */
+  public boolean showsAgreement(Batches batches) {
+    return batches.count() <= 1 || (strands.areConfirmed() && builds.areConfirmed(batches.count()));
+  }
 }

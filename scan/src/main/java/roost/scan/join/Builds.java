@@ -70,6 +70,8 @@ final class Builds {
   /** These are only counted, which spares most cohorts the sample. */
   private long inAllBatches;
 
+  private long inSomeBatches;
+
   /** Each of so many tasks has room for eight times its share. */
   Builds(int tasks) {
     room = Math.min(SAMPLED, 8 * SAMPLED / tasks + 32);
@@ -90,6 +92,7 @@ final class Builds {
             inAllBatches++;
             return;
           }
+          inSomeBatches++;
           for (String id : Set.copyOf(locus.idsOf(records, _ -> true))) {
             long hash = id.startsWith("rs") ? hashOf(id, snp) : Long.MAX_VALUE;
             if (hash < limit) {
@@ -121,6 +124,7 @@ final class Builds {
 
   void write(ByteWriter out) {
     out.putVarint(inAllBatches)
+        .putVarint(inSomeBatches)
         .putLong(limit)
         .putVarint(sample.values().stream().mapToInt(List::size).sum());
     sample.forEach((hash, spots) -> spots.forEach(spot -> spot.write(out.putLong(hash))));
@@ -128,10 +132,18 @@ final class Builds {
 
   void addWritten(ByteReader in) {
     inAllBatches += in.getVarint();
+    inSomeBatches += in.getVarint();
     limit = Math.min(limit, in.getLong());
     for (int left = in.getCount(); left > 0; left--) {
       add(in.getLong(), Spot.read(in));
     }
+  }
+
+  /** Whether all batches share more SNPs than two builds do by chance, and few have moved. */
+  boolean areConfirmed(int batches) {
+    List<FileId> moved = new ArrayList<>();
+    judge((file, _) -> moved.add(file));
+    return moved.isEmpty() && 10 * inAllBatches > inSomeBatches / batches;
   }
 
   /** Names a file of each of the first two batches that disagree, with a SNP's place in it. */

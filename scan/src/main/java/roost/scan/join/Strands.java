@@ -33,6 +33,9 @@ final class Strands {
   /** Records without PR are never turned round, so a few can't make a row wrong. */
   private static final int FEWEST_CERTAIN = 4;
 
+  /** A half-flipped batch agrees at so many SNPs once in a million times. */
+  private static final int ENOUGH_TO_CONFIRM = 20;
+
   private record Example(FileId file, String variant) {
     void write(ByteWriter out) {
       out.putLong(file.block()).putLong(file.offset()).putSized(Bytes.of(variant));
@@ -220,5 +223,11 @@ final class Strands {
                 .formatted(tally.complements, tally.compared, first.variant()));
       }
     }
+  }
+
+  /** Whether hardly any SNP is a complement, and enough agree wherever the strand matters. */
+  boolean areConfirmed() {
+    return Stream.of(tallies).allMatch(tally -> 100 * tally.complements <= tally.compared)
+        && needsEvidence.keySet().stream().allMatch(i -> tallies[i].compared >= ENOUGH_TO_CONFIRM);
   }
 }

@@ -8,6 +8,7 @@ public enum VariantCount {
   NOT_HARDY_WEINBERG("variants left out by --hwe"),
   HARDY_WEINBERG_UNKNOWN("variants that --hwe could not test"),
   ABSENT_FROM_A_BATCH("variants absent from some batch"),
+  UNALIGNED_INDELS("indels that are not left-aligned, and absent from some batch"),
   REPEATED("variants repeated within a file"),
   TURNED_ROUND("records with PR that were turned round"),
   DOUBTFUL_INDELS("indels with PR left out for their unknown direction"),

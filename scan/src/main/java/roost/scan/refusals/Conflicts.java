@@ -56,7 +56,12 @@ public final class Conflicts {
     evidence.addWritten(in);
   }
 
-  public void refuseAny(TaskContext context) throws IOException {
+  /**
+   * Names all faults in one refusal.
+   *
+   * @param compareBatches false if an earlier stage has done so, with more evidence
+   */
+  public void refuseAny(TaskContext context, boolean compareBatches) throws IOException {
     StringJoiner faults = new StringJoiner("\n");
     if (!gvcfs.isEmpty()) {
       faults.add(
@@ -68,6 +73,19 @@ public final class Conflicts {
           "Samples would be counted twice, in %s of files. Remove the sample or the variant from one file of each, or use --exclude, then scan again.%s"
               .formatted(countedTwice.count("pair"), countedTwice.lines(context)));
     }
+    if (compareBatches) {
+      addStrandsAndBuilds(faults, context);
+    }
+    if (evidence.showsSamplesCalledAlone()) {
+      faults.add(
+          "The files of one person each list different sites, mostly those where that person has a variant. Samples without a variant would count as missing. First joint-call the samples, then scan again.");
+    }
+    if (faults.length() > 0) {
+      throw new BadInputException(faults.toString());
+    }
+  }
+
+  private void addStrandsAndBuilds(StringJoiner faults, TaskContext context) throws IOException {
     FileFindings otherStrand = new FileFindings();
     evidence.findOtherStrands((file, snps) -> otherStrand.add(Stream.of(file), () -> snps));
     FileFindings unconfirmed = new FileFindings();
@@ -87,13 +105,6 @@ public final class Conflicts {
       faults.add(
           "Two batches have many of the same rsIDs at other places, so they seem to be on two genome builds, or to name their contigs differently. Lift one over or rename its contigs, or use --exclude, then scan again."
               + otherBuild.lines(context));
-    }
-    if (evidence.showsSamplesCalledAlone()) {
-      faults.add(
-          "The files of one person each list different sites, mostly those where that person has a variant. Samples without a variant would count as missing. First joint-call the samples, then scan again.");
-    }
-    if (faults.length() > 0) {
-      throw new BadInputException(faults.toString());
     }
   }
 }

@@ -18,12 +18,17 @@ final class QualityCheck {
   private final SampleLists lists;
   private final @Nullable Zygosities zygosities;
   private long units;
+  private boolean nearAnEndOfX;
 
   QualityCheck(QualityFilters filters, SampleLists lists, TaskContext context) {
     this.filters = filters;
     this.lists = lists;
     this.context = context;
     zygosities = filters.hwe() > 0 ? new Zygosities(lists) : null;
+  }
+
+  void setNearAnEndOfX(boolean near) {
+    nearAnEndOfX = near;
   }
 
   /** What must be given each variant's pieces, if anything. */
@@ -47,7 +52,7 @@ final class QualityCheck {
       fault = VariantCount.LOW_INFO;
     } else if (zygosities != null && !halved) {
       fault =
-          switch (zygosities.judge(filters.hwe())) {
+          switch (zygosities.judge(filters.hwe(), nearAnEndOfX)) {
             case PASSES -> null;
             case FAILS -> VariantCount.NOT_HARDY_WEINBERG;
             case UNTESTABLE -> VariantCount.HARDY_WEINBERG_UNKNOWN;

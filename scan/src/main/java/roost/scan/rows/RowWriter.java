@@ -125,6 +125,11 @@ public final class RowWriter implements VariantSink {
   }
 
   @Override
+  public void setNearAnEndOfX(boolean near) {
+    quality.setNearAnEndOfX(near);
+  }
+
+  @Override
   public void add(int list, ByteReader piece, boolean flipped) {
     pieces.add(list, piece, flipped);
   }

@@ -15,6 +15,9 @@ public interface VariantSink {
   /** Says whether every file that has the next variant only guesses which allele is REF. */
   default void setProvisional(boolean provisional) {}
 
+  /** Says whether the next variant lies where men may have two copies of X. */
+  default void setNearAnEndOfX(boolean near) {}
+
   /**
    * Reads one {@link roost.scan.genotype.Piece piece} of the next variant. Its pieces may come in
    * any order, and no usable sample may be in two of them. Their bytes must stay until the variant

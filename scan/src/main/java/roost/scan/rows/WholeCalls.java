@@ -39,6 +39,10 @@ public final class WholeCalls {
     builder = new CallsBuilder(lists, quality.zygosities());
   }
 
+  public void setNearAnEndOfX(boolean near) {
+    quality.setNearAnEndOfX(near);
+  }
+
   /** As {@link VariantSink#add}. */
   public void add(int list, ByteReader piece, boolean flipped) {
     builder.add(list, piece, flipped);

@@ -95,7 +95,7 @@ final class Zygosities {
     }
   }
 
-  Finding judge(double leastP) {
+  Finding judge(double leastP, boolean nearAnEndOfX) {
     long[] counted = Arrays.copyOf(twice.toLongArray(), called.length);
     Arrays.setAll(counted, word -> called[word] & ~counted[word]);
     boolean hasVague = false;
@@ -116,7 +116,9 @@ final class Zygosities {
       return Finding.PASSES;
     }
     // PLINK writes homozygous men as haploid also at the ends of X, where everyone has two copies.
-    boolean mayBeAnEnd = hidesMen && diploids.none + diploids.two > 0 && all.bestP() >= leastP;
+    // Men alone then look like women who are all heterozygous, and only the place tells them apart.
+    boolean mayBeAnEnd =
+        hidesMen && (nearAnEndOfX || diploids.none + diploids.two > 0) && all.bestP() >= leastP;
     return mayBeAnEnd || diploids.bestP() >= leastP ? Finding.UNTESTABLE : Finding.FAILS;
   }
 

@@ -41,6 +41,11 @@ public record Alleles(String ref, String alt, long end, long inserted, String co
     return alt.startsWith(ref) != ref.startsWith(alt);
   }
 
+  /** Whether this is an indel that could be written a base further left. */
+  public boolean canMoveLeft() {
+    return isIndel() && ref.charAt(ref.length() - 1) == alt.charAt(alt.length() - 1);
+  }
+
   /** Whether each allele is one letter or digit: arrays also name them A and B, or 1 and 2. */
   public boolean isSnp() {
     return ref.length() == 1

@@ -74,6 +74,16 @@ public final class Predictions {
     }
   }
 
+  /** The alternate loci and patches of GRCh37 and GRCh38, as GenBank and Ensembl name them. */
+  private static final Pattern ALTERNATE_LOCUS =
+      Pattern.compile(
+          "GL000209\\.2|(?!KI270(880|881|913))" // Those three are on X.
+              + "(GL00025[0-8]|KI270(75[89]|7[6-9]\\d|8\\d\\d|9[0-3]\\d)|KV5752(4[3-9]|[56]\\d)"
+              + "|(GL(3394|3835|5829|8778|9497)|JH(1591|5911|6360|7204|806[56])|KB(0216|6636)"
+              + "|KE332[45]|KN(1964|5383)|KQ(0313|0900|4583|7597|9832)|KV(7661|8807)"
+              + "|KZ(2089|5591)|ML1433|MU2733)\\d\\d)(\\.\\d+)?"
+              + "|(CHR_)?(HSCHR\\d.*|HG\\d.*_PATCH)");
+
   /**
    * Chromosomes 1 to 22 spelt out, and as RefSeq and GenBank number them in GRCh37, GRCh38 and T2T.
    */
@@ -108,6 +118,11 @@ public final class Predictions {
 
   /** The last line would hold the effects of such a contig's own variants. */
   public static void refuseIfAutosome(String otherContig) throws BadInputException {
+    if (ALTERNATE_LOCUS.matcher(otherContig).matches()) {
+      throw new BadInputException(
+          "The contig %s is an alternate locus or a patch, and needs its chromosome's predictions. Name it as UCSC does, such as chr6_GL000251v2_alt, in any file of sets and in the genotypes, as with bcftools annotate --rename-chrs. Or leave it out with --region."
+              .formatted(otherContig));
+    }
     if (AUTOSOME.matcher(otherContig).matches()) {
       throw new BadInputException(
           "The contig %s is one of the chromosomes 1 to 22, and predictions know those only as 1 or chr1 and so on. Rename it in any file of sets, and in the genotypes, as with bcftools annotate --rename-chrs."
