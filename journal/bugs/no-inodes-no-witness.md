@@ -8,4 +8,4 @@
 
 **Fix.** If no disk takes the ids, the index is written all the same. Writes of blocks still wait for the ids.
 
-**Tests.** `IdMemoryTest.aDiskThatTakesNoNewFileHoldsUpNoWrite` had demanded the refusal, and now demands the index on disk. `aWitnessThatCannotWriteTheIndexSaysSo` keeps the check of a real failure. No cost was timed.
+**Tests.** `IdMemoryTest.aDiskThatTakesNoNewFileHoldsUpNoWrite` had demanded the refusal, and now demands the index on disk. `aWitnessThatCannotWriteTheIndexSaysSo` keeps the check of a real failure. The tester's script holds. No cost was timed.

@@ -1,0 +1,42 @@
+# Leads in storage and consensus that changed no code
+
+Models that read or tested Roost left these. Those that proved to be bugs are in [bugs](bugs/README.md).
+
+## No bug
+
+| Lead | Finding |
+|---|---|
+| `Relocation` can choose two holders on one machine | It can. The copy on a third machine stands by, and repair spreads the group before that is let go. `fsck` counts machines. `RelocationTest.aStandbyOnAThirdMachineStaysUntilTheHoldersAreOnThree` passed with no change |
+| `can-stop` ignores racks | Each group has a holder that is alone in its rack, so hardly a worker could ever stop. The manual now says that the next failure is a machine's |
+| The leader's records of forgotten workers have no bound | There is one for each name that a worker ever had, and only a node's secret can add one. Drains and mount points must outlast the forgetting. Read only. No queue was tested under overload for this |
+| Raft's election time-out ignores pings | A ping shows that a process lives, not that it can replicate. An election costs only time. Read only |
+
+## No fix is possible
+
+- **A holder that dies in the last 3 s before a close.** However late the leader asks, the holder can die between its answer and the acknowledgement. Its disk has the synced bytes, and repair treats it like a death just after the close.
+- **`meta recover` with fewer than three current folders.** A change may then lie only on the absent nodes. Two histories can't be merged later, since both may have used one name. Having a returning node set its old state aside by itself was not tried.
+
+## Still open
+
+- **A drain needs room for a whole group on one worker.** I made repair treat a draining holder as lost, to get its sharing of blocks. The group still did not move, and undoing a drain no longer cancelled its moves.
+  A shared group also keeps its leaver as a standby until one worker has it all, so a fix needs standbys that leave block by block. `SpreadingTest` has two tests of this known bug.
+- **`withdrawAllResults` takes time for every result of every running job.** For a million, the most maps that a job has, it took 2.6 s of processor time in memory, in one run. It runs only after lost changes.
+  Its changes spill to disk, and a leader that applies one long entry keeps the lead. Splitting it would let results count that must not, so it was left. A job's end was not measured.
+
+## Three older scripts that miss their triggers
+
+For each, the fix was taken out, and the project's test failed.
+
+| Script | Test |
+|---|---|
+| `vote-during-append` | `VoteDuringAppendTest` |
+| `health-while-restarting.py` | `UnreadableCopiesTest.aRestartLoopHidesNoRefusalOfWrites` |
+| `replaced-disk-unused.py` | `SeveralDisksTest.aBlockThatHasOutgrownItsDiskGoesToAnother` |
+
+The first one's cluster stayed `catching up` because of its own relay, which reads the handshake. An identity has grown from 64 bytes to 96.
+With that number changed and `--no-workers`, it staged the race on `148f76d3`, and the file was there.
+
+## Two classes that were not split
+
+`Namespace` has checks of rights and the changes of links, but both walk the same cached places. The checks for removal are the part to move if it grows.
+The wait for a witness in `Term` is thirty lines that need the term's lock, its end and its `LossWatch`. `Witnesses` already has the calls.
