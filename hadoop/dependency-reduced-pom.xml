@@ -86,7 +86,10 @@
           <argLine>-Xmx1g</argLine>
           <classesDirectory>${connector.jar}</classesDirectory>
           <classpathDependencyExcludes>
-            <exclude>roost:*</exclude>
+            <exclude>roost:roost-client</exclude>
+            <exclude>roost:roost-folders</exclude>
+            <exclude>roost:roost-throttle</exclude>
+            <exclude>roost:roost-wire</exclude>
             <exclude>org.bouncycastle:*</exclude>
             <exclude>com.google.protobuf:*</exclude>
           </classpathDependencyExcludes>
@@ -224,6 +227,12 @@
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.12.2</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>roost</groupId>
+      <artifactId>roost-testing</artifactId>
+      <version>0.1.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

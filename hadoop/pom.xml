@@ -150,6 +150,12 @@
       <version>3.12.2</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>roost</groupId>
+      <artifactId>roost-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -232,7 +238,10 @@
           <argLine>-Xmx1g</argLine>
           <classesDirectory>${connector.jar}</classesDirectory>
           <classpathDependencyExcludes>
-            <exclude>roost:*</exclude>
+            <exclude>roost:roost-client</exclude>
+            <exclude>roost:roost-folders</exclude>
+            <exclude>roost:roost-throttle</exclude>
+            <exclude>roost:roost-wire</exclude>
             <exclude>org.bouncycastle:*</exclude>
             <exclude>com.google.protobuf:*</exclude>
           </classpathDependencyExcludes>

@@ -17,7 +17,7 @@ Six adapted copies were run besides. Four passed, and two failed.
 | `jobs/failed-stage-unnoticed`, `jobs/head-drops-the-rest` | No verdict: `stream` refuses their mappers, as documented |
 | `guards/many-phenotypes-fail-late` | No verdict: 1,531 of 2,000 reduces were done at its limit of 900 s. Probably the load |
 | `guards/many-output-files-kill-leaders` | No verdict: stopped by hand, since 74 of 1,000 maps in 250 s could not meet its limit. Probably the load |
-| `nights/wrong-shuffle` | Passed at the second try. In the first, a `put` of about 110 MB in blocks of 128 KiB did not end in 120 s. Probably the load, but the nodes' logs were not kept |
+| `nights/wrong-shuffle` | Passed at the second try. In the first, a `put` of about 110 MB in blocks of 128 KiB did not end in 120 s. The nodes' logs were not kept. Six such puts, with the cluster on three cores of an overloaded machine, later took 29 to 40 s, or about 40 ms a block. None hung |
 
 ## Adapted copies
 

@@ -9,6 +9,12 @@
   <artifactId>roost-testing</artifactId>
   <description>What the tests of several modules share</description>
 
+  <properties>
+    <!-- The Hadoop connector's tests run on its oldest Java. -->
+    <maven.compiler.release>${connector.java}</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.junit.jupiter</groupId>

@@ -6,4 +6,6 @@
 
 **Fix.** At every 64th level, `DeepFolders` fetches all that lies below in one call, unless that is over 20,000 entries. Shallower listings are as before.
 
-**Test.** `KeyWalkTest.aDeepPathTakesFewCalls`.
+The quick listing then overflowed the stack, which only a real endpoint showed. `KeyWalk` now keeps its own.
+
+**Tests.** `KeyWalkTest.aDeepPathTakesFewCalls` and `theDeepestPathNeedsNoDeepStack`.

@@ -13,6 +13,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -84,6 +85,10 @@ def one_part(name, data):
 
 def repeats():
     s3.put_object(**at("repeats/a"), Body=b"same")
+    # Only a logged change holds back a late delete.
+    for _ in "first", "a repeat":
+        s3.put_object(**at("repeats/large"), Body=noise(1 << 20))
+    assert roost("audit", "--path", "/ann/repeats/large").count(" write ") == 2
     completion = signed(*one_part("repeats/a", b"same"))
     for _ in "first", "a retry":
         assert etag_of(b"same") in str(http(*completion))
@@ -128,6 +133,21 @@ def folder_locks():
             request = signed("PUT", f"locks/{lock}/", b"", {"If-None-Match": "*"})
             answers = list(pool.map(lambda same: http(*same), [request] * 8))
             assert (answers.count(b""), answers.count("PreconditionFailed")) == (1, 7), answers
+
+
+def moved_times():
+    s3.put_object(**at("times/old/sub/file"), Body=b"old")
+    s3.put_object(**at("times/single"), Body=b"one")
+    time.sleep(1.1)
+    s3.put_object(**at("times/new"), Body=b"new")
+    newest = s3.head_object(**at("times/new"))["LastModified"]
+    roost("snapshot", "/ann/times/old", "/ann/times/frozen")
+    roost("mv", "/ann/times/old", "/ann/times/moved")
+    roost("mv", "/ann/times/single", "/ann/times/renamed")
+    found = s3.list_objects_v2(Bucket="roost", Prefix="ann/times/")["Contents"]
+    assert len(found) == 4
+    for each in found:
+        assert each["LastModified"] == s3.head_object(Bucket="roost", Key=each["Key"])["LastModified"] >= newest, each
 
 
 def begin_upload():

@@ -84,6 +84,19 @@ class WriteTest extends ClusterTestBase {
   }
 
   @Test
+  void aWriteIsUnavailableOnceAllWorkersHaveDied() throws IOException {
+    write(client, "/before", bytes(3));
+    for (FakeWorker worker : cluster.workers) {
+      worker.close();
+      worker.info = worker.info.toBuilder().setSilent(true).build();
+    }
+
+    assertThatThrownBy(() -> write(client, "/f", bytes(1 << 20)))
+        .isInstanceOfSatisfying(
+            RoostException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+  }
+
+  @Test
   void aWorkerWithOtherKeysIsPassedOver() throws IOException {
     try (RpcServer misfit = new RpcServer("127.0.0.1:0", "another secret")) {
       misfit.start();

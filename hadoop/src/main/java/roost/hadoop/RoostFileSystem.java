@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.EnumSet;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.CompositeCrcFileChecksum;
@@ -286,10 +287,25 @@ public final class RoostFileSystem extends FileSystem {
     if (!"COMPOSITE_CRC".equalsIgnoreCase(getConf().getTrimmed("dfs.checksum.combine.mode"))) {
       return null;
     }
-    FileData data = call(file, path -> namespace().look(path).getEntry()).getData();
-    return data.hasCrc32C() && length >= data.getSize()
-        ? new CompositeCrcFileChecksum(data.getCrc32C(), DataChecksum.Type.CRC32C, HDFS_CHUNK_BYTES)
-        : null;
+    Entry entry = call(file, path -> namespace().look(path).getEntry());
+    if (entry.getFolder()) {
+      return null;
+    }
+    FileData data = entry.getData();
+    int crc =
+        data.hasCrc32C() && length >= data.getSize() ? data.getCrc32C() : readCrc(file, length);
+    return new CompositeCrcFileChecksum(crc, DataChecksum.Type.CRC32C, HDFS_CHUNK_BYTES);
+  }
+
+  private int readCrc(Path file, long length) throws IOException {
+    CRC32C crc = new CRC32C();
+    byte[] buffer = new byte[64 << 10];
+    try (FSDataInputStream in = open(file)) {
+      for (int count; length > 0 && (count = in.read(buffer)) > 0; length -= count) {
+        crc.update(buffer, 0, (int) Math.min(count, length));
+      }
+    }
+    return (int) crc.getValue();
   }
 
   @Override

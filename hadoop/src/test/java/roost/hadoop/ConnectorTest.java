@@ -39,6 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import roost.testing.KnownBug;
 
 /** What docs/hadoop.md promises beyond Hadoop's contract. */
 class ConnectorTest {
@@ -272,6 +273,12 @@ class ConnectorTest {
     assertThat(fs.getFileChecksum(file)).isNull();
     assertThat(with("dfs.checksum.combine.mode", "COMPOSITE_CRC").getFileChecksum(file))
         .hasToString("COMPOSITE-CRC32C:0x%08x".formatted(crc.getValue()));
+
+    // As for a file that has none stored, this one takes a read.
+    crc.reset();
+    crc.update(LARGE, 0, 100_000);
+    assertThat(with("dfs.checksum.combine.mode", "COMPOSITE_CRC").getFileChecksum(file, 100_000))
+        .hasToString("COMPOSITE-CRC32C:0x%08x".formatted(crc.getValue()));
   }
 
   @Test
@@ -286,6 +293,18 @@ class ConnectorTest {
 
     assertHolds(path("to/a/large"), LARGE);
     assertThat(fs.getFileStatus(path("to/empty")).getOwner()).isEqualTo("admin");
+  }
+
+  @Test
+  @KnownBug("Without COMPOSITE_CRC, DistCp has only sizes and times to compare")
+  void distCpUpdatesFromAnOlderFileOfTheSameSize(@TempDir File local) throws Exception {
+    write(fs, path("from/file"), SMALL);
+    write(fs, path("to/file"), new byte[SMALL.length]);
+
+    new DistCp(forDistCp(local), null)
+        .run(new String[] {"-update", path("from").toString(), path("to").toString()});
+
+    assertHolds(path("to/file"), SMALL);
   }
 
   @Test

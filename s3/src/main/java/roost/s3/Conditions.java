@@ -38,7 +38,7 @@ record Conditions(HttpFields asked, String start, Entry file) {
           .map(tag -> byTag.equals("if-none-match") ? tag.replaceFirst("^W/", "") : tag)
           .noneMatch(tag -> tag.equals("*") || etag.equals('"' + tag + '"'));
     }
-    // An older file may have been moved into place, so any other time is a change.
+    // Before format 6 a moved file kept its older time, so any other time is a change.
     String time = asked.get(start + byTime);
     long millis = time == null ? -1 : HttpDateTime.parseToEpoch(time);
     boolean differs = Stored.modified(file).toEpochMilli() != millis;

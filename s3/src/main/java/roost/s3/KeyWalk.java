@@ -36,6 +36,9 @@ final class KeyWalk {
   private final int most;
   private final List<Item> items = new ArrayList<>();
 
+  /** A path may be deeper than a thread's stack. */
+  private final Deque<Level> levels = new ArrayDeque<>();
+
   private KeyWalk(Folders folders, String prefix, String delimiter, String after, int most) {
     this.folders = folders;
     this.prefix = prefix;
@@ -53,51 +56,105 @@ final class KeyWalk {
       String folder = prefix.substring(0, slash + 1);
       Entry top =
           folder.equals(prefix) && Stored.compare(folder, after) > 0 ? walk.folderAt(folder) : null;
-      walk.walk(folder, prefix.substring(slash + 1), top);
+      walk.enter(folder, prefix.substring(slash + 1), top);
+      walk.run();
     }
     return walk.items;
   }
 
   /**
-   * Visits the names that start with {@code stem}. A folder's key ends with its slash.
+   * Goes on with the names that start with {@code stem}. A folder's key ends with its slash.
    *
    * @param itself the folder's entry, if its own key may be listed
    */
-  private void walk(String folder, String stem, @Nullable Entry itself) throws IOException {
-    if (!after.startsWith(folder) && Stored.compare(folder, after) < 0) {
-      return;
+  private void enter(String folder, String stem, @Nullable Entry itself) {
+    if (after.startsWith(folder) || Stored.compare(folder, after) >= 0) {
+      levels.push(new Level(folder, stem, itself));
     }
-    String reached = reachedIn(folder);
-    Deque<Entry> waiting = waitingAt(folder, stem, reached);
-    String from = Stored.compare(reached, stem) > 0 ? reached : stem;
-    int pageSize = Math.max(most, FEWEST_ENTRIES_PER_CALL);
-    for (boolean more = true; more && !isFull(); ) {
+  }
+
+  private void run() throws IOException {
+    while (!levels.isEmpty() && !isFull()) {
+      Entry entry = nextIn(levels.element());
+      if (entry == null) {
+        levels.pop();
+      } else {
+        visit(entry);
+      }
+    }
+  }
+
+  /** Passes over a snapshot that she may not read. A folder that she has just lost is not seen. */
+  private @Nullable Entry nextIn(Level level) throws IOException {
+    try {
+      return level.next();
+    } catch (RoostException e) {
+      if (e.code() != ErrorCode.DENIED
+          || levels.size() == 1
+          || items.size() > level.itemsBefore
+          || folderAt(level.folder) == null) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /** One folder's entries, in S3's order. */
+  private final class Level {
+    final String folder;
+    final int itemsBefore = items.size();
+    private final String stem;
+    private final Deque<Entry> fetched = new ArrayDeque<>();
+    private Deque<Entry> waiting = new ArrayDeque<>();
+    private @Nullable Entry itself;
+    private @Nullable String from;
+    private boolean more = true;
+
+    Level(String folder, String stem, @Nullable Entry itself) {
+      this.folder = folder;
+      this.stem = stem;
+      this.itself = itself;
+    }
+
+    @Nullable Entry next() throws IOException {
+      while (true) {
+        if (fetched.isEmpty() && more) {
+          fetch();
+        }
+        if (fetched.isEmpty()
+            || (!waiting.isEmpty()
+                && Stored.compare(keyOf(waiting.element()) + "/", keyOf(fetched.element())) < 0)) {
+          return waiting.poll();
+        }
+        Entry entry = fetched.remove();
+        if (!entry.getFolder()) {
+          return entry;
+        }
+        waiting.push(entry);
+      }
+    }
+
+    private void fetch() throws IOException {
+      if (from == null) {
+        String reached = reachedIn(folder);
+        waiting = waitingAt(folder, stem, reached);
+        from = Stored.compare(reached, stem) > 0 ? reached : stem;
+      }
+      int pageSize = Math.max(most, FEWEST_ENTRIES_PER_CALL);
       List<Entry> page = folders.page("/" + folder, from, pageSize);
-      more = page.size() == pageSize;
       if (itself != null
           && from.isEmpty()
           && (page.isEmpty() || itself.getKind() == FolderKind.MARKED)) {
         add(new Item(folder, Stored.emptyFolder(folder)));
       }
-      for (Entry entry : page) {
-        String key = keyOf(entry);
-        if (!key.startsWith(stem, folder.length())) {
-          more = false;
-          break;
-        }
-        while (!waiting.isEmpty() && Stored.compare(keyOf(waiting.element()) + "/", key) < 0) {
-          visit(waiting.pop());
-        }
-        if (entry.getFolder()) {
-          waiting.push(entry);
-        } else {
-          visit(entry);
-        }
-        from = key.substring(folder.length()) + '\1';
+      itself = null;
+      page.stream()
+          .takeWhile(entry -> keyOf(entry).startsWith(stem, folder.length()))
+          .forEach(fetched::add);
+      more = fetched.size() == pageSize;
+      if (more) {
+        from = keyOf(fetched.getLast()).substring(folder.length()) + '\1';
       }
-    }
-    while (!waiting.isEmpty()) {
-      visit(waiting.pop());
     }
   }
 
@@ -146,20 +203,8 @@ final class KeyWalk {
       add(new Item(key.substring(0, cut + delimiter.length()), null));
     } else if (!entry.getFolder()) {
       add(new Item(key, entry));
-    } else if (!isFull()) {
-      enter(key, entry);
-    }
-  }
-
-  /** Passes over a snapshot that she may not read. A folder that she has just lost is not seen. */
-  private void enter(String key, Entry folder) throws IOException {
-    int before = items.size();
-    try {
-      walk(key, "", folder);
-    } catch (RoostException e) {
-      if (e.code() != ErrorCode.DENIED || items.size() > before || folderAt(key) == null) {
-        throw e;
-      }
+    } else {
+      enter(key, "", entry);
     }
   }
 

@@ -86,8 +86,8 @@ final class Stored {
     return '"' + HexFormat.of().formatHex(md5.toByteArray()) + suffix + '"';
   }
 
-  /** In whole seconds, so that listings agree with HTTP's headers. */
+  /** When it came to its key. In whole seconds, so that listings agree with HTTP's headers. */
   static Instant modified(Entry file) {
-    return Instant.ofEpochSecond(file.getSavedMillis() / 1000);
+    return Instant.ofEpochSecond(Math.max(file.getSavedMillis(), file.getMovedMillis()) / 1000);
   }
 }

@@ -111,6 +111,16 @@ class KeyWalkTest {
     assertThat(listAll("", "", "", 7)).isEqualTo(expected("", "", ""));
   }
 
+  @Test
+  void theDeepestPathNeedsNoDeepStack() throws IOException {
+    KeyWalk.Folders chain =
+        (path, _, _) ->
+            List.of(
+                Entry.newBuilder().setPath(path + "d").setFolder(path.length() < 16_000).build());
+
+    assertThat(KeyWalk.list(chain, "", "", "", 10)).hasSize(1);
+  }
+
   private List<String> expected(String prefix, String delimiter, String after) {
     List<String> keys = new ArrayList<>(files);
     folders.keySet().stream()

@@ -57,6 +57,7 @@ class S3WritesTest {
         "abandoned",
         "superseded",
         "folder_locks",
+        "moved_times",
         "short_body"
       })
   void boto3(String check) throws Exception {

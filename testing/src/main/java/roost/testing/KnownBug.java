@@ -20,7 +20,7 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownBug.Excuse.class)
 public @interface KnownBug {
-  /** What goes wrong. */
+  /** What goes wrong, for the report. */
   String value();
 
   /** Turns the expected failure into a skip that names the bug. */

@@ -132,7 +132,7 @@ final class Pipelines {
       }
       List<String> avoid = suspects.names();
       WorkerInfo head = chooseHead(wanted, avoid, tried);
-      if (head == null && misfits == tried.size() && failure != null) {
+      if (head == null && misfits > 0 && misfits == tried.size() && failure != null) {
         throw failure;
       }
       if (head == null) {

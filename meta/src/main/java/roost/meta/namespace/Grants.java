@@ -11,8 +11,15 @@ import roost.meta.stored.Link;
 final class Grants {
   private Grants() {}
 
-  /** The child with its true owner, given the parent with its own. The same object if unchanged. */
-  static Link inherit(Link parent, Link child) {
+  /**
+   * The child with its true owner and time of moving, given the parent with its own. The same
+   * object if unchanged.
+   */
+  static Link inherit(Link parent, Link stored) {
+    Link child =
+        parent.getMovedMillis() > stored.getMovedMillis()
+            ? stored.toBuilder().setMovedMillis(parent.getMovedMillis()).build()
+            : stored;
     return parent.getGranted() > Math.max(child.getBorn(), child.getGranted())
         ? child.toBuilder()
             .setOwner(parent.getOwner())

@@ -410,6 +410,9 @@ public final class Namespace {
   }
 
   void put(FilePath path, Link.Builder link) throws RoostException {
+    if (actor.format() >= 6) {
+      link.setMovedMillis(actor.millis());
+    }
     byte[] key = link(path, link, FolderKind.PLAIN);
     if (link.hasFolder() && link.getRemoval().hasFolder()) {
       totals.noteRemoval(link.getFolder(), index);

@@ -299,7 +299,8 @@ final class ReadService {
             .setFolder(link.hasFolder())
             .setKind(link.getKind())
             .setOwner(link.getOwner())
-            .setSavedMillis(link.getSavedMillis());
+            .setSavedMillis(link.getSavedMillis())
+            .setMovedMillis(link.getMovedMillis());
     if (link.hasFile()) {
       FileData file = link.getFile();
       entry.setData(withExtents ? file : file.toBuilder().clearExtents().build());

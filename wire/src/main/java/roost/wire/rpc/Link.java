@@ -283,6 +283,10 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     writingSince = NEVER;
   }
 
+  void endWriting() throws IOException {
+    socket.shutdownOutput();
+  }
+
   long bytesSent() {
     return bytesSent.get();
   }

@@ -6,6 +6,7 @@ import static roost.wire.rpc.EchoServer.SECRET;
 import static roost.wire.rpc.EchoServer.echo;
 
 import java.io.IOException;
+import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +85,48 @@ class TrialTest {
 
       assertThat(new Trial(node, PLAIN.credential()).run()).isEqualTo(Trial.Verdict.SOUND);
       Watchdog.forget(pings);
+    }
+  }
+
+  @Test
+  void aNodeThatGreetsAtOnceButIsSlowToReadIsSound() throws Exception {
+    mended.completeOnTimeout(true, 4, TimeUnit.SECONDS);
+
+    assertThat(verdictOnALateReader()).isEqualTo(Trial.Verdict.SOUND);
+  }
+
+  @Test
+  @KnownBug("A node that reads nothing for many seconds looks like a path that loses large packets")
+  void soIsOneThatIsSlowerStill() throws Exception {
+    mended.completeOnTimeout(true, 50, TimeUnit.SECONDS);
+
+    assertThat(verdictOnALateReader()).isEqualTo(Trial.Verdict.SOUND);
+  }
+
+  private Trial.Verdict verdictOnALateReader() throws Exception {
+    try (ServerSocketChannel port =
+        ServerSocketChannel.open().bind(Addresses.resolve("127.0.0.1:0"))) {
+      Thread.startVirtualThread(() -> greetAndReadLate(port));
+      Peer node = new Peer("127.0.0.1:" + port.socket().getLocalPort(), PLAIN.credential());
+      Watchdog.Watched pings = _ -> node.heard();
+      Watchdog.watch(pings);
+      try {
+        return new Trial(node, PLAIN.credential()).run();
+      } finally {
+        Watchdog.forget(pings);
+      }
+    }
+  }
+
+  private void greetAndReadLate(ServerSocketChannel port) {
+    try (Link link = new Link(port.accept(), "caller", Duration.ofSeconds(30))) {
+      Thread.startVirtualThread(() -> greetAndReadLate(port));
+      link.write(Greeting.beforeEcho().bytes());
+      mended.join();
+      var _ = Greeting.read(link);
+      Echo.answer(link, PLAIN);
+    } catch (IOException ignored) {
+      // The trial is over.
     }
   }
 
