@@ -156,6 +156,16 @@ class DrainTest {
   }
 
   @Test
+  void norIsAHungOne() throws IOException {
+    TestCluster cluster = loaded(2, 2);
+    cluster.workers.get("r1w1").hung = true;
+    cluster.run(1);
+
+    assertRefused(UNAVAILABLE, "2 would stay", () -> cluster.setDraining(true, "r2w1"));
+    cluster.setDraining(true, "r1w1");
+  }
+
+  @Test
   void aDeadWorkerThatIsDrainedIsReplacedAtOnceAndThenForgotten() throws IOException {
     TestCluster cluster = loaded(4, 3);
     cluster.stop("r1w1");

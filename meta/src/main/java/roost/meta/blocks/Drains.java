@@ -73,7 +73,7 @@ public final class Drains {
     if (order.getDraining()
         && machines < Math.min(Frames.COPIES, machinesLeft(leaving, topology, _ -> true))
         && leaving.stream().filter(topology::isInService).anyMatch(isAlive)) {
-      throw tooFew(leaving, machines, "Start the silent workers, or add others");
+      throw tooFew(leaving, machines, "Bring back the silent or hung workers, or add others");
     }
   }
 

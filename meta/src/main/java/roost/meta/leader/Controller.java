@@ -363,7 +363,7 @@ public final class Controller {
   /** See {@link Drains#requireEnoughAlive}. */
   public SetDraining checked(SetDraining order) throws RoostException {
     readClock();
-    Drains.requireEnoughAlive(order, topology, name -> roster.status(name) != Status.SILENT);
+    Drains.requireEnoughAlive(order, topology, name -> !commits.isLost(name));
     return order;
   }
 

@@ -81,7 +81,8 @@ public final class CommitCheck {
         .build();
   }
 
-  private boolean isLost(String holder) {
+  /** Whether a worker is silent or hung. */
+  public boolean isLost(String holder) {
     return roster.status(holder) == Status.SILENT || roster.isHung(holder);
   }
 
