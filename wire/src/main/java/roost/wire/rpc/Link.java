@@ -283,10 +283,6 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     writingSince = NEVER;
   }
 
-  void endWriting() throws IOException {
-    socket.shutdownOutput();
-  }
-
   long bytesSent() {
     return bytesSent.get();
   }

@@ -3,10 +3,8 @@ package roost.wire.rpc;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -21,7 +19,6 @@ import roost.wire.access.Credential;
 final class Trial {
   private static final int TRIES = 8;
   private static final long PAUSE_NANOS = 250_000_000;
-  private static final long LONGEST_TURN_NANOS = 6_000_000_000L;
 
   enum Verdict {
     SOUND,
@@ -52,7 +49,7 @@ final class Trial {
           return early;
         }
       }
-      return greeted == TRIES ? verdictOnceItReads() : Verdict.NO_CONNECTIONS;
+      return greeted == TRIES ? Verdict.SMALL_PACKETS_ONLY : Verdict.NO_CONNECTIONS;
     } finally {
       tries.forEach(Thread::interrupt);
     }
@@ -68,26 +65,6 @@ final class Trial {
     next.start();
     return greeted.await(PAUSE_NANOS + RoundTrips.worstNanos(Watchdog.now()), NANOSECONDS)
         || (machineAnswers && greeted.await(Rpc.SILENCE.toNanos(), NANOSECONDS));
-  }
-
-  /** A busy node may greet at once and read late. It closes a connection once it reads its end. */
-  private Verdict verdictOnceItReads() throws InterruptedException {
-    Thread control = Threads.unstarted(this::hangUpAndAwaitClose);
-    tries.add(control);
-    control.start();
-    NANOSECONDS.timedJoin(control, LONGEST_TURN_NANOS);
-    return Objects.requireNonNullElse(
-        ends.poll(PAUSE_NANOS, NANOSECONDS), Verdict.SMALL_PACKETS_ONLY);
-  }
-
-  private void hangUpAndAwaitClose() {
-    try (Link link = Link.connectOnTrial(node)) {
-      var unused = Greeting.read(link);
-      link.endWriting();
-      link.read(ByteBuffer.allocate(1));
-    } catch (IOException expected) {
-      // That is the close.
-    }
   }
 
   private Verdict tryOnce(CountDownLatch greeted) {

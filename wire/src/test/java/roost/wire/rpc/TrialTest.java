@@ -89,16 +89,9 @@ class TrialTest {
   }
 
   @Test
+  @KnownBug("A node that reads nothing for some seconds looks like a path that loses large packets")
   void aNodeThatGreetsAtOnceButIsSlowToReadIsSound() throws Exception {
-    mended.completeOnTimeout(true, 4, TimeUnit.SECONDS);
-
-    assertThat(verdictOnALateReader()).isEqualTo(Trial.Verdict.SOUND);
-  }
-
-  @Test
-  @KnownBug("A node that reads nothing for many seconds looks like a path that loses large packets")
-  void soIsOneThatIsSlowerStill() throws Exception {
-    mended.completeOnTimeout(true, 50, TimeUnit.SECONDS);
+    mended.completeOnTimeout(true, 20, TimeUnit.SECONDS);
 
     assertThat(verdictOnALateReader()).isEqualTo(Trial.Verdict.SOUND);
   }
