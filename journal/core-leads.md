@@ -36,6 +36,11 @@ For each, the fix was taken out, and the project's test failed.
 The first one's cluster stayed `catching up` because of its own relay, which reads the handshake. An identity has grown from 64 bytes to 96.
 With that number changed and `--no-workers`, it staged the race on `148f76d3`, and the file was there.
 
+## An unsteady test
+
+`AcknowledgedCopiesTest.aJobSucceedsOnlyOnceItsOutputIsRepaired` once waited in vain for its first output. It needs two maps, but two files in one group get one.
+In a trial, one of three such pairs had the same holders. The test now asks for two maps. The failed run's logs were not kept, so that cause is inferred.
+
 ## Two classes that were not split
 
 `Namespace` has checks of rights and the changes of links, but both walk the same cached places. The checks for removal are the part to move if it grows.

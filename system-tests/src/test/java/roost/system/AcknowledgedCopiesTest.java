@@ -82,6 +82,7 @@ class AcknowledgedCopiesTest {
                       "--input=/in",
                       "--output=/out",
                       "--whole-file",
+                      "--maps=2",
                       "--reduces=0",
                       "--mapper",
                       mapper));
