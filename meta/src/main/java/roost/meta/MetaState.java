@@ -362,7 +362,7 @@ public final class MetaState implements StateMachine {
             || unshared
             || Withdrawals.follow(command))) {
       forced.addAll(JobRights.forfeited(store, epoch, actor.format()));
-      revoked = Withdrawals.note(store, index);
+      revoked = Withdrawals.note(store, command, index);
     }
     if (!forced.isEmpty()) {
       Actor leader = new Actor("", true, actor.millis(), actor.format());

@@ -161,6 +161,25 @@ class MetaNodeTest {
   }
 
   @Test
+  void anOlderListThatComesFirstHidesNoLaterWithdrawal() throws Exception {
+    register("a", witness.address());
+    report("a");
+    Heartbeat.Builder beat =
+        Heartbeat.newBuilder().setWorker("a").setIncarnation(incarnations.get("a"));
+
+    List<String> withdrawn = List.of();
+    for (String analyst : List.of("bob", "eve")) {
+      beat.getRememberedBuilder().addWithdrawn(analyst).setIndex(withdrawn.size() + 1);
+      for (int i = 0; i < 500 && !withdrawn.contains(analyst); i++) {
+        meta.call(MetaMethods.HEARTBEAT, beat.build());
+        Thread.sleep(20);
+        withdrawn = meta.call(AccessMethods.PEOPLE, Empty.getDefaultInstance()).getWithdrawnList();
+      }
+    }
+    assertThat(withdrawn).containsExactly("bob", "eve");
+  }
+
+  @Test
   void aCommitNeedsGenuineReceiptsForAllItsBytes() throws IOException {
     OpenedBlock opened = openBlock("a", "b", "c");
     long block = opened.getBlock();

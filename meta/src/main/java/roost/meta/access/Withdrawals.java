@@ -16,6 +16,8 @@ import roost.wire.proto.Withdraw;
 
 /** The one record of who has been withdrawn, and of when a right was last taken away. */
 public final class Withdrawals {
+  public static final int REMEMBERED_SINCE_FORMAT = 6;
+
   private Withdrawals() {}
 
   public static Revocations read(View view) {
@@ -34,14 +36,15 @@ public final class Withdrawals {
           ErrorCode.INVALID,
           "To withdraw the admin, change the cluster's keys. An analyst of that name is analyst:admin");
     }
-    Revocations before = read(store);
-    Set<String> withdrawn = new TreeSet<>(before.getWithdrawnList());
+    Revocations.Builder changed = read(store).toBuilder();
+    Set<String> withdrawn = new TreeSet<>(changed.getWithdrawnList());
     if (request.getUndo()) {
       withdrawn.remove(analyst);
-    } else {
-      withdrawn.add(analyst);
+    } else if (withdrawn.add(analyst) && request.getRemembered()) {
+      // Each took an entry in the lost log, so this overtakes no later list that a worker has.
+      changed.setIndex(changed.getIndex() + 1);
     }
-    save(store, before.toBuilder().clearWithdrawn().addAllWithdrawn(withdrawn));
+    save(store, changed.clearWithdrawn().addAllWithdrawn(withdrawn));
   }
 
   /** Whether somebody may have fewer rights after this command, or a withdrawal is undone. */
@@ -53,8 +56,10 @@ public final class Withdrawals {
   }
 
   /** Makes every node check again what it has allowed so far. */
-  public static Revocations note(Transaction store, long index) {
-    return save(store, read(store).toBuilder().setIndex(index));
+  public static Revocations note(Transaction store, Command command, long index) {
+    return command.getWithdraw().getRemembered()
+        ? read(store)
+        : save(store, read(store).toBuilder().setIndex(index));
   }
 
   private static Revocations save(Transaction store, Revocations.Builder changed) {

@@ -9,6 +9,7 @@ import roost.consensus.View;
 import roost.meta.EarlyRights;
 import roost.meta.JobCodes;
 import roost.meta.MetaState;
+import roost.meta.access.Withdrawals;
 import roost.meta.audit.Deeds;
 import roost.meta.leader.Controller;
 import roost.meta.leader.Manifests;
@@ -252,7 +253,11 @@ final class LeaderService {
   private void repeatWithdrawals(Heartbeat beat, Revocations logged, Term current) {
     for (String analyst : beat.getRemembered().getWithdrawnList()) {
       Command.Builder again =
-          Command.newBuilder().setWithdraw(Withdraw.newBuilder().setAnalyst(analyst));
+          Command.newBuilder()
+              .setWithdraw(
+                  Withdraw.newBuilder()
+                      .setAnalyst(analyst)
+                      .setRemembered(state.activeFormat() >= Withdrawals.REMEMBERED_SINCE_FORMAT));
       if (!logged.getWithdrawnList().contains(analyst)
           && state.topology().isCurrent(beat.getWorker(), beat.getIncarnation())
           && current.losses().setFloor(again)) {
