@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** The check knew only means and variances, and refused a phenotype only if its correlation with its predictions changed sign.
 
-**Fix.** Those models measure each covariate from one sample's value. `FirstSample` finds whose, and `CovariateMoments` refuses a column in which that value has moved unlike the mean, or changed its sign. It also refuses more spread than the fit had. A phenotype is refused once its correlation with its predictions is clearly under half of the summary's.
+**Fix.** Those models measure each covariate from one sample's value. `FirstSample` finds whose, and `CovariateMoments` refuses a column in which that value has moved unlike the mean, or changed its sign. It also refuses more spread than the fit had. A phenotype is refused once its correlation with its predictions is clearly under a quarter of the summary's. My first limit, a half, forgot that the summary's is taken after the covariates, which may explain most of the phenotype.
 
 **Still open.** Without that sample's row, nothing in the model's files tells a symmetric covariate from its negative. Predicting known samples again from their genotypes could, where the scan has the model's variants, and was not built. A phenotype that the model hardly predicts can be replaced unnoticed, but such predictions also change little.
 

@@ -217,4 +217,12 @@ class ChangedTableTest extends FitFixture {
   void refusesChangedColumnsThoughFewRowsAreLeft(int sixteenths) throws IOException {
     refusesChangedColumnsThoughRowsAreGone(sixteenths);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsAPhenotypeThatItsCovariatesMostlyExplain(boolean old) throws IOException {
+    double[] y = requireNonNull(phenotypes.get("Y"));
+    Arrays.setAll(y, i -> y[i] + 0.4 * age[i]);
+    scanWith(y, v -> v, storedModel(old));
+  }
 }

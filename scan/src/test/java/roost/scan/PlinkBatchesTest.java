@@ -273,8 +273,8 @@ class PlinkBatchesTest extends ScanFixture {
 
   @Test
   void anIdWithSortedAllelesJoinsNoInsertionWithADeletion() throws IOException {
-    file("A.vcf", vcf("A B C", "1 1 1:1:C:CA C CA . . PR GT 0/0 0/0 0/1"));
-    file("D.vcf", vcf("D E F", "1 1 1:1:C:CA CA C . . PR GT 0/0 0/0 0/1"));
+    file("A.vcf", vcf("A B C", "1 1 1:1:C:CA C CA . . PR GT 0/0 0/1 0/1"));
+    file("D.vcf", vcf("D E F", "1 1 1:1:C:CA CA C . . PR GT 0/0 0/1 0/1"));
     assertThat(rows()).hasSize(2);
   }
 
@@ -287,5 +287,17 @@ class PlinkBatchesTest extends ScanFixture {
         "C.vcf",
         vcf("C D", "1 1 rs1 C CA . . PR GT " + insertion, "1 1 rs1 CA C . . PR GT " + deletion));
     assertThat(variants()).isEqualTo("rs1 C CA 4 0.25; rs1 CA C 2 0");
+  }
+
+  @Test
+  void twoIndelsThatLeaveOutEachOthersCarriersAreNotTurned() throws IOException {
+    batch("A B", "1 rs1 C CA . . .");
+    file(
+        "C.vcf",
+        vcf(
+            "C D E F",
+            "1 1 rs1 C CA . . PR GT 1/1 1/1 ./. 0/0",
+            "1 1 rs2 CA C . . PR GT ./. ./. 1/1 0/0"));
+    assertThat(variants()).isEqualTo("rs1 C CA 5 0.5");
   }
 }

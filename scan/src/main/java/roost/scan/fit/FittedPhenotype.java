@@ -58,17 +58,20 @@ sealed interface FittedPhenotype {
     private static final double SAME_SAMPLES = 0.05;
 
     private static final double ERRORS_IN_SAME_SAMPLES = 2;
+    private static final double ERRORS_OF_A_FALL = 3;
+
+    /** The summary's gain is in what the covariates leave, which may be a sixteenth. */
+    private static final double LEAST_BESIDE_COVARIATES = 0.25;
 
     @Override
     public boolean isReplacedBy(double[] values, double[] predictions) {
       Agreement now = Agreement.of(values, predictions);
       double then = agreement.correlation();
-      boolean fell =
-          Math.abs(now.samples() - agreement.samples()) <= SAME_SAMPLES * agreement.samples()
-              && then > 0
-              && now.correlation() < LEAST_CORRELATION * then
-              && Math.abs(now.errorsAbove(then)) > ERRORS_IN_SAME_SAMPLES;
-      return fell || now.isBelowZero();
+      boolean same =
+          Math.abs(now.samples() - agreement.samples()) <= SAME_SAMPLES * agreement.samples();
+      boolean turned = now.correlation() < 0 && now.errorsAbove(then) < -ERRORS_IN_SAME_SAMPLES;
+      boolean fell = now.errorsAbove(LEAST_BESIDE_COVARIATES * then) < -ERRORS_OF_A_FALL;
+      return (same && then > 0 && (turned || fell)) || now.isBelowZero();
     }
   }
 

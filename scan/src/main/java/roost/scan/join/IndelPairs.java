@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import roost.scan.join.Locus.Listing;
@@ -60,21 +61,23 @@ final class IndelPairs {
 
   /**
    * Where other batches know just one of the two, a provisional pair's own calls show which of its
-   * records that is. The two ALTs' shares add up to more than 1 only if both are turned.
+   * records that is. Among the samples that both call, the two ALTs' shares add up to more than 1
+   * only if both are turned.
    */
   void turnIfTooCommon(
       List<Listing> insertions,
       List<Listing> deletions,
       Function<Listing, String> ids,
-      Function<Listing, Frequency> frequencies) {
+      BiFunction<Listing, Listing, Frequency> frequencies) {
     if (insertions.stream().anyMatch(Listing::isCertain)
         == deletions.stream().anyMatch(Listing::isCertain)) {
       return;
     }
     for (Pair pair : pairsOf(insertions, deletions, ids)) {
       if (pair.isProvisional()
-          && frequencies.apply(pair.insertion()).share()
-                  + frequencies.apply(pair.deletion()).share()
+          && pair.insertion().list() == pair.deletion().list()
+          && frequencies.apply(pair.insertion(), pair.deletion()).share()
+                  + frequencies.apply(pair.deletion(), pair.insertion()).share()
               > 1) {
         List<Listing> turned = turnRound(pair, insertions, deletions);
         if (isSettled(pair.insertion())) {

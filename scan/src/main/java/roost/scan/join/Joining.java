@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -40,7 +41,7 @@ final class Joining {
   private final NavigableMap<Alleles, List<Listing>> noAlts = new TreeMap<>();
   private final FailedRecords failed;
   private final Function<Listing, String> ids;
-  private final Function<Listing, Frequency> frequencies;
+  private final BiFunction<Listing, Listing, Frequency> frequencies;
   private final Function<List<Listing>, Listing> unite;
 
   /** Provisional records without ALT whose only allele proved to be an ALT, by the true REF. */
@@ -59,7 +60,7 @@ final class Joining {
       FailedRecords failed,
       Function<List<Listing>, Listing> unite,
       Function<Listing, String> ids,
-      Function<Listing, Frequency> frequencies) {
+      BiFunction<Listing, Listing, Frequency> frequencies) {
     this.frequencies = frequencies;
     this.variants = variants;
     this.failed = failed;
@@ -177,13 +178,13 @@ final class Joining {
 
   /**
    * A repeat's insertion and deletion may share an rsID. But they are one variant if the REF of
-   * each is as common as the ALT of the other, which leaves no room for a third allele. They share
-   * a name that spells their alleles only if it sorts them, so that needs less proof.
+   * each is as common as the ALT of the other, which leaves no room for a third allele. They can't
+   * share a name that spells their alleles unsorted, so that needs less proof.
    */
   private static boolean areOneIndel(Frequency asAlt, Frequency asRef, Set<String> names) {
     return asAlt.isLike(asRef)
         || (Math.abs(asAlt.share() - asRef.share()) < 0.5
-            && names.stream().anyMatch(VariantIdentity::spellsAlleles));
+            && names.stream().anyMatch(VariantIdentity::spellsUnsortedAlleles));
   }
 
   private Set<String> namesOf(Alleles variant) {
@@ -195,7 +196,9 @@ final class Joining {
   }
 
   private Frequency frequencyOf(Alleles variant) {
-    return recordsOf(variant).stream().map(frequencies).reduce(Frequency.NONE, Frequency::plus);
+    return recordsOf(variant).stream()
+        .map(record -> frequencies.apply(record, record))
+        .reduce(Frequency.NONE, Frequency::plus);
   }
 
   private boolean isCertain(Alleles variant) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -177,17 +178,32 @@ public final class Locus {
   }
 
   Frequency frequencyOf(Listing record) {
+    return frequencyOf(record, record);
+  }
+
+  /** Among the samples that another record of its list calls too. That may be itself. */
+  private Frequency frequencyOf(Listing record, Listing other) {
     int samples = lists.samples(record.list());
+    BitSet uncalled = new BitSet();
+    var _ = markUncalled(genotypes(other), samples, uncalled);
     ByteReader coded = genotypes(record);
-    int uncalled = counted.open(coded, samples);
-    char[] units = new char[counted.listMissing(coded, 0, new int[uncalled], 0)];
-    counted.listCarriers(coded, 0, new int[units.length], units, 0);
+    char[] units = new char[markUncalled(coded, samples, uncalled)];
+    int[] carriers = new int[units.length];
+    counted.listCarriers(coded, 0, carriers, units, 0);
     long sum = 0;
-    for (char own : units) {
-      sum += own;
+    for (int i = 0; i < units.length; i++) {
+      sum += uncalled.get(carriers[i]) ? 0 : units[i];
     }
-    Frequency found = new Frequency(sum, samples - uncalled);
+    Frequency found = new Frequency(sum, samples - uncalled.cardinality());
     return record.flipped() ? found.ofOtherAllele() : found;
+  }
+
+  /** Reads a piece up to its carriers, and returns their number. */
+  private int markUncalled(ByteReader coded, int samples, BitSet uncalled) {
+    int[] columns = new int[counted.open(coded, samples)];
+    int carriers = counted.listMissing(coded, 0, columns, 0);
+    Arrays.stream(columns).forEach(uncalled::set);
+    return carriers;
   }
 
   /** The variants in output order, each with the records that count for it. Call it once. */

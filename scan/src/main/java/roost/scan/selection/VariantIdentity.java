@@ -66,8 +66,9 @@ public final class VariantIdentity {
     borrowedIds.forEach(id -> addId(id, false));
   }
 
-  public static boolean spellsAlleles(String name) {
-    return SpeltAlleles.in(name) != null;
+  public static boolean spellsUnsortedAlleles(String name) {
+    SpeltAlleles spelt = SpeltAlleles.in(name);
+    return spelt != null && spelt.written().ref().compareTo(spelt.written().alt()) > 0;
   }
 
   private void addId(String id, boolean own) {
