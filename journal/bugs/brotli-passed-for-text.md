@@ -11,3 +11,5 @@ Found by the project's own review.
 It found all of 48 files at six levels and eight sizes, none of 5,784 programs and libraries, and 6 of 20,000 random starts.
 
 **Tests.** `CompressionTest.refusesBrotliUnderAnyName`, which was a known bug, and `otherBinaryLinesAreNoBrotli`. **Cost.** The library `org.brotli:dec`, of 0.1 MB.
+
+**The fix refused sound text.** An independent tester (a model) made about 10,000 random tables with Hive's separators, and four of them decoded as Brotli. A start that is all ASCII is no longer tried. `CompressionTest.asciiWithHivesSeparatorsIsNoBrotli` has one of the four.

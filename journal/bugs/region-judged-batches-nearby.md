@@ -21,3 +21,5 @@ Found by the project's own review, and by seed 160 of `CohortSpellingsTest`.
 **Cost.** Every follow-up has one more stage. Where it is in doubt, it reads all kept genotypes, without testing them. With `--no-reuse`, each stage decodes the files. Neither was timed.
 
 **The specification's checks,** on the commit of this fix with the new seed 90917: `formats` met 43 of 43 gates, `relatives` 23 of 23, and `genes` 52 of 52. `check` and `calibration` had not ended when this was written.
+
+**A gap in the fix.** An independent tester (a model) found that a probe which one batch lists twice counted as shared by two, so a region passed two builds. Batches are now counted, and not records. `UnsoundCohortsTest.aProbeThatOneBatchRepeatsShowsNoAgreement` shows it.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
 import roost.api.BadInputException;
@@ -126,7 +127,8 @@ final class NotText {
 
   private static Optional<String> asBrotli(byte[] head, int length) {
     byte[] seen = Arrays.copyOf(head, Math.min(length, HEAD_BYTES));
-    return isBinary(seen, seen.length) && Brotli.starts(seen, length < HEAD_BYTES)
+    boolean isAscii = IntStream.range(0, seen.length).allMatch(at -> seen[at] >= 0);
+    return !isAscii && isBinary(seen, seen.length) && Brotli.starts(seen, length < HEAD_BYTES)
         ? Optional.of("compressed with Brotli")
         : Optional.empty();
   }

@@ -221,6 +221,13 @@ class CompressionTest {
   }
 
   @Test
+  void asciiWithHivesSeparatorsIsNoBrotli() throws IOException {
+    try (InputStream table = requireNonNull(getClass().getResourceAsStream("hive.txt"))) {
+      assertThat(linesOf("/in/table", table.readAllBytes())).isNotEmpty();
+    }
+  }
+
+  @Test
   void otherBinaryLinesAreNoBrotli() {
     Random random = new Random(1);
     for (int i = 0; i < 300; i++) {

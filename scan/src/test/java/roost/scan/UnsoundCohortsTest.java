@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -243,6 +244,15 @@ class UnsoundCohortsTest extends ScanFixture {
     batch("A B C", 50, site);
     batch("D E F", 50, site);
     assertThat(run().mostKeysReduced()).isEqualTo(5);
+  }
+
+  @Test
+  void aProbeThatOneBatchRepeatsShowsNoAgreement() {
+    flags += " --region 1:1-100";
+    IntUnaryOperator place = i -> i <= 5 ? 10 * Math.max(2, i) : 90_000 + 10 * i;
+    batch("A B C", 50, i -> "1 %d %s A C".formatted(place.applyAsInt(i), i <= 5 ? "." : "rs" + i));
+    batch("D E F", 50, i -> "1 %d rs%d A C".formatted(place.applyAsInt(i) + 1 + i % 2, i));
+    assertFails("build");
   }
 
   @Test

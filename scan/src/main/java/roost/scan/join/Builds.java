@@ -88,7 +88,9 @@ final class Builds {
           }
           List<Listing> records =
               turned == null ? own : Stream.concat(own.stream(), turned.stream()).toList();
-          if (records.size() >= batches) {
+          // A batch may repeat a probe.
+          if (records.size() >= batches
+              && records.stream().mapToLong(Listing::batch).distinct().count() >= batches) {
             inAllBatches++;
             return;
           }
