@@ -23,3 +23,5 @@ Found by the project's own review, and by seed 160 of `CohortSpellingsTest`.
 **The specification's checks,** on the commit of this fix with the new seed 90917: `formats` met 43 of 43 gates, `relatives` 23 of 23, and `genes` 52 of 52. `check` and `calibration` had not ended when this was written.
 
 **A gap in the fix.** An independent tester (a model) found that a probe which one batch lists twice counted as shared by two, so a region passed two builds. Batches are now counted, and not records. `UnsoundCohortsTest.aProbeThatOneBatchRepeatsShowsNoAgreement` shows it.
+
+**The specification's checks,** on the commit of this fix with the new seed 90917: `formats` met 43 of 43 gates, `relatives` 23 of 23, `genes` 52 of 52, and `calibration` 83 of 83. `check` passed all 78 cases.
