@@ -10,6 +10,6 @@ Found by the project's own review. No release had `table.bin`.
 
 **What can't be had.** The same detection in a small remnant. To tell a column from its negative at four standard errors in any 49 rows, as the old test demanded, what is stored must correlate with each person's value by about 4/√49 = 0.57. Hashes are no way round, since a diagnosis has two values to try. So the test's cases with 7/16 and 1/16 of 780 samples are now a known bug, and `GroupSumsTest` has the same shares of 80,000.
 
-**What failed.** Adding the tolerance to the doubt missed a factor of 1.4 in 780 samples. The larger of the two now counts.
+**What failed.** Adding the tolerance to the doubt missed a factor of 1.4 in 780 samples. The larger of the two now counts. A tester (a model) then showed that a small level could be renamed unnoticed, since a constant column has no slope. Levels are now judged by their means too.
 
 **Tests.** `ChangedTableTest.aModelHoldsNobodysCovariates`, `GroupSumsTest`.

@@ -225,4 +225,11 @@ class ChangedTableTest extends FitFixture {
     Arrays.setAll(y, i -> y[i] + 0.4 * age[i]);
     scanWith(y, v -> v, storedModel(old));
   }
+
+  @Test
+  void refusesARenamedSmallLevel() throws IOException {
+    Arrays.setAll(site, i -> i % 8);
+    PredictionList model = model();
+    assertRefused(() -> scanWith(site, v -> v == 3 ? 9 : v, model), "SITE has another scale");
+  }
 }

@@ -46,9 +46,11 @@ final class CovariateCheck {
     for (int i = 0; i < spreads.size(); i++) {
       Covariates.Name name = spreads.get(i).name();
       double[] now = values(spreads.get(i), table.covariates(), rows);
-      if (i < fitted.covariates().size()
-          ? fitted.covariates().get(i).differFrom(now)
-          : new CovariateMoments(spreads.get(i), now, first).showAChange()) {
+      boolean summed = i < fitted.covariates().size();
+      // A renamed level's column is constant, so it has no slope, and only its mean shows it.
+      boolean byMoments = !summed || !name.level().isEmpty();
+      if ((summed && fitted.covariates().get(i).differFrom(now))
+          || (byMoments && new CovariateMoments(spreads.get(i), now, first).showAChange())) {
         throw new BadInputException(
             "Covariate %s has another scale or coding than when the model %s was fitted, so the model can't predict new samples. Run roost fit again, or give the column as it was."
                 .formatted(name.covariate(), path));
