@@ -48,18 +48,6 @@ public final class Arbiter {
    * @param share of all disks, or of one worker's that has refused it, whichever is more
    */
   private record Holding(Tenant job, long localBytes, long bytes, double share) {
-    long fileBytes() {
-      return bytes - localBytes;
-    }
-
-    Holding withoutFiles() {
-      return new Holding(job, localBytes, localBytes, share);
-    }
-
-    long bytesThatMayGo() {
-      return getsOn() ? localBytes : bytes;
-    }
-
     boolean getsOn() {
       return job.hasAttempts() && !job.refusals().isStuck();
     }
@@ -133,16 +121,12 @@ public final class Arbiter {
     void judgeAll() {
       for (int rank = 0; rank < ranked.size() && !runsEnded; rank++) {
         if (ranked.get(rank).job.refusals().isStuck()) {
-          Holding stuck = ranked.get(rank);
-          judge(
-              stuck,
-              ranked.subList(0, rank),
-              claimable(ranked.subList(rank + 1, ranked.size()), stuck));
+          judge(ranked.get(rank), ranked.subList(rank + 1, ranked.size()));
         }
       }
     }
 
-    private void judge(Holding stuck, List<Holding> before, List<Holding> after) {
+    private void judge(Holding stuck, List<Holding> after) {
       Tenant job = stuck.job;
       Prospects prospects = job.prospects();
       boolean roomIsDue = Runs.jobOf(job.run()) <= newestThatWaits;
@@ -152,7 +136,7 @@ public final class Arbiter {
               || matters(job.stoppedBytesInItsWay(ledgers.roomBytes()), stuck)
               || prospects.filledBytes(ledgers.rooms()) > OUTWEIGHED * sum(ranked, Holding::bytes)
               || matters(
-                  sum(before, Holding::bytesThatMayGo) + sum(after, Holding::bytesThatMayGo),
+                  sum(ranked, each -> each.getsOn() ? each.localBytes : each.bytes) - stuck.bytes,
                   stuck);
       boolean excuseEnded = prospects.setExcused(excused);
       if (prospects.awaitsWorker(job, now) || excuseEnded) {
@@ -187,26 +171,15 @@ public final class Arbiter {
     }
 
     private void end(List<Holding> ending, Holding stuck, Consumer<Tenant> how) {
-      boolean files = matters(sum(ending, Holding::fileBytes), stuck);
+      boolean files = matters(sum(ending, each -> each.bytes - each.localBytes), stuck);
       newestThatWaits = newestJob;
       nobodyYieldsUntil = now + (files ? FILES_NANOS : LOCAL_NANOS);
-      nobodyFailsUntil = now + (files ? ABANDONED_NANOS : LOCAL_NANOS);
+      // Far less than the stuck job has is seldom what it lacks, so it gets one try with that.
+      boolean much = FAR_MORE * sum(ending, Holding::bytes) >= stuck.bytes;
+      nobodyFailsUntil = files && much ? now + ABANDONED_NANOS : nobodyYieldsUntil;
       runsEnded = true;
       ending.forEach(each -> how.accept(each.job));
     }
-  }
-
-  /**
-   * A job whose own files fill the disks has no claim to far smaller ones of its priority. Those
-   * would have to be written again, so one of the jobs must fail either way.
-   */
-  private static List<Holding> claimable(List<Holding> after, Holding stuck) {
-    boolean small = FAR_MORE * sum(after, Holding::fileBytes) < stuck.fileBytes();
-    return after.stream()
-        .map(
-            each ->
-                small && each.job.priority() == stuck.job.priority() ? each.withoutFiles() : each)
-        .toList();
   }
 
   /** From the last in rank, and without those that hold too little to be worth their lost work. */

@@ -305,12 +305,12 @@ class SpaceTest extends SpaceScenario {
   }
 
   @Test
-  void aJobWhoseOutputFillsTheDisksGetsNoSmallerOutputOfANewerOne() {
+  void aJobWhoseOutputFillsTheDisksGetsOneTryWithTheRoomOfASmallOne() {
     script.submit(spec().setMaps(1).setReduces(0));
     submitSecondJob();
 
     eachSecond(
-        15,
+        180,
         () ->
             script
                 .running(MAP)
@@ -322,7 +322,7 @@ class SpaceTest extends SpaceScenario {
     assertThat(script.proposed)
         .extracting(Command::getEndJob)
         .extracting(EndJob::getJob, EndJob::getYieldsTo)
-        .containsExactly(tuple(JOB, 0L));
+        .containsExactly(tuple(2L, JOB), tuple(JOB, 0L));
   }
 
   @Test
