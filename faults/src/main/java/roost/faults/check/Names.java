@@ -14,8 +14,9 @@ import roost.faults.history.Op.Kind;
  * The specification: a namespace on which operations happen one at a time. A job's output counts as
  * one file, since it must appear in one step.
  */
-record Names(SortedMap<String, String> contents, Set<Upload> uploads, Guest guest) {
-  static final Names EMPTY = new Names(new TreeMap<>(), Set.of(), Guest.SHUT_OUT);
+record Names(
+    SortedMap<String, String> contents, Set<Upload> uploads, Set<Upload> created, Guest guest) {
+  static final Names EMPTY = new Names(new TreeMap<>(), Set.of(), Set.of(), Guest.SHUT_OUT);
   private static final String FOLDER = "";
 
   record Upload(String path, String value) {
@@ -41,13 +42,19 @@ record Names(SortedMap<String, String> contents, Set<Upload> uploads, Guest gues
     boolean open = uploads.contains(Upload.of(op));
     boolean found = present || uploads.stream().anyMatch(upload -> upload.isEndedBy(op));
     return switch (op.outcome()) {
-      case NOT_FOUND -> op.kind() == Kind.COMPLETE ? !open : !found && !creates(op) && !op.writes();
+      case NOT_FOUND ->
+          switch (op.kind()) {
+            case COMPLETE, ABORT -> !open;
+            case CLOSE -> !created.contains(Upload.of(op));
+            default -> !found && !creates(op) && !op.writes();
+          };
       case EXISTS -> hasTarget ? contents.containsKey(op.value()) : present;
       case DENIED -> guest != Guest.READER;
       default ->
           switch (op.kind()) {
-            case WRITE, JOB -> !present;
-            case UPLOAD -> true;
+            case WRITE, CLOSE, JOB -> !present;
+            case UPLOAD, CREATE -> true;
+            case ABORT -> open;
             case COMPLETE -> open && !present;
             case READ -> shows(op);
             case GUEST_READ -> guest == Guest.READER && shows(op);
@@ -60,11 +67,22 @@ record Names(SortedMap<String, String> contents, Set<Upload> uploads, Guest gues
 
   /** The namespace after a mutation that succeeds. */
   Names after(Op op) {
-    Names next = new Names(new TreeMap<>(contents), new HashSet<>(uploads), guestAfter(op));
+    Names next =
+        new Names(
+            new TreeMap<>(contents),
+            new HashSet<>(uploads),
+            new HashSet<>(created),
+            guestAfter(op));
     switch (op.kind()) {
       case WRITE, JOB -> next.put(op.path(), op.value());
       case UPLOAD -> next.uploads.add(Upload.of(op));
-      case COMPLETE -> {
+      case ABORT -> next.uploads.remove(Upload.of(op));
+      case CREATE -> {
+        next.created.add(Upload.of(op));
+        next.put(op.path().substring(0, op.path().lastIndexOf('/')), FOLDER);
+      }
+      case COMPLETE, CLOSE -> {
+        next.created.remove(Upload.of(op));
         next.uploads.remove(Upload.of(op));
         next.put(op.path(), op.content());
       }
@@ -85,7 +103,7 @@ record Names(SortedMap<String, String> contents, Set<Upload> uploads, Guest gues
   }
 
   static boolean creates(Op op) {
-    return op.kind() == Kind.WRITE || op.kind() == Kind.COMPLETE || op.kind() == Kind.JOB;
+    return op.saves() || op.kind() == Kind.JOB;
   }
 
   private boolean shows(Op read) {
@@ -113,6 +131,7 @@ record Names(SortedMap<String, String> contents, Set<Upload> uploads, Guest gues
   private void remove(String path) {
     contents.remove(path);
     below(path).clear();
+    created.removeIf(file -> file.path().startsWith(path + '/'));
   }
 
   private void removeFromSnapshots(Op purge) {

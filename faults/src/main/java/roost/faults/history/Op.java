@@ -20,6 +20,12 @@ public record Op(
     UPLOAD,
     /** Sends and saves the upload with the same value. */
     COMPLETE,
+    /** Ends the upload with the same value. */
+    ABORT,
+    /** Hadoop opens a file, and makes its folders. The value is as for an upload. */
+    CREATE,
+    /** Saves the file with the same value, unless its folder has gone since. */
+    CLOSE,
     /** The value is the content of a file, or the summary of a job's output. */
     READ,
     /** The value is all that lies below, in order, as {@code folder/} and {@code file=size}. */
@@ -90,12 +96,16 @@ public record Op(
   }
 
   public boolean writes() {
-    return kind == Kind.WRITE || kind == Kind.UPLOAD || kind == Kind.COMPLETE;
+    return saves() || kind == Kind.UPLOAD || kind == Kind.CREATE;
+  }
+
+  public boolean saves() {
+    return kind == Kind.WRITE || kind == Kind.COMPLETE || kind == Kind.CLOSE;
   }
 
   /** What a read of the file that this makes must give. */
   public String content() {
-    return kind == Kind.COMPLETE ? value.substring(0, value.indexOf('#')) : value;
+    return saves() && kind != Kind.WRITE ? value.substring(0, value.indexOf('#')) : value;
   }
 
   public boolean mutates() {

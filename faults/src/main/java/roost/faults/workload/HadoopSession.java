@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileSystem;
@@ -20,6 +23,7 @@ final class HadoopSession implements Closeable {
   private final History history;
   private final String base;
   private final FileSystem files;
+  private final AtomicLong writes = new AtomicLong();
 
   HadoopSession(Session session) throws IOException {
     history = session.history();
@@ -30,12 +34,31 @@ final class HadoopSession implements Closeable {
   }
 
   Result write(String path, byte[] bytes) {
+    String value = Content.of(bytes) + "#h" + writes.incrementAndGet();
+    List<OutputStream> opened = new ArrayList<>();
+    Result created =
+        record(
+            Kind.CREATE,
+            path,
+            value,
+            () -> {
+              try {
+                opened.add(files.create(new Path(base + path), false));
+                return Result.OK;
+              } catch (FileNotFoundException e) {
+                // Its new folder was removed at once.
+                return Result.of(Outcome.FAILED, e.toString());
+              }
+            });
+    if (!created.succeeded()) {
+      return created;
+    }
     return record(
-        Kind.WRITE,
+        Kind.CLOSE,
         path,
-        Content.of(bytes),
+        value,
         () -> {
-          try (OutputStream out = files.create(new Path(base + path), false)) {
+          try (OutputStream out = opened.getFirst()) {
             out.write(bytes);
           }
           return Result.OK;

@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import roost.client.ClientConfig;
@@ -38,6 +41,7 @@ final class S3Session implements Closeable {
   private final Process endpoint;
   private final S3Client s3;
   private final AtomicLong uploads = new AtomicLong();
+  private final Map<String, String> valuesById = new ConcurrentHashMap<>();
 
   S3Session(Session session, Path log) throws IOException {
     history = session.history();
@@ -64,6 +68,9 @@ final class S3Session implements Closeable {
     Supplier<String> open =
         () -> s3.createMultipartUpload(begin -> begin.bucket(BUCKET).key(key)).uploadId();
     Result opened = history.record(Kind.UPLOAD, path, upload, request(open));
+    if (opened.succeeded()) {
+      valuesById.put(opened.received(), upload);
+    }
     return opened.succeeded()
         ? history.record(
             Kind.COMPLETE, path, upload, request(() -> complete(key, opened.received(), bytes)))
@@ -80,16 +87,31 @@ final class S3Session implements Closeable {
 
   /** Aborts the uploads that were not completed. */
   Result abortUploads() {
+    List<Result> ends = new ArrayList<>();
     Supplier<String> abortAll =
         () -> {
           for (MultipartUpload open :
               s3.listMultipartUploadsPaginator(all -> all.bucket(BUCKET)).uploads()) {
-            s3.abortMultipartUpload(
-                abort -> abort.bucket(BUCKET).key(open.key()).uploadId(open.uploadId()));
+            ends.add(abort(open));
           }
           return "";
         };
-    return History.attempt(request(abortAll));
+    ends.add(History.attempt(request(abortAll)));
+    return ends.stream().filter(end -> !end.succeeded()).findAny().orElse(Result.OK);
+  }
+
+  private Result abort(MultipartUpload open) {
+    History.Action call =
+        request(
+            () ->
+                s3.abortMultipartUpload(
+                        abort -> abort.bucket(BUCKET).key(open.key()).uploadId(open.uploadId()))
+                    .toString());
+    // One whose opening was never answered has no known value.
+    String value = valuesById.get(open.uploadId());
+    return value == null
+        ? History.attempt(call)
+        : history.record(Kind.ABORT, open.key().substring(base.length()), value, call);
   }
 
   @Override
