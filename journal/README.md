@@ -141,3 +141,6 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [No entry may stop the log](rehearsals.md)
 - [Waiting for space has an amount and an end](waiting-for-space.md)
 - [What a purge or a revocation still misses](what-a-purge-misses.md)
+- [Leads in storage and consensus that changed no code](core-leads.md)
+- [What a job will need is unknown](needs-unknown.md)
+- [Promises that the shorter manual dropped](promises-restored.md)

@@ -362,3 +362,36 @@ Their author wrote this, and nobody else has read them.
 |---|---|
 | `PiecesTest` | It demands one `note-` file for each piece, with its bytes, and no other entry |
 | `KeptShuffleTest.damagedMissingAndSwappedFilesChangeNoRecord` | Mirrors are barred only for the maps that a home has reported, as the scheduler does it. Only those maps' files are excused |
+
+## After `06565e27`
+
+An independent reader (a model) read the changes, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| The fault runner's uploads: `Names`, `Op`, `Checker` | They follow the rule that a purge ends uploads. A purge of an absent name passes only where an upload may be open. Stricter: `NoSuchUpload` was an uncertain answer, and now needs a purge. The requests and the random draws are the same |
+| The same, in `S3Session` and `Progress` | **Looser in time.** One limit on stalls covered a whole upload. Its opening and its completion now each get that limit, so it may stall twice as long. One that is opening as a fault begins need not be completed before the fault ends. A failure of either half still counts |
+| The fault runner's `Reruns` | Stricter: a rerun in a stage with 0 maps now fails a demand of 0%. **Still slightly looser:** any number of them counts as 100%, which the other three demands allow |
+| The fault runner's `Stage` | As strict again. The moment of a commit needs a finished map or reduce |
+| The simulation and its planted defects | No file changed. **Looser in effect:** [1,000 seeds miss](simulation.md) `adopt-a-reduce-of-an-earlier-gatherer`. A scripted case in `GatherTest` stands in |
+| `bin/test`, `testing` | Stricter: two more faults, with all clients. `KnownBug` works as before |
+| `FitTest` | Every case survived the split. **Looser** afterwards: of `refusesChangedColumnsHoweverManyRowsAreGone`, the cases with 7/16 and 1/16 of the rows passed, and are now a known bug. [The reason is privacy](bugs/model-held-peoples-values.md). `GroupSumsTest` has those shares of 80,000 samples, not of 780 |
+| `KeptShuffleTest.refusedAttemptsLeaveTheDisksBeforeTheReduces` | **Looser, and its mark of a known bug went.** It had 40 finished and refused attempts, whose records had to be gone once the homes were ready. Its successor has one unfinished attempt, empties the homes itself, and waits up to a minute. It does check every record now. The scheduler's new case orders the emptying only for maps that lack room |
+| `CohortSpellingsTest` | **Slightly looser:** with `--condition`, the tables had to be equal. Any number may now differ by one in its sixth digit, also for the 30 old seeds. It gained three seeds |
+| `PlinkBatchesTest` | Two cases follow the new rule for regions, but **slightly looser:** their input gained evidence. The half-flipped batch has 19 of 39 SNPs flipped, not 2 of 5. The region without evidence has two far SNPs, not one. Neither old input is run, even as format 5 |
+| `MemoryJob` | **Slightly looser:** its regions now run as `RegionScanJob`. Until an upgrade is finished they run as `ScanJob`, for which these tests keep only one refusal and one known bug |
+| `EntryWorkTest`, `ReplaceTest` | They follow the rule that an empty file goes to the trash. **Slightly looser:** at format 6, two replacements no longer share one entry. `EntryWorkTest` accepts any refusal of that entry |
+| `AccessTest`, `PrivacyTest` | Every case survived, in `AuditTest` and `UpgradedRightsTest`. `AtticBillsTest` replaces the known bug of the owner's quota, and is stricter |
+| The marks removed in `CompressionTest`, `KeyWalkTest`, `SpaceTest`, `BookkeeperTest` and `PlinkBatchesTest` | Each keeps its old case and limit, and gained another. `KeyWalkTest` counts the new walk of a subtree as one call |
+| `PiecesTest`, `AccessTest` after a restore, `CatalogueTest`, `PowerFaults` | The first two are as strict again. The last two are **still looser,** as above: the wait of a day and the start of four did not change |
+| `KeptShuffleTest.damagedMissingAndSwappedFilesChangeNoRecord` | Mended. Only the maps that a home has reported are excused. The test takes that report on trust |
+| `WitnessesTest` | As strict again, through the exact count in `MetaNodeTest` |
+| `ColdStartTest` | The lost checks are back. **Still slightly looser:** the refusal comes from a leader that is not yet a voter. All cases now start from 100 writes, not 10. `afterThatThreeNeedNoWorker` may be unsteady: it demands an exact index and has no retry, so one election fails it |
+| `OwnersModelTest` | The old seeds stay, and format 6's totals and freed bytes are checked now. **Still looser** at that format: any refusal of a possible guest's move, removal, purge or restore passes. That is left to `RightsModelTest` |
+| `RollingUpgradeTest` | Stricter. It may be unsteady: "older Roost: r1w1" and "2 would stay" are asked once, under load, and a second node that seems silent or hung can change them |
+| `IdMemoryTest`, `SnapshotsTest`, `ConnectorTest`, `PlainBashTest`, `ReuseTest`, `AcknowledgedCopiesTest`, `WriteTest` | Changed with good reason, and as strict for the new rules |
+| `DrainTest`, `IdsTest`, `LostDiskTest`, `SickWorkersTest`, `UnsoundCohortsTest`, and the tests that only gained cases or followed a signature | As strict or stricter |
+
+Not read: `PurgeMarksTest`, `TicketsTest`, `FailureLineTest`, `OldDesign`, the new cases of `ModelNamesTest`, and most changes to the product. The last commit read is `0008afd3`.
+
+Nobody else has read what came later: the fault runner's `ABORT`, `CREATE` and `CLOSE`, and the new form of `SpaceTest`'s case of a small newer job.

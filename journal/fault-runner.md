@@ -234,3 +234,23 @@ It did say that the disks were full, and only two of its attempts had been refus
 **That guess was wrong.** `bin/test` failed in the same way on `dba79c22`, on a quiet machine. Both times 11 attempts were running and 2 had failed. In the second, workers logged about 30 writes a second that ended for lack of space, for the whole minute,
 yet the scheduler did not count the job as stuck at the end. My new guess is that writers keep trying other workers that seem to have room, so that no refusal reaches the scheduler. One worker also logged a new start two seconds into the fault, which is unexplained.
 The bug is open. Neither the test nor the product was changed.
+
+## After `3ae707c4`
+
+The 42 faults that `bin/test` lacks ran on a busy machine, most of them on seven or nine cores.
+
+| Code | Faults | Result |
+|---|---|---|
+| `56b1e9c1` | Ten kills and pauses, with all clients | **Failed.** The checker didn't know that a purge now ends uploads. No other promise was broken |
+| `56b1e9c1` | Sixteen, on links, drains, restarts, `recover` and full disks | Passed |
+| `b12464cb` | Three runs of power cuts, lost folders, cold starts and damage, two of them with all clients | **Each failed,** when an emptied metadata node did not catch up in two minutes. In the one that was examined, [it was starved](bugs/slow-catch-up.md). The checker found nothing else |
+| `de186123` | `kill` and `kill-leader` three times, with all clients | **Failed.** The checker didn't know that Hadoop now makes a file's folder first, nor that the runner itself aborts uploads |
+| `de186123` | `stale-majority`, `power-cut-in-repair`, `lose-disk`, `later-nights` | The first three healed. **The last failed:** after its power cut, three workers' disks gave `Input/output error` at every start, and those workers exited with that reason. The cause is unknown |
+
+`two-disks` was not reached.
+
+The record now has an upload's opening, completion and abort, and Hadoop's create and close, as operations of their own. So the checker also demands that a purge ends exactly the uploads below it. Two faults with all clients are in `bin/test`.
+
+At `56b1e9c1`, the simulation caught 18 of its 19 planted defects. It missed `adopt-a-reduce-of-an-earlier-gatherer`, which now has a case in `GatherTest`. The fault runner's eight were not run.
+
+At `febec4c5`, each of the three public cohorts gave its expected rows when a worker and the leader were killed together as its scan began.

@@ -7,10 +7,12 @@
 **Cause.** Any files worth a hundredth of the disks were claimed, and the claimant was spared for as long as files can take to go. The release had that rule too.
 By reading, it was met more often once [a waiting writer counted as stuck](job-too-big-fails-late.md), since only a stuck job gives way to one of its own priority.
 
-**Fix.** A job has no claim to the files of newer jobs of its priority if its own are over four times as large. Output stays, so both could not have fitted anyway.
+**A fix that was undone.** A job had no claim to newer jobs' files if its own were over four times as large. Another independent tester (a model) then showed an older job that fitted, and failed beside a newer, hopeless one. The release passed that script too.
 
-**Left.** Beside larger output, or that of a lower priority, it still waits: [its need is unknown](../needs-unknown.md).
+**Fix.** The job claims them, but is then spared for only two minutes, the time that finished files take to go.
 
-**Test.** `SpaceTest.aJobWhoseOutputFillsTheDisksGetsNoSmallerOutputOfANewerOne`, which was seen failing.
+**Left.** The release failed the hopeless job in 20 s. Beside larger output it still waits 15 minutes: [its need is unknown](../needs-unknown.md).
 
-**Cost.** If the large output would just have fitted in place of the small one, the older job now fails, and not the newer. Earlier stages' files count as output here, though they would have gone.
+**Test.** `SpaceTest.aJobWhoseOutputFillsTheDisksGetsOneTryWithTheRoomOfASmallOne`. Only its earlier form was seen failing.
+
+**Cost.** A job that would just fit fails if the small job's unfinished output takes over two minutes to go.

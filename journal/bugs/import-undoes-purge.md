@@ -11,3 +11,5 @@
 **Test.** `PurgeMarksTest`, `ImportTest.whatWasPurgedComesBackOnlyOnRequest`.
 
 **Cost and limits.** 41 bytes for each purge, from format 6. Whoever has the metadata can test a guess of the name against the digest. Earlier purges have no marks, an older `roost put` ignores them, and so do plain `put` and S3 clients.
+
+**Still open.** An independent tester (a model) brought a purged file back with `put --resume` in four ways, once each: after `rm -r` of its folder; after moving that folder away; after a purge by the old path of a folder that had moved; and after a purge in the trash, a restore and a move. A mark hangs only on the nearest folder that exists at the purge. A mark also outlasts `--with-purged`. No fix has been tried, and no test shows these yet.
