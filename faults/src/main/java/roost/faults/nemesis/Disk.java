@@ -88,8 +88,14 @@ final class Disk {
     Shell.run("xfs_io -x -c shutdown \"$1\"", mount);
   }
 
+  /** While a dying runner holds the stopped file system, a mount would get that one again. */
   void remount() throws IOException, InterruptedException {
-    Shell.run("for _ in $(seq 100); do umount \"$1\" && break; sleep 0.1; done; " + MOUNT, mount);
+    String unmount =
+        """
+        for _ in $(seq 100); do umount "$1" && break; sleep 0.1; done
+        for _ in $(seq 100); do [ -z "$(losetup -j "$1.img")" ] && break; sleep 0.1; done
+        """;
+    Shell.run(unmount + MOUNT, mount);
   }
 
   /** Leaves the bare mount point, as when a device vanishes. */
