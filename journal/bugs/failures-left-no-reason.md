@@ -9,3 +9,15 @@
 **Tests.** `FailureLineTest` and `SignalTest`.
 
 **Cost.** A line of log for each failure.
+
+## Tries at the unexplained events
+
+Both ran on three cores of a machine whose load was over 100.
+
+| Event | Try | Result |
+|---|---|---|
+| A scan of 5,000 phenotypes in 2,000 reduces never ended | The tester's script, beside builds on the same cores | Again no verdict in 900 s |
+| A worker started anew in `job-too-big` | One run on `22047840` | Each worker started once. The run failed, since its job without reduces had not ended in 60 s |
+
+That run's logs gave a lead: 43 of its 76 failed attempts were kept maps that found no inventory.
+Not tried: the small shuffle buffer, the job with 20 million files, the reset connections and the older events of 600 workers.
