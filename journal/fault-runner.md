@@ -247,8 +247,11 @@ The 42 faults that `bin/test` lacks ran on a busy machine, most of them on seven
 | `de186123` | `kill` and `kill-leader` three times, with all clients | **Failed.** The checker didn't know that Hadoop now makes a file's folder first, nor that the runner itself aborts uploads |
 | `de186123` | `stale-majority`, `power-cut-in-repair`, `lose-disk`, `later-nights` | The first three healed. **The last failed:** after its power cut, three workers' disks gave `Input/output error` at every start, and those workers exited with that reason. The kernel's log shows that only eight of the eleven stopped file systems had been released, so the runner mounted three of them again as they were. A dying runner probably held them. `Disk.remount` now waits for that, which nobody else has read |
 | `6f73c380` | `kill` and `kill-leader` four times, with all clients | Passed |
+| `6f73c380` | `worker-mtu`, `recover`, `cold-start`, `drain-and-refill` | Passed. On three cores at a load of 100, `worker-mtu` had stalled writes for 17 s, against a limit of 10 |
+| That, with the new `Disk.remount` | `power-cut`, `two-disks` | Passed |
+| The same | `later-nights` | Its record passes. I had stopped the run before its last checks, of an emptied member and the return of space |
 
-`two-disks` was not reached.
+The last five ran on all 32 cores, beside other tests.
 
 The record now has an upload's opening, completion and abort, and Hadoop's create and close, as operations of their own. So the checker also demands that a purge ends exactly the uploads below it. Two faults with all clients are in `bin/test`.
 

@@ -12,3 +12,5 @@ Found by an independent tester (a model), with PLINK's own files.
 **What no reader can tell.** A `.bed` has `CA>C` with the ID `1:5000:C:CA` and 12 carriers, and a set lists `1:5000:CA:C`. In the tester's file that was an insertion at 0.997, which the set should not take. But a rare deletion whose ID sorts its alleles, as `--set-all-var-ids @:#:$1:$2` does, has the same bytes, and is the likelier. So the set takes it.
 
 **Tests.** The last four of `PlinkBatchesTest`. **Cost.** Those records are decoded twice.
+
+**Still open.** At `6f73c380`, a tester's sweep of 1,596 cases has 46 with a wrong frequency, where the release has 55. Those that were read pool an insertion and a deletion that share an ID. Three are new, all with frequencies of a half. No test shows them yet.
