@@ -1,13 +1,11 @@
 package roost.shuffle;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -512,14 +510,6 @@ class KeptShuffleTest {
   }
 
   private static long copiesOf(int file, Worker worker) throws IOException {
-    long copies = 0;
-    for (Path path : worker.files()) {
-      try {
-        copies += Files.readString(path, ISO_8859_1).split("<file" + file + ">", -1).length - 1;
-      } catch (NoSuchFileException ignored) {
-        // It has just been rewritten.
-      }
-    }
-    return copies;
+    return worker.copiesOf("<file" + file + ">");
   }
 }

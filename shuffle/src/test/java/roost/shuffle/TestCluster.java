@@ -1,11 +1,13 @@
 package roost.shuffle;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,6 +18,8 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import roost.folders.SpaceLedger;
 import roost.folders.WorkerFolder;
@@ -59,6 +63,7 @@ final class TestCluster implements AutoCloseable {
   final List<Worker> workers = new CopyOnWriteArrayList<>();
   private final RpcServer meta = new RpcServer("127.0.0.1:0", SECURITY);
   private final long memoryBytes;
+  private final AtomicInteger manifestsAsked = new AtomicInteger();
   private long jobs;
 
   final class Worker {
@@ -67,6 +72,7 @@ final class TestCluster implements AutoCloseable {
     RpcServer server;
     Shuffle shuffle;
     volatile boolean up;
+    volatile boolean full;
 
     Worker(Path folder, String rack) throws IOException {
       this.folder = Files.createDirectories(folder);
@@ -80,8 +86,9 @@ final class TestCluster implements AutoCloseable {
       server = new RpcServer("127.0.0.1:0", SECURITY);
       info = info.toBuilder().setAddress(server.address()).build();
       MetaClient client = new MetaClient(rpc, List.of(meta.address()));
-      shuffle =
-          new Shuffle(info, SpaceLedger.of(List.of(folder)), memoryBytes, 2, client, Throttle.NONE);
+      SpaceLedger ledger =
+          SpaceLedger.of(List.of(folder), disk -> full ? 0 : disk.toFile().getUsableSpace());
+      shuffle = new Shuffle(info, ledger, memoryBytes, 2, client, Throttle.NONE);
       shuffle.serveOn(server);
       server.start();
       up = true;
@@ -93,6 +100,18 @@ final class TestCluster implements AutoCloseable {
         server.close();
         shuffle.close();
       }
+    }
+
+    long copiesOf(String text) throws IOException {
+      long copies = 0;
+      for (Path path : files()) {
+        try {
+          copies += Files.readString(path, ISO_8859_1).split(Pattern.quote(text), -1).length - 1;
+        } catch (NoSuchFileException ignored) {
+          // It has just been rewritten.
+        }
+      }
+      return copies;
     }
 
     List<Path> files() {
@@ -124,7 +143,15 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Waits until a source begins to sweep, and gives it time to finish. */
+  void awaitSweep() throws Exception {
+    int before = manifestsAsked.get();
+    await(() -> manifestsAsked.get() > before);
+    Thread.sleep(Duration.ofSeconds(2));
+  }
+
   private Manifest manifest() {
+    manifestsAsked.incrementAndGet();
     BlockState.Builder block = BlockState.newBuilder().setBlock(BLOCK);
     BitSet live = new BitSet();
     live.set(0, 1000);

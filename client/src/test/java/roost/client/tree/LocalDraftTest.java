@@ -11,6 +11,8 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +31,24 @@ class LocalDraftTest {
         assertThat(target).hasContent(first.get() ? "first" : "second");
       }
     }
+  }
+
+  @Test
+  void aDurableFileIsSyncedUnderItsDraftsNameAndThenItsFolder(@TempDir Path other)
+      throws IOException {
+    Path draft = Files.writeString(folder.resolve("draft"), "rows");
+    Path events = other.resolve("syncs.jfr");
+
+    try (Recording syncs = new Recording()) {
+      syncs.enable("jdk.FileForce").withoutThreshold();
+      syncs.start();
+      LocalDraft.publishDurably(draft, folder.resolve("export"));
+      syncs.dump(events);
+    }
+
+    assertThat(RecordingFile.readAllEvents(events))
+        .map(event -> event.getString("path"))
+        .containsSubsequence(draft.toString(), folder.toString());
   }
 
   private Callable<Boolean> publishing(String text, Path target) throws IOException {

@@ -146,6 +146,18 @@ class TaskAgentTest {
   }
 
   @Test
+  void aWorkerOutlivesEveryAddressThatItWasGiven() throws Exception {
+    setUpAndLaunch(0);
+    awaitRun(0);
+    link.close();
+    link = new SchedulerLink(rpc, List.of(paused.address()), agent);
+
+    link.tryAlso(List.of(scheduler.address()));
+
+    assertThat(sessions.take().attach().getRunningList()).containsExactly(map(0));
+  }
+
+  @Test
   void aMemberThatDoesNotLeadIsAskedAgainOnTheSameConnection() throws Exception {
     BlockingQueue<Thread> connections = new LinkedBlockingQueue<>();
     link.close();
