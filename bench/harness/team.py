@@ -27,7 +27,7 @@ class Team:
             self.lines = {host: by_host[host] for host in hosts[1:]}
 
     def gather(self, value: Any = None) -> list[Any]:
-        """Waits for everyone. The driver gets all values in the hosts' order, and the others none."""
+        """Waits for everyone. The driver gets the values in the hosts' order, without those of lost machines, and the others none."""
         if not self.is_driver:
             send(self.to_driver, value)
             self.announce()

@@ -8,6 +8,6 @@
 
 **Fix.** The draft is synced before it is named, and the folder afterwards.
 
-**Test.** The tester's script, which cuts a loop device's power. The project has no test of its own for it.
+**Test.** The tester's script, which cuts a loop device's power. `LocalDraftTest.aDurableFileIsSyncedUnderItsDraftsNameAndThenItsFolder` checks the order of the syncs.
 
 **Cost.** Two syncs.

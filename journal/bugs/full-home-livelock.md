@@ -8,4 +8,4 @@ Found by an independent model tester (`nights`).
 
 **Fix.** A reader doesn't wait once a run has failed. A purge that lacks space waits for the job, within the hour that it may. Other jobs whose pulls such a lot holds up now report a lack of space too.
 
-**Test.** `LotTest.onAFullDiskReadersDoNotWaitForARunAndOtherJobsHearWhyTheyWait`. The purge's waiting has no test of its own. **Cost.** None.
+**Test.** `LotTest.onAFullDiskReadersDoNotWaitForARunAndOtherJobsHearWhyTheyWait`. `KeptBesideFullDisksTest.aPurgeWithoutRoomWaitsForTheJob` has the purge. **Cost.** None.

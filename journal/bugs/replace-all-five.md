@@ -9,6 +9,6 @@
 **Fix.** Every client asks a member for the moves each 5 s (`MemberList`), also while idle: one that asked only after a failure could find nobody left.
 A worker hands the present list to its link to the scheduler, to new runners, and to itself when it starts again without a disk.
 
-**Test.** `MetaClientTest.anIdleClientOutlivesEveryAddressThatItWasGiven`. The worker's part has no test of its own.
+**Test.** `MetaClientTest.anIdleClientOutlivesEveryAddressThatItWasGiven`. `TaskAgentTest.aWorkerOutlivesEveryAddressThatItWasGiven` has the worker's link.
 
 **Cost.** A small call from each client every 5 s, and an idle client keeps one connection.

@@ -8,6 +8,6 @@ Found by an independent model tester (`nights`).
 
 **Fix.** The plan picks 1,024 files by their cost, and workers say which of those each shuffle has. When the disks are full, a shuffle in use gives up what earlier jobs left, and its job makes again what it needs. A mirror goes to the next mate if the first refuses it.
 
-**Tests.** The scheduler's `KeptShuffleTest.aLargerShuffleOfOtherFilesInTheSameGroupsIsNotChosen`, and `FullDiskTest.whatAShuffleInUseHadEarlierGivesWayToItsJobLast`. The choice of the next mate has no test.
+**Tests.** The scheduler's `KeptShuffleTest.aLargerShuffleOfOtherFilesInTheSameGroupsIsNotChosen`, and `FullDiskTest.whatAShuffleInUseHadEarlierGivesWayToItsJobLast`. `KeptBesideFullDisksTest.aMirrorGoesToTheNextMateIfTheFirstHasNoRoom` has the choice of a mate.
 
 **Cost.** The question grows by 15 KB. A shuffle with under a thousandth of the input may be overlooked. A disk that fills up during a later night costs decoding.
