@@ -13,4 +13,4 @@ Found by an independent tester (a model), with PLINK's own files.
 
 **Tests.** The last four of `PlinkBatchesTest`. **Cost.** Those records are decoded twice.
 
-**Still open.** At `6f73c380`, a tester's sweep of 1,596 cases has 46 with a wrong frequency, where the release has 55. Those that were read pool an insertion and a deletion that share an ID. Three are new, all with frequencies of a half. No test shows them yet.
+**Left open then.** At `6f73c380`, a tester's sweep of 1,596 cases has 46 with a wrong frequency, where the release has 55. Those that were read pool an insertion and a deletion that share an ID. Three are new, all with frequencies of a half. See [the later fix](insertion-pooled-with-deletion.md).

@@ -115,6 +115,11 @@ final class Conditioning {
     }
 
     @Override
+    public boolean asksFor(String name) {
+      return wanted.contains(name);
+    }
+
+    @Override
     public void offer(NamedVariant variant) throws IOException {
       if (variant.state() != NamedVariant.State.SOUND) {
         return;

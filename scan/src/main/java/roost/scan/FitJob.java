@@ -6,14 +6,12 @@ import java.util.BitSet;
 import java.util.List;
 import roost.api.Bytes;
 import roost.api.Codec;
-import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
 import roost.api.ReduceCost;
 import roost.api.Reducer;
 import roost.api.Split;
 import roost.api.Stage;
-import roost.api.StagedJob;
 import roost.api.TaskContext;
 import roost.scan.fit.BlockMapper;
 import roost.scan.fit.ChosenCalls;
@@ -29,22 +27,12 @@ import roost.scan.fit.Places;
  * writes the chosen variants' calls. The second maps each block of them through level 0, and
  * reduces each phenotype through level 1.
  */
-public final class FitJob implements StagedJob {
+public final class FitJob implements SharesScanMaps {
   /** About what it takes to join, decode and write kept calls. */
   static final ReduceCost DECODING = new ReduceCost(Duration.ofMillis(5), 20, 2);
 
   /** What a machine's reducers share in the first stage. */
   private record Samples(PlacedLists lists, SampleClasses classes) {}
-
-  @Override
-  public Class<? extends Job> keptAs() {
-    return ScanJob.class;
-  }
-
-  @Override
-  public boolean stagesMapAlike() {
-    return true;
-  }
 
   @Override
   public List<Stage> stages(List<String> args) {

@@ -5,10 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import roost.api.Bytes;
 import roost.api.Finisher;
-import roost.api.Job;
 import roost.api.Reducer;
 import roost.api.Stage;
-import roost.api.StagedJob;
 import roost.api.TaskContext;
 import roost.scan.join.Locus;
 import roost.scan.refusals.Conflicts;
@@ -24,22 +22,12 @@ import roost.scan.text.ByteWriter;
  * <p>It is a class of its own because commands and workers of format 5 count {@link ScanJob}'s
  * stages too, and must agree with newer ones.
  */
-public final class RegionScanJob implements StagedJob {
+public final class RegionScanJob implements SharesScanMaps {
   /** From this stored format on, all of a cluster's workers have this class. */
   public static final int SINCE_FORMAT = 6;
 
   /** Tells the later stages that the batches have been judged. */
   static final String COMPARED = "batches compared across the whole genome";
-
-  @Override
-  public Class<? extends Job> keptAs() {
-    return ScanJob.class;
-  }
-
-  @Override
-  public boolean stagesMapAlike() {
-    return true;
-  }
 
   @Override
   public List<Stage> stages(List<String> args) {

@@ -91,7 +91,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     extracted = options.readListedVariants(context);
     lists = matched.lists();
     conflicts = new Conflicts(context.tasks());
-    locus = new Locus(lists);
+    locus = new Locus(lists, name -> rows instanceof ChosenVariants chosen && chosen.asksFor(name));
     listsSeen = new Seen(matched.lists().rows().size());
     classesSeen = new Seen(classes.count());
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import roost.testing.KnownBug;
 
 /** Sets, annotations, --extract and --condition find variants by one rule. */
 class NamesOfVariantsTest extends ScanFixture {
@@ -262,5 +263,51 @@ class NamesOfVariantsTest extends ScanFixture {
             "1 100 rs2 " + (turned ? "C CA . . PR GT 0/1 1/1 1/1" : "CA C . . PR GT 0/1 0/0 0/0")));
     assertThat(rows()).isEqualTo(whole);
     assertThat(run().summary()).doesNotContain("lack some batches");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"rs1", "1:100:C:CA", "1:100:CA:C"})
+  void aListedIdJoinsACommonIndelThatTwoBatchesHaveTurnedDifferently(String id) throws IOException {
+    String site = "1 100 " + id;
+    file("a.vcf", vcf("A B C", site + " C CA . . PR GT 0/0 0/1 0/1"));
+    file("b.vcf", vcf("D E F", site + " CA C . . PR GT 0/0 0/1 0/1"));
+    file("c.vcf", vcf("A B C D E F", OTHER));
+    gene(id, "rs900");
+    assertThat(variantsAndCarriers()).isEqualTo("1 3");
+    assertThat(counted("Variants of sets too common")).isEqualTo(1);
+    assertConditionsOn(id, "1:100:C");
+  }
+
+  @Test
+  void theIdOfARareInsertionAndARareDeletionIsAmbiguous() throws IOException {
+    file("a.vcf", vcf("A B C", "1 100 rs1 C CA . . PR GT 0/0 0/0 0/1"));
+    file("b.vcf", vcf("D E F", "1 100 rs1 CA C . . PR GT 0/0 0/0 0/1"));
+    gene("rs1");
+    assertFails("rs1", "1:100:C:CA", "1:100:CA:C");
+  }
+
+  @Test
+  void itDoesNotMatterWhetherOppositeIndelsThatNoRowTakesAreOne() throws IOException {
+    file("a.vcf", vcf("A B C", "1 100 rs1 C CA . . PR GT 0/0 0/1 0/1"));
+    file("b.vcf", vcf("D E F", "1 100 rs1 CA C . . PR GT 0/0 0/0 0/0"));
+    file("c.vcf", vcf("A B C D E F", "1 900 rs900 A C . . ." + RARE_ALT));
+    gene("rs1", "rs900");
+    flags = "--pheno-name Y --sets sets.txt --aaf-bins 0.1";
+    assertThat(variantsAndCarriers()).isEqualTo("1 1");
+  }
+
+  @Test
+  void aDeletionKeepsItsPlaceThoughItsIdSortsItsAlleles() throws IOException {
+    records("1 100 1:100:C:CA CA C . . PR" + RARE_ALT, OTHER);
+    gene("1:100:CA:C");
+    assertThat(variantsAndCarriers()).isEqualTo("1 1");
+  }
+
+  @Test
+  @KnownBug("An insertion that nearly all have looks like a rare deletion whose ID is sorted")
+  void anInsertionThatPlinkHasTurnedIsNoListedDeletion() throws IOException {
+    records("1 100 1:100:C:CA CA C . . PR" + RARE_ALT, OTHER);
+    gene("1:100:CA:C", "rs900");
+    assertThat(variantsAndCarriers()).isEqualTo("1 3");
   }
 }

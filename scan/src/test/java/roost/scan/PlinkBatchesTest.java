@@ -208,6 +208,33 @@ class PlinkBatchesTest extends ScanFixture {
     assertThatThrownBy(this::runAsFormat5).hasMessageContaining("strand");
   }
 
+  @Test
+  void aFewNeighboursThatDisagreeAreJudgedAsAWholeScanWould() {
+    batch("A B", 6, position -> position == 1 ? ". A T . . ." : ". A G . . .");
+    batch(
+        "C D",
+        6,
+        position -> (position == 1 ? ". T A" : position < 4 ? ". T C" : ". A G") + " . . PR");
+    assertRegionIsAsInWholeScan(1);
+    assertThatThrownBy(this::runAsFormat5).hasMessageContainingAll("strand", "wider --region");
+  }
+
+  @Test
+  void oneFarComplementIsJudgedAsAWholeScanWould() {
+    batch("A B", "3 . A T . . .", "900000 . A G . . .");
+    batch("C D", "3 . T A . . PR", "900000 . T C . . PR");
+    assertRegionIsAsInWholeScan(3);
+    assertThatThrownBy(this::runAsFormat5)
+        .hasMessageContainingAll("strand", "wider --region", "1:3 ", "/in/C.vcf");
+  }
+
+  /** Takes the first variant's position, and leaves its region in the flags. */
+  private void assertRegionIsAsInWholeScan(int position) {
+    List<String> whole = outcome(MemoryJob.Plan.SIMPLE, "", 0).lines().limit(2).toList();
+    flags += " --region 1:%d-%d".formatted(position, position);
+    assertThat(outcome(MemoryJob.Plan.SIMPLE, "", 0).lines()).containsExactlyElementsOf(whole);
+  }
+
   private void runAsFormat5() throws IOException {
     Path file = Files.writeString(folder.resolve("pheno.tsv"), table);
     MemoryJob.run(new ScanJob(), Scans.options(flags).toArgs(), file, files, MemoryJob.Plan.SIMPLE);
@@ -299,5 +326,30 @@ class PlinkBatchesTest extends ScanFixture {
             "1 1 rs1 C CA . . PR GT 1/1 1/1 ./. 0/0",
             "1 1 rs2 CA C . . PR GT ./. ./. 1/1 0/0"));
     assertThat(variants()).isEqualTo("rs1 C CA 5 0.5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"C CA . . ., CA C", "AC GT . . PR, GT AC"})
+  void aRepeatedRecordStillHasItsFrequency(String repeated, String opposite) throws IOException {
+    file("C.vcf", vcf("C D", "1 1 rs1 " + opposite + " . . PR GT 1/1 0/1"));
+    batch("A B", "1 rs1 " + repeated, "1 rs1 " + repeated);
+    file("all.vcf", vcf("A B C D", record(2, "GT 0/0 0/1 0/1 0/0")));
+    assertThat(variants()).startsWith("rs1 " + repeated.split(" \\.", -1)[0] + " 0 NA; ");
+  }
+
+  @Test
+  void soHasThatOfOnePerson() throws IOException {
+    file("A.vcf", vcf("A", record(1, "GT 0/1"), record(1, "GT 0/1")));
+    batch("B C", "1 rs1 A C . . .", "1 rs2 AT A . . PR", "2 . A C . . .");
+    batch("D E", "1 rs1 A C . . PR", "2 . A C . . .");
+    assertThat(variants()).startsWith("rs1 A C 0 NA; ");
+  }
+
+  @Test
+  @KnownBug("A repeat's two common indels with one ID look like one indel in two populations")
+  void aDeletionIsNotPooledWithACommonInsertion() throws IOException {
+    file("A.vcf", vcf("A B C", "1 1 rs1 C CA . . . GT 1/1 0/1 0/1"));
+    file("D.vcf", vcf("D E F", "1 1 rs1 CA C . . PR GT 0/0 0/0 0/1"));
+    assertThat(variants()).startsWith("rs1 C CA 3 ");
   }
 }

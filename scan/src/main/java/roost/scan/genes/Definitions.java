@@ -261,4 +261,11 @@ public final class Definitions {
         .sorted()
         .toList();
   }
+
+  /** Whether some set lists a name. */
+  boolean lists(String name) {
+    boolean[] found = {false};
+    index.find(Names.hash(name), (_, listed, _) -> found[0] |= listed);
+    return found[0];
+  }
 }

@@ -1,5 +1,6 @@
 package roost.scan.genes;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import roost.api.BadInputException;
 import roost.scan.selection.VariantNames;
+import roost.scan.shuffle.SpeltPlace;
 import roost.scan.text.Names;
 
 /** The names in one set, and in its annotations, that match a variant. */
@@ -22,6 +24,9 @@ final class FoundNames {
   private final SortedSet<String> used = new TreeSet<>();
 
   private final Map<String, Set<String>> places = new HashMap<>();
+
+  /** The lists of samples that have each variant that is in no row. */
+  private final Map<String, BitSet> unused = new HashMap<>();
 
   void add(Naming variant) {
     listed.addAll(variant.listedAs());
@@ -36,6 +41,25 @@ final class FoundNames {
     }
   }
 
+  void setAside(Member inNoRow) {
+    unused.put(inNoRow.naming().place(), inNoRow.calls().lists());
+  }
+
+  /**
+   * Opposite records of different batches may be one variant. If no row takes either, never mind.
+   */
+  private boolean areUnusedHalves(Set<String> meant) {
+    String one = meant.iterator().next();
+    SpeltPlace place = SpeltPlace.in(one);
+    String other = place == null ? "" : place.turnedRound().toString();
+    BitSet lists = unused.get(one);
+    BitSet otherLists = unused.get(other);
+    return meant.contains(other)
+        && lists != null
+        && otherLists != null
+        && !lists.intersects(otherLists);
+  }
+
   int count() {
     return listed.size();
   }
@@ -43,6 +67,9 @@ final class FoundNames {
   void refuseAmbiguous(String set) throws BadInputException {
     for (String name : used) {
       Set<String> meant = places.getOrDefault(name, Set.of());
+      if (meant.size() == 2 && areUnusedHalves(meant)) {
+        continue;
+      }
       if (meant.size() > 1 && meant.contains(name)) {
         throw new BadInputException(
             "Set %s lists %s, which is the place of one variant and the ID of another, as after a liftover. List the one that you mean by its other name."

@@ -60,7 +60,7 @@ final class GeneBuilder {
       coverage.add(member.calls());
       BitSet rows = member.rowsAmong(study.lists().slots(), masks);
       if (rows.equals(member.rowsAmong(coverage.count(), masks))) {
-        add(member, rows);
+        add(member, rows, names);
       } else {
         undecided.add(member);
         held += member.calls().missing().length;
@@ -68,15 +68,16 @@ final class GeneBuilder {
       held += member.calls().carriers().length;
       refuseTooLarge(BYTES_PER_CALL * held, key);
     }
-    undecided.forEach(member -> add(member, member.rowsAmong(coverage.count(), masks)));
+    undecided.forEach(member -> add(member, member.rowsAmong(coverage.count(), masks), names));
     names.refuseAmbiguous(SetKey.name(key));
     counts.add(GeneCount.NAMES_FOUND, names.count());
     return variants.isEmpty() ? null : assemble(key, coverage);
   }
 
-  private void add(Member member, BitSet rows) {
+  private void add(Member member, BitSet rows, FoundNames names) {
     if (rows.isEmpty()) {
       counts.add(member.reason(), 1);
+      names.setAside(member);
       return;
     }
     Joined calls = member.calls();

@@ -54,6 +54,11 @@ public final class MemberWriter implements ChosenVariants {
   }
 
   @Override
+  public boolean asksFor(String name) {
+    return definitions.lists(name);
+  }
+
+  @Override
   public void offer(NamedVariant variant) throws IOException {
     read.clear();
     leftOut =

@@ -11,6 +11,9 @@ record Frequency(long units, long called) {
 
   private static final double MOST_APART = 0.2;
 
+  /** By more than this, few variants differ even between continents. */
+  static final double BETWEEN_POPULATIONS = 0.35;
+
   Frequency plus(Frequency other) {
     return new Frequency(units + other.units, called + other.called);
   }
@@ -27,6 +30,16 @@ record Frequency(long units, long called) {
   boolean isLike(Frequency other) {
     double both = plus(other).share();
     double error = Math.sqrt(both * (1 - both) * (0.5 / called + 0.5 / other.called));
-    return Math.abs(share() - other.share()) <= Math.min(MOST_APART, DRIFT + 3 * error);
+    return gapTo(other) <= Math.min(MOST_APART, DRIFT + 3 * error);
+  }
+
+  /** Never for a handful of samples, whose own calls would otherwise decide whether they count. */
+  boolean isFarFrom(Frequency other, double gap) {
+    double largestError = Math.sqrt(0.125 / called + 0.125 / other.called);
+    return gapTo(other) > gap + 4 * largestError;
+  }
+
+  double gapTo(Frequency other) {
+    return Math.abs(share() - other.share());
   }
 }

@@ -1,128 +1,75 @@
 package roost.scan.join;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import roost.scan.join.Locus.Listing;
-import roost.scan.shuffle.VariantId;
 
-/** Finds the directions of the batches that list both a repeat's insertion and its deletion. */
+/** Finds which is which where a batch lists both an insertion and its deletion provisionally. */
 final class IndelPairs {
-  private record Pair(Listing insertion, Listing deletion, String insertionId, String deletionId) {
-    boolean isProvisional() {
-      return !insertion.isCertain() && !deletion.isCertain();
+  private record Naming(String name, boolean insertion) {}
+
+  private record Pair(Indel insertion, Indel deletion, double gap) {
+    static Pair of(Indel insertion, Indel deletion) {
+      double gap =
+          deletion.frequencyBeside(insertion).share() - insertion.frequencyBeside(deletion).share();
+      return new Pair(insertion, deletion, Double.isNaN(gap) ? 0 : gap);
     }
 
-    boolean isNamed(String first, String second) {
-      return VariantId.shareAName(insertionId, first) && VariantId.shareAName(deletionId, second);
+    Pair turnRound() {
+      insertion.turnRound();
+      deletion.turnRound();
+      return new Pair(/* insertion= */ deletion, /* deletion= */ insertion, -gap);
     }
-  }
 
-  /** The batch whose directions hold. The choice must not depend on the order of the records. */
-  private static final Comparator<Pair> LEADING =
-      Comparator.comparing(Pair::isProvisional)
-          .thenComparing(Pair::insertionId)
-          .thenComparing(Pair::deletionId);
-
-  private final Set<Listing> settled = new HashSet<>();
-  private int turnedRound;
-
-  /** Moves records between the two lists. It does nothing unless all pairs have the same IDs. */
-  void align(List<Listing> insertions, List<Listing> deletions, Function<Listing, String> ids) {
-    List<Pair> pairs = pairsOf(insertions, deletions, ids);
-    Pair leader = pairs.stream().min(LEADING).orElse(null);
-    if (leader == null || pairs.size() < 2) {
-      return;
-    }
-    List<Pair> crossed = new ArrayList<>();
-    for (Pair pair : pairs) {
-      boolean isCrossed = pair.isNamed(leader.deletionId(), leader.insertionId());
-      if (isCrossed == pair.isNamed(leader.insertionId(), leader.deletionId())
-          || (isCrossed && !pair.isProvisional())) {
-        return;
-      }
-      if (isCrossed) {
-        crossed.add(pair);
-      }
-    }
-    for (Pair pair : pairs) {
-      settled.addAll(
-          crossed.contains(pair)
-              ? turnRound(pair, insertions, deletions)
-              : List.of(pair.insertion(), pair.deletion()));
+    List<Indel> both() {
+      return List.of(insertion, deletion);
     }
   }
 
-  /**
-   * Where other batches know just one of the two, a provisional pair's own calls show which of its
-   * records that is. Among the samples that both call, the two ALTs' shares add up to more than 1
-   * only if both are turned.
-   */
-  void turnIfTooCommon(
-      List<Listing> insertions,
-      List<Listing> deletions,
-      Function<Listing, String> ids,
-      BiFunction<Listing, Listing, Frequency> frequencies) {
-    if (insertions.stream().anyMatch(Listing::isCertain)
-        == deletions.stream().anyMatch(Listing::isCertain)) {
-      return;
-    }
-    for (Pair pair : pairsOf(insertions, deletions, ids)) {
-      if (pair.isProvisional()
-          && pair.insertion().list() == pair.deletion().list()
-          && frequencies.apply(pair.insertion(), pair.deletion()).share()
-                  + frequencies.apply(pair.deletion(), pair.insertion()).share()
-              > 1) {
-        List<Listing> turned = turnRound(pair, insertions, deletions);
-        if (isSettled(pair.insertion())) {
-          settled.addAll(turned);
-        }
-      }
-    }
-  }
+  /** The choice must not depend on the order of the records. */
+  private static final Comparator<Pair> CLARITY =
+      Comparator.comparingDouble(Pair::gap)
+          .thenComparing(pair -> pair.insertion().id)
+          .thenComparing(pair -> pair.deletion().id);
 
-  private List<Listing> turnRound(Pair pair, List<Listing> insertions, List<Listing> deletions) {
-    Listing insertion = pair.deletion().turnedRound();
-    Listing deletion = pair.insertion().turnedRound();
-    insertions.set(insertions.indexOf(pair.insertion()), insertion);
-    deletions.set(deletions.indexOf(pair.deletion()), deletion);
-    turnedRound += insertion.turned() ? 2 : -2;
-    return List.of(insertion, deletion);
-  }
+  private IndelPairs() {}
 
-  private static List<Pair> pairsOf(
-      List<Listing> insertions, List<Listing> deletions, Function<Listing, String> ids) {
-    Map<Long, List<Listing>> deletionsByBatch = byBatch(deletions);
+  /** The calls decide. IDs overrule them unless they are far apart. */
+  static void direct(List<Indel> records) {
     List<Pair> pairs = new ArrayList<>();
-    byBatch(insertions)
-        .forEach(
-            (batch, own) -> {
-              List<Listing> opposite = deletionsByBatch.getOrDefault(batch, List.of());
-              if (own.size() == 1 && opposite.size() == 1) {
-                Listing insertion = own.getFirst();
-                Listing deletion = opposite.getFirst();
-                pairs.add(new Pair(insertion, deletion, ids.apply(insertion), ids.apply(deletion)));
-              }
-            });
-    return pairs;
+    for (List<Indel> own : records.stream().collect(groupingBy(Indel::batch)).values()) {
+      if (own.size() == 2
+          && own.stream().noneMatch(Indel::isCertain)
+          && !own.getFirst().written().equals(own.getLast().written())) {
+        List<Indel> ordered = own.getFirst().written().isInsertion() ? own : own.reversed();
+        Pair written = Pair.of(ordered.getFirst(), ordered.getLast());
+        pairs.add(written.gap() < 0 ? written.turnRound() : written);
+        own.forEach(record -> record.paired = true);
+      }
+    }
+    Pair clearest = pairs.stream().max(CLARITY).orElse(null);
+    if (clearest == null) {
+      return;
+    }
+    List<Indel> certain = records.stream().filter(Indel::isCertain).toList();
+    Set<Naming> known = namings(certain.isEmpty() ? clearest.both() : certain);
+    for (Pair pair : pairs) {
+      Set<Naming> own = namings(pair.both());
+      if (pair.gap() <= Frequency.BETWEEN_POPULATIONS
+          && own.stream().noneMatch(known::contains)
+          && own.stream().anyMatch(as -> known.contains(new Naming(as.name(), !as.insertion())))) {
+        var _ = pair.turnRound();
+      }
+    }
   }
 
-  private static Map<Long, List<Listing>> byBatch(List<Listing> records) {
-    return records.stream().collect(Collectors.groupingBy(Listing::batch));
-  }
-
-  /** Whether the IDs have shown which of the two a record is. */
-  boolean isSettled(Listing record) {
-    return settled.contains(record);
-  }
-
-  int turnedRound() {
-    return turnedRound;
+  private static Set<Naming> namings(List<Indel> records) {
+    return records.stream()
+        .flatMap(each -> each.names().stream().map(n -> new Naming(n, each.taken.isInsertion())))
+        .collect(toSet());
   }
 }

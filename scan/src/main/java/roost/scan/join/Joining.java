@@ -15,12 +15,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import roost.scan.join.Locus.Listing;
-import roost.scan.selection.VariantIdentity;
 import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.Origin;
 import roost.scan.shuffle.VariantId;
@@ -32,7 +29,7 @@ import roost.scan.vcf.Variant;
  * provisional records that have REF and ALT swapped, and records without ALT.
  */
 final class Joining {
-  /** How many records were turned round, and how many left out as {@link DoubtfulIndels}. */
+  /** How many records were turned round, and how many left out by {@link IndelJoin}. */
   record Outcome(int turnedRound, int doubtful) {
     static final Outcome NONE = new Outcome(0, 0);
   }
@@ -40,32 +37,21 @@ final class Joining {
   private final NavigableMap<Alleles, List<Listing>> variants;
   private final NavigableMap<Alleles, List<Listing>> noAlts = new TreeMap<>();
   private final FailedRecords failed;
-  private final Function<Listing, String> ids;
-  private final BiFunction<Listing, Listing, Frequency> frequencies;
-  private final Function<List<Listing>, Listing> unite;
+  private final Locus locus;
 
   /** Provisional records without ALT whose only allele proved to be an ALT, by the true REF. */
   private final NavigableMap<Alleles, List<Listing>> homozygous = new TreeMap<>();
 
   private final List<Listing> doubtful = new ArrayList<>();
-  private final IndelPairs pairs = new IndelPairs();
   private int flipped;
 
   /**
    * @param variants is changed in place
-   * @param unite makes one record of those without ALT that one file has
    */
-  Joining(
-      NavigableMap<Alleles, List<Listing>> variants,
-      FailedRecords failed,
-      Function<List<Listing>, Listing> unite,
-      Function<Listing, String> ids,
-      BiFunction<Listing, Listing, Frequency> frequencies) {
-    this.frequencies = frequencies;
+  Joining(NavigableMap<Alleles, List<Listing>> variants, FailedRecords failed, Locus locus) {
     this.variants = variants;
     this.failed = failed;
-    this.ids = ids;
-    this.unite = unite;
+    this.locus = locus;
   }
 
   /** For the arguments, see {@link Locus}. */
@@ -74,8 +60,7 @@ final class Joining {
       noAlts.put(alleles, variants.getOrDefault(alleles, List.of()));
       variants.remove(alleles);
     }
-    alignIndelPairs();
-    dropDoubtfulIndels();
+    joinIndels();
     List.copyOf(variants.keySet()).forEach(this::turnRoundIfSwapped);
     noAlts.forEach((noAlt, records) -> turnRoundIfHomozygous(noAlt, records, traces));
 
@@ -98,35 +83,19 @@ final class Joining {
     List.copyOf(variants.keySet()).forEach(this::joinIfOppositeWithOneId);
     homozygous.forEach(this::shareOut);
     variants.putAll(alone);
-    return new Outcome(flipped + pairs.turnedRound(), doubtful.size());
+    return new Outcome(flipped, doubtful.size());
   }
 
-  private void alignIndelPairs() {
-    variants.forEach(
-        (alleles, records) -> {
-          List<Listing> opposite = variants.get(alleles.turnedRound());
-          if (opposite != null && alleles.isIndel() && alleles.alt().startsWith(alleles.ref())) {
-            pairs.align(records, opposite, ids);
-            pairs.turnIfTooCommon(records, opposite, ids, frequencies);
-          }
-        });
-  }
-
-  private void dropDoubtfulIndels() {
-    variants.forEach(
-        (alleles, records) -> {
-          if (alleles.isIndel() && !records.stream().allMatch(Listing::isCertain)) {
-            DoubtfulIndels judged = new DoubtfulIndels(alleles, variants, failed, ids);
-            records.stream()
-                .filter(not(pairs::isSettled))
-                .filter(judged::includes)
-                .forEach(doubtful::add);
-          }
-        });
-    if (!doubtful.isEmpty()) {
-      Set<Listing> dropped = Set.copyOf(doubtful);
-      variants.values().forEach(records -> records.removeAll(dropped));
-      variants.values().removeIf(List::isEmpty);
+  private void joinIndels() {
+    List<Alleles> insertions =
+        variants.keySet().stream()
+            .filter(Alleles::isIndel)
+            .filter(indel -> !recordsOf(indel).stream().allMatch(Listing::isCertain))
+            .map(indel -> indel.isInsertion() ? indel : indel.turnedRound())
+            .distinct()
+            .toList();
+    for (Alleles insertion : insertions) {
+      flipped += new IndelJoin(insertion, locus, failed, doubtful).join(variants);
     }
   }
 
@@ -150,10 +119,11 @@ final class Joining {
     flipped += own.size() + withoutAlt.size();
   }
 
-  /** For what is no SNP, and has no batch that knows its REF. The rarer allele is ALT. */
+  /** For what is no SNP or indel, if no batch knows its REF. The rarer allele is ALT. */
   private void joinIfOppositeWithOneId(Alleles first) {
     Alleles second = first.turnedRound();
-    if (first.compareTo(second) >= 0
+    if (first.isIndel()
+        || first.compareTo(second) >= 0
         || !variants.containsKey(second)
         || mayBeRightWayRound(first)
         || mayBeRightWayRound(second)
@@ -167,29 +137,16 @@ final class Joining {
     }
     Frequency asAlt = frequencyOf(first);
     Frequency asRef = frequencyOf(second).ofOtherAllele();
-    if (!first.isIndel() || areOneIndel(asAlt, asRef, shared)) {
-      Alleles rarer = asAlt.plus(asRef).share() <= 0.5 ? first : second;
-      Alleles kept = Variant.isBases(Names.bytes(rarer.ref())) ? rarer : rarer.turnedRound();
-      List<Listing> turning = requireNonNull(variants.remove(kept.turnedRound()));
-      turning.forEach(record -> requireNonNull(variants.get(kept)).add(record.turnedRound()));
-      flipped += turning.size();
-    }
-  }
-
-  /**
-   * A repeat's insertion and deletion may share an rsID. But they are one variant if the REF of
-   * each is as common as the ALT of the other, which leaves no room for a third allele. They can't
-   * share a name that spells their alleles unsorted, so that needs less proof.
-   */
-  private static boolean areOneIndel(Frequency asAlt, Frequency asRef, Set<String> names) {
-    return asAlt.isLike(asRef)
-        || (Math.abs(asAlt.share() - asRef.share()) < 0.5
-            && names.stream().anyMatch(VariantIdentity::spellsUnsortedAlleles));
+    Alleles rarer = asAlt.plus(asRef).share() <= 0.5 ? first : second;
+    Alleles kept = Variant.isBases(Names.bytes(rarer.ref())) ? rarer : rarer.turnedRound();
+    List<Listing> turning = requireNonNull(variants.remove(kept.turnedRound()));
+    turning.forEach(record -> requireNonNull(variants.get(kept)).add(record.turnedRound()));
+    flipped += turning.size();
   }
 
   private Set<String> namesOf(Alleles variant) {
     return recordsOf(variant).stream()
-        .map(ids)
+        .map(locus::idOf)
         .filter(not(VariantId.NONE::equals))
         .flatMap(id -> VariantId.names(id).stream())
         .collect(toCollection(HashSet::new));
@@ -197,7 +154,7 @@ final class Joining {
 
   private Frequency frequencyOf(Alleles variant) {
     return recordsOf(variant).stream()
-        .map(record -> frequencies.apply(record, record))
+        .map(locus::frequencyOf)
         .reduce(Frequency.NONE, Frequency::plus);
   }
 
@@ -207,16 +164,15 @@ final class Joining {
 
   /**
    * Provisional records join the opposite variant if another batch vouches for it, and none for
-   * theirs. But a batch that lists an indel both ways round has two variants.
+   * theirs.
    */
   private void turnRoundIfSwapped(Alleles alleles) {
-    if (mayBeRightWayRound(alleles)) {
+    if (alleles.isIndel() || mayBeRightWayRound(alleles)) {
       return;
     }
     Alleles opposite = alleles.turnedRound();
     List<Listing> own = variants.getOrDefault(alleles, new ArrayList<>());
-    Set<Long> staying = alleles.isIndel() ? batchesListing(opposite) : Set.of();
-    for (Listing listing : takeVouchedFor(opposite, own, staying)) {
+    for (Listing listing : takeVouchedFor(opposite, own)) {
       variants.computeIfAbsent(opposite, _ -> new ArrayList<>()).add(listing.turnedRound());
       flipped++;
     }
@@ -229,7 +185,7 @@ final class Joining {
   private boolean mayBeRightWayRound(Alleles alleles) {
     return !vouchingFor(alleles).isEmpty()
         || failed.certain().contains(alleles)
-        || (!alleles.isIndel() && failed.certain().contains(Alleles.withNoAlt(alleles.ref())));
+        || failed.certain().contains(Alleles.withNoAlt(alleles.ref()));
   }
 
   /**
@@ -253,7 +209,7 @@ final class Joining {
       return;
     }
     Alleles opposite = opposites.getFirst();
-    List<Listing> turning = takeVouchedFor(opposite, records, Set.of());
+    List<Listing> turning = takeVouchedFor(opposite, records);
     addUnlisted(turning, opposite, true);
     homozygous
         .computeIfAbsent(Alleles.withNoAlt(opposite.ref()), _ -> new ArrayList<>())
@@ -262,10 +218,9 @@ final class Joining {
   }
 
   /** Removes and returns the records for which a batch other than their own vouches. */
-  private List<Listing> takeVouchedFor(Alleles alleles, List<Listing> records, Set<Long> staying) {
+  private List<Listing> takeVouchedFor(Alleles alleles, List<Listing> records) {
     Set<Long> vouching = vouchingFor(alleles);
-    Predicate<Listing> byAnother =
-        record -> !staying.contains(record.batch()) && record.hasOtherBatchIn(vouching);
+    Predicate<Listing> byAnother = record -> record.hasOtherBatchIn(vouching);
     List<Listing> taken = records.stream().filter(byAnother).toList();
     records.removeIf(byAnother);
     return taken;
@@ -366,7 +321,7 @@ final class Joining {
         .collect(groupingBy(Listing::file, TreeMap::new, toList()))
         .values()
         .stream()
-        .map(unite)
+        .map(locus::united)
         .forEach(record -> variant.add(turned ? record.turnedRound() : record));
   }
 

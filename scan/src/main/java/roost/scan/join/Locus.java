@@ -21,6 +21,7 @@ import roost.scan.genotype.GenotypeEncoder;
 import roost.scan.genotype.Genotypes;
 import roost.scan.genotype.Piece;
 import roost.scan.selection.VariantIdentity;
+import roost.scan.selection.VariantNames;
 import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.Origin;
 import roost.scan.shuffle.RecordValue;
@@ -73,6 +74,7 @@ public final class Locus {
   public record AnyOther(FileId file, int list, Alleles alleles) {}
 
   private final Batches lists;
+  private final Predicate<String> askedFor;
   private final NavigableMap<Alleles, List<Listing>> variants = new TreeMap<>();
   private final Map<Alleles, VariantIdentity> identities = new TreeMap<>();
 
@@ -98,7 +100,19 @@ public final class Locus {
   private Joining.Outcome joined = Joining.Outcome.NONE;
 
   public Locus(Batches lists) {
+    this(lists, _ -> false);
+  }
+
+  /**
+   * @param askedFor whether the user gives a name, in its usual spelling, as that of one variant
+   */
+  public Locus(Batches lists, Predicate<String> askedFor) {
     this.lists = lists;
+    this.askedFor = askedFor;
+  }
+
+  boolean isAskedFor(String name) {
+    return askedFor.test(VariantNames.usual(name));
   }
 
   public void clear() {
@@ -143,14 +157,14 @@ public final class Locus {
               ? echoes.computeIfAbsent(layout.origin(), _ -> new ArrayList<>())
               : variants.computeIfAbsent(layout.alleles(), _ -> new ArrayList<>());
     }
-    // A repeat's genotypes are never read, and all of a file's unnamed probes may be at POS 0.
-    // But of two provisional indels, one may be left out as doubtful.
+    // All of a file's unnamed probes may be at POS 0. Only LoneSamples reads a repeated SNP's
+    // calls.
+    int list = lists.numberOf(headerDigest);
     boolean repeat =
         !latest.isEmpty()
             && latest.getLast().file().equals(file)
-            && !layout.alleles().hasNoAlt()
-            && !(layout.provisional() && layout.alleles().isIndel());
-    int list = lists.numberOf(headerDigest);
+            && layout.alleles().isSnp()
+            && lists.samples(list) > 1;
     latest.add(new Listing(file, list, lists.batch(list), stored.length(), layout, false));
     stored.put(value.array(), value.offset(), repeat ? layout.turnedAt() : value.length());
   }
@@ -182,7 +196,7 @@ public final class Locus {
   }
 
   /** Among the samples that another record of its list calls too. That may be itself. */
-  private Frequency frequencyOf(Listing record, Listing other) {
+  Frequency frequencyOf(Listing record, Listing other) {
     int samples = lists.samples(record.list());
     BitSet uncalled = new BitSet();
     var _ = markUncalled(genotypes(other), samples, uncalled);
@@ -213,15 +227,13 @@ public final class Locus {
         || !echoes.isEmpty()
         || !traces.isEmpty()
         || (hasProvisional && variants.firstKey().isIndel())) {
-      joined =
-          new Joining(variants, failed, this::united, this::idOf, this::frequencyOf)
-              .join(echoes, traces);
+      joined = new Joining(variants, failed, this).join(echoes, traces);
     }
     return variants;
   }
 
   /** One record in place of a file's several without ALT. A sample is called if any calls it. */
-  private Listing united(List<Listing> records) {
+  Listing united(List<Listing> records) {
     Listing first = records.getFirst();
     if (records.size() == 1) {
       return first;

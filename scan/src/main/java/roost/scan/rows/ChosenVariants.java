@@ -8,6 +8,9 @@ import roost.scan.text.ByteReader;
 public interface ChosenVariants extends VariantSink {
   void offer(NamedVariant variant) throws IOException;
 
+  /** Takes a name in its usual spelling. */
+  boolean asksFor(String name);
+
   @Override
   default void goTo(int contig) {}
 

@@ -41,6 +41,10 @@ public record Alleles(String ref, String alt, long end, long inserted, String co
     return alt.startsWith(ref) != ref.startsWith(alt);
   }
 
+  public boolean isInsertion() {
+    return isIndel() && alt.startsWith(ref);
+  }
+
   /** Whether this is an indel that could be written a base further left. */
   public boolean canMoveLeft() {
     return isIndel() && ref.charAt(ref.length() - 1) == alt.charAt(alt.length() - 1);
