@@ -356,7 +356,8 @@ public final class MetaState implements StateMachine {
       changed.add(reply.getJob());
     }
     List<EndJob> forced = new ArrayList<>(quotas.enforce(epoch).stream().toList());
-    Revocations revoked = null;
+    Revocations revoked =
+        command.hasMove() || command.hasRestore() ? Withdrawals.read(store) : null;
     if (actor.format() >= Rights.SINCE_FORMAT
         && (GuestShares.endLapsed(store, command, actor.format())
             || unshared

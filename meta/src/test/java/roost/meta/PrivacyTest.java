@@ -27,6 +27,7 @@ import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Snapshots;
+import roost.meta.tables.Table;
 import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.JobTrust;
@@ -314,12 +315,44 @@ class PrivacyTest {
   }
 
   @Test
-  @KnownBug("A file that is moved out of a shared folder stays in its readers' snapshots")
   void aFileThatIsMovedOutOfAShareIsClosedInSnapshotsToo() throws IOException {
     run("carl", snapshot("/bob/in", "/carl"));
     run("bob", move("/bob/in/readme", "/bob/private"));
 
     assertThat(log.seenBy("carl", "/carl")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sub", "sub/s"})
+  void aJobReadsAllOfASnapshotOrIsRefused(String moved) throws IOException {
+    put("bob", "/bob/in/sub/s", "/bob/in/other/o", "/bob/in/other/p");
+    run("carl", snapshot("/bob/in", "/carl/frozen"));
+    run("bob", move("/bob/in/other/o", "/bob/in/o"));
+    run("bob", toTrash("/bob/in/other"));
+    run("bob", move("/bob/in/" + moved, "/bob/private/it"));
+
+    assertRefused(DENIED, "lack", () -> log.seenBy("carl", "/carl/frozen/sub/s"));
+    assertRefused(DENIED, "moved out", () -> run("carl", job("/carl", "")));
+    run("carl", job("/carl/frozen/other", ""));
+    run("bob", toTrash("/bob/private/it"));
+    assertRefused(DENIED, "moved out", () -> run("carl", job("/carl/frozen", "")));
+
+    run("bob", share("/bob/private", it -> it.addRead("carl")));
+    run("carl", job("/carl/frozen", ""));
+    assertThat(log.seenBy("carl", "/carl")).contains("/carl/frozen/sub/s");
+  }
+
+  @Test
+  void onlyAMoveOutOfAShareHasTicketsCheckedAndItsRowsGoWithTheFile() throws IOException {
+    run("bob", move("/bob/in/readme", "/bob/in/sub/readme"));
+    assertThat(log.state.revocations().getMoved()).isZero();
+    run("bob", toTrash("/bob/in/sub/readme"));
+    run("bob", restore(log.trash("/").getFirst(), "/bob/readme"));
+    assertThat(log.state.revocations().getMoved()).isEqualTo(log.index);
+
+    run("bob", purge("/bob"));
+    log.reap(100);
+    assertThat(log.rows(Table.MOVED_FILES)).isZero();
   }
 
   @Test

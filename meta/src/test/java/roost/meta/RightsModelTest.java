@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ class RightsModelTest {
       ManualEntry source,
       String sourcePath,
       List<String> authors,
-      List<String> files) {}
+      Map<String, List<ManualEntry>> waysToFiles) {}
 
   private final TestLog log = TestLog.withBlock();
   private final Random random = new Random(0);
@@ -228,8 +230,11 @@ class RightsModelTest {
             source
                 .tree()
                 .filter(each -> !each.folder)
-                .map(each -> path + pathOf(each).substring(cut))
-                .toList());
+                .collect(
+                    Collectors.toMap(
+                        each -> path + pathOf(each).substring(cut),
+                        each ->
+                            each.upwards().takeWhile(above -> !above.equals(source)).toList())));
     if (run(who, TestLog.snapshot(pathOf(source), path), isOpen(frozen, who))) {
       snapshots.add(frozen);
     }
@@ -237,6 +242,20 @@ class RightsModelTest {
 
   private boolean isOpen(Frozen frozen, String who) {
     return frozen.authors.stream().allMatch(author -> frozen.source.shows(who, author, withdrawn));
+  }
+
+  /**
+   * What has left the source takes the right to where it is now, but not from the source's host.
+   */
+  private Stream<String> filesOf(Frozen frozen, String who) {
+    Predicate<ManualEntry> open =
+        entry ->
+            frozen.source.isHostedBy(who)
+                || entry.upwards().anyMatch(frozen.source::equals)
+                || entry.tree().allMatch(each -> entry.shows(who, each.owner, withdrawn));
+    return frozen.waysToFiles.entrySet().stream()
+        .filter(file -> file.getValue().stream().allMatch(open))
+        .map(Map.Entry::getKey);
   }
 
   private void withdrawOrUndo(String who) {
@@ -264,7 +283,7 @@ class RightsModelTest {
             .filter(each -> !each.folder && each.isLive() && each.shows(who, each.owner, withdrawn))
             .map(ManualEntry::pathOf);
     Stream<String> frozen =
-        snapshots.stream().filter(each -> isOpen(each, who)).flatMap(each -> each.files.stream());
+        snapshots.stream().filter(each -> isOpen(each, who)).flatMap(each -> filesOf(each, who));
     assertThat(log.seenBy(who, "/").stream().filter(path -> path.contains("file")))
         .as(() -> history + "files of " + who)
         .containsExactlyInAnyOrderElementsOf(Stream.concat(live, frozen).toList());

@@ -281,6 +281,7 @@ public final class BlockStore implements AutoCloseable {
             .setWhyHung(whyHung)
             .setOverloaded(waitForATurn > LATE_TURN.toNanos())
             .setRevokedIndex(guard.revocations().getIndex())
+            .setMovedIndex(guard.revocations().getMoved())
             .setKeptInUseBytes(keptInUseBytes)
             .setScatteredBytes(scatteredBytes)
             .setSpace(use)

@@ -112,7 +112,36 @@ class AccessTest extends Institutions {
   }
 
   @Test
-  void aJobsCodeOpensWhatItsOwnerMayAndFailsOnTheRest() throws Exception {
+  void aMoveOutOfAShareEndsOpenReadsOfJustWhatWasMoved() throws Exception {
+    for (String name : List.of("a", "b/deep/f", "c", "d", "e")) {
+      put("ann", "/moving/lent/" + name, "lent\n");
+    }
+    client("ann").access().share("/moving/lent", List.of("bob"), List.of());
+    client("bob").snapshots().take("/moving/lent", "/bob/unmoved");
+    List<ListedFile> anns = client("ann").snapshot("/moving/lent", true, _ -> true);
+    List<ListedFile> live = client("bob").snapshot("/moving/lent", true, _ -> true);
+    List<ListedFile> frozen = client("bob").snapshot("/bob/unmoved", true, _ -> true);
+
+    client("ann").move("/moving/lent/c", "/moving/lent/sub/c");
+    client("ann").move("/moving/lent/d", "/moving/lent/stays/d");
+    for (String name : List.of("sub", "b", "a")) {
+      client("ann").move("/moving/lent/" + name, "/moving/private/" + name);
+    }
+
+    for (List<ListedFile> open : List.of(live, frozen)) {
+      for (ListedFile gone : open.subList(0, 3)) {
+        await(() -> isDenied(() -> gone.open().read()));
+        assertThat(open.get(3).open()).hasContent("lent\n");
+        assertThat(open.get(4).open()).hasContent("lent\n");
+      }
+    }
+    for (ListedFile hers : anns) {
+      assertThat(hers.open()).hasContent("lent\n");
+    }
+    assertThat(client("bob").snapshot("/bob/unmoved", true, _ -> true)).hasSize(2);
+  }
+
+  @Test void aJobsCodeOpensWhatItsOwnerMayAndFailsOnTheRest() throws Exception {
     Function<String, Outcome> opening =
         path ->
             cluster.roost(

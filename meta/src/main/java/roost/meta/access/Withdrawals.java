@@ -62,6 +62,11 @@ public final class Withdrawals {
         : save(store, read(store).toBuilder().setIndex(index));
   }
 
+  /** Makes the workers check their readers again. Jobs, and what they keep, are not concerned. */
+  public static void noteMove(Transaction store, long index) {
+    save(store, read(store).toBuilder().setMoved(index));
+  }
+
   private static Revocations save(Transaction store, Revocations.Builder changed) {
     Revocations revocations = changed.build();
     store.put(Table.REVOCATIONS.key(), revocations.toByteArray());

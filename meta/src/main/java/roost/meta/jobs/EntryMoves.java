@@ -9,6 +9,7 @@ import roost.meta.namespace.Admission;
 import roost.meta.namespace.ChangeFeed;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
+import roost.meta.namespace.OpenFiles;
 import roost.meta.namespace.Trash;
 import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
@@ -60,6 +61,8 @@ public final class EntryMoves {
         Objects.requireNonNullElse(Tree.current(store).find(from), Link.getDefaultInstance());
     Admission admission = new Admission(store, actor, entry);
     new Namespace(store, index, Tree.ROOT, actor).move(from, to);
+    long left = Tree.current(store).get(from.parent()).getFolder();
+    OpenFiles.noteMove(store, index, actor, left, from.toString(), to);
     widen(job -> Pins.maySee(job, from), to);
     noteMoved(from, to);
     return admission.settleAt(to);

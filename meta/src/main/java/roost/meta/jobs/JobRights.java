@@ -63,6 +63,7 @@ public final class JobRights {
         if (snapshots.add(snapshot) && !rights.mayReadSourceOf(snapshot)) {
           throw rights.deniedAtSource(path.toString());
         }
+        rights.requireNoneClosed(snapshot, path);
       }
     }
     return snapshots;

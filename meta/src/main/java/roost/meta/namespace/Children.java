@@ -45,6 +45,10 @@ final class Children implements AutoCloseable {
     return table.key(folder, suffix.put(name).put((byte) 0).putLong(gone).array());
   }
 
+  static long endOf(byte[] pastKey) {
+    return ByteBuffer.wrap(pastKey).getLong(pastKey.length - Long.BYTES);
+  }
+
   /** The start for a listing that skips this name, its history included. */
   static byte[] after(byte[] name) {
     byte[] from = Arrays.copyOf(name, name.length + 1);
@@ -93,7 +97,7 @@ final class Children implements AutoCloseable {
   private @Nullable Child readPast() {
     while (history != null && history.next()) {
       byte[] key = history.key();
-      long gone = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+      long gone = endOf(key);
       StoredLink link = new StoredLink(history.value());
       if (link.born <= moment.index() && moment.index() < gone) {
         int nameEnd = key.length - HISTORY_SUFFIX_BYTES;

@@ -205,6 +205,7 @@ public final class FolderTotals {
     new PackedNames(folder, read(store, folder).getPacking()).drop(store);
     store.delete(Table.FOLDERS.key(folder));
     FolderShares.forget(store, folder);
+    OpenFiles.forget(store, folder);
     FolderQuotas.forget(store, folder);
     PurgeMarks.forget(store, folder);
     if (store.get(Table.PROVENANCE.key(folder)) != null) {

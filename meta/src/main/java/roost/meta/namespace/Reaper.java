@@ -132,6 +132,7 @@ public final class Reaper {
       Snapshots.forget(store, link);
     }
     if (link.hasFile()) {
+      OpenFiles.forget(store, link);
       budget -= 1 + free.applyAsInt(link.getFile());
     } else {
       ORPHANS.add(store, Orphan.newBuilder().setFolder(link.getFolder()).build());

@@ -21,11 +21,13 @@ import roost.meta.stored.Removal;
 import roost.meta.stored.SnapshotRecord;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.Versions;
 import roost.wire.access.Credential;
 import roost.wire.access.Security;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FilePlace;
 import roost.wire.proto.PinnedOwners;
 import roost.wire.proto.ReadRight;
 import roost.wire.proto.Shares;
@@ -82,6 +84,7 @@ public final class Rights {
   private final Map<Long, Set<String>> pinnedOwners = new HashMap<>();
   private final Map<String, Boolean> covering = new HashMap<>();
   private final Map<Long, Known> byFolder = new HashMap<>();
+  private final Map<Long, Leavers> leavers = new HashMap<>();
 
   /** The last path's way. Its neighbours share most of it. */
   private final List<Step> steps = new ArrayList<>();
@@ -140,6 +143,63 @@ public final class Rights {
 
   /** Whether what a {@link Step#readRight} rested on still holds. */
   public boolean holds(ReadRight right) {
+    if (!right.hasPlace()) {
+      return holdsAtFolder(right);
+    }
+    FilePlace place = right.getPlace();
+    Standing there = ofFolder(place.getFolder(), "").standing();
+    if (place.getSnapshot() == 0) {
+      return reads(there, right.getAuthor()) || (there.isRoot() && isShe(right.getAuthor()));
+    }
+    return holdsAtFolder(right)
+        && (there.read() || !leaversOf(place.getSnapshot()).takesRightTo(place.getFolder()));
+  }
+
+  /** Lets the right to a file that she may read follow it through moves. */
+  public ReadRight withPlace(ReadRight right, FilePath folder, Link file) {
+    Link parent = reach(folder).last.link;
+    long snapshot = Snapshots.idOf(parent);
+    Leavers.Original moved = snapshot == 0 ? null : leaversOf(snapshot).originalOf(file);
+    FilePlace.Builder place =
+        FilePlace.newBuilder()
+            .setFolder(moved == null ? new Snapshots(view).folderShownBy(parent) : moved.folder())
+            .setFile(Frames.firstExtent(file.getFile()))
+            .setSnapshot(snapshot);
+    ReadRight placed = right.toBuilder().setAuthor(file.getOwner()).setPlace(place).build();
+    // A snapshot shows no authors, so a right that she has only as a guest can't be followed.
+    return snapshot == 0 || holds(placed) ? placed : right;
+  }
+
+  Leavers leaversOf(long snapshot) {
+    return leavers.computeIfAbsent(
+        snapshot,
+        id -> {
+          SnapshotRecord record = new Snapshots(view).find(id);
+          return new Leavers(view, this, id, record == null ? Tree.ROOT : record.getSource());
+        });
+  }
+
+  /**
+   * Fails with DENIED if a read of all at this path meets a closed one of a snapshot's {@link
+   * Leavers}.
+   */
+  public void requireNoneClosed(long snapshot, FilePath path) throws RoostException {
+    Link top = tree.get(path);
+    SnapshotRecord record = new Snapshots(view).find(snapshot);
+    if (knowsGuests
+        && top.hasFolder()
+        && record != null
+        && !record.getEmptied()
+        && leaversOf(snapshot)
+            .anyClosedBelow(top.getSeenIn() == 0 ? record.getSource() : top.getFolder())) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "Cannot read all of %s: some of it has been moved out of the snapshot's source, to where %s may not read it. The source's owner or an admin can share that place, or move it back"
+              .formatted(path, who));
+    }
+  }
+
+  private boolean holdsAtFolder(ReadRight right) {
     Clearance now = ofFolder(right.getFolder(), "");
     boolean hers = right.getAuthor().isEmpty() || isShe(right.getAuthor());
     return now.standing().read()
@@ -288,7 +348,7 @@ public final class Rights {
   private Reach follow(List<Step> way, List<String> names) {
     for (String name : names) {
       Step last = way.getLast();
-      boolean closed = knowsGuests && last.link.getSnapshot() != 0 && !last.clearance.read();
+      boolean closed = knowsGuests && Snapshots.idOf(last.link) != 0 && !last.clearance.read();
       Link link = last.link.hasFile() || closed ? null : tree.child(last.link, name);
       if (link == null) {
         return new Reach(last, false);
@@ -340,6 +400,13 @@ public final class Rights {
       byFolder.put(id, known);
     }
     return known.clearance;
+  }
+
+  /** For a stored link that is in this folder, or was removed from it. */
+  Clearance ofEntry(long folder, Link stored) {
+    Clearance above = ofFolder(folder, "");
+    Known known = byFolder.get(folder);
+    return into(above, known == null ? stored : below(known.link, stored));
   }
 
   /**
@@ -418,7 +485,9 @@ public final class Rights {
 
   Clearance into(Clearance folder, Link entry) {
     if (entry.getSeenIn() != 0) {
-      return folder;
+      return knowsGuests && leaversOf(entry.getSeenIn()).isClosed(entry)
+          ? Clearance.of(Standing.NONE)
+          : folder;
     }
     Standing above = entry.hasRemoval() ? asRemoved(folder.standing(), entry) : folder.standing();
     Clearance here = judge(grown(above, entry), entry);

@@ -38,7 +38,7 @@ public final class Sight {
 
   public Sight(View view, Rights rights) {
     this.view = view;
-    this.tree = Tree.current(view);
+    this.tree = Tree.seenBy(view, rights);
     this.rights = rights;
   }
 

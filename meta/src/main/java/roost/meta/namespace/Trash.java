@@ -109,8 +109,16 @@ public final class Trash {
     }
     discharge(part.getId(), place);
     Admission admission = new Admission(store, actor, trash.get(place));
+    long left = folderLeftBy(place);
     names.arrive(to, trash.take(place).clearRemoval());
+    OpenFiles.noteMove(store, index, actor, left, part.getPath(), to);
     return admission.settleAt(to);
+  }
+
+  private long folderLeftBy(FilePath place) throws RoostException {
+    return place.names().size() == 1
+        ? trash.get(place).getRemoval().getFolder()
+        : trash.get(place.parent()).getFolder();
   }
 
   /**
@@ -118,11 +126,7 @@ public final class Trash {
    * owners.
    */
   private void restoreParents(FilePath place, FilePath was, FilePath to) throws RoostException {
-    long left =
-        place.names().size() == 1
-            ? trash.get(place).getRemoval().getFolder()
-            : trash.get(place.parent()).getFolder();
-    List<Link> former = Rights.wayTo(store, left, was.toString());
+    List<Link> former = Rights.wayTo(store, folderLeftBy(place), was.toString());
     if (former.size() != was.names().size() - 1) {
       return;
     }

@@ -14,6 +14,7 @@ import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.JobRights;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderShares;
+import roost.meta.namespace.OpenFiles;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Sight;
 import roost.meta.namespace.Snapshots;
@@ -32,7 +33,6 @@ import roost.wire.proto.AuditEntry;
 import roost.wire.proto.AuditPage;
 import roost.wire.proto.AuditRequest;
 import roost.wire.proto.Command;
-import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FindInputFile;
 import roost.wire.proto.FoundInputFile;
@@ -42,7 +42,9 @@ import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.PathRights;
 import roost.wire.proto.People;
+import roost.wire.proto.ReadRight;
 import roost.wire.proto.Reply;
+import roost.wire.proto.RightConfirmed;
 import roost.wire.proto.RightHeld;
 import roost.wire.proto.RightsRequest;
 import roost.wire.proto.SnapshotList;
@@ -111,14 +113,17 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
         : reply;
   }
 
-  private Empty check(RightHeld question) throws RoostException {
+  private RightConfirmed check(RightHeld question) throws RoostException {
     try (View.Snapshot snapshot = log.readLatest()) {
-      if (!Rights.of(snapshot, question.getOwner()).holds(question.getRight())) {
+      boolean scattered = OpenFiles.areScattered(snapshot, question);
+      ReadRight right =
+          scattered ? OpenFiles.followed(snapshot, question.getRight()) : question.getRight();
+      if (!Rights.of(snapshot, question.getOwner()).holds(right)) {
         throw new RoostException(
             ErrorCode.DENIED,
             question.getOwner() + " may no longer read this file. Ask the owner of its folder");
       }
-      return Empty.getDefaultInstance();
+      return RightConfirmed.newBuilder().setOnlyForThisFile(scattered).build();
     }
   }
 

@@ -244,6 +244,7 @@ final class LeaderService {
       repeatWithdrawals(beat, revocations, current);
     }
     return (revocations.getIndex() == beat.getRevokedIndex()
+                && revocations.getMoved() == beat.getMovedIndex()
             ? reply
             : reply.setRevocations(revocations))
         .build();

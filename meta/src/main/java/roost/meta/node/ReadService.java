@@ -130,8 +130,13 @@ final class ReadService {
   private StatReply stat(StatRequest request, Caller caller) throws RoostException {
     FilePath path = FilePath.parse(request.getPath());
     try (View.Snapshot snapshot = log.readLatest()) {
+      Rights rights = Rights.of(snapshot, caller.owner());
       Rights.Step step =
-          enter(sight(snapshot, caller), path, caller, request.getOnlyLooking() ? "list" : "read");
+          enter(
+              new Sight(snapshot, rights),
+              path,
+              caller,
+              request.getOnlyLooking() ? "list" : "read");
       Entry entry =
           withTotals(snapshot, step.link(), step, entry(path.toString(), step.link(), true));
       if (request.getOnlyLooking() && step.clearance().read()) {
@@ -144,8 +149,7 @@ final class ReadService {
         recorder.note(caller, deed(snapshot, "read", path, step.link()).setShallow(true));
         entry =
             caller.needsTickets()
-                ? withTickets(
-                    entry, step, Withdrawals.read(snapshot).getIndex(), tickets(snapshot, caller))
+                ? new Issuer(snapshot, rights, caller).withTickets(entry, step.link(), step)
                 : entry;
       }
       return StatReply.newBuilder()
@@ -223,13 +227,25 @@ final class ReadService {
     return failure;
   }
 
-  private Tickets tickets(View view, Caller caller) {
-    return new Tickets(secret, caller.identity(), MetaState.activeFormat(view));
-  }
+  /** Gives one caller the tickets for files that she may read. */
+  private final class Issuer {
+    private final Rights rights;
+    private final Tickets tickets;
+    private final long checked;
 
-  private static Entry withTickets(Entry entry, Rights.Step right, long checked, Tickets tickets) {
-    ReadRight basis = right.readRight(entry.getOwner()).setChecked(checked).build();
-    return entry.toBuilder().setData(tickets.forFile(entry.getData(), basis)).build();
+    Issuer(View view, Rights rights, Caller caller) {
+      this.rights = rights;
+      tickets = new Tickets(secret, caller.identity(), MetaState.activeFormat(view));
+      checked = Tickets.validFrom(Withdrawals.read(view));
+    }
+
+    Entry withTickets(Entry entry, Link file, Rights.Step right) throws RoostException {
+      ReadRight basis = right.readRight(entry.getOwner()).setChecked(checked).build();
+      if (tickets.takePlaces()) {
+        basis = rights.withPlace(basis, FilePath.parse(entry.getPath()).parent(), file);
+      }
+      return entry.toBuilder().setData(tickets.forFile(entry.getData(), basis)).build();
+    }
   }
 
   private static Sight sight(View view, Caller caller) throws RoostException {
@@ -239,8 +255,9 @@ final class ReadService {
   private void list(ListRequest request, Caller caller, Exchange exchange) throws IOException {
     FilePath path = FilePath.parse(request.getPath());
     try (View.Snapshot snapshot = log.readLatest()) {
-      Pager pager = new Pager(snapshot, request, caller, exchange);
-      Sight sight = sight(snapshot, caller);
+      Rights rights = Rights.of(snapshot, caller.owner());
+      Pager pager = new Pager(snapshot, rights, request, caller, exchange);
+      Sight sight = new Sight(snapshot, rights);
       String action = request.getToRead() ? "read" : "list";
       Rights.Step top = enter(sight, path, caller, action);
       boolean whole = top.clearance().read();
@@ -323,15 +340,14 @@ final class ReadService {
     private final View view;
     private final ListRequest request;
     private final Exchange exchange;
-    private final @Nullable Tickets tickets;
-    private final long checked;
+    private final @Nullable Issuer issuer;
     private final Set<Integer> located = new HashSet<>();
     private final ListPage.Builder page = ListPage.newBuilder();
     private long pageBytes;
 
-    Pager(View view, ListRequest request, Caller caller, Exchange exchange) {
-      tickets = request.getToRead() && caller.needsTickets() ? tickets(view, caller) : null;
-      checked = Withdrawals.read(view).getIndex();
+    Pager(View view, Rights rights, ListRequest request, Caller caller, Exchange exchange) {
+      issuer =
+          request.getToRead() && caller.needsTickets() ? new Issuer(view, rights, caller) : null;
       this.view = view;
       this.request = request;
       this.exchange = exchange;
@@ -341,8 +357,8 @@ final class ReadService {
     public void visit(String path, Link link, Rights.Step right) throws RoostException {
       Entry plain = entry(path, link, request.getWithExtents());
       Entry entry = request.getWithTotals() ? withTotals(view, link, right, plain) : plain;
-      if (tickets != null && link.hasFile()) {
-        entry = withTickets(entry, right, checked, tickets);
+      if (issuer != null && link.hasFile()) {
+        entry = issuer.withTickets(entry, link, right);
       }
       page.addEntries(entry).addAllLocations(locateNew(view, entry, located));
       pageBytes += entry.getSerializedSize();

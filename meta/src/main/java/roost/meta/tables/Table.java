@@ -90,6 +90,11 @@ public enum Table {
   PURGE_MARKS('!'),
   /** The one Revocations. */
   REVOCATIONS('w'),
+  /**
+   * A moved file's first block and offset, to its folder's id. A folder id alone, to the log index
+   * at which a file last left it.
+   */
+  MOVED_FILES('>'),
   /** Name to WorkerRecord. */
   WORKERS('W'),
   /** Group id to GroupRecord. */

@@ -123,7 +123,7 @@ public final class ReadGuard {
 
   private void requireHeld(ReadRight right, Caller caller) throws IOException {
     boolean informed = System.nanoTime() - heardNanos < TRUSTED_SILENCE.toNanos();
-    long revoked = revocations().getIndex();
+    long revoked = Tickets.validFrom(revocations());
     if (informed && right.getChecked() >= revoked) {
       return;
     }
@@ -131,13 +131,21 @@ public final class ReadGuard {
         RightHeld.newBuilder()
             .setOwner(caller.owner())
             .setRight(right.toBuilder().setChecked(revoked))
+            .setSince(right.getChecked())
             .build();
-    if (!informed || !confirmed.contains(question)) {
-      meta.call(AccessMethods.CHECK_RIGHT, question);
+    RightHeld general = forAnyFile(question);
+    if (!informed || !(confirmed.contains(general) || confirmed.contains(question))) {
+      boolean alone = meta.call(AccessMethods.CHECK_RIGHT, question).getOnlyForThisFile();
       if (confirmed.size() >= MOST_REMEMBERED) {
         confirmed.clear();
       }
-      confirmed.add(question);
+      confirmed.add(alone ? question : general);
     }
+  }
+
+  private static RightHeld forAnyFile(RightHeld question) {
+    RightHeld.Builder general = question.toBuilder();
+    general.getRightBuilder().getPlaceBuilder().clearFile();
+    return general.build();
   }
 }

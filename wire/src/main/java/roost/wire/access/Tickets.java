@@ -16,6 +16,7 @@ import roost.wire.proto.FileData;
 import roost.wire.proto.FileRun;
 import roost.wire.proto.ReadRight;
 import roost.wire.proto.ReadTicket;
+import roost.wire.proto.Revocations;
 
 /**
  * Signs and checks one caller's tickets with the cluster's secret. A block mixes many owners'
@@ -29,6 +30,16 @@ public record Tickets(Credential secret, String identity, int format) {
 
   public Tickets(Credential secret, String identity) {
     this(secret, identity, AUTHOR_SINCE_FORMAT);
+  }
+
+  /** A ticket that was checked before this log index must be checked again. */
+  public static long validFrom(Revocations revocations) {
+    return Math.max(revocations.getIndex(), revocations.getMoved());
+  }
+
+  /** Whether a right may have its file's place. */
+  public boolean takePlaces() {
+    return format >= AUTHOR_SINCE_FORMAT;
   }
 
   /**
@@ -91,10 +102,9 @@ public record Tickets(Credential secret, String identity, int format) {
 
   private ReadTicket issue(long block, long start, long end, @Nullable ReadRight right) {
     ReadTicket.Builder ticket = ReadTicket.newBuilder().setBlock(block).setStart(start).setEnd(end);
-    ByteString author =
-        right != null && format >= AUTHOR_SINCE_FORMAT ? right.getAuthorBytes() : ByteString.EMPTY;
+    ByteString details = right == null ? ByteString.EMPTY : signedDetails(right);
     ByteBuffer claim =
-        ByteBuffer.allocate(5 * Long.BYTES + 1 + author.size())
+        ByteBuffer.allocate(5 * Long.BYTES + 1 + details.size())
             .putLong(block)
             .putLong(start)
             .putLong(end);
@@ -103,10 +113,17 @@ public record Tickets(Credential secret, String identity, int format) {
       claim
           .putLong(right.getFolder())
           .putLong(right.getChecked())
-          .put((byte) (right.getOwn() ? 1 : 2))
-          .put(author.toByteArray());
+          .put((byte) ((right.getOwn() ? 1 : 2) + (right.hasPlace() ? 2 : 0)))
+          .put(details.toByteArray());
     }
     byte[] signature = secret.sign("ticket " + identity, claim.array());
     return ticket.setSignature(ByteString.copyFrom(signature, 0, SIGNATURE_BYTES)).build();
+  }
+
+  private ByteString signedDetails(ReadRight right) {
+    if (right.hasPlace()) {
+      return right.toByteString();
+    }
+    return format >= AUTHOR_SINCE_FORMAT ? right.getAuthorBytes() : ByteString.EMPTY;
   }
 }

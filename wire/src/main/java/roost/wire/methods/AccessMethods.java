@@ -7,6 +7,7 @@ import roost.wire.proto.AuditRequest;
 import roost.wire.proto.Empty;
 import roost.wire.proto.PathRights;
 import roost.wire.proto.People;
+import roost.wire.proto.RightConfirmed;
 import roost.wire.proto.RightHeld;
 import roost.wire.proto.RightsRequest;
 import roost.wire.proto.SnapshotList;
@@ -22,8 +23,8 @@ public final class AccessMethods {
       new Method<>(141, Role.ANALYST, Empty::parser, People::parser);
 
   /** Fails with DENIED unless it holds. */
-  public static final Method<RightHeld, Empty> CHECK_RIGHT =
-      new Method<>(142, Role.NODE, RightHeld::parser, Empty::parser);
+  public static final Method<RightHeld, RightConfirmed> CHECK_RIGHT =
+      new Method<>(142, Role.NODE, RightHeld::parser, RightConfirmed::parser);
 
   public static final Method<AuditRequest, AuditPage> AUDIT =
       new Method<>(143, Role.ANALYST, AuditRequest::parser, AuditPage::parser);

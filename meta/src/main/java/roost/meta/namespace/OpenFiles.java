@@ -1,0 +1,99 @@
+package roost.meta.namespace;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import roost.consensus.Transaction;
+import roost.consensus.View;
+import roost.meta.access.Withdrawals;
+import roost.meta.stored.Link;
+import roost.meta.tables.Table;
+import roost.wire.Frames;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FilePlace;
+import roost.wire.proto.ReadRight;
+import roost.wire.proto.RightHeld;
+
+/**
+ * Follows files through moves, so that the right to one that is open rests on where it is now. A
+ * ticket names the file's folder, which keeps its id wherever it goes. Only a file that has changed
+ * folders needs a row. See journal/bugs/moved-file-stays-readable.md.
+ */
+public final class OpenFiles {
+  private OpenFiles() {}
+
+  /** Call it once an entry has come to a path. {@code hint} is as for {@link Rights#ofFolder}. */
+  public static void noteMove(
+      Transaction store, long index, Actor actor, long formerFolder, String hint, FilePath to) {
+    if (actor.format() < Rights.GUESTS_SINCE_FORMAT) {
+      return;
+    }
+    List<Link> way = Tree.current(store).way(to);
+    long folder = way.size() > 1 ? way.get(way.size() - 2).getFolder() : Tree.ROOT;
+    if (folder == formerFolder) {
+      return;
+    }
+    if (way.getLast().getFile().getExtentsCount() > 0) {
+      store.put(key(Frames.firstExtent(way.getLast().getFile())), bytes(folder));
+      store.put(Table.MOVED_FILES.key(formerFolder), bytes(index));
+    }
+    if (mayLoseReaders(store, Rights.wayTo(store, formerFolder, hint), way)) {
+      Withdrawals.noteMove(store, index);
+    }
+  }
+
+  private static boolean mayLoseReaders(View view, List<Link> before, List<Link> after) {
+    Set<Long> kept = after.stream().map(Link::getFolder).collect(Collectors.toSet());
+    return before.isEmpty()
+        || !before.getFirst().getOwner().equals(after.getFirst().getOwner())
+        || before.stream()
+            .map(Link::getFolder)
+            .anyMatch(folder -> !kept.contains(folder) && FolderShares.isShared(view, folder));
+  }
+
+  /** Whether some file has left the ticket's folder since, so that each must be asked about. */
+  public static boolean areScattered(View view, RightHeld question) {
+    ReadRight right = question.getRight();
+    return right.hasPlace()
+        && read(view, Table.MOVED_FILES.key(right.getPlace().getFolder()), 0) > question.getSince();
+  }
+
+  /** The same right, with the place that its file has now. */
+  public static ReadRight followed(View view, ReadRight right) {
+    FilePlace was = right.getPlace();
+    long now = read(view, key(was.getFile()), was.getFolder());
+    return right.toBuilder().setPlace(was.toBuilder().setFolder(now)).build();
+  }
+
+  /** For a file that is being freed. */
+  static void forget(Transaction store, Link file) {
+    if (file.getMovedMillis() != 0) {
+      deleteIfThere(store, key(Frames.firstExtent(file.getFile())));
+    }
+  }
+
+  /** For a folder that is being freed. */
+  static void forget(Transaction store, long folder) {
+    deleteIfThere(store, Table.MOVED_FILES.key(folder));
+  }
+
+  private static void deleteIfThere(Transaction store, byte[] key) {
+    if (store.get(key) != null) {
+      store.delete(key);
+    }
+  }
+
+  private static long read(View view, byte[] key, long otherwise) {
+    byte[] stored = view.get(key);
+    return stored == null ? otherwise : ByteBuffer.wrap(stored).getLong();
+  }
+
+  private static byte[] key(Extent first) {
+    return Table.MOVED_FILES.key(first.getBlock(), bytes(first.getOffset()));
+  }
+
+  private static byte[] bytes(long number) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+  }
+}
