@@ -14,7 +14,7 @@ Models that read or tested Roost left these. Those that proved to be bugs are in
 ## No fix is possible
 
 - **A holder that dies in the last 3 s before a close.** However late the leader asks, the holder can die between its answer and the acknowledgement. Its disk has the synced bytes, and repair treats it like a death just after the close.
-- **`meta recover` with fewer than three current folders.** A change may then lie only on the absent nodes. Two histories can't be merged later, since both may have used one name. Having a returning node set its old state aside by itself was not tried.
+- **`meta recover` with fewer than three current folders.** A change may then lie only on the absent nodes. Two histories can't be merged later, since both may have used one name. A returning node now [sets its history aside](bugs/recovery-discards-a-history.md).
 
 ## Still open
 

@@ -29,7 +29,7 @@ Stock Ratis can't run over our transport, so each replacement was checked by giv
 | Sender | Every follower's answer counts | `aMemberThatIsNotAdmittedCannotCompleteAQuorum` |
 | Transport | Any member asks for votes and gives them | `nobodyServesWhileTheOnlyFullLogIsAway`, in 4 of 6 cases |
 | Transport | A member stands while its log is being cut | `aMemberWhoseFlushIndexIsStaleIsNotElectedUntilItsDiskMoves` |
-| Snapshots | One is taken as installed if the member has committed up to its index, as in Ratis's `SnapshotInstallationHandler` | `aMemberThatWasAheadOfARecoveryGivesUpItsHistory`, where the new history is the shorter: the member never caught up |
+| Snapshots | One is taken as installed if the member has committed up to its index, as in Ratis's `SnapshotInstallationHandler` | `aMemberThatWasAheadOfARecoverySetsItsHistoryAside`, where the new history is the shorter: the member never caught up |
 
 That Ratis doesn't sync a snapshot's files has no test, since it takes a power cut.
 

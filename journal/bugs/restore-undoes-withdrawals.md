@@ -10,6 +10,6 @@
 
 **Test.** `MetaNodeTest.aWithdrawalThatOnlyAWorkerRemembersIsMadeAgainUnlessItWasUndone`, `AccessTest.rightsAndTheTrailOutlastAFailoverAndARestore`.
 
-**Cost and limits.** This holds from format 6. Each heartbeat carries the names. It misses a withdrawal of the last seconds before the workers stopped, and all of them if any right is revoked before the workers have reported. So the admin should still check. Workers know no shares or names, so they can't bring back revocations or purges.
+**Cost and limits.** This holds from format 6. Each heartbeat carries the names. It misses a withdrawal of the last seconds before the workers stopped, and all of them if any right is revoked before the workers have reported. So the admin should still check. [Revocations](restore-undoes-revocations.md) came later.
 
 **A gap in the fix.** An independent tester (a model) had a worker with an older list report first. Repeating that list gave the leader's the log's new index, so every later list looked old, and its analyst read again. A repeated withdrawal now raises the index only by one. The gap stays if the backup is of format 5. `MetaNodeTest.anOlderListThatComesFirstHidesNoLaterWithdrawal` shows it.

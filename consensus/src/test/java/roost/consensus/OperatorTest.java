@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.consensus.raft.Divergence;
+import roost.folders.Trees;
 import roost.wire.Census;
 import roost.wire.RoostException;
 import roost.wire.methods.MemberMethods;
@@ -55,7 +56,7 @@ class OperatorTest {
 
   @ParameterizedTest(name = "{0} writes after the recovery")
   @ValueSource(ints = {1, 200})
-  void aMemberThatWasAheadOfARecoveryGivesUpItsHistory(int writes) throws IOException {
+  void aMemberThatWasAheadOfARecoverySetsItsHistoryAside(int writes) throws IOException {
     try (TestGroup group = new TestGroup(root, 3).startAll()) {
       List<String> restored = List.of("a", "b");
       group.write(10);
@@ -65,6 +66,7 @@ class OperatorTest {
       group.assertAllHoldAcknowledged();
       group.stopAll();
       group.restore(restored);
+      List<String> givenUp = List.copyOf(group.acknowledged);
       group.acknowledged.subList(10, 60).clear();
 
       group.start(restored);
@@ -72,7 +74,16 @@ class OperatorTest {
       group.leader().propose("new history").join();
       group.acknowledged.add("new history");
       group.write(writes);
+
       group.startAll().assertAllHoldAcknowledged();
+
+      group.stopAll();
+      List<Path> kept = Trees.list(group.folder("c").resolve("set-aside"));
+      assertThat(kept).hasSize(1);
+      Path history = Files.move(kept.getFirst(), root.resolve("kept"));
+      group.wipe(group.names);
+      Files.move(history, group.folder("c"));
+      assertThat(group.startAll().read(group.node("a"))).isEqualTo(givenUp);
     }
   }
 

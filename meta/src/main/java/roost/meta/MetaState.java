@@ -36,6 +36,7 @@ import roost.meta.namespace.GuestShares;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.QuotaRecounts;
 import roost.meta.namespace.Reaper;
+import roost.meta.namespace.RevocationLog;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Snapshots;
 import roost.meta.namespace.TrashClock;
@@ -113,6 +114,10 @@ public final class MetaState implements StateMachine {
 
   public static int activeFormat(View view) {
     return Formats.active(cluster(view).getFormat());
+  }
+
+  public boolean isFrozen() {
+    return cluster.getFrozen();
   }
 
   Reigns reigns() {
@@ -243,7 +248,7 @@ public final class MetaState implements StateMachine {
     cluster = cluster(state);
     topology = Topology.load(state);
     reigns = Reigns.load(state);
-    revocations = Withdrawals.read(state);
+    revocations = RevocationLog.forWorkers(state);
   }
 
   private Reply execute(Command command, long epoch, long index, Transaction store)
@@ -344,6 +349,9 @@ public final class MetaState implements StateMachine {
         if (upkeep.hasHeldForStrays() && !upkeep.getHeldForStrays()) {
           groups.reviseAll();
         }
+        if (cluster.getFrozen()) {
+          RevocationLog.repeat(store, upkeep.getEndAgainList());
+        }
         jobs.sweep(upkeep.getReap());
         QuotaRecounts.resume(store, upkeep.getReap());
         new FolderTotals(store, index).count(upkeep.getCount());
@@ -356,14 +364,15 @@ public final class MetaState implements StateMachine {
       changed.add(reply.getJob());
     }
     List<EndJob> forced = new ArrayList<>(quotas.enforce(epoch).stream().toList());
-    Revocations revoked =
-        command.hasMove() || command.hasRestore() ? Withdrawals.read(store) : null;
+    boolean revoked = command.hasMove() || command.hasRestore();
     if (actor.format() >= Rights.SINCE_FORMAT
         && (GuestShares.endLapsed(store, command, actor.format())
             || unshared
             || Withdrawals.follow(command))) {
       forced.addAll(JobRights.forfeited(store, epoch, actor.format()));
-      revoked = Withdrawals.note(store, command, index);
+      Withdrawals.note(store, command, index);
+      RevocationLog.note(store, index, command);
+      revoked = true;
     }
     if (!forced.isEmpty()) {
       Actor leader = new Actor("", true, actor.millis(), actor.format());
@@ -376,7 +385,7 @@ public final class MetaState implements StateMachine {
     blocks.save();
     groups.save(store);
     changedGroups = groups;
-    changedRevocations = revoked;
+    changedRevocations = revoked ? RevocationLog.forWorkers(store) : null;
     changed.addAll(jobs.released());
     changedJobs = changed;
     return reply.build();

@@ -1,6 +1,7 @@
 package roost.meta;
 
 import roost.consensus.View;
+import roost.meta.access.Withdrawals;
 import roost.meta.stored.ClusterRecord;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -32,7 +33,7 @@ public enum Trust {
   /** Changes may have been lost. New ones are taken. */
   SUSPECT,
 
-  /** Restored from a backup. Files can be read, and not changed. */
+  /** Restored from a backup. Files can be read, and only an admin can take them away. */
   FROZEN;
 
   public static final String WHY_FROZEN =
@@ -101,6 +102,9 @@ public enum Trust {
       case RELOCATE, REGISTER_WORKER, UPKEEP -> true;
       // What was withdrawn since the backup must be withdrawn again before the cluster goes on.
       case SHARE, CHANGE_GROUP, WITHDRAW, RECORD_AUDIT -> true;
+      case PURGE, MOVE, CHOWN ->
+          command.getSender().getAdmin()
+              && command.getFormat() >= Withdrawals.REMEMBERED_SINCE_FORMAT;
       default -> false;
     };
   }

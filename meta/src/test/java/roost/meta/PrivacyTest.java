@@ -24,9 +24,9 @@ import roost.consensus.Transaction;
 import roost.consensus.storage.BufferedTransaction;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FilePath;
-import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Snapshots;
+import roost.meta.namespace.Tree;
 import roost.meta.tables.Table;
 import roost.testing.KnownBug;
 import roost.wire.Frames;
@@ -38,7 +38,9 @@ import roost.wire.proto.JobRecord;
 import roost.wire.proto.Priority;
 import roost.wire.proto.Purged;
 import roost.wire.proto.ReadRight;
+import roost.wire.proto.Relocate;
 import roost.wire.proto.RemovedPart;
+import roost.wire.proto.Upkeep;
 import roost.wire.proto.Withdraw;
 
 /** A right to write gives none over others' files, and nothing past outlives a revocation. */
@@ -356,13 +358,46 @@ class PrivacyTest {
   }
 
   @Test
-  @KnownBug("A restored backup undoes later purges and revocations")
   void aRevocationOutlastsTheRestoreOfAnEarlierBackup() throws IOException {
+    PrivacyTest later = new PrivacyTest();
+    ChangeGroup lab = ChangeGroup.newBuilder().setName("lab").build();
+    for (PrivacyTest both : List.of(this, later)) {
+      both.run("admin", Command.newBuilder().setChangeGroup(lab.toBuilder().addAdd("carl")));
+      both.run("ann", share("/ann/export", it -> it.addRead("@lab").addRead("erin")));
+      both.put("dora", "/ann/in/hers/d");
+      both.run("dora", share("/ann/in/hers", it -> it.addRead("carl")));
+    }
+    later.run("bob", move("/bob", "/renamed"));
+    later.run("bob", share("/renamed", it -> it.addRevoke("carl")));
+    later.run("ann", share("/ann/in", it -> it.addRevoke("dora")));
+    later.run("admin", Command.newBuilder().setChangeGroup(lab.toBuilder().addRemove("carl")));
+
+    Restoration.freeze(log.index, log.store);
+    log.upkeep(Upkeep.newBuilder().addAllEndAgain(later.log.state.revocations().getEndedList()));
+    run("admin", Command.newBuilder().setRelocate(Relocate.newBuilder().setResume(true)));
+
+    assertThat(log.seenBy("carl", "/")).isEmpty();
+    assertThat(log.seenBy("erin", "/ann/export")).hasSize(2);
+  }
+
+  @Test
+  void onlyAnAdminRepeatsAPurgeOrAMoveBeforeTheClusterResumes() throws IOException {
+    Restoration.freeze(log.index, log.store);
+
+    assertRefused(DENIED, "resume", () -> run("ann", purge("/ann/export/names")));
+    run("admin", purge("/ann/export/names"));
+    run("admin", move("/ann/export/genotypes", "/ann/genotypes"));
+    assertThat(log.seenBy("ann", "/ann/export")).isEmpty();
+  }
+
+  @Test
+  @KnownBug("A restored backup undoes later purges until an admin repeats them")
+  void aPurgeOutlastsTheRestoreOfAnEarlierBackup() throws IOException {
     Transaction backup = new BufferedTransaction(log.store.snapshot());
-    run("bob", share("/bob", it -> it.addRevoke("ann").addRevoke("carl")));
+    run("bob", purge("/bob/in"));
     Restoration.freeze(log.index, backup);
 
-    assertThat(FolderShares.isShared(backup, log.link("/bob/in").getFolder())).isFalse();
+    assertThat(Tree.current(backup).find(FilePath.parse("/bob/in"))).isNull();
   }
 
   @Test

@@ -291,6 +291,9 @@ public final class BlockStore implements AutoCloseable {
     garbageBytes.ifPresent(heartbeat::setGarbageBytes);
     reconciler.report(heartbeat);
     ids.report(heartbeat);
+    if (heartbeat.getRemembered().getIndex() <= guard.revocations().getIndex()) {
+      heartbeat.clearRemembered();
+    }
     return heartbeat.build();
   }
 

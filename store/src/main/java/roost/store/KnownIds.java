@@ -57,10 +57,10 @@ public final class KnownIds {
     }
   }
 
-  /** So that a withdrawal outlasts the restore of an older backup. */
+  /** So that a withdrawal or a revocation outlasts the restore of an older backup. */
   synchronized void learnRevocations(Revocations told) {
     if (told.getIndex() > revocations.getIndex()) {
-      changes += told.getWithdrawnCount() + revocations.getWithdrawnCount() > 0 ? 1 : 0;
+      changes++;
       revocations = told;
     }
   }
@@ -112,7 +112,7 @@ public final class KnownIds {
         .setLastEra(lastListed)
         .setAppliedIndex(applied.getIndex())
         .setReign(applied.getReign());
-    if (revocations.getWithdrawnCount() > 0) {
+    if (revocations.getWithdrawnCount() + revocations.getEndedCount() > 0) {
       heartbeat.setRemembered(revocations);
     }
     if (!eras.isEmpty()) {

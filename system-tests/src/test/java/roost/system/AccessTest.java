@@ -141,7 +141,8 @@ class AccessTest extends Institutions {
     assertThat(client("bob").snapshot("/bob/unmoved", true, _ -> true)).hasSize(2);
   }
 
-  @Test void aJobsCodeOpensWhatItsOwnerMayAndFailsOnTheRest() throws Exception {
+  @Test
+  void aJobsCodeOpensWhatItsOwnerMayAndFailsOnTheRest() throws Exception {
     Function<String, Outcome> opening =
         path ->
             cluster.roost(
@@ -346,12 +347,17 @@ class AccessTest extends Institutions {
 
     put("ann", "/ann/revoked/f", SECRET);
     client("ann").access().share("/ann/revoked", List.of("bob"), List.of());
+    put("ann", "/ann/forgotten/f", SECRET);
+    put("ann", "/ann/lasting/purged", SECRET);
+    client("ann").access().share("/ann/forgotten", List.of("bob"), List.of());
     restoreABackupFromBeforeAWithdrawal();
     assertThat(client("ann").open("/ann/lasting/f")).hasContent("lasts\n");
     assertDenied(() -> client("bob").open("/ann/revoked/f"));
     assertDenied(() -> client("eve").stat("/eve"));
     client("ann").access().revoke("/ann/revoked", List.of("bob"));
+    cluster.ok("rm", "--purge", "/ann/lasting/purged");
     cluster.ok("meta", "resume");
+    assertDenied(() -> client("bob").open("/ann/forgotten/f"));
     assertDenied(() -> client("bob").open("/ann/revoked/f"));
     assertStillHolds();
     client("ann").access().revoke("/ann/lasting", List.of("bob"));
@@ -392,6 +398,7 @@ class AccessTest extends Institutions {
   private static void restoreABackupFromBeforeAWithdrawal() throws Exception {
     Path backup = scratch.resolve("backup.gz");
     cluster.ok("meta", "backup", backup);
+    client("ann").access().revoke("/ann/forgotten", List.of("bob"));
     client("admin").access().withdraw("latecomer");
     await(
         () ->

@@ -133,7 +133,7 @@ final class Engine implements AutoCloseable {
     try {
       Ratis old = running();
       LOG.warn("{} gives up its history up to {}", peers.self(), old.lastEntry());
-      restartFrom(old, staged);
+      restartFrom(old, staged, true);
     } finally {
       restarting.writeLock().unlock();
     }
@@ -150,10 +150,11 @@ final class Engine implements AutoCloseable {
       if (position.compareTo(replica.applied()) <= 0 || old.log().contains(position)) {
         return;
       }
-      if (Divergence.contradicts(position, replica.applied())) {
+      boolean diverged = Divergence.contradicts(position, replica.applied());
+      if (diverged) {
         requireRecovery(position.getTerm());
       }
-      restartFrom(old, staged);
+      restartFrom(old, staged, diverged);
       LOG.info("{} installed a snapshot at {}", peers.self(), position);
     } finally {
       restarting.writeLock().unlock();
@@ -180,10 +181,17 @@ final class Engine implements AutoCloseable {
     return divergence;
   }
 
-  private void restartFrom(Ratis old, MemberFolder.ReplicaFolder staged) throws IOException {
+  private void restartFrom(Ratis old, MemberFolder.ReplicaFolder staged, boolean givesUpChanges)
+      throws IOException {
     termOfRestart = OptionalLong.of(old.role().term());
     try {
       close();
+      if (givesUpChanges) {
+        LOG.warn(
+            "{} may have saved files that a recovery went on without. It keeps that history in {}. Delete that folder if nothing is missed",
+            peers.self(),
+            folder.setAside(replica.store()));
+      }
       Path obsolete = folder.current().path();
       old.files().copyTermTo(new LogFolder(staged));
       folder.promote(staged);

@@ -23,6 +23,7 @@ import roost.wire.proto.ErrorCode;
  * format         the format version and the members' names
  * replica-N/     state/ (RocksDB), raft/ (Ratis) and history; only the highest N counts
  * scratch/       snapshots on their way in or out; emptied at every start
+ * set-aside/N/   a whole member's folder with a history that was given up; never read or deleted
  * </pre>
  *
  * State and log share a directory so that one rename replaces both.
@@ -32,6 +33,7 @@ public final class MemberFolder implements AutoCloseable {
   private static final String FORMAT = "format";
   private static final String NEW_FORMAT = "format.new";
   private static final String LOCK = "lock";
+  private static final String SET_ASIDE = "set-aside";
   private static final String REPLICA = "replica-";
 
   private final Path root;
@@ -150,6 +152,39 @@ public final class MemberFolder implements AutoCloseable {
 
   public synchronized ReplicaFolder current() {
     return new ReplicaFolder(root.resolve(REPLICA + generation));
+  }
+
+  /** Keeps the current replica, whose log must be closed, in hard links. Returns where. */
+  public synchronized Path setAside(RocksStore state) throws IOException {
+    Path staged = scratch().resolve(SET_ASIDE);
+    ReplicaFolder copy =
+        new ReplicaFolder(Files.createDirectories(staged.resolve(REPLICA + generation)));
+    Files.copy(root.resolve(FORMAT), staged.resolve(FORMAT));
+    state.flush();
+    state.checkpoint(copy.state());
+    for (Path part : Trees.list(current().path())) {
+      if (!part.equals(current().state())) {
+        linkInto(copy.path(), part);
+      }
+    }
+    Syncs.syncTree(staged);
+    Path kept = Files.createDirectories(root.resolve(SET_ASIDE)).resolve(Long.toString(generation));
+    // A crash may have cut an earlier try short of its promotion.
+    Trees.delete(kept);
+    Syncs.syncWithParents(Files.move(staged, kept, StandardCopyOption.ATOMIC_MOVE));
+    return kept;
+  }
+
+  private static void linkInto(Path folder, Path original) throws IOException {
+    Path link = folder.resolve(original.getFileName());
+    if (Files.isDirectory(original)) {
+      Files.createDirectory(link);
+      for (Path child : Trees.list(original)) {
+        linkInto(link, child);
+      }
+    } else {
+      Files.createLink(link, original);
+    }
   }
 
   /** Makes a replica from the scratch space the current one, durably and in one step. */

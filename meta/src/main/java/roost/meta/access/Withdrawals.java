@@ -51,15 +51,20 @@ public final class Withdrawals {
   public static boolean follow(Command command) {
     return command.hasWithdraw()
         || command.hasChown()
+        || isRemembered(command)
         || command.getShare().getRevokeCount() > 0
         || command.getChangeGroup().getRemoveCount() > 0;
   }
 
   /** Makes every node check again what it has allowed so far. */
-  public static Revocations note(Transaction store, Command command, long index) {
-    return command.getWithdraw().getRemembered()
-        ? read(store)
-        : save(store, read(store).toBuilder().setIndex(index));
+  public static void note(Transaction store, Command command, long index) {
+    if (!isRemembered(command)) {
+      save(store, read(store).toBuilder().setIndex(index));
+    }
+  }
+
+  private static boolean isRemembered(Command command) {
+    return command.getWithdraw().getRemembered() || command.getUpkeep().getEndAgainCount() > 0;
   }
 
   /** Makes the workers check their readers again. Jobs, and what they keep, are not concerned. */
@@ -67,9 +72,7 @@ public final class Withdrawals {
     save(store, read(store).toBuilder().setMoved(index));
   }
 
-  private static Revocations save(Transaction store, Revocations.Builder changed) {
-    Revocations revocations = changed.build();
-    store.put(Table.REVOCATIONS.key(), revocations.toByteArray());
-    return revocations;
+  private static void save(Transaction store, Revocations.Builder changed) {
+    store.put(Table.REVOCATIONS.key(), changed.build().toByteArray());
   }
 }

@@ -247,6 +247,14 @@ public final class FolderShares {
     }
   }
 
+  /** As an admin's revocation would, wherever the folder is. */
+  static void revoke(Transaction store, long folder, String who) {
+    save(store, folder, change(of(store, folder), Share.newBuilder().addRevoke(who).build()));
+    if (folder != Tree.ROOT) {
+      revokeBelow(store, folder, all(store), List.of(who));
+    }
+  }
+
   private static void revokeBelow(
       Transaction store, long top, Map<Long, Shares> all, List<String> revoked) {
     Share revocation = Share.newBuilder().addAllRevoke(revoked).build();

@@ -2,6 +2,7 @@ package roost.meta.node;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import roost.consensus.ReplicatedLog;
@@ -13,6 +14,7 @@ import roost.meta.access.Withdrawals;
 import roost.meta.audit.Deeds;
 import roost.meta.leader.Controller;
 import roost.meta.leader.Manifests;
+import roost.meta.namespace.RevocationLog;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
 import roost.wire.access.Credential;
@@ -20,6 +22,7 @@ import roost.wire.access.Role;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.AuditEntries;
 import roost.wire.proto.Command;
+import roost.wire.proto.EndedRight;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
@@ -33,6 +36,7 @@ import roost.wire.proto.PeersRequest;
 import roost.wire.proto.Reply;
 import roost.wire.proto.Revocations;
 import roost.wire.proto.Sender;
+import roost.wire.proto.Upkeep;
 import roost.wire.proto.Withdraw;
 import roost.wire.proto.WorkerList;
 import roost.wire.rpc.RpcServer;
@@ -243,6 +247,9 @@ final class LeaderService {
     if (beat.getRemembered().getIndex() > revocations.getIndex()) {
       repeatWithdrawals(beat, revocations, current);
     }
+    if (state.isFrozen()) {
+      repeatRevocations(beat, revocations, current);
+    }
     return (revocations.getIndex() == beat.getRevokedIndex()
                 && revocations.getMoved() == beat.getMovedIndex()
             ? reply
@@ -259,11 +266,26 @@ final class LeaderService {
                   Withdraw.newBuilder()
                       .setAnalyst(analyst)
                       .setRemembered(state.activeFormat() >= Withdrawals.REMEMBERED_SINCE_FORMAT));
-      if (!logged.getWithdrawnList().contains(analyst)
-          && state.topology().isCurrent(beat.getWorker(), beat.getIncarnation())
-          && current.losses().setFloor(again)) {
-        var _ = proposer.propose(again);
+      if (!logged.getWithdrawnList().contains(analyst)) {
+        repeat(again, beat, current);
       }
+    }
+  }
+
+  private void repeatRevocations(Heartbeat beat, Revocations logged, Term current) {
+    List<EndedRight> lost =
+        RevocationLog.lost(beat.getRemembered().getEndedList(), logged.getEndedList());
+    Command.Builder again =
+        Command.newBuilder().setUpkeep(Upkeep.newBuilder().addAllEndAgain(lost));
+    if (!lost.isEmpty() && state.activeFormat() >= Withdrawals.REMEMBERED_SINCE_FORMAT) {
+      repeat(again, beat, current);
+    }
+  }
+
+  private void repeat(Command.Builder again, Heartbeat beat, Term current) {
+    if (state.topology().isCurrent(beat.getWorker(), beat.getIncarnation())
+        && current.losses().setFloor(again)) {
+      var _ = proposer.propose(again);
     }
   }
 

@@ -90,6 +90,8 @@ public enum Table {
   PURGE_MARKS('!'),
   /** The one Revocations. */
   REVOCATIONS('w'),
+  /** A Revocations with only its ended rights, which no check of a right has to parse. */
+  ENDED_RIGHTS('<'),
   /**
    * A moved file's first block and offset, to its folder's id. A folder id alone, to the log index
    * at which a file last left it.
