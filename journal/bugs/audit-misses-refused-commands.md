@@ -10,4 +10,6 @@ Found by an independent tester (a model).
 
 **Test.** `AuditTest.refusalsThatNeverReachTheLogAreAudited`.
 
-**Left.** A withdrawn credential is refused before it can name any action, so that is not recorded.
+**Later.** An analyst's `meta recover`, `replace`, `backup` and `upgrade finish` are no commands of the log, and were refused before the listener could hear. They are recorded too now.
+
+**Left.** A worker refuses an analyst's `meta resume` before any metadata node hears of it. An admin's command that fails for another reason than a right is no refusal, and changes nothing. A withdrawn credential is refused before it can name any action, so that is not recorded.

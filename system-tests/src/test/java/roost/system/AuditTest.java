@@ -86,7 +86,9 @@ class AuditTest extends Institutions {
             "chown eve /ann",
             "quota --owner=eve --bytes=none",
             "group lab --add=eve",
-            "withdraw ann");
+            "withdraw ann",
+            "meta recover",
+            "meta backup " + scratch.resolve("eves.gz"));
     for (String line : tries) {
       Object[] words = (line + " " + as("eve")).split(" ", -1);
       assertThat(cluster.roost(words).exitCode()).as(line).isEqualTo(5);
@@ -98,7 +100,8 @@ class AuditTest extends Institutions {
                 .filter(AuditEntry::getRefused)
                 .map(AuditEntry::getAction)
                 .toList()
-                .containsAll(List.of("cancel", "chown", "quota", "group", "withdraw")));
+                .containsAll(
+                    List.of("cancel", "chown", "quota", "group", "withdraw", "recover", "backup")));
   }
 
   @Test

@@ -2,6 +2,7 @@ package roost.meta.node;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.access.Members;
@@ -25,8 +26,10 @@ import roost.wire.access.Credential;
 import roost.wire.access.Role;
 import roost.wire.access.Tickets;
 import roost.wire.methods.AccessMethods;
+import roost.wire.methods.MemberMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.SchedulerMethods;
+import roost.wire.methods.UpgradeMethods;
 import roost.wire.methods.WatchMethods;
 import roost.wire.proto.Account;
 import roost.wire.proto.AuditEntry;
@@ -67,6 +70,20 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
         SchedulerMethods.FIND_INPUT_FILE,
         (request, caller) -> recorder.note(caller, readOf(request).setRefused(true)));
     server.onDenial(MetaMethods.MUTATE, this::noteRefusal);
+    Map.of(
+            "recover",
+            MemberMethods.RECOVER,
+            "replace",
+            MemberMethods.REPLACE,
+            "backup",
+            MemberMethods.BACKUP,
+            "upgrade",
+            UpgradeMethods.FINISH)
+        .forEach(
+            (action, method) ->
+                server.onDenial(
+                    method,
+                    (_, caller) -> recorder.note(caller, Deeds.deed(action).setRefused(true))));
     server.screen(SchedulerMethods.LIST_JOBS, (_, jobs, caller) -> screen(jobs, caller));
     server.screen(SchedulerMethods.JOB_REPORTS, (_, jobs, caller) -> screen(jobs, caller));
     server.screen(SchedulerMethods.JOB_STATUS, (_, job, caller) -> requireVisible(job, caller));

@@ -164,7 +164,10 @@ public final class RpcServer implements AutoCloseable {
     return (Screen<Q, R>) screens.getOrDefault(method, none);
   }
 
-  /** The listener hears nothing of a request that was not even read, or of a stream's handler. */
+  /**
+   * The listener gets an empty request if that was not even read. It hears nothing of a stream's
+   * handler.
+   */
   public <Q extends Message> void onDenial(Method<Q, ?> method, DenialListener<Q> listener) {
     denialListeners.put(method, listener);
   }
@@ -241,7 +244,8 @@ public final class RpcServer implements AutoCloseable {
       throws IOException {
     if (!caller.role().covers(method.least())) {
       call.skipMessage();
-      throw denied(caller.role(), method.least());
+      Q unread = method.request().get().parseFrom(new byte[0]);
+      throw reported(denied(caller.role(), method.least()), method, unread, caller);
     }
     Q request = call.readBody(method.request().get());
     Role needed = method.roleFor().apply(request);

@@ -13,7 +13,10 @@ read -r _ group _ </proc/self/gid_map
 declare -A rules sources
 paths=()
 while [[ $1 != -- ]]; do
-  if [[ $1 == hidden || -r $2 ]]; then
+  if [[ $1 == hidden ]]; then
+    # It needs no source, and may be another account's.
+    paths+=("$2") rules[$2]=$1
+  elif [[ -r $2 ]]; then
     [[ $1 == from=* ]] && from=${1#from=} || from=$2
     exec {source}<"$from"
     paths+=("$2") rules[$2]=$1 sources[$2]=$source
@@ -23,12 +26,12 @@ done
 shift
 
 for path in "${paths[@]}"; do
-  source=${sources[$path]} rule=${rules[$path]}
+  source=${sources[$path]:-} rule=${rules[$path]}
   if [[ -e $path ]]; then
     :
   elif [[ $rule == link=* ]]; then
     mkdir --parents "${path%/*}" && ln --symbolic --force --no-target-directory "${rule#link=}" "$path"
-  elif [[ -d /proc/self/fd/$source ]]; then
+  elif [[ $rule == hidden || -d /proc/self/fd/$source ]]; then
     mkdir --parents "$path"
   else
     install -D /dev/null "$path"
@@ -39,7 +42,7 @@ for path in "${paths[@]}"; do
     size=*) mount --no-mtab --types tmpfs --options "$rule" private "$path" ;;
     *) mount --no-mtab --no-canonicalize --rbind "/proc/self/fd/$source" "$path" ;;
   esac
-  exec {source}<&-
+  [[ -z $source ]] || exec {source}<&-
 done
 
 # With a namespace of processes, this shell is the first in it, and no other mount stays writable.

@@ -7,10 +7,12 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.folders.WorkerFolder;
+import roost.testing.KnownBug;
 
 class ConfinementTest {
   @Test
@@ -43,20 +45,45 @@ class ConfinementTest {
   @Test
   void aRunnerGoesFirstWhenMemoryRunsOutAndCannotTakeAllProcesses(@TempDir Path disk)
       throws Exception {
-    assumeThat(Confinement.obstacle(Confinement.Level.FULL)).isEmpty();
-    List<String> line =
-        new Confinement(Confinement.Level.FULL, List.of(), List.of(), List.of(), null)
-            .around(
-                List.of("bash", "-c", "cat /proc/self/oom_score_adj; ulimit -Hu"),
-                new WorkerFolder(disk),
-                Files.createFile(disk.resolve("budget")),
-                List.of(),
-                Runner.Code.ROOSTS);
+    List<String> said = run(confined("cat /proc/self/oom_score_adj; ulimit -Hu", disk, List.of()));
 
+    assertThat(said.getFirst()).isEqualTo("1000");
+    assertThat(Integer.parseInt(said.get(1))).isLessThanOrEqualTo(4096);
+  }
+
+  @Test
+  void aNeighbourThatIsAnotherAccountsStopsNoRunner(@TempDir Path disk, @TempDir Path neighbour)
+      throws Exception {
+    assumeThat(System.getProperty("user.name")).isEqualTo("root");
+    Files.setPosixFilePermissions(neighbour, PosixFilePermissions.fromString("rwx------"));
+    Files.setAttribute(neighbour, "unix:uid", 12345);
+
+    assertThat(run(confined("echo started", disk, List.of(neighbour)))).containsExactly("started");
+  }
+
+  @Test
+  @KnownBug("A job can read other files of the worker's account")
+  void aRunnerReadsNoFileThatItWasNotGiven(@TempDir Path disk) throws Exception {
+    assertThat(run(confined("cat '" + Path.of("pom.xml").toAbsolutePath() + "'", disk, List.of())))
+        .doesNotContain("</project>");
+  }
+
+  private static List<String> confined(String script, Path disk, List<Path> neighbours)
+      throws Exception {
+    assumeThat(Confinement.obstacle(Confinement.Level.FULL)).isEmpty();
+    return new Confinement(Confinement.Level.FULL, List.of(), neighbours, List.of(), null)
+        .around(
+            List.of("bash", "-c", script),
+            new WorkerFolder(disk),
+            Files.createFile(disk.resolve("budget")),
+            List.of(),
+            Runner.Code.ROOSTS);
+  }
+
+  private static List<String> run(List<String> line) throws IOException {
     try (BufferedReader said =
         new ProcessBuilder(line).redirectErrorStream(true).start().inputReader()) {
-      assertThat(said.readLine()).isEqualTo("1000");
-      assertThat(Integer.parseInt(said.readLine())).isLessThanOrEqualTo(4096);
+      return said.lines().toList();
     }
   }
 }
