@@ -6,7 +6,7 @@
 
 **Cause.** Each removal was judged alone. The snapshot has no bytes, and the folder's were held by it.
 
-**Fix.** What only removed snapshots show counts as room, and those snapshots are purged with it. That covers files that have left the trash already, which come last.
+**Fix.** What only removed snapshots show counts as room, and those snapshots are purged with it. That covers files that have left the trash already.
 
 **Test.** `TrashKeeperTest.aRemovedSnapshotGivesWayIfNoOtherKeepsItsFiles`.
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,6 +210,47 @@ class TrashKeeperTest {
     log.reap(100);
     assertThat(log.trashOf("admin")).containsExactly("/useless", "/kept");
     assertThat(log.liveBytes()).isEqualTo(before - 3 * Frames.storedLength(100));
+  }
+
+  @Test
+  void aRemovedSnapshotWaitsForItsOwnTurn() throws IOException {
+    log.put("/in/first", "/in/second", "/project/thesis");
+    log.run(by("ann", TestLog.snapshot("/in", "/project/freeze")));
+    discard("/in/first", "/in/second", "/a", "/b", "/project", "/c");
+
+    assertThat(forSpace(100, true, 0)).containsExactly("/a");
+    assertThat(forSpace(300, true, DAY)).containsExactly("/b", "/project", "/in/first");
+    log.reap(100);
+    assertThat(forSpace(100, true, 2 * DAY)).containsExactly("/in/second");
+  }
+
+  @Test
+  void andGoesBeforeNewerRemovalsThoughItsFilesHaveLeftTheTrash() throws IOException {
+    log.put("/in/file");
+    log.run(by("ann", TestLog.snapshot("/in", "/freeze")));
+    discard("/in", "/freeze", "/a");
+    log.run(TestLog.purge(log.trash("/in").getFirst()));
+
+    assertThat(forSpace(100, true, 0)).containsExactly("/freeze");
+  }
+
+  @Test
+  void whatItHeldOfManyRemovalsGoesInTwoRounds() throws IOException {
+    String[] held =
+        IntStream.range(0, TrashKeeper.LOOKED_AT_PER_ENTRY + 1)
+            .mapToObj(i -> "/in/" + i)
+            .toArray(String[]::new);
+    log.put(held);
+    log.run(by("ann", TestLog.snapshot("/in", "/freeze")));
+    discard(held);
+    discard("/freeze", "/a");
+
+    long all = 100L * (held.length + 1);
+    assertThat(forSpace(all, true, 0)).as("the first page").isEmpty();
+    assertThat(forSpace(all, true, 0)).hasSize(held.length).contains("/freeze");
+    assertThat(keeper.isTaking()).isFalse();
+    log.reap(100);
+    assertThat(forSpace(200, true, DAY)).containsExactly(held[held.length - 1], "/a");
   }
 
   @Test

@@ -2,7 +2,6 @@ package roost.meta.leader;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -130,12 +129,17 @@ public final class TrashKeeper {
     Purge.Builder purge = Purge.newBuilder().setRecursive(true);
     if (isTaking()) {
       RemovedPage page = page(view, nextToTake, LOOKED_AT_PER_ENTRY);
-      for (Gain gain : gainsOn(page, view, bytesToTake)) {
+      List<Gain> gains = gainsOn(page, gainsOf(view), bytesToTake);
+      for (Gain gain : gains.stream().limit(LOOKED_AT_PER_ENTRY).toList()) {
         gain.removals().stream()
             .filter(part -> !purge.getPartsList().contains(part))
             .forEach(purge::addParts);
         bytesToTake -= gain.bytes();
         freedByMillis = monotonicMillis + shortage.timeToFree().toMillis();
+      }
+      if (gains.size() > LOOKED_AT_PER_ENTRY) {
+        // The rest are older than the next page, so they need a new round.
+        bytesToTake = 0;
       }
       nextToTake = page.getNextId();
       if (nextToTake == 0 && isTaking()) {
@@ -187,11 +191,12 @@ public final class TrashKeeper {
             && now - fruitless.atMillis < SPENT_MILLIS)) {
       return false;
     }
+    TrashGain gains = gainsOf(view);
     long found = 0;
     long next = oldestId;
     do {
       RemovedPage page = page(view, next, LOOKED_AT_PER_ENTRY);
-      found += gainsOn(page, view, bytes - found).stream().mapToLong(Gain::bytes).sum();
+      found += gainsOn(page, gains, bytes - found).stream().mapToLong(Gain::bytes).sum();
       if (found >= bytes) {
         return true;
       }
@@ -201,24 +206,23 @@ public final class TrashKeeper {
     return false;
   }
 
-  /** The first that free so many bytes. The attic's follow the last page. */
-  private static List<Gain> gainsOn(RemovedPage page, View view, long bytes) throws RoostException {
-    JobRecords jobs = new JobRecords(view);
-    TrashGain trash = TrashGain.withRemovedSnapshots(view, jobs::pins);
+  private static TrashGain gainsOf(View view) throws RoostException {
+    return TrashGain.withRemovedSnapshots(view, new JobRecords(view)::pins);
+  }
+
+  /** The first that free so many bytes. */
+  private static List<Gain> gainsOn(RemovedPage page, TrashGain trash, long bytes)
+      throws RoostException {
     List<Gain> gains = new ArrayList<>();
     for (Removed removed : page.getRemovedList()) {
-      if (bytes > 0 && removed.getTotals().getBytes() > 0 && !jobs.pins(removed.getPart())) {
-        gains.add(trash.ofRemoval(removed.getPart()));
-        bytes -= gains.getLast().bytes();
+      for (Gain gain : trash.atTurnOf(removed.getPart())) {
+        gains.add(gain);
+        bytes -= gain.bytes();
+        if (bytes <= 0) {
+          return gains;
+        }
       }
     }
-    if (bytes > 0 && page.getNextId() == 0) {
-      for (Iterator<Gain> attic = trash.ofAttic().iterator(); bytes > 0 && attic.hasNext(); ) {
-        gains.add(attic.next());
-        bytes -= gains.getLast().bytes();
-      }
-    }
-    gains.removeIf(gain -> gain.bytes() == 0);
     return gains;
   }
 

@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.stored.FolderRecord;
 import roost.meta.stored.Link;
@@ -50,7 +50,17 @@ public final class TrashGain {
   }
 
   /** The bytes, without their copies, that are freed once all these removals have expired. */
-  public record Gain(long bytes, Set<RemovedPart> removals) {}
+  public record Gain(long bytes, Set<RemovedPart> removals) {
+    private long turn() {
+      return removals.stream().mapToLong(RemovedPart::getId).max().orElse(0);
+    }
+
+    private Gain plus(Gain other) {
+      Set<RemovedPart> both = new LinkedHashSet<>(removals);
+      both.addAll(other.removals);
+      return new Gain(bytes + other.bytes, both);
+    }
+  }
 
   /** Tells whether a running job may read a removal. */
   public interface Pinning {
@@ -63,9 +73,16 @@ public final class TrashGain {
   /** By a snapshot's id, the removal with which it would go. */
   private final Map<Long, RemovedPart> leaving = new HashMap<>();
 
+  private final Pinning jobs;
+  private @Nullable List<Gain> held;
   private long looks;
 
   TrashGain(View view, long looks) {
+    this(view, looks, _ -> false);
+  }
+
+  private TrashGain(View view, long looks, Pinning jobs) {
+    this.jobs = jobs;
     this.view = view;
     this.looks = looks;
     tree = Tree.current(view, Trash.FOLDER);
@@ -73,18 +90,14 @@ public final class TrashGain {
 
   /** Counts on the snapshots in the trash to go too, unless a job pins them. */
   public static TrashGain withRemovedSnapshots(View view, Pinning jobs) throws RoostException {
-    TrashGain gain = new TrashGain(view, Long.MAX_VALUE);
+    TrashGain gain = new TrashGain(view, Long.MAX_VALUE, jobs);
     for (SnapshotRecord snapshot : new Snapshots(view).all()) {
       FolderRecord top = FolderTotals.read(view, snapshot.getFolder());
       while (top.hasParent() && top.getParent() != Trash.FOLDER) {
         top = FolderTotals.read(view, top.getParent());
       }
       if (top.hasParent() && gain.leaving.size() < MOST_LEAVING) {
-        RemovedPart part =
-            RemovedPart.newBuilder()
-                .setId(top.getRemoval())
-                .setPath(gain.removal(top.getRemoval()).link.getRemoval().getPath())
-                .build();
+        RemovedPart part = gain.whole(top.getRemoval());
         if (!jobs.pins(part)) {
           gain.leaving.put(snapshot.getInfo().getId(), part);
         }
@@ -93,22 +106,39 @@ public final class TrashGain {
     return gain;
   }
 
-  public Gain ofRemoval(RemovedPart whole) throws RoostException {
-    return of(removal(whole.getId()), new LinkedHashSet<>(List.of(whole)));
+  /**
+   * The gains for which this is the newest removal that must go. Its own comes first, and then
+   * those of the older removals that its snapshots hold.
+   */
+  public List<Gain> atTurnOf(RemovedPart whole) throws RoostException {
+    if (jobs.pins(whole)) {
+      return List.of();
+    }
+    List<Gain> gains = new ArrayList<>(of(removal(whole.getId()), Set.of(whole)));
+    if (leaving.containsValue(whole)) {
+      gains.addAll(heldByLeaving());
+    }
+    return gains.stream().filter(gain -> gain.turn() == whole.getId()).toList();
   }
 
-  /** For each removal in the {@link Attic} of which removed snapshots alone keep some. */
-  public List<Gain> ofAttic() {
-    List<Gain> gains = new ArrayList<>();
-    try (Children all = tree.children(Attic.FOLDER, Tree.FIRST_NAME)) {
-      for (Children.Child top = all.next(); top != null && !leaving.isEmpty(); top = all.next()) {
-        Gain gain = of(top);
-        if (!gain.removals.isEmpty()) {
-          gains.add(gain);
+  private List<Gain> heldByLeaving() throws RoostException {
+    if (held == null) {
+      held = new ArrayList<>();
+      for (long folder : List.of(Attic.FOLDER, Trash.FOLDER)) {
+        try (Children all = tree.children(folder, Tree.FIRST_NAME)) {
+          for (Children.Child top = all.next(); top != null; top = all.next()) {
+            long id = Trash.id(top.name);
+            Set<RemovedPart> own = Attic.holds(id) ? Set.of() : Set.of(whole(id));
+            for (Gain gain : of(partOf(top), own)) {
+              if (own.isEmpty() || (gain.turn() > id && !jobs.pins(whole(id)))) {
+                held.add(gain);
+              }
+            }
+          }
         }
       }
     }
-    return gains;
+    return held;
   }
 
   /** The bytes of the trash that snapshots hold, with all that there was no time to look at. */
@@ -123,7 +153,7 @@ public final class TrashGain {
     long held = TrashListing.totals(view).map(Totals::getBytes).orElse(0L);
     try (Children all = gain.tree.children(Trash.FOLDER, Tree.FIRST_NAME)) {
       for (Children.Child top = all.next(); top != null && gain.looks-- > 0; top = all.next()) {
-        held -= gain.of(top).bytes;
+        held -= gain.of(partOf(top), Set.of()).stream().mapToLong(Gain::bytes).sum();
       }
     }
     return Math.max(0, held);
@@ -137,22 +167,32 @@ public final class TrashGain {
     return new FilePath(List.of(Trash.name(id)));
   }
 
-  private Gain of(Children.Child top) {
-    return of(new Part(placeOf(Trash.id(top.name)), top.link.parse()), new LinkedHashSet<>());
+  private RemovedPart whole(long id) throws RoostException {
+    return RemovedPart.newBuilder()
+        .setId(id)
+        .setPath(removal(id).link.getRemoval().getPath())
+        .build();
   }
 
-  private Gain of(Part removal, Set<RemovedPart> removals) {
-    AtomicLong bytes = new AtomicLong();
+  private static Part partOf(Children.Child top) {
+    return new Part(placeOf(Trash.id(top.name)), top.link.parse());
+  }
+
+  /** One gain for each turn at which some of it is freed. */
+  private Collection<Gain> of(Part removal, Set<RemovedPart> own) {
+    Map<Long, Gain> byTurn = new HashMap<>();
     forEachFreed(
         removal,
         part -> {
           long size = FolderTotals.of(view, part.link).map(Totals::getBytes).orElse(0L);
           if (size > 0) {
-            bytes.addAndGet(size);
-            part.shownBy.stream().sorted().map(leaving::get).forEach(removals::add);
+            Set<RemovedPart> needed = new LinkedHashSet<>(own);
+            part.shownBy.stream().sorted().map(leaving::get).forEach(needed::add);
+            Gain gain = new Gain(size, needed);
+            byTurn.merge(gain.turn(), gain, Gain::plus);
           }
         });
-    return new Gain(bytes.get(), removals);
+    return byTurn.values();
   }
 
   /** Visits the largest parts of which no snapshot that stays shows anything. */
