@@ -99,9 +99,9 @@ public final class ReadRecorder implements AutoCloseable {
     try {
       while (true) {
         UnloggedReads.Batch batch = waiting.take();
-        logAll(batch.entries().iterator());
-        batch.files().forEach(file -> file.toFile().delete());
-        int pauses = Math.min(MOST_PAUSES, 1 + batch.entries().size() / ENTRIES_FOR_A_PAUSE);
+        logAll(batch.entries.iterator());
+        waiting.forget(batch);
+        int pauses = Math.min(MOST_PAUSES, 1 + batch.entries.size() / ENTRIES_FOR_A_PAUSE);
         while (!waiting.isHalfFull() && pauses-- > 0) {
           Thread.sleep(BETWEEN_BATCHES);
         }

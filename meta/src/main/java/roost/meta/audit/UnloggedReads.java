@@ -1,7 +1,6 @@
 package roost.meta.audit;
 
 import java.io.BufferedInputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,7 +10,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -22,15 +28,46 @@ import roost.wire.proto.AuditEntry;
 
 /**
  * The entries that wait for the log. They are in files too, which the next process takes over.
- * Nothing is synced, so that a read waits for no disk. Any thread may add, and one takes.
+ * Nothing is synced. A full or hung disk stops no read, since entries go to the log from memory.
+ * Any thread may add, and one takes.
  */
 final class UnloggedReads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UnloggedReads.class);
 
-  /** Entries, and the files that have them. */
-  record Batch(List<AuditEntry> entries, List<Path> files) {
-    Batch() {
-      this(new ArrayList<>(), new ArrayList<>());
+  private static final Duration LONGEST_WRITE = Duration.ofMillis(500);
+
+  /** Entries, and the files that have them. Only the disk's thread touches those. */
+  static final class Batch {
+    final List<AuditEntry> entries = new ArrayList<>();
+    private final List<Path> files = new ArrayList<>();
+    private boolean mayHaveFiles;
+    private @Nullable OutputStream out;
+
+    private void write(Path folder, AuditEntry entry) {
+      try {
+        if (out == null) {
+          var _ = folder.toFile().mkdir();
+          files.add(Files.createTempFile(folder, entry.getMillis() + "-", ""));
+          out = Files.newOutputStream(files.getLast());
+        }
+        entry.writeDelimitedTo(out);
+      } catch (IOException e) {
+        LOG.debug("This batch of reads is only in memory: {}", e.toString());
+        endFile();
+      }
+    }
+
+    private void endFile() {
+      try (OutputStream _ = out) {
+        out = OutputStream.nullOutputStream();
+      } catch (IOException e) {
+        LOG.debug("Cannot close a file of reads: {}", e.toString());
+      }
+    }
+
+    private void deleteFiles() {
+      endFile();
+      files.forEach(file -> file.toFile().delete());
     }
   }
 
@@ -39,10 +76,26 @@ final class UnloggedReads implements AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition filled = lock.newCondition();
   private final Condition emptied = lock.newCondition();
+  private final ExecutorService disk;
   private Batch waiting = new Batch();
-  private @Nullable OutputStream file;
+  private volatile Future<?> overdue = CompletableFuture.completedFuture(null);
 
   UnloggedReads(Path folder, int most) {
+    this(
+        folder,
+        most,
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("audit-disk").factory(),
+            new ThreadPoolExecutor.DiscardPolicy()));
+  }
+
+  UnloggedReads(Path folder, int most, ExecutorService disk) {
+    this.disk = disk;
     this.folder = folder;
     this.most = most;
     try (Stream<Path> left = Files.list(folder)) {
@@ -54,6 +107,7 @@ final class UnloggedReads implements AutoCloseable {
 
   private void takeOver(Path left) {
     waiting.files.add(left);
+    waiting.mayHaveFiles = true;
     try (InputStream in = new BufferedInputStream(Files.newInputStream(left))) {
       for (AuditEntry entry = AuditEntry.parseDelimitedFrom(in);
           entry != null && entry.getMillis() != 0;
@@ -67,9 +121,8 @@ final class UnloggedReads implements AutoCloseable {
 
   /** False if there was no room in time. */
   boolean offer(AuditEntry entry, Duration patience) throws InterruptedException {
-    if (!lock.tryLock(patience.toNanos(), TimeUnit.NANOSECONDS)) {
-      return false;
-    }
+    Future<?> write = CompletableFuture.completedFuture(null);
+    lock.lockInterruptibly();
     try {
       for (long nanos = patience.toNanos();
           waiting.entries.size() >= most;
@@ -78,38 +131,34 @@ final class UnloggedReads implements AutoCloseable {
           return false;
         }
       }
-      write(entry);
-      waiting.entries.add(entry);
+      Batch batch = waiting;
+      batch.entries.add(entry);
+      if (overdue.isDone()) {
+        batch.mayHaveFiles = true;
+        write = disk.submit(() -> batch.write(folder, entry));
+      }
       filled.signal();
-      return true;
     } finally {
       lock.unlock();
     }
+    await(write);
+    return true;
   }
 
-  /** A full disk stops no read, since the entry still goes to the log from memory. */
-  private void write(AuditEntry entry) {
+  private void await(Future<?> write) throws InterruptedException {
     try {
-      if (file == null) {
-        var _ = folder.toFile().mkdir();
-        Path path = Files.createTempFile(folder, entry.getMillis() + "-", "");
-        waiting.files.add(path);
-        // Unlike a channel, it outlasts a caller's interrupt.
-        file = new FileOutputStream(path.toFile());
-      }
-      entry.writeDelimitedTo(file);
-    } catch (IOException e) {
-      LOG.debug("This batch of reads is only in memory: {}", e.toString());
-      endFile();
-      file = OutputStream.nullOutputStream();
+      write.get(LONGEST_WRITE.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      overdue = write;
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e);
     }
   }
 
-  private void endFile() {
-    try (OutputStream _ = file) {
-      file = null;
-    } catch (IOException e) {
-      LOG.debug("Cannot close a file of reads: {}", e.toString());
+  /** Call it once the batch is logged. */
+  void forget(Batch batch) {
+    if (batch.mayHaveFiles) {
+      disk.execute(batch::deleteFiles);
     }
   }
 
@@ -122,14 +171,13 @@ final class UnloggedReads implements AutoCloseable {
     }
   }
 
-  /** Waits for any, and takes all. Delete the batch's files once it is logged. */
+  /** Waits for any, and takes all. */
   Batch take() throws InterruptedException {
     lock.lockInterruptibly();
     try {
       while (waiting.entries.isEmpty()) {
         filled.await();
       }
-      endFile();
       Batch taken = waiting;
       waiting = new Batch();
       emptied.signalAll();
@@ -141,12 +189,12 @@ final class UnloggedReads implements AutoCloseable {
 
   @Override
   public void close() {
-    if (lock.tryLock()) {
-      try {
-        endFile();
-      } finally {
-        lock.unlock();
-      }
+    lock.lock();
+    try {
+      disk.execute(waiting::endFile);
+      disk.shutdown();
+    } finally {
+      lock.unlock();
     }
   }
 }
