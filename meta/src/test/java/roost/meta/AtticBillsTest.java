@@ -11,6 +11,7 @@ import static roost.meta.TestLog.toTrash;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.jobs.Accounts;
@@ -60,6 +61,17 @@ class AtticBillsTest {
 
     log.run(by(keeper, purge("/own")));
     assertThat(uses()).containsExactly(0L, 0L, 0L, 210L, 0L);
+  }
+
+  @Test
+  void andWhileTheSnapshotLiesWhereSheCanDeleteIt() throws IOException {
+    log.run(by("bob", share("/bob", it -> it.addWrite("carl"))));
+    log.run(by("carl", TestLog.move("/carl", "/bob/freeze")));
+    limit("/");
+
+    expire("/bob/old");
+
+    assertThat(uses()).containsExactly(210L, 210L, 210L, 0L, 0L);
   }
 
   private void expire(String... paths) throws RoostException {

@@ -14,13 +14,14 @@ import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.stored.FolderRecord;
 import roost.meta.stored.Link;
+import roost.meta.stored.SnapshotRecord;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.access.Credential;
 import roost.wire.proto.Totals;
 
 /**
- * Charges a removal in the {@link Attic} that only readers' snapshots keep to the reader who took
+ * Charges a removal in the {@link Attic} that only readers' snapshots keep to the reader who owns
  * the oldest of them, its <em>payer</em>. It then counts for neither its owners nor their folders,
  * who can't delete those snapshots.
  */
@@ -40,7 +41,16 @@ public final class AtticBills {
   static int settle(Transaction store, long id, Link top) {
     SortedSet<Long> keepers = new TreeSet<>();
     int looks = findKeepers(store, top, keepers) + keepers.size();
-    String payer = payerAmong(store, keepers, top);
+    List<SnapshotRecord> snapshots =
+        keepers.stream()
+            .flatMap(each -> Stream.ofNullable(new Snapshots(store).find(each)))
+            .toList();
+    List<Link> toOldest =
+        snapshots.isEmpty() ? List.of() : Rights.wayTo(store, snapshots.getFirst().getFolder(), "");
+    String payer =
+        toOldest.isEmpty() || isKeptByOwnSide(store, snapshots, toOldest, top)
+            ? ""
+            : toOldest.getLast().getOwner();
     if (!payer.equals(top.getRemoval().getPayer())) {
       Link.Builder billed = top.toBuilder();
       billed.getRemovalBuilder().setPayer(payer);
@@ -50,7 +60,7 @@ public final class AtticBills {
       FolderQuotas.charge(store, billed.getRemoval(), Attic.indexOf(id), top, 1);
       book(store, id, 1);
     }
-    return looks;
+    return looks + toOldest.size();
   }
 
   /**
@@ -97,17 +107,16 @@ public final class AtticBills {
     return links.size();
   }
 
-  /** Empty if an owner, a host or an admin keeps any of it. */
-  private static String payerAmong(View view, SortedSet<Long> keepers, Link top) {
+  /** Whether an owner, a host or an admin took any of the snapshots, or can delete the oldest. */
+  private static boolean isKeptByOwnSide(
+      View view, List<SnapshotRecord> snapshots, List<Link> toOldest, Link top) {
     Set<String> ownSide = new HashSet<>(FolderTotals.ownersOf(view, top));
     ownSide.addAll(top.getRemoval().getHostsList());
     ownSide.add(Credential.ADMIN);
-    List<String> takers =
-        keepers.stream()
-            .flatMap(id -> Stream.ofNullable(new Snapshots(view).find(id)))
-            .map(snapshot -> snapshot.getInfo().getTakenBy())
-            .toList();
-    return takers.isEmpty() || takers.stream().anyMatch(ownSide::contains) ? "" : takers.getFirst();
+    return ownSide.contains(toOldest.getLast().getOwner())
+        || Hosts.along(view, toOldest).stream()
+            .anyMatch(host -> !host.equals(Credential.ADMIN) && ownSide.contains(host))
+        || snapshots.stream().anyMatch(each -> ownSide.contains(each.getInfo().getTakenBy()));
   }
 
   private static void add(Transaction store, String owner, Totals change, int sign) {
