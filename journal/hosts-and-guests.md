@@ -14,6 +14,6 @@ A guest's right to a tree follows from the owners in its totals, so no check wal
 
 **During an upgrade.** Reads use the new rules at once. The log is applied by the old ones until the format is 6, so the leader first tries each command by both, on a copy (`EarlyRights`, through the [rehearsals](rehearsals.md)), and refuses what only the new rules deny. That costs a read of the latest state for each such command, and misses a change that is logged between the trial and the command. A node of the old release protects nothing.
 
-**Checked** by `RightsModelTest`, which compares each verdict and each analyst's files, trash and snapshots with a model of the manual. It has no groups, `chown` or purges. The model's writer had read the code. `-Droost.rights.seeds=300` runs more histories.
+**Checked** by `RightsModelTest`, which compares each verdict and each analyst's files, trash and snapshots with a model of the manual. Its histories have shares, revocations, moves, removals, restores, snapshots and withdrawals, but no groups, `chown` or purges. The model's writer had read the code. `-Droost.rights.seeds=300` runs more histories.
 
 **A guest's folder that moves to the top.** A reading of the code suggested that nothing could be restored into it. Her own removals can: `PrivacyTest.aGuestRestoresHerFilesIntoHerFolderAfterItHasMovedToTheTop`. What others removed from it earlier takes an admin, since the guest lacked the right then, and they lack it now. That is the documented rule, and no data is lost by it.

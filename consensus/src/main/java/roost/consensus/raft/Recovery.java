@@ -131,7 +131,7 @@ final class Recovery {
     return new RoostException(
         ErrorCode.OUTCOME_UNKNOWN,
         ("The recovery has begun, and may take effect at any later start. Run the command again."
-                + " Copy the folders of %s before you start them: they may then discard what the"
+                + " Copy the folders of %s before you start them: they may then give up what the"
                 + " others lack. %s")
             .formatted(String.join(", ", absent), cause.getMessage()),
         cause);
