@@ -10,4 +10,6 @@
 
 **Test.** `SnapshotsTest.aPurgeTakesAReplacedEmptyFileOutOfSnapshots`; `ReplaceTest.nobodyTakesOverAnothersEmptyFile` and `theOldFileGoesToTheTrashEvenIfItIsEmpty`.
 
-**Cost and limits.** This holds from format 6. Such a mark keeps its old time. One command can replace only one empty file, as with any other file. Each append by Spark leaves an old `_SUCCESS` in the trash.
+**Cost and limits.** This holds from format 6. Another's mark keeps its old time. One command can put only one file in the trash.
+
+**The fix had a bug.** Each append by Spark left an old `_SUCCESS` in the trash, and an independent tester (a model) filled a quota of files with them. Now an owner's empty file stays in place of an equal one, and gets a new time. So nothing is lost, and a purge still finds it in snapshots. `ReplaceTest.aMarkThatIsSetAgainGetsANewTimeAndLeavesNothingInTheTrash` shows it.

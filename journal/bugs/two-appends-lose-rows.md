@@ -14,4 +14,4 @@
 
 **Limit.** A job that has no file open at that moment still loses its finished ones, as on HDFS. Hadoop's committer asked for their removal, so no file system can refuse it.
 
-**The fix has a bug that is still open.** An independent tester (a model) deleted a folder's last object through S3 while Hadoop wrote another file there. The implied folder went, so the close failed, with a clear error. The release saved the file. No test shows this yet. On shared cores, 2,000 small Hadoop files also took 20 to 33 s, against the release's 10.
+**The fix had a bug.** An independent tester (a model) deleted a folder's last object through S3 while Hadoop wrote another file there. The implied folder went, so the close failed. Such a folder is no longer required to last, and a committer's folders are never of that kind. Making it last was rejected: S3 clients would then see a `folder/` that they never saved. `ConnectorTest.aCloseOutlastsTheLastObjectOfAFolderThatS3Implied` shows it. On shared cores, 2,000 small Hadoop files also took 20 to 33 s, against the release's 10.

@@ -115,7 +115,7 @@ public final class RoostFileSystem extends FileSystem {
         path -> {
           requireRoom(path, replaces);
           NamedFile name = NamedFile.newBuilder().setPath(path).setReplaces(replaces).build();
-          Asker writer = Asker.CALLER.onlyIf(SameFolder.as(client(), RoostPaths.parent(path)));
+          Asker writer = SameFolder.writerIn(client(), RoostPaths.parent(path));
           return new SavingStream(client().create(name, Description.md5(), writer), statistics);
         });
   }

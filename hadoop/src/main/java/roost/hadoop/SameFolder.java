@@ -3,29 +3,34 @@ package roost.hadoop;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import roost.client.RoostClient;
+import roost.client.cluster.Namespace;
 import roost.wire.Asker;
 import roost.wire.RoostException;
+import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FolderKind;
 
 /**
  * The folder that a file was created in must last until its close, as on HDFS. That is how a task
  * learns that its earlier files were removed. A folder is known by the time when it was made.
  */
 record SameFolder(RoostClient client, String path, long madeMillis) implements Asker.Conditions {
-  /** Makes the folder if it is missing. */
-  static SameFolder as(RoostClient client, String path) throws IOException {
-    Long made = madeMillis(client, path);
-    if (made == null) {
+  /** Makes the folder if it is missing. One that S3 implied may come and go with its objects. */
+  static Asker writerIn(RoostClient client, String path) throws IOException {
+    Entry folder = find(client, path);
+    if (folder == null) {
       client.makeFolder(path);
-      made = client.stat(path).savedMillis();
+      folder = new Namespace(client.meta()).look(path).getEntry();
     }
-    return new SameFolder(client, path, made);
+    return folder.getKind() == FolderKind.IMPLIED
+        ? Asker.CALLER
+        : Asker.CALLER.onlyIf(new SameFolder(client, path, folder.getSavedMillis()));
   }
 
   @Override
   public void require() throws IOException {
-    Long made = madeMillis(client, path);
-    if (made == null || made != madeMillis) {
+    Entry folder = find(client, path);
+    if (folder == null || folder.getSavedMillis() != madeMillis) {
       throw new RoostException(
           ErrorCode.NOT_FOUND,
           path
@@ -33,9 +38,9 @@ record SameFolder(RoostClient client, String path, long madeMillis) implements A
     }
   }
 
-  private static @Nullable Long madeMillis(RoostClient client, String path) throws IOException {
+  private static @Nullable Entry find(RoostClient client, String path) throws IOException {
     try {
-      return client.stat(path).savedMillis();
+      return new Namespace(client.meta()).look(path).getEntry();
     } catch (RoostException e) {
       // Somebody who may only write is not told what is missing.
       if (e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.DENIED) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
@@ -22,6 +23,9 @@ final class Cluster {
 
   private static final Path FOLDER = Path.of("target/cluster").toAbsolutePath();
   private static final Path LOG = FOLDER.resolve("log");
+  private static final String HOST =
+      "127.%d.77.3:".formatted(ThreadLocalRandom.current().nextInt(1, 255));
+  private static final String S3_ADDRESS = HOST + 7300;
 
   static {
     try {
@@ -56,12 +60,29 @@ final class Cluster {
         command("audit", "--path=" + path).start().getInputStream().readAllBytes(), UTF_8);
   }
 
+  /** Makes one of boto3's calls for a path, as the analyst. */
+  static void s3(String call, String path) throws IOException {
+    String script =
+        """
+        keys=$("$0" s3 env --write "$1") && eval "$keys" && /usr/bin/python3 -c "import boto3
+        boto3.client('s3', endpoint_url='$1').$2(Bucket='roost', Key='$3')"
+        """;
+    ProcessBuilder shell = command("http://" + S3_ADDRESS, call, path.substring(1));
+    shell.command().addAll(0, List.of("bash", "-c", script));
+    // The endpoint may still be starting.
+    shell
+        .environment()
+        .putAll(
+            Map.of("AWS_MAX_ATTEMPTS", "10", "no_proxy", "*", "AWS_EC2_METADATA_DISABLED", "true"));
+    Process ended = shell.redirectOutput(Redirect.appendTo(LOG.toFile())).start().onExit().join();
+    assertThat(ended.exitValue()).as("see %s", LOG).isZero();
+  }
+
   private static void start() throws IOException {
     FileUtil.fullyDelete(FOLDER.toFile());
     Files.createDirectories(FOLDER);
     Runtime.getRuntime().addShutdownHook(new Thread(Cluster::stop));
-    String host = "127.%d.77.3:".formatted(ThreadLocalRandom.current().nextInt(1, 255));
-    List<String> metas = IntStream.rangeClosed(7001, 7005).mapToObj(port -> host + port).toList();
+    List<String> metas = IntStream.rangeClosed(7001, 7005).mapToObj(port -> HOST + port).toList();
     assertThat(succeeds("init", "keys", "--meta=" + String.join(",", metas)))
         .as("see %s", LOG)
         .isTrue();
@@ -80,7 +101,7 @@ final class Cluster {
               "--rack=r1",
               "--slots=1",
               "--dir=" + name,
-              "--address=" + host + (7100 + nodes.size())));
+              "--address=" + HOST + (7100 + nodes.size())));
     }
     Files.writeString(FOLDER.resolve("ready"), "Saving this takes all three workers.");
     Instant deadline = Instant.now().plusSeconds(300);
@@ -93,6 +114,7 @@ final class Cluster {
                 "share", "/", "--read=@everyone", "--write=@everyone", "--conf=keys/admin.conf"))
         .as("see %s", LOG)
         .isTrue();
+    roost("s3", "--address=" + S3_ADDRESS);
   }
 
   private static Process roost(String... words) throws IOException {

@@ -343,6 +343,17 @@ class ConnectorTest {
   }
 
   @Test
+  void aCloseOutlastsTheLastObjectOfAFolderThatS3Implied() throws IOException {
+    Cluster.s3("put_object", folder + "/inbox/old");
+    try (FSDataOutputStream out = fs.create(path("inbox/new"))) {
+      out.write(SMALL);
+      Cluster.s3("delete_object", folder + "/inbox/old");
+    }
+
+    assertHolds(path("inbox/new"), SMALL);
+  }
+
+  @Test
   void aWriterMayAbortOrCloseQuietly() throws IOException {
     try (FSDataOutputStream out = fs.create(file)) {
       out.write(LARGE);

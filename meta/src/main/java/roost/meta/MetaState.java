@@ -34,6 +34,7 @@ import roost.meta.namespace.FolderShares;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.GuestShares;
 import roost.meta.namespace.Namespace;
+import roost.meta.namespace.PurgeMarks;
 import roost.meta.namespace.QuotaRecounts;
 import roost.meta.namespace.Reaper;
 import roost.meta.namespace.RevocationLog;
@@ -429,6 +430,7 @@ public final class MetaState implements StateMachine {
       throw new RoostException(
           ErrorCode.DENIED, "A task saves files only for a running job. Nothing was changed");
     }
+    PurgeMarks.admit(store, actor, request);
     List<NamedFile> whole =
         new Uploads(store, index, sender, blocks).takeParts(request.getFilesList());
     List<NamedFile> toName = Removals.removeReplaced(store, index, sender, whole, feed);

@@ -1,7 +1,6 @@
 package roost.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static roost.meta.TestLog.by;
 import static roost.meta.TestLog.createFiles;
 
@@ -17,7 +16,6 @@ import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Tree;
 import roost.meta.tables.Table;
 import roost.wire.Frames;
-import roost.wire.RoostException;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
@@ -70,14 +68,7 @@ class EntryWorkTest {
     Command.Builder entry = Command.newBuilder();
     entry.getJoinedBuilder().addSaves(log.stamp(createFiles(marker)));
     entry.getJoinedBuilder().addSaves(log.stamp(createFiles(marker)));
-    if (log.format == 5) {
-      log.run(entry);
-    } else {
-      // The trash takes one file from an entry, so the leader logs each save by itself.
-      assertThatThrownBy(() -> log.run(entry)).isInstanceOf(RoostException.class);
-      log.run(createFiles(marker));
-      log.run(createFiles(marker));
-    }
+    log.run(entry);
     return job;
   }
 

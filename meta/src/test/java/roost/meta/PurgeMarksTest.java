@@ -1,6 +1,7 @@
 package roost.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static roost.meta.TestLog.by;
 import static roost.meta.TestLog.move;
 import static roost.meta.TestLog.purge;
@@ -15,6 +16,9 @@ import roost.meta.namespace.FilePath;
 import roost.meta.namespace.PurgeMarks;
 import roost.meta.tables.Table;
 import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.FileData;
+import roost.wire.proto.NamedFile;
 
 class PurgeMarksTest {
   private final TestLog log = TestLog.withBlock();
@@ -45,6 +49,83 @@ class PurgeMarksTest {
     assertThat(covered("/c/batch/a", "/c")).isTrue();
   }
 
+  @Test
+  void aMarkOutlastsTheRemovalOfItsFolder() throws IOException {
+    log.run(by("admin", purge("/c/batch/a")));
+    log.run(toTrash("/c/batch"));
+
+    assertThat(covered("/c/batch/a", "/c")).isTrue();
+  }
+
+  @Test
+  void aMarkAlsoStaysAtThePathThatItsFolderHasLeft() throws IOException {
+    log.run(by("admin", purge("/c/batch/a")));
+    log.run(move("/c", "/d"));
+
+    assertThat(covered("/c/batch/a", "/c")).isTrue();
+    assertThat(covered("/d/batch/a", "/d")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/c/batch/a", "/d/batch/a"})
+  void aRemovedFileIsMarkedWhereItWasAndWhereItsFolderIs(String named) throws IOException {
+    log.run(toTrash("/c/batch/a"));
+    log.run(move("/c", "/d"));
+    log.run(by("admin", purge(named)));
+
+    assertThat(covered("/c/batch/a", "/c")).isTrue();
+    assertThat(covered("/d/batch/a", "/d")).isTrue();
+  }
+
+  @Test
+  void aFileOfAnotherSizeInANewFolderIsNew() throws IOException {
+    log.run(by("admin", purge("/c/batch/a")));
+    log.run(move("/c/batch", "/c/done"));
+
+    assertThat(covered("/c/batch/a", 101, "/c")).isFalse();
+    assertThat(covered("/c/done/a", 101, "/c")).isTrue();
+  }
+
+  @Test
+  void aRestoredFolderBringsItsMarks() throws IOException {
+    log.run(toTrash("/c"));
+    log.run(by("admin", purge("/c/batch/a")));
+    log.run(restore(log.trash("/").getFirst(), "/d"));
+
+    assertThat(covered("/d/batch/a", "/d")).isTrue();
+  }
+
+  @Test
+  void aPurgedFolderMayBeLoadedAgainWithAllThatItsTrashHeld() throws IOException {
+    log.run(toTrash("/c/batch/a"));
+    log.run(by("admin", purge("/c")));
+
+    assertThat(covered("/c/batch/a", "/c")).isFalse();
+  }
+
+  @Test
+  void aPurgedFolderThatIsMadeAgainTakesOnlyNewerFilesFromAnImport() throws IOException {
+    log.run(by("admin", purge("/c/batch")));
+    NamedFile.Builder newer = log.file("/c/batch/new", 100).toBuilder();
+    newer.getDataBuilder().setSourceModifiedNanos((log.timeMillis + 60_000) * 1_000_000);
+    assertThatThrownBy(() -> load(newer.build(), false)).hasMessageContaining("purged meanwhile");
+    log.put("/c/batch/note");
+
+    assertThat(covered("/c/batch/a", "/c")).isTrue();
+    load(newer.build(), false);
+    assertThatThrownBy(() -> load(log.file("/c/batch/a", 100), false))
+        .hasMessageContaining("purged meanwhile");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/c/batch/a", "/c/batch"})
+  void aMarkEndsOnceItsPathIsLoadedAgainOnRequest(String purged) throws IOException {
+    log.run(by("admin", purge(purged)));
+    load(log.file("/c/batch/a", 100), true);
+
+    assertThat(log.rows(Table.PURGE_MARKS)).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"/c/batch/a", "/c"})
   void itGoesWithARemovalOfItsSuccessorOrWithItsFolder(String removed) throws IOException {
@@ -57,7 +138,18 @@ class PurgeMarksTest {
     assertThat(log.rows(Table.PURGE_MARKS)).isZero();
   }
 
+  private void load(NamedFile file, boolean withPurged) throws RoostException {
+    Command.Builder save = TestLog.createFiles(file);
+    save.getCreateFilesBuilder().setPurgedBelow("/c").setWithPurged(withPurged);
+    log.run(save);
+  }
+
   private boolean covered(String path, String top) throws RoostException {
-    return new PurgeMarks(log.store).cover(FilePath.parse(path), FilePath.parse(top));
+    return covered(path, 100, top);
+  }
+
+  private boolean covered(String path, long size, String top) throws RoostException {
+    FileData source = FileData.newBuilder().setSize(size).build();
+    return new PurgeMarks(log.store).cover(FilePath.parse(path), source, FilePath.parse(top));
   }
 }

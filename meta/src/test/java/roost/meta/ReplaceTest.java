@@ -80,6 +80,20 @@ class ReplaceTest {
   }
 
   @Test
+  void aMarkThatIsSetAgainGetsANewTimeAndLeavesNothingInTheTrash() throws IOException {
+    log.run(by("ann", TestLog.snapshot("/in", "/old")));
+    log.timeMillis += 5000;
+    long later = log.timeMillis;
+    log.run(by("ann", createFiles(file("/in/empty", 0, EMPTY_FILE))));
+
+    assertThat(log.trash("/")).isEmpty();
+    assertThat(log.link("/in/empty").getSavedMillis()).isEqualTo(later);
+    assertThat(log.link("/old/empty").getSavedMillis()).isLessThan(later);
+    log.run(by("ann", TestLog.purge("/in/empty")));
+    assertThat(log.seenBy("ann", "/old")).doesNotContain("/old/empty");
+  }
+
+  @Test
   void aTaskReplacesNothing() throws IOException {
     Command.Builder create = createFiles(file("/in/empty", 5, ANY_FILE));
     create.getCreateFilesBuilder().setJob(log.submit(JobSpec.newBuilder()).getId());

@@ -128,14 +128,11 @@ public record Namespace(MetaClient meta) {
 
   /** By the index of each path that is taken: its entry, or a file in the way of its folders. */
   public Map<Integer, Entry> occupants(List<String> paths) throws IOException {
-    return occupants(paths, "").getEntriesMap();
+    return occupants(Paths.newBuilder().addAllPaths(paths).build()).getEntriesMap();
   }
 
-  /** Also tells which were purged from below a folder, unless its path is empty. */
-  public Occupants occupants(List<String> paths, String purgedBelow) throws IOException {
-    return meta.call(
-        MetaMethods.OCCUPANTS,
-        Paths.newBuilder().addAllPaths(paths).setPurgedBelow(purgedBelow).build());
+  public Occupants occupants(Paths paths) throws IOException {
+    return meta.call(MetaMethods.OCCUPANTS, paths);
   }
 
   /** Spares an upload whose commit would be refused. Only the commit decides. */

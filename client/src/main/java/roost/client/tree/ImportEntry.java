@@ -44,6 +44,10 @@ public record ImportEntry(String target, boolean folder, long size, Instant modi
     return !folder && (data.getSize() != size || otherTime) ? changed() : null;
   }
 
+  FileData sizeAndTime() {
+    return FileData.newBuilder().setSize(size).setSourceModifiedNanos(stampOf(modified)).build();
+  }
+
   String changed() {
     return "it has changed since it was stored. Remove " + target + " to copy it again";
   }

@@ -182,10 +182,7 @@ public final class TreeImport {
     for (int clashes = 0; !files.isEmpty() || !folders.isEmpty(); clashes++) {
       try {
         commits.incrementAndGet();
-        CreateFiles create = CreateFiles.newBuilder().addAllFolders(folders).setJob(job).build();
-        batch.commit(
-            files,
-            named -> Command.newBuilder().setCreateFiles(create.toBuilder().addAllFiles(named)));
+        unstored.name(batch, files, folders, job);
         return;
       } catch (RoostException e) {
         if (e.code() != ErrorCode.ALREADY_EXISTS) {

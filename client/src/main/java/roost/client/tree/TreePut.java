@@ -88,7 +88,8 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     // Only what is missing counts as found, so that a progress bar can reach its end.
     try (LocalWalk walk =
         new LocalWalk(local, Exclusions.NONE, path, WALK_THREADS, skips, new Progress())) {
-      putWaves(() -> nextMissing(walk, unstored), skips, path, unused -> true);
+      Committer.Naming naming = (batch, files, folders) -> unstored.name(batch, files, folders, 0);
+      putWaves(() -> nextMissing(walk, unstored), naming, skips, path, unused -> true);
     }
   }
 
@@ -159,7 +160,8 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
 
   /** A name that is taken fails the put when its turn comes, with earlier files saved. */
   public void put(Iterator<MemoryFile> files, String path) throws IOException {
-    putWaves(() -> nextWave(files, path), new Skips(progress), path, unused -> true);
+    putWaves(
+        () -> nextWave(files, path), Committer::nameAll, new Skips(progress), path, unused -> true);
   }
 
   /** The same, with every first copy on the machine of the client's own worker. */
@@ -170,7 +172,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
           ErrorCode.INVALID, "No worker runs on this machine. Name one with --node.");
     }
     Predicate<WorkerInfo> here = head -> head.getMachine().equals(own.getMachine());
-    putWaves(() -> nextWave(files, path), new Skips(progress), path, here);
+    putWaves(() -> nextWave(files, path), Committer::nameAll, new Skips(progress), path, here);
   }
 
   private List<LocalFile> nextWave(Iterator<MemoryFile> files, String path) throws IOException {
@@ -204,14 +206,18 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       } catch (RoostException e) {
         throw withOutcome(e, false, path);
       }
-      putWaves(() -> walk.nextWave(), skips, path, unused -> true);
+      putWaves(() -> walk.nextWave(), Committer::nameAll, skips, path, unused -> true);
     }
   }
 
   private void putWaves(
-      WaveDriver.Waves waves, Skips skips, String path, Predicate<WorkerInfo> wanted)
+      WaveDriver.Waves waves,
+      Committer.Naming naming,
+      Skips skips,
+      String path,
+      Predicate<WorkerInfo> wanted)
       throws IOException {
-    Committer committer = new Committer(writer, progress, Duration.ZERO, Committer::nameAll);
+    Committer committer = new Committer(writer, progress, Duration.ZERO, naming);
     Batch all = writer.batch();
     try (all;
         committer) {

@@ -13,8 +13,13 @@ import roost.client.Progress;
 import roost.client.cluster.Namespace;
 import roost.client.cluster.Pause;
 import roost.client.cluster.RoostPaths;
+import roost.client.write.Batch;
+import roost.wire.proto.Command;
+import roost.wire.proto.CreateFiles;
 import roost.wire.proto.Entry;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.Occupants;
+import roost.wire.proto.Paths;
 
 /**
  * Picks out the local files whose paths are free, and reports those that differ from what is
@@ -41,6 +46,7 @@ final class Unstored {
   private final Skips skips;
   private final AtomicLong lookUps = new AtomicLong();
   private volatile boolean withPurged;
+  private volatile boolean marksPurges;
 
   Unstored(
       Namespace namespace,
@@ -96,9 +102,10 @@ final class Unstored {
       List<T> some = all.subList(from, from + entries.size());
       from += some.size();
       lookUps.incrementAndGet();
-      Occupants found =
-          namespace.occupants(
-              entries.stream().map(ImportEntry::target).toList(), withPurged ? "" : path);
+      Paths.Builder paths = Paths.newBuilder().setPurgedBelow(withPurged ? "" : path);
+      entries.forEach(entry -> paths.addPaths(entry.target()).addSources(entry.sizeAndTime()));
+      Occupants found = namespace.occupants(paths.build());
+      marksPurges = found.getMarksPurges();
       Map<Integer, Entry> stored = found.getEntriesMap();
       Set<Integer> purged = new HashSet<>(found.getPurgedList());
       for (int i = 0; i < some.size(); i++) {
@@ -122,6 +129,16 @@ final class Unstored {
   /** Whether a path that was purged counts as free. */
   void withPurged(boolean wanted) {
     withPurged = wanted;
+  }
+
+  /** Names files that a look-up found free. A purge since then counts too. */
+  void name(Batch batch, List<NamedFile> files, List<String> folders, long job) throws IOException {
+    CreateFiles.Builder create = CreateFiles.newBuilder().addAllFolders(folders).setJob(job);
+    if (marksPurges) {
+      create.setPurgedBelow(path).setWithPurged(withPurged);
+    }
+    batch.commit(
+        files, named -> Command.newBuilder().setCreateFiles(create.clone().addAllFiles(named)));
   }
 
   long lookUps() {

@@ -16,6 +16,7 @@ import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.PurgeMarks;
 import roost.meta.namespace.Rights;
+import roost.meta.namespace.Touches;
 import roost.meta.namespace.Trash;
 import roost.meta.namespace.TrashSearch;
 import roost.meta.namespace.Tree;
@@ -26,6 +27,7 @@ import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Purge;
 import roost.wire.proto.Purged;
@@ -71,13 +73,13 @@ public final class Removals {
     if (request.getToTrash()) {
       names.requireRemovable(path, path, request.getRecursive());
       trash.add(path, request.getUnlistedIfNoFiles());
-      PurgeMarks.lift(store, path);
+
     } else {
       names.requirePurgeable(path, path, request.getRecursive());
       if (actor.format() == 1) {
         names.purgeThroughHistory(path);
       } else {
-        names.erase(path, Pins.readers(jobs, path, Long.MAX_VALUE));
+        markAndErase(path);
         notePurged(List.of(request.getPath()), List.of());
         var _ = erase(ERASED_AT_ONCE);
       }
@@ -118,14 +120,8 @@ public final class Removals {
       }
       boolean empty = old.getFile().getSize() == 0;
       if (empty && file.getData().getSize() == 0) {
-        // As when a second analyst's Spark job marks a table. The mark stays its owner's.
         Rights.of(store, actor).requireReadable(path);
-        if (thorough
-            && !removals.names.owns(path, "replace", path)
-            && old.getFile()
-                .getFacts()
-                .getHeadersMap()
-                .equals(file.getData().getFacts().getHeadersMap())) {
+        if (thorough && removals.keepsMarker(path, old, file.getData())) {
           toName.removeLast();
           continue;
         }
@@ -146,6 +142,24 @@ public final class Removals {
       }
     }
     return toName;
+  }
+
+  /**
+   * Whether an empty file stays in place of another, as when Spark marks a table again. It stays
+   * its owner's, and gets a new time only from her.
+   */
+  private boolean keepsMarker(FilePath path, Link old, FileData next) throws RoostException {
+    if (!old.getFile().getFacts().getHeadersMap().equals(next.getFacts().getHeadersMap())) {
+      return false;
+    }
+    if (names.owns(path, "replace", path)) {
+      if (!old.getOwner().equals(actor.owner())) {
+        return false;
+      }
+      names.amend(path, marker -> marker.setFile(next).setSavedMillis(actor.millis()));
+    }
+    Touches.note(store, path, index);
+    return true;
   }
 
   /** Fails with ALREADY_EXISTS unless the path has the file that starts with this extent. */
@@ -174,11 +188,16 @@ public final class Removals {
     var _ = erase(ERASED_AT_ONCE);
   }
 
+  private void markAndErase(FilePath path) throws RoostException {
+    if (actor.format() >= PurgeMarks.SINCE_FORMAT) {
+      PurgeMarks.add(store, actor, path, names.get(path));
+    }
+    names.erase(path, Pins.readers(jobs, path, Long.MAX_VALUE));
+  }
+
   private void notePurged(List<String> paths, List<RemovedPart> parts) throws RoostException {
     if (actor.format() >= THOROUGH_SINCE_FORMAT) {
-      for (String path : paths) {
-        PurgeMarks.add(store, FilePath.parse(path));
-      }
+
       ChangeFeed.notePurged(
           store,
           Stream.concat(paths.stream(), parts.stream().map(RemovedPart::getPath)).toList(),
@@ -224,11 +243,14 @@ public final class Removals {
     }
     if (purged.getRefusal().isEmpty()) {
       for (RemovedPart part : found.parts()) {
+        if (actor.format() >= PurgeMarks.SINCE_FORMAT) {
+          PurgeMarks.add(store, actor, path, part);
+        }
         trash.purge(part, Pins.readers(jobs, part));
       }
     }
     if (exists && purged.getNextId() == 0) {
-      names.erase(path, Pins.readers(jobs, path, Long.MAX_VALUE));
+      markAndErase(path);
     }
     purged.setAny(!found.parts().isEmpty() || (exists && purged.getNextId() == 0));
     if (purged.getAny()) {

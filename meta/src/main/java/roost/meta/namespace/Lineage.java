@@ -106,6 +106,13 @@ final class Lineage {
     return removalOf(view, folder).filter(Removal::hasFolder).map(Removal::getFolder).orElse(null);
   }
 
+  /** Its name in the folder {@link #above}. */
+  static String nameOf(View view, long id) throws RoostException {
+    FolderRecord folder = FolderTotals.read(view, id);
+    Optional<Removal> removal = Trash.isTop(folder) ? removalOf(view, folder) : Optional.empty();
+    return removal.isPresent() ? FilePath.parse(removal.get().getPath()).name() : folder.getName();
+  }
+
   private static Optional<Removal> removalOf(View view, FolderRecord folder) {
     return Optional.ofNullable(
             Tree.current(view).storedChild(folder.getParent(), Trash.nameOf(folder)))

@@ -49,6 +49,7 @@ public final class Namespace {
   private final Tree tree;
   private final FolderTotals totals;
   private final ChangeFeed feed;
+  private final PurgeMarks marks;
 
   /** Null until the cluster has had a snapshot. */
   private final @Nullable FrozenLinks frozen;
@@ -67,6 +68,7 @@ public final class Namespace {
     this.tree = Tree.current(store, root);
     this.totals = new FolderTotals(store, index);
     this.feed = feed;
+    this.marks = new PurgeMarks(store);
     this.frozen = new Snapshots(store).anyEver() ? new FrozenLinks(store, index) : null;
   }
 
@@ -493,12 +495,14 @@ public final class Namespace {
     }
   }
 
-  private long makeFolder(FilePath path, FolderKind kind) throws RoostException {
+  /** Returns the ids of the folders from the root down to it. */
+  private List<Long> makeFolder(FilePath path, FolderKind kind) throws RoostException {
     totals.saveIfMuch();
     if (knownFolders.size() > MOST_KNOWN_FOLDERS) {
       knownFolders.clear();
     }
     Link folder = rootLink();
+    List<Long> way = new ArrayList<>(List.of(root));
     for (int depth = 0; depth < path.names().size(); depth++) {
       Link parent = folder;
       folder =
@@ -511,8 +515,9 @@ public final class Namespace {
       if (folder.getSnapshot() != 0) {
         throw Snapshots.readOnly(path.prefix(depth + 1));
       }
+      way.add(folder.getFolder());
     }
-    return folder.getFolder();
+    return way;
   }
 
   private Link descendOrMake(Link parent, String name, FolderKind kind) {
@@ -531,13 +536,17 @@ public final class Namespace {
     if (path.isRoot()) {
       throw exists(path);
     }
-    byte[] key = key(makeFolder(path.parent(), parents), path.name());
+    List<Long> way = makeFolder(path.parent(), parents);
+    byte[] key = key(way.getLast(), path.name());
     if (store.get(key) != null) {
       throw exists(path);
     }
     add(key, path.name(), target);
     if (root == Tree.ROOT) {
       feed.came(path);
+      if (target.hasFile()) {
+        marks.keysOf(way, path).forEach(store::delete);
+      }
     }
     return key;
   }

@@ -2,25 +2,37 @@ package roost.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.stored.Link;
+import roost.meta.stored.Removal;
 import roost.meta.tables.Digests;
 import roost.meta.tables.Table;
+import roost.meta.tables.Values;
+import roost.wire.RoostException;
+import roost.wire.proto.CreateFiles;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.RemovedPart;
 
 /**
- * Remembers purged paths, so that an import doesn't bring them back unasked. A mark is a digest of
- * the path from the nearest folder that stayed. So it follows that folder's moves, and goes with
- * it. The view must not change meanwhile.
+ * Remembers purged paths, so that an import doesn't bring them back unasked. Each folder above gets
+ * a mark, which is a digest of the path from there. So one is left on the way, whichever of them
+ * moves or goes. A mark holds a file's size, or else the time of the purge.
  */
 public final class PurgeMarks {
-  /** Bounds a look-up. A path that lies further below all that stays gets no mark. */
+  public static final int SINCE_FORMAT = 6;
+
+  /** Bounds a look-up. A folder that lies further above gets no mark. */
   private static final int MOST_NAMES = 16;
 
   /** Any others stay, and do no harm, since no folder gets that id again. */
@@ -31,23 +43,74 @@ public final class PurgeMarks {
   private @Nullable FilePath lastParent;
   private List<Long> lastWay = List.of();
 
+  /** No mark may be added while it is in use. */
   public PurgeMarks(View view) {
     this.view = view;
   }
 
-  public static void add(Transaction store, FilePath path) {
-    if (!path.isRoot()) {
-      List<Long> way = new PurgeMarks(store).foldersAbove(path);
-      if (path.names().size() - way.size() < MOST_NAMES) {
-        store.put(key(way, way.size() - 1, path), new byte[0]);
-      }
+  public static void add(Transaction store, Actor actor, FilePath path, Link purged) {
+    List<Long> way = new PurgeMarks(store).foldersAbove(path);
+    depths(way, path).forEach(depth -> put(store, actor, key(way, depth, path), purged));
+  }
+
+  /**
+   * For a part that is about to be purged. It marks the path that the purge names, the one that the
+   * part had, and the folders that it was in, wherever those are now.
+   */
+  public static void add(Transaction store, Actor actor, FilePath named, RemovedPart part)
+      throws RoostException {
+    FilePath was = FilePath.parse(part.getPath());
+    if (!was.name().equals(named.name())) {
+      // It lay below the path, which may be loaded afresh as a whole.
+      add(store, actor, named, Link.getDefaultInstance());
+      return;
+    }
+    Tree removed = Tree.current(store, Trash.folderOf(part.getId()));
+    Removal removal = removed.get(new FilePath(List.of(Trash.name(part.getId())))).getRemoval();
+    List<Link> links =
+        removed.way(Trash.place(part.getId(), FilePath.parse(removal.getPath()), was));
+    add(store, actor, named, links.getLast());
+    if (Tree.current(store).find(was) == null) {
+      add(store, actor, was, links.getLast());
+    }
+    if (!removal.hasFolder()) {
+      return;
+    }
+    Long folder = links.size() == 1 ? removal.getFolder() : links.get(links.size() - 2).getFolder();
+    List<String> below = new ArrayList<>(List.of(was.name()));
+    for (; folder != null && below.size() <= MOST_NAMES; folder = Lineage.above(store, folder)) {
+      put(store, actor, key(folder, below), links.getLast());
+      below.addFirst(Lineage.nameOf(store, folder));
     }
   }
 
-  /** For a path that was stored again, and is now merely removed. */
-  public static void lift(Transaction store, FilePath path) {
+  private static void put(Transaction store, Actor actor, byte[] key, Link purged) {
+    FileData size = FileData.newBuilder().setSize(purged.getFile().getSize()).build();
+    FileData time =
+        FileData.newBuilder()
+            .setSourceModifiedNanos(TimeUnit.MILLISECONDS.toNanos(actor.millis()))
+            .build();
+    FileData before = Values.find(store, key, FileData.parser());
+    boolean hasOneSize = purged.hasFile() && (before == null || before.equals(size));
+    store.put(key, (hasOneSize ? size : time).toByteArray());
+  }
+
+  /** Holds a commit to what its look-up would say now, or ends the marks that it may pass. */
+  public static void admit(Transaction store, Actor actor, CreateFiles save) throws RoostException {
+    if (save.getPurgedBelow().isEmpty()) {
+      return;
+    }
+    FilePath top = FilePath.parse(save.getPurgedBelow());
     PurgeMarks marks = new PurgeMarks(store);
-    marks.stored(marks.foldersAbove(path), path).forEach(store::delete);
+    for (NamedFile file : save.getFilesList()) {
+      FilePath path = FilePath.parseNew(file.getPath());
+      List<byte[]> covering = marks.covering(path, file.getData(), top);
+      if (!covering.isEmpty() && !save.getWithPurged()) {
+        Rights.of(store, actor).requireWritable(path);
+        throw new RoostException(ErrorCode.ALREADY_EXISTS, path + " was purged meanwhile");
+      }
+      covering.forEach(store::delete);
+    }
   }
 
   /** For a folder that is being freed. */
@@ -59,20 +122,44 @@ public final class PurgeMarks {
     }
   }
 
-  /** Whether a free path was purged, by itself or with a folder below {@code top}. */
-  public boolean cover(FilePath path, FilePath top) {
-    List<Long> way = foldersAbove(path);
-    int first = Math.max(way.size(), top.names().size() + 1);
-    return IntStream.rangeClosed(first, Math.min(path.names().size(), way.size() + MOST_NAMES))
-        .anyMatch(depth -> !stored(way, path.prefix(depth)).isEmpty());
+  /** Whether a source file was purged from a path, by itself or with a folder below {@code top}. */
+  public boolean cover(FilePath path, FileData source, FilePath top) {
+    return !covering(path, source, top).isEmpty();
   }
 
-  private List<byte[]> stored(List<Long> way, FilePath path) {
-    return IntStream.range(Math.max(0, path.names().size() - MOST_NAMES), way.size())
+  private List<byte[]> covering(FilePath path, FileData source, FilePath top) {
+    List<Long> way = foldersAbove(path);
+    List<byte[]> covering = new ArrayList<>();
+    int last = Math.min(path.names().size(), way.size() + MOST_NAMES);
+    for (int depth = top.names().size() + 1; depth <= last; depth++) {
+      for (byte[] key : keysOf(way, path.prefix(depth))) {
+        FileData mark = Values.orEmpty(view, key, FileData.parser());
+        // Nothing may fill the very gap that the purge left. Elsewhere, new files pass.
+        boolean inTheGap = depth == way.size() && Table.number(key) == way.getLast();
+        boolean isNew =
+            mark.hasSourceModifiedNanos()
+                ? source.getSourceModifiedNanos() > mark.getSourceModifiedNanos()
+                : source.getSize() != mark.getSize() || depth < path.names().size();
+        if (inTheGap || !isNew) {
+          covering.add(key);
+        }
+      }
+    }
+    return covering;
+  }
+
+  /** The marks of exactly this path. The way has the ids of the folders above, the root first. */
+  List<byte[]> keysOf(List<Long> way, FilePath path) {
+    return depths(way, path)
         .filter(depth -> markedFolders.computeIfAbsent(way.get(depth), this::hasMarks))
         .mapToObj(depth -> key(way, depth, path))
         .filter(key -> view.get(key) != null)
         .toList();
+  }
+
+  private static IntStream depths(List<Long> way, FilePath path) {
+    int names = path.names().size();
+    return IntStream.range(Math.max(0, names - MOST_NAMES), Math.min(names, way.size()));
   }
 
   private boolean hasMarks(long folder) {
@@ -93,7 +180,10 @@ public final class PurgeMarks {
   }
 
   private static byte[] key(List<Long> way, int depth, FilePath path) {
-    String below = String.join("/", path.names().subList(depth, path.names().size()));
-    return Table.PURGE_MARKS.key(way.get(depth), Digests.of(below.getBytes(UTF_8)));
+    return key(way.get(depth), path.names().subList(depth, path.names().size()));
+  }
+
+  private static byte[] key(long folder, List<String> below) {
+    return Table.PURGE_MARKS.key(folder, Digests.of(String.join("/", below).getBytes(UTF_8)));
   }
 }

@@ -164,7 +164,9 @@ final class ReadService {
       Occupancy occupancy = new Occupancy(Tree.current(snapshot));
       Rights rights = Rights.of(snapshot, caller.owner());
       boolean readsAll = rights.readsEverything();
-      Occupants.Builder reply = Occupants.newBuilder();
+      Occupants.Builder reply =
+          Occupants.newBuilder()
+              .setMarksPurges(MetaState.activeFormat(snapshot) >= PurgeMarks.SINCE_FORMAT);
       PurgeMarks marks = new PurgeMarks(snapshot);
       FilePath top =
           request.getPurgedBelow().isEmpty() ? null : FilePath.parse(request.getPurgedBelow());
@@ -181,7 +183,10 @@ final class ReadService {
             throw recorded(e, caller, "write", path);
           }
         }
-        if (holder == null && top != null && marks.cover(path, top)) {
+        if (holder == null
+            && top != null
+            && i < request.getSourcesCount()
+            && marks.cover(path, request.getSources(i), top)) {
           reply.addPurged(i);
         }
         if (holder != null) {

@@ -86,7 +86,7 @@ public enum Table {
   OWNER_QUOTAS('o'),
   /** An owner's name to the Totals by which payers change her use. */
   ATTIC_BILLS('$'),
-  /** Folder id and the digest of a purged path below it, to nothing. */
+  /** Folder id and the digest of a purged path below it, to a FileData with a size or a time. */
   PURGE_MARKS('!'),
   /** The one Revocations. */
   REVOCATIONS('w'),
