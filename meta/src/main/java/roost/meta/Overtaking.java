@@ -33,9 +33,15 @@ public final class Overtaking {
       return false;
     }
     List<FilePath> paths = pathsOf(command);
-    return Touches.anyAfter(view, paths, since)
-        || (!onlyTakesFreeNames(command)
-            && paths.stream().anyMatch(path -> cameAfter(since, path, view)));
+    if (onlyTakesFreeNames(command)) {
+      return Touches.anyAfter(view, paths, since);
+    }
+    List<FilePath> watched =
+        command.getChangeObject().hasMarkFolder()
+            ? paths
+            : paths.stream().map(Touches::nameAlone).toList();
+    return Touches.anyAfter(view, watched, since)
+        || paths.stream().anyMatch(path -> cameAfter(since, path, view));
   }
 
   private static boolean onlyTakesFreeNames(Command command) {
@@ -50,9 +56,29 @@ public final class Overtaking {
         command.getChangeObject().hasMarkFolder()
             || (command.hasCreateFiles()
                 && command.getCreateFiles().getFilesList().stream().noneMatch(NamedFile::hasPart));
-    if (command.getFormat() >= SINCE_FORMAT && !leavesLinks) {
+    if (command.getFormat() < SINCE_FORMAT) {
+      return;
+    }
+    if (leavesLinks) {
+      parse(namesThatMayExist(command)).stream()
+          .filter(path -> !cameAfter(index - 1, path, store))
+          .forEach(path -> Touches.note(store, Touches.nameAlone(path), index));
+    } else {
       pathsOf(command).forEach(path -> Touches.note(store, path, index));
     }
+  }
+
+  /** A folder, or another's empty file, that is asked for again keeps its old link. */
+  private static List<String> namesThatMayExist(Command command) {
+    CreateFiles save = command.getCreateFiles();
+    return command.hasChangeObject()
+        ? namesOf(command)
+        : Stream.concat(
+                save.getFoldersList().stream(),
+                save.getFilesList().stream()
+                    .filter(file -> file.getReplaces() != Replaces.NO_FILE)
+                    .map(NamedFile::getPath))
+            .toList();
   }
 
   /** Follows a refusal. To S3 and Hadoop, a removal that finds nothing has succeeded. */
@@ -70,9 +96,13 @@ public final class Overtaking {
   }
 
   private static List<FilePath> pathsOf(Command command) {
+    return parse(namesOf(command));
+  }
+
+  private static List<FilePath> parse(List<String> names) {
     List<FilePath> paths = new ArrayList<>();
     try {
-      for (String name : namesOf(command)) {
+      for (String name : names) {
         paths.add(FilePath.parseNew(name));
       }
       return paths;

@@ -10,11 +10,13 @@ import static roost.meta.TestLog.share;
 import static roost.meta.TestLog.toTrash;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
+import roost.wire.proto.CreateFiles;
 import roost.wire.proto.Empty;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Replaces;
@@ -140,6 +142,35 @@ class OvertakingTest {
     log.run(Command.newBuilder().setChangeObject(mark));
 
     assertThat(log.apply(slow).getOvertaken()).isFalse();
+  }
+
+  @Test
+  void aLateRemovalSparesAFolderThatWasAskedForSinceThoughItWasThere() throws IOException {
+    ChangeObject mark =
+        ChangeObject.newBuilder().setPath("/d").setMarkFolder(Empty.getDefaultInstance()).build();
+    for (Command.Builder again :
+        List.of(
+            Command.newBuilder().setChangeObject(mark),
+            Command.newBuilder().setCreateFiles(CreateFiles.newBuilder().addFolders("/d")))) {
+      Command late = heldUp(toTrash("/d"));
+      Command inside = heldUp(toTrash("/d/old"));
+      log.run(again);
+
+      assertThat(log.apply(late).getOvertaken()).isTrue();
+      assertThat(log.apply(inside).getOvertaken()).isFalse();
+    }
+  }
+
+  @Test
+  void andAnEmptyFileThatAGuestHasWrittenAgain() throws IOException {
+    NamedFile marker =
+        log.file("/ann/_SUCCESS", 0).toBuilder().setReplaces(Replaces.EMPTY_FILE).build();
+    log.run(by("ann", createFiles(marker)));
+    log.run(by("ann", share("/ann", change -> change.addRead("bob").addWrite("bob"))));
+    Command late = heldUp(by("ann", toTrash("/ann/_SUCCESS")));
+    log.run(by("bob", createFiles(marker)));
+
+    assertThat(log.apply(late).getOvertaken()).isTrue();
   }
 
   @Test

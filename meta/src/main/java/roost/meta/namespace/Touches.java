@@ -28,6 +28,11 @@ public final class Touches {
 
   private Touches() {}
 
+  /** A touch of this concerns the name, and nothing below it. */
+  public static FilePath nameAlone(FilePath path) {
+    return path.plus(List.of("."));
+  }
+
   public static void note(Transaction store, FilePath path, long index) {
     int hash = hashesOnTheWayTo(path).getLast();
     List<Touch> row = row(store, hash);
