@@ -2,6 +2,7 @@ package roost.scan;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -224,6 +225,28 @@ class ChangedTableTest extends FitFixture {
     double[] y = requireNonNull(phenotypes.get("Y"));
     Arrays.setAll(y, i -> y[i] + 0.4 * age[i]);
     scanWith(y, v -> v, storedModel(old));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesRenamedLevelsThoughRowsAreGone(boolean old) throws IOException {
+    Arrays.setAll(site, i -> 10 + i % 22);
+    PredictionList model = storedModel(old);
+    inTable = i -> i % 25 != 7;
+
+    assertRefused(() -> scanWith(site, v -> v + 100, model), "SITE has another scale");
+    assertRefused(() -> scanWith(site, v -> v == 13 ? 99 : v, model), "SITE has another scale");
+    inTable = i -> site[i] != 13;
+    scanWith(site, v -> v, model);
+  }
+
+  @Test
+  void acceptsAFewCorrectionsThatDoubleARareLevel() throws IOException {
+    Arrays.setAll(site, i -> i / 3 == 33 ? 2 : i % 2);
+    PredictionList model = model();
+    Arrays.fill(site, 200, 204, 2);
+
+    assertThatCode(() -> scanWith(site, v -> v, model)).doesNotThrowAnyException();
   }
 
   @Test

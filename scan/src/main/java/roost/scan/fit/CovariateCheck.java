@@ -1,7 +1,9 @@
 package roost.scan.fit;
 
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import roost.api.BadInputException;
@@ -43,18 +45,29 @@ final class CovariateCheck {
         fitted.covariates().isEmpty()
             ? FirstSample.among(model.samples(), rows, table)
             : OptionalInt.empty();
+    Map<String, LevelCounts> levels = new LinkedHashMap<>();
     for (int i = 0; i < spreads.size(); i++) {
       Covariates.Name name = spreads.get(i).name();
       double[] now = values(spreads.get(i), table.covariates(), rows);
-      boolean summed = i < fitted.covariates().size();
-      // A renamed level's column is constant, so it has no slope, and only its mean shows it.
-      boolean byMoments = !summed || !name.level().isEmpty();
-      if ((summed && fitted.covariates().get(i).differFrom(now))
-          || (byMoments && new CovariateMoments(spreads.get(i), now, first).showAChange())) {
-        throw new BadInputException(
-            "Covariate %s has another scale or coding than when the model %s was fitted, so the model can't predict new samples. Run roost fit again, or give the column as it was."
-                .formatted(name.covariate(), path));
+      if (i < fitted.covariates().size()
+          ? fitted.covariates().get(i).differFrom(now)
+          : new CovariateMoments(spreads.get(i), now, first).showAChange()) {
+        throw changed(name.covariate(), path);
+      }
+      if (!name.level().isEmpty()) {
+        levels.computeIfAbsent(name.covariate(), _ -> new LevelCounts()).add(spreads.get(i), now);
       }
     }
+    for (Map.Entry<String, LevelCounts> covariate : levels.entrySet()) {
+      if (covariate.getValue().showAChange()) {
+        throw changed(covariate.getKey(), path);
+      }
+    }
+  }
+
+  private static BadInputException changed(String covariate, String path) {
+    return new BadInputException(
+        "Covariate %s has another scale or coding than when the model %s was fitted, so the model can't predict new samples. Run roost fit again, or give the column as it was."
+            .formatted(covariate, path));
   }
 }

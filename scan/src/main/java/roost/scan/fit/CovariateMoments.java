@@ -9,7 +9,7 @@ import java.util.OptionalInt;
  * what no loss explains.
  */
 final class CovariateMoments {
-  private static final double SHIFT_OF_LEVELS = 0.1;
+
   private static final double MOST_VARIANCE_RATIO = 2;
 
   /** How many times the others' variance the lost samples may have had. */
@@ -40,11 +40,11 @@ final class CovariateMoments {
   }
 
   boolean showAChange() {
-    return hasGrownOrMoved() || hasShrunk() || hasSpread() || firstHasChanged();
+    return firstHasChanged() || (!isLevel && (hasGrownOrMoved() || hasShrunk() || hasSpread()));
   }
 
   private boolean hasSpread() {
-    return !isLevel && kept * (square - mean * mean) > MOST_GROWTH;
+    return kept * (square - mean * mean) > MOST_GROWTH;
   }
 
   /** That one person's value was corrected is far less likely than that the column was recoded. */
@@ -61,7 +61,7 @@ final class CovariateMoments {
   }
 
   private boolean hasGrownOrMoved() {
-    double shift = Math.abs(mean) - (isLevel ? SHIFT_OF_LEVELS : CovariateCheck.MOST_SHIFT);
+    double shift = Math.abs(mean) - CovariateCheck.MOST_SHIFT;
     return kept * square + (shift > 0 ? squaresToBalance(shift) : 0) > MOST_VARIANCE_RATIO;
   }
 
@@ -71,8 +71,7 @@ final class CovariateMoments {
     double balance = squaresToBalance(mean);
     double ofLost =
         (1 - kept) * SPREAD_OF_LOST * variance + (balance < MOST_VARIANCE_RATIO ? balance : 0);
-    return !isLevel
-        && kept > 0.5
+    return kept > 0.5
         && variance > 1e-12 * square
         && kept * square + ofLost < 1 / MOST_VARIANCE_RATIO;
   }
