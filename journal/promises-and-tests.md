@@ -50,7 +50,7 @@ Names in capitals are checks of [the fault runner](../docs/fault-runner.md), whi
 | So they are for a subset, for other parts, and for two scans at once | `later-nights`; `ReuseTest` |
 | Only new files are decoded and moved, also at once and after a restart, if the kept shuffle suits the job. A map that has lost a second copy, or would adopt over 40 outputs, decodes up to a sixteenth of its input again | `ReuseTest`, the shuffle's `KeptShuffleTest` |
 | After one death, the logs and the mirror stand in. After several, only those workers' files are decoded | The shuffle's `KeptShuffleTest` |
-| Only an accepted attempt's output is kept, and all reducers and the gatherer read the same attempt | `KeptMapTaskTest`, both `KeptShuffleTest`s; simulation |
+| Only an accepted attempt's output is kept, and all reducers and the gatherer read the same attempt | `KeptMapTaskTest`, `KeptMapsTest`, the shuffle's `KeptShuffleTest`; simulation |
 | A purged file's records and notices leave every run, log and mirror, also on a worker that was down or returns with an old folder | `later-nights`; `ReuseTest`, the shuffle's `KeptShuffleTest` |
 
 | The cluster | Shown by |

@@ -14,6 +14,6 @@ the form names the submitter's build alone. The `state` file has a new version, 
 
 **Not chosen.** Keeping what the worker sees succeed needs no message, but keeps a losing backup's output, from which a later night would differ.
 
-**Tests.** `KeptMapTaskTest`, `AdoptionTest.whatAnotherBuildMappedIsMappedAgain`, and the two `KeptShuffleTest`s' cases of accepted attempts. Both simulations' kept jobs may now be fickle.
+**Tests.** `KeptMapTaskTest`, `AdoptionTest.whatAnotherBuildMappedIsMappedAgain`, and the cases of accepted attempts in `KeptMapsTest` and the shuffle's `KeptShuffleTest`. Both simulations' kept jobs may now be fickle.
 
 **Cost.** One small order for each map. The first scan after the upgrade decodes everything.

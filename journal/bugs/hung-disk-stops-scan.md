@@ -10,6 +10,6 @@
 
 **A wrong first version** dropped a listed worker when any attempt anywhere stood still, and so threw away a reduce there that was advancing.
 
-**Tests.** `SickWorkersTest`, `KeptShuffleTest.aMapGetsABackupOnANightWhenNoneHasReadItsInput`, and the metadata service's `CutsTest.jobsDoWithoutAHungWorkerUnlessMostAreHung`.
+**Tests.** `SickWorkersTest`, `KeptMapsTest.aMapGetsABackupOnANightWhenNoneHasReadItsInput`, and the metadata service's `CutsTest.jobsDoWithoutAHungWorkerUnlessMostAreHung`.
 
 **Cost.** A finisher or a lone task that reads nothing for 30 s runs twice, on an idle worker. A job gives up a cut-off worker sooner.

@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | Something else filled the disks in a job's first two seconds, and the job was blamed | Figures from that time were ignored, since they might be older than the job | Workers state their room when they first hear of a job, and any statement that arrives after its start counts | `SpaceTest.aJobWhoseRoomOthersTookAtItsStartWaits` |
-| A later night kept its refused maps' records, and failed when there was room | Its homes were never emptied, to spare pulling the kept output again | They are emptied like any job's | `aLaterNightsHomesDropWhatRefusedMapsSentThem`, in the scheduler's `KeptShuffleTest` |
+| A later night kept its refused maps' records, and failed when there was room | Its homes were never emptied, to spare pulling the kept output again | They are emptied like any job's | `aLaterNightsHomesDropWhatRefusedMapsSentThem`, in `KeptHomesTest` |
 | The output of stopped attempts took the room | It stays for up to 13 minutes, and counted as the job's need | The job waits for it, for up to 15 minutes, if its finished parts show that the rest would fit | `SpaceTest.aJobThatWouldFitWaitsForItsStoppedAttemptsOutputToGoButNoLonger` |
 
 The shuffle's expected failure demanded that homes drop refused records unasked. The scheduler decides that, so `refusedAttemptsLeaveHomesThatAreEmptiedAndWhatWasKeptReturns` replaces it, and also compares every record.

@@ -8,4 +8,4 @@ Found by an independent model tester (`nights`).
 
 **Fix.** While a partition has lost its home, or a mirror stands in for some of the input, only homeless partitions are placed.
 
-**Test.** The scheduler's `KeptShuffleTest.noPartitionLeavesItsHomeWhileASourceIsGone`. **Cost.** A new worker gets its share some nights later.
+**Test.** `KeptHomesTest.noPartitionLeavesItsHomeWhileASourceIsGone`. **Cost.** A new worker gets its share some nights later.

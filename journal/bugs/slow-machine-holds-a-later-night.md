@@ -6,6 +6,6 @@
 
 **Fix.** A kept map reports what share of its input it has to read. After 5 s it is held against the finished maps' pace for that share.
 
-**Test.** `aSlowMapIsHeldAgainstWhatItHasToRead`, in the scheduler's `KeptShuffleTest`, which was seen failing. A map that decodes everything still gets no backup.
+**Test.** `aSlowMapIsHeldAgainstWhatItHasToRead`, in `KeptMapsTest`, which was seen failing. A map that decodes everything still gets no backup.
 
 **Cost.** A number in each report of progress. Maps on a released worker, and those that have not reported yet, keep the old rule.

@@ -20,50 +20,39 @@ import roost.wire.proto.JobState;
 import roost.wire.rpc.RpcServer;
 
 class JobWaitTest {
+  private static final JobRecord RUNNING =
+      JobRecord.newBuilder().setState(JobState.RUNNING).setSubmittedMillis(5).build();
+
+  private final AtomicInteger calls = new AtomicInteger();
+
   @ParameterizedTest
   @CsvSource({"SUCCEEDED, 0", "FAILED, 1", "CANCELLED, 1"})
   void theWaitOutlastsAnOutageAndTellsTheJobsEnd(JobState end, int exitCode) throws IOException {
-    AtomicInteger calls = new AtomicInteger();
-    try (RpcServer leader = new RpcServer("127.0.0.1:0", "secret")) {
-      leader.handle(
-          SchedulerMethods.JOB_STATUS,
-          _ ->
-              switch (calls.incrementAndGet()) {
-                case 1 -> JobRecord.newBuilder().setState(JobState.RUNNING).build();
-                case 2 -> throw new RoostException(ErrorCode.UNAVAILABLE, "No quorum");
-                default -> JobRecord.newBuilder().setState(end).build();
-              });
-      leader.start();
-      ClientConfig config = new ClientConfig(List.of(leader.address()), "secret");
-      try (RoostClient client = RoostClient.connect(config, null)) {
-        assertThat(JobWait.follow(new JobClient(client), 1, false)).isEqualTo(exitCode);
-      }
-    }
+    assertThat(followThroughAnOutage(RUNNING.toBuilder().setState(end))).isEqualTo(exitCode);
     assertThat(calls).hasValue(3);
   }
 
   @Test
-  void anotherJobThatHasItsIdAfterAnOutageIsNotTakenForIt() throws IOException {
-    AtomicInteger calls = new AtomicInteger();
+  void anotherJobThatHasItsIdAfterAnOutageIsNotTakenForIt() {
+    var another = RUNNING.toBuilder().setState(JobState.SUCCEEDED).setSubmittedMillis(9);
+    assertThatThrownBy(() -> followThroughAnOutage(another))
+        .hasMessageContaining("another job has its id");
+  }
+
+  private int followThroughAnOutage(JobRecord.Builder afterwards) throws IOException {
     try (RpcServer leader = new RpcServer("127.0.0.1:0", "secret")) {
       leader.handle(
           SchedulerMethods.JOB_STATUS,
           _ ->
               switch (calls.incrementAndGet()) {
-                case 1 ->
-                    JobRecord.newBuilder().setState(JobState.RUNNING).setSubmittedMillis(5).build();
+                case 1 -> RUNNING;
                 case 2 -> throw new RoostException(ErrorCode.UNAVAILABLE, "No quorum");
-                default ->
-                    JobRecord.newBuilder()
-                        .setState(JobState.SUCCEEDED)
-                        .setSubmittedMillis(9)
-                        .build();
+                default -> afterwards.build();
               });
       leader.start();
       ClientConfig config = new ClientConfig(List.of(leader.address()), "secret");
       try (RoostClient client = RoostClient.connect(config, null)) {
-        assertThatThrownBy(() -> JobWait.follow(new JobClient(client), 1, false))
-            .hasMessageContaining("another job has its id");
+        return JobWait.follow(new JobClient(client), 1, false);
       }
     }
   }
