@@ -38,4 +38,4 @@ Under the same four `dd`, the worker stayed `ready`, and no repair began. The se
 
 ## Left
 
-New connections to such a worker still wait. Four writes in that run failed on handshakes with one machine, perhaps so. A job's `Crew` can still do without a source that its homes can't reach.
+New connections to such a worker [were dealt with later](bugs/busy-node-takes-no-connection.md). Four writes in that run failed on handshakes with one machine, perhaps so. A job's `Crew` can still do without a source that its homes can't reach.

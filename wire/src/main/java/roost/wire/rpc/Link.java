@@ -259,6 +259,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     if (node != null) {
       node.reached();
     }
+    Starvation.letOthersRun();
   }
 
   void write(ByteBuffer... buffers) throws RoostException {

@@ -286,7 +286,7 @@ public final class RpcServer implements AutoCloseable {
         String peer = "" + socket.socket().getRemoteSocketAddress();
         Link link = new Link(socket, peer, STALL_TIMEOUT);
         lobby.enter(link);
-        Threads.start(() -> converse(socket, link));
+        Starvation.startSoon(() -> converse(socket, link));
       } catch (IOException e) {
         room.release();
         if (port.calls().isOpen()) {
