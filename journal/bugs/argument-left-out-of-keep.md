@@ -10,8 +10,9 @@
 
 **Rejected.** I had thought that naming output by all arguments would end reuse between jobs. It only makes a job say which arguments its mappers can do without. Hashing what the mapper has captured needs no new method, but can't see into static fields or the JDK's objects.
 
-**Left.** The command makes the name, so jobs from an earlier release's command keep the earlier rule among themselves.
+**Older commands.** The command makes the name, so the released one still got stale output from an upgraded cluster. The leader now adds a digest of all the arguments to a jar's name if that has none (`OlderSpecs`). It does so before it logs the job, so no format is needed. Scans keep their names.
+On real processes, the released command then got the right answer for another argument, and reused its input for the same one.
 
-**Test.** `ReuseTest.aUsersPipelineIsReusedUntilItsArgumentsOrItsCodeChange`.
+**Tests.** `ReuseTest.aUsersPipelineIsReusedUntilItsArgumentsOrItsCodeChange` and `MetaNodeTest.anOlderCommandsJarSharesKeptOutputOnlyWithEqualArguments`.
 
 **Cost.** A jar that relied on reuse between jobs with different arguments maps its input for each set of them, until it overrides `keptArgs`.

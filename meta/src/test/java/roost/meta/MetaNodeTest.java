@@ -214,6 +214,32 @@ class MetaNodeTest {
   }
 
   @Test
+  void anOlderCommandsJarSharesKeptOutputOnlyWithEqualArguments() throws IOException {
+    openBlock("a", "b", "c");
+    String old = "build job 1f Lengths min 1/2";
+    assertThat(formOnceSubmitted("own.jar", old, "a", "b"))
+        .endsWith(" min 1/2")
+        .isEqualTo(formOnceSubmitted("own.jar", old, "a", "b"))
+        .isNotEqualTo(formOnceSubmitted("own.jar", old, "a, b"));
+
+    String current = "build job 1f Lengths/2e 0: 1";
+    assertThat(formOnceSubmitted("own.jar", current, "a")).isEqualTo(current);
+    String scans = "build app roost.scan.ScanJob 1";
+    assertThat(formOnceSubmitted("", scans, "a")).isEqualTo(scans);
+    assertThat(formOnceSubmitted("own.jar", "", "a")).isEmpty();
+  }
+
+  private String formOnceSubmitted(String jar, String form, String... args) throws IOException {
+    SubmitJob.Builder job = SubmitJob.newBuilder();
+    job.addAttachmentsBuilder().setPath("own.jar");
+    var spec = job.getSpecBuilder().setJar(jar).setJobClass("Lengths").setMaps(1);
+    spec.addAllArgs(List.of(args)).setKeptForm(form).addStagesBuilder().setKeptForm(form);
+    var logged = meta.mutate(Command.newBuilder().setSubmitJob(job)).getJob().getSpec();
+    assertThat(logged.getStages(0).getKeptForm()).isEqualTo(logged.getKeptForm());
+    return logged.getKeptForm();
+  }
+
+  @Test
   void aCommitOfTooManyFoldersIsNeverLogged() throws IOException {
     Command.Builder files = Command.newBuilder();
     Command.Builder task = Command.newBuilder();

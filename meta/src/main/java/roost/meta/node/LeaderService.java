@@ -121,6 +121,7 @@ final class LeaderService {
       current.await(Controller::isReadyToPlace);
       JobCodes codes = new JobCodes(state.topology(), current.call(leader -> leader.peers(0)));
       complete.getSubmitJobBuilder().getSpecBuilder().setJobCode(codes.forNewJobs());
+      OlderSpecs.nameKeptOutputByArguments(complete.getSubmitJobBuilder().getSpecBuilder());
       if (state.activeFormat() < 5) {
         // It only saves time, and there is no catalogue yet.
         JobSpec.Builder spec = complete.getSubmitJobBuilder().getSpecBuilder().clearKeptSelection();
