@@ -19,7 +19,7 @@ Models that read or tested Roost left these. Those that proved to be bugs are in
 ## Still open
 
 - **A drain needs room for a whole group on one worker.** I made repair treat a draining holder as lost, to get its sharing of blocks. The group still did not move, and undoing a drain no longer cancelled its moves.
-  A shared group also keeps its leaver as a standby until one worker has it all, so a fix needs standbys that leave block by block. `SpreadingTest` has two tests of this known bug.
+  A shared group also keeps its leaver as a standby until one worker has it all, so a fix needs standbys that leave block by block. `SpreadingTest` has a test of this known bug.
 - **`withdrawAllResults` takes time for every result of every running job.** For a million, the most maps that a job has, it took 2.6 s of processor time in memory, in one run. It runs only after lost changes.
   Its changes spill to disk, and a leader that applies one long entry keeps the lead. I tried leaving the rows to the sweep of ended jobs. Two tests of `JobsTest` failed: a withdrawn result still made output, and a new one was missing.
   A fix needs a new key for each run of a job's tasks, so it was undone. No promise depends on that time. A job's end was not measured.

@@ -36,7 +36,7 @@ The first attempt took 8 KiB off each file for partial pages. Neighbouring files
 
 ## What is left
 
-- A shared-out group keeps its dead holder as a standby until some worker can gather it, so that worker's drain waits, and so does `can-stop`.
+- A shared-out group keeps its dead holder as a standby until some worker can gather it, so that worker's drain waits.
 - A part never gives a block back. If a worker returns after the others have made up for it, those blocks have four copies until the group is gathered.
 - A group is shared among twelve workers at most. A drain still needs room for a whole group, and says so.
 - Writes, or a job that starts between the two looks, can take the room that a purge returns. The next looks then purge more.

@@ -88,13 +88,30 @@ class SpreadingTest {
   }
 
   @Test
-  @KnownBug("can-stop takes a worker with part of a shared group for one that is catching up")
   void aWorkerMayStopOnceEveryBlockHasThreeCopies() throws IOException {
     startWithFreeBlocks(5, "r1w4", "r1w5", "r1w6", "r1w7");
     cluster.stop("r1w3");
-    cluster.run(5 * REPAIR_SECONDS);
+    cluster.run(5);
+    for (int second = 0; second < 5 * REPAIR_SECONDS; second++) {
+      assertThat(cluster.isHealthy() || !objectionsTo("r1w1").isEmpty()).isTrue();
+      cluster.run(1);
+    }
+    assertThat(objectionsTo("r1w1")).isEmpty();
 
-    assertThat(cluster.leader.objectionsToStopping(List.of("r1w1")).getReasonsList()).isEmpty();
+    for (String part : List.of("r1w4", "r1w5", "r1w6", "r1w7")) {
+      if (!cluster.groupsOf(part).isEmpty()) {
+        assertThat(objectionsTo(part)).isEmpty();
+        assertThat(objectionsTo("r1w1", part)).anyMatch(why -> why.contains("the same data"));
+      }
+    }
+
+    cluster.stop("r1w4", "r1w5");
+    cluster.run(5);
+    assertThat(objectionsTo("r1w1")).contains("r1w4 is silent");
+  }
+
+  private List<String> objectionsTo(String... stopping) throws IOException {
+    return cluster.leader.objectionsToStopping(List.of(stopping)).getReasonsList();
   }
 
   @Test

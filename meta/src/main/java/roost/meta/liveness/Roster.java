@@ -406,7 +406,7 @@ public final class Roster {
     return status(contact) == Status.LIVE && contact.wasCaughtUp;
   }
 
-  private boolean isCaughtUp(String worker, List<GroupRecord> groups) {
+  boolean isCaughtUp(String worker, List<GroupRecord> groups) {
     Contact contact = contact(worker);
     if (contact.vitals.report().getHung() || isUnsteady(worker)) {
       return false;

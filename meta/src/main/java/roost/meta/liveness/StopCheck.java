@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Objections;
 import roost.wire.proto.WorkerInfo;
@@ -35,7 +36,10 @@ public final class StopCheck {
     for (String name : stopping) {
       topology.require(name);
       for (GroupRecord group : topology.groupsOf(name)) {
-        if (hasBytes(group) && group.getHoldersList().contains(name)) {
+        if (isSharedOut(group)) {
+          sameData(copies.serving(group).stream().filter(stopping::contains).sorted().toList())
+              .ifPresent(reasons::add);
+        } else if (hasBytes(group) && group.getHoldersList().contains(name)) {
           tooFewLeft(group, stopping).ifPresent(reasons::add);
           if (writes.areStrandedIn(group)) {
             reasons.add("an open write has yet to move its bytes off " + name);
@@ -47,8 +51,10 @@ public final class StopCheck {
     for (WorkerInfo worker : topology.workers()) {
       String name = worker.getName();
       if (!stopping.contains(name)) {
-        troubleOf(name)
-            .filter(_ -> topology.groupsOf(name).stream().anyMatch(this::hasBytes))
+        List<GroupRecord> own =
+            topology.groupsOf(name).stream().filter(group -> !isSharedOut(group)).toList();
+        troubleOf(name, own)
+            .filter(_ -> own.stream().anyMatch(this::hasBytes))
             .ifPresent(trouble -> reasons.add(name + " is " + trouble));
       }
     }
@@ -61,6 +67,24 @@ public final class StopCheck {
     return group.getLiveBlocks() > 0 || writes.areIn(group);
   }
 
+  /**
+   * Whether repair has come to rest with three sound copies of each block, some of them in parts.
+   */
+  private boolean isSharedOut(GroupRecord group) {
+    if (group.getStandbysCount() == 0 || !group.getJoining().isEmpty() || writes.areIn(group)) {
+      return false;
+    }
+    List<String> sources = copies.serving(group);
+    return copies.counts(group).fewest() >= Frames.COPIES
+        && !copies.hasUnsteady(sources)
+        && sources.stream().noneMatch(roster.cutOff()::contains);
+  }
+
+  private static Optional<String> sameData(List<String> going) {
+    return Optional.of(String.join(" and ", going) + " hold copies of the same data")
+        .filter(_ -> going.size() > 1);
+  }
+
   private Optional<String> tooFewLeft(GroupRecord group, List<String> stopping) {
     List<String> holders = group.getHoldersList().stream().sorted().toList();
     List<String> going = new ArrayList<>(holders.stream().filter(stopping::contains).toList());
@@ -70,7 +94,7 @@ public final class StopCheck {
     }
     List<String> staying = holders.stream().filter(holder -> !going.contains(holder)).toList();
     if (going.size() > 1) {
-      return Optional.of(String.join(" and ", going) + " hold copies of the same data");
+      return sameData(going);
     }
     if (copies.machines(staying) < 2) {
       return Optional.of(
@@ -80,8 +104,8 @@ public final class StopCheck {
     return Optional.empty();
   }
 
-  private Optional<String> troubleOf(String worker) {
-    if (!roster.isCaughtUp(worker)) {
+  private Optional<String> troubleOf(String worker, List<GroupRecord> groups) {
+    if (!roster.isLive(worker) || !roster.isCaughtUp(worker, groups)) {
       return Optional.of(roster.isLive(worker) ? "catching up" : "silent");
     }
     return roster.cutOff().contains(worker) ? Optional.of("cut off") : Optional.empty();
