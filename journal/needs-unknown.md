@@ -15,6 +15,7 @@ The first must get the room, since a job that fits must not fail. So the second 
 |---|---|
 | Give up on a task that was refused though its worker's room was nearly a whole disk | Built first. `RoomierWorkerTest` failed, rightly: other tasks may have taken that room meanwhile |
 | **Spare the trash if the task's own files took 15/16 of the largest worker's disks** | Chosen. It covers a runaway task on a nearly empty cluster whose workers have one disk each. Test: `StuckJobTrashTest.aTaskThatHadAWholeDiskFailsWithoutAskingTheTrash` |
+| The same from 7/16, so that half-full disks are covered | Built and taken out. The endless task then spared the trash, but a task that needed the trash's half never got it: `StuckJobTrashTest.aTaskThatNeedsTheOtherHalfGetsItFromTheTrash`. The two tests give the scheduler the same events |
 | Fail a job by an estimate from its finished tasks | On paper. The longest run first, so it would fail jobs that fit. An estimate may [only make a job wait](bugs/jobs-that-fit-failed.md) |
 | Let jobs that gave way begin again one at a time | On paper. Small ones would wait behind large ones for nothing. The oldest never gives way, so all end as it is |
 

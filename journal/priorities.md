@@ -38,6 +38,17 @@ Jobs of a few tasks that hang can't be told from small ones until each has run f
 Now a job's age is added to its slot time in that order, so a newcomer goes before those that have waited. On one simulated worker, five maps of 0.2 s beside 64 such jobs took 28 s before, and take 1.4 s at most.
 Age plays no part in who loses a place: younger jobs that hang would then keep an older one out for ever. A small job that arrives before or amid such a burst still takes its turn in it.
 
+Two cures for that were tried on one simulated worker of four slots. These are the seconds until the two maps of a small job were done, when it was the 5th, 33rd and 60th of 65 jobs. All the others hung.
+
+| Rule | Maps of 0.2 s | Maps of 0.8 s | Attempts at once |
+|---|---|---|---|
+| **As it is:** two places, for a second each | 35, 17, 32 | 37, 18, 34 | 6 |
+| For a quarter of a second each | 10, 10, 10 | 65, 48, 64 | 7 |
+| Eight places | 0.3, 9, 9 | 0.9, 11, 11 | 12 |
+
+Neither was kept. Shorter turns stop the small job's own tasks, and a cold runner needs more than that to start. Eight places put twice as many tasks into a worker's memory.
+The jobs look alike until they run, so in any order the last waits for all the others' turns. `SharingTest.aSmallJobAmidABurstOfJobsThatHangStartsSoon` stays a known bug.
+
 ## Disks
 
 A request's place in a disk's queue is its arrival, a second earlier for a high job and a second later for a low one. Strict order would starve a follow-up beside the night.

@@ -31,4 +31,4 @@ Chosen on paper. Only the last was built.
 - A purge that takes the reaper over 8 s counts only as far as it has got.
 - Tasks that are refused only every few minutes can miss the 40 s, while removals of a block or more keep coming.
 - A task that fits on no disk still asks the trash until that is empty, [unless it had a whole disk](needs-unknown.md).
-- Output of attempts that were stopped stays on the disks for minutes. A job that needs that room [waits only if it has finished a part](bugs/jobs-that-fit-failed.md).
+- Output of attempts that were stopped stays on the disks for minutes. A job that needs that room [waits only if its output can be estimated](bugs/stopped-output-fails-job.md).

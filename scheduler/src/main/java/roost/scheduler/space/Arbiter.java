@@ -68,8 +68,13 @@ public final class Arbiter {
     this.ledgers = ledgers;
   }
 
-  /** Call it each second. */
-  public void decide(List<? extends Tenant> jobs, Outlook.Trash trash, long now) {
+  /**
+   * Call it each second.
+   *
+   * @param finished other jobs, which keep their space until their output has been repaired
+   */
+  public void decide(
+      List<? extends Tenant> jobs, List<? extends Tenant> finished, Outlook.Trash trash, long now) {
     trashGaveAt = trash == Outlook.Trash.GIVING ? now : trashGaveAt;
     Map<Ledgers.Volumes, Long> rooms = jobs.isEmpty() ? Map.of() : ledgers.rooms();
     for (Tenant job : jobs) {
@@ -80,7 +85,7 @@ public final class Arbiter {
               trash == Outlook.Trash.GIVING ? OptionalLong.empty() : job.waitingOutputBytes(), now);
     }
     if (jobs.stream().anyMatch(job -> job.refusals().isStuck())) {
-      new Round(jobs, trash, now).judgeAll();
+      new Round(jobs, finished, trash, now).judgeAll();
     }
   }
 
@@ -88,11 +93,17 @@ public final class Arbiter {
   private final class Round {
     private final long diskBytes = Math.max(1, ledgers.diskBytes());
     private final List<Holding> ranked;
+    private final List<? extends Tenant> finished;
     private final Outlook.Trash trash;
     private final long now;
     private boolean runsEnded;
 
-    Round(List<? extends Tenant> jobs, Outlook.Trash trash, long now) {
+    Round(
+        List<? extends Tenant> jobs,
+        List<? extends Tenant> finished,
+        Outlook.Trash trash,
+        long now) {
+      this.finished = finished;
       this.trash = trash;
       this.now = now;
       ranked = jobs.stream().sorted(BY_RANK).map(this::weigh).toList();
@@ -130,10 +141,14 @@ public final class Arbiter {
       Tenant job = stuck.job;
       Prospects prospects = job.prospects();
       boolean roomIsDue = Runs.jobOf(job.run()) <= newestThatWaits;
+      boolean inItsOwnWay = matters(job.stoppedBytesInItsWay(ledgers.roomBytes()), stuck);
+      job.refusals()
+          .pauseWritersIf(
+              inItsOwnWay && !ledgers.couldStore((long) job.outputToCome().orElse(0)), now);
       boolean excused =
           stuck.share < SMALL_SHARE
               || (roomIsDue && now < nobodyFailsUntil)
-              || matters(job.stoppedBytesInItsWay(ledgers.roomBytes()), stuck)
+              || inItsOwnWay
               || prospects.filledBytes(ledgers.rooms()) > OUTWEIGHED * sum(ranked, Holding::bytes)
               || matters(
                   sum(ranked, each -> each.getsOn() ? each.localBytes : each.bytes) - stuck.bytes,
@@ -160,8 +175,16 @@ public final class Arbiter {
           end(fewestOf(yielding, stuck.bytes), stuck, other -> other.yieldTo(job));
         }
       } else if (!excused) {
-        end(List.of(stuck), stuck, Tenant::failForSpace);
+        end(List.of(stuck), stuck, _ -> giveUp(stuck));
       }
+    }
+
+    /** It must not wait in place for a finished job, whose repair may lack this very room. */
+    private void giveUp(Holding stuck) {
+      finished.stream()
+          .filter(other -> matters(SpaceUses.total(ledgers.useOf(other.run())), stuck))
+          .findFirst()
+          .ifPresentOrElse(stuck.job::yieldTo, stuck.job::failForSpace);
     }
 
     /** Whether so much of other jobs' could well be what a stuck one lacks. */

@@ -32,6 +32,9 @@ public final class Refusals {
   /** Two refusals this far apart may be chance, once. After that the task is just slow. */
   private static final long UNRELATED_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** With the default delete delay, a refused attempt's output has usually gone by then. */
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofMinutes(4).toNanos();
+
   /** A full home says so more often than this, and a refused task is tried again sooner. */
   static final long RECENT_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -70,6 +73,7 @@ public final class Refusals {
   // had waited.
   private long refusedOutputBytes;
   private long firstWaitNanos;
+  private boolean paused;
 
   public Refusals(Ledgers ledgers) {
     this.ledgers = ledgers;
@@ -128,6 +132,24 @@ public final class Refusals {
   public boolean blocksStillLackRoom() {
     return stuckTasks.containsKey(WRITERS)
         || (stuckTasks.containsKey(EVERY_TASK) && !ledgers.couldStore(refusedOutputBytes));
+  }
+
+  /**
+   * Call it each second while the job is stuck. A try with part of the room would be refused again,
+   * and what it left behind would be in the next one's way.
+   */
+  void pauseWritersIf(boolean awaitsOwnRoom, long now) {
+    Spell blocks = stuckTasks.get(EVERY_TASK);
+    paused = awaitsOwnRoom && blocks != null && now - blocks.last < LONGEST_PAUSE_NANOS;
+  }
+
+  /** Whether refused tasks should not be tried again yet. */
+  public boolean pausesWriters() {
+    return paused && stuckTasks.containsKey(EVERY_TASK);
+  }
+
+  public long refusedOutputBytes() {
+    return refusedOutputBytes;
   }
 
   private void remember(Refusal refusal) {

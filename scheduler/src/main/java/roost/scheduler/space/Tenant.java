@@ -1,5 +1,6 @@
 package roost.scheduler.space;
 
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -18,10 +19,13 @@ public interface Tenant {
   long storedBytes();
 
   /**
-   * All copies of its {@link StoppedOutput}, if its finished parts show that it would fit without
+   * All copies of its {@link StoppedOutput}, if its parts so far show that it would fit without
    * them. Otherwise 0.
    */
   long stoppedBytesInItsWay(long roomBytes);
+
+  /** An estimate of what its unfinished parts will write, without the copies. */
+  OptionalDouble outputToCome();
 
   /** The most that an attempt has written which now waits for room. Empty if none does. */
   OptionalLong waitingOutputBytes();

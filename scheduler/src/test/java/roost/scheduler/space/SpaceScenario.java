@@ -12,8 +12,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import roost.scheduler.core.Script;
+import roost.scheduler.core.Script.Run;
 import roost.scheduler.core.events.Event;
 import roost.scheduler.space.Outlook.Trash;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure;
+import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.AttemptProgress;
 import roost.wire.proto.JobState;
 import roost.wire.proto.PartitionSizes;
 import roost.wire.proto.SchedulerOrder;
@@ -76,6 +81,25 @@ abstract class SpaceScenario {
 
   void failMaps(long writtenBytes) {
     script.running(MAP).forEach(run -> script.failForSpace(run, writtenBytes));
+  }
+
+  void writes(Run run, long bytes, long waitedMillis) {
+    writes(run, 0.5f, bytes, waitedMillis);
+  }
+
+  void writes(Run run, float fraction, long bytes, long waitedMillis) {
+    var progress =
+        AttemptProgress.newBuilder()
+            .setAttempt(run.id())
+            .setFraction(fraction)
+            .setOutputBytes(bytes)
+            .setRoomWaitMillis(waitedMillis);
+    script.say(run.worker(), WorkerEvent.newBuilder().setProgress(progress));
+  }
+
+  void refuseBlocks(Run run, long writtenBytes) {
+    var failure = AttemptFailure.newBuilder().setBlame(Blame.SPACE).setNoRoomForBlocks(true);
+    script.end(run, AttemptEnded.newBuilder().setFailure(failure.setWrittenBytes(writtenBytes)));
   }
 
   void isFull(String home) {

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Script;
@@ -21,15 +20,15 @@ import roost.testing.KnownBug;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
-import roost.wire.proto.AttemptProgress;
 import roost.wire.proto.Command;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Failure;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
 import roost.wire.proto.Priority;
+import roost.wire.proto.Reply;
 import roost.wire.proto.Usage;
-import roost.wire.proto.WorkerEvent;
 
 /** Which stuck job fails, and when. */
 class SpaceTest extends SpaceScenario {
@@ -114,14 +113,9 @@ class SpaceTest extends SpaceScenario {
   @Test
   void refusalsOfBlocksCountTogetherWhicheverTasksMeetThem() {
     script.submit(spec().setMaps(3).setReduces(0));
-    var failure =
-        AttemptFailure.newBuilder()
-            .setBlame(Blame.SPACE)
-            .setNoRoomForBlocks(true)
-            .setWrittenBytes(DISK_BYTES / 4);
 
     for (Run run : script.running(MAP).subList(0, 2)) {
-      script.end(run, AttemptEnded.newBuilder().setFailure(failure));
+      refuseBlocks(run, DISK_BYTES / 4);
       script.pass(Duration.ofSeconds(6));
     }
 
@@ -183,77 +177,10 @@ class SpaceTest extends SpaceScenario {
     assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
 
-  @Test
-  void aJobThatWouldFitWaitsForItsStoppedAttemptsOutputToGoButNoLonger() {
-    stopAWriterOf(3);
-
-    eachSecond(13 * 60, () -> failMaps(DISK_BYTES / 8));
-    assertThat(script.proposed).isEmpty();
-    eachSecond(3 * 60, () -> failMaps(DISK_BYTES / 8));
-    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
-  }
-
-  @Test
-  @KnownBug("Without a finished part, nothing tells that the job would fit")
-  void soDoesOneThatHasFinishedNoPart() {
-    script.submit(spec().setMaps(1).setReduces(0));
-    writes(script.only(MAP), DISK_BYTES / 4, 0);
-    script.fail(script.only(MAP), Blame.CLUSTER, "stopped");
-
-    eachSecond(60, () -> failMaps(DISK_BYTES / 3));
-    assertThat(script.proposed).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"too many tasks, 30, 8", "a task that runs away, 3, 1"})
-  void aJobThatWouldNotFitEitherWayDoesNotWaitForThat(String what, int maps, int partOfADisk) {
-    stopAWriterOf(maps);
-
-    eachSecond(15, () -> failMaps(DISK_BYTES / partOfADisk));
-    assertThat(proposedEnd()).as(what).isEqualTo(JobState.FAILED);
-  }
-
-  private void stopAWriterOf(int maps) {
-    script.submit(spec().setMaps(maps).setReduces(0));
-    measure(Trash.NOTHING, 0, 0, 0);
-    Run done = script.runs.get(0);
-    Run stopped = script.runs.get(1);
-    var part = Inputs.file("part", Inputs.extent(1, 2, 0, DISK_BYTES / 4));
-    script.finish(done, Script.resultOf(done).addFiles(part));
-    script.commitResults();
-    writes(stopped, DISK_BYTES / 4, 0);
-    script.fail(stopped, Blame.CLUSTER, "stopped");
-  }
-
-  @Test
-  void whatAStoppedAttemptHadWrittenIsStillTheJobs() {
-    script.submit(spec().setMaps(1).setReduces(0));
-    writes(script.only(MAP), DISK_BYTES / 4, 0);
-    script.fail(script.only(MAP), Blame.CLUSTER, "stopped");
-    script.pass(Duration.ofSeconds(1));
-    eachSecond(15, () -> failMaps(1));
-    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
-  }
-
   private void refuseOneOfThreeWriters(long waitedMillis) {
     script.submit(spec().setMaps(3).setReduces(0));
     script.running(MAP).forEach(run -> writes(run, DISK_BYTES / 50, waitedMillis));
-    var failure =
-        AttemptFailure.newBuilder()
-            .setBlame(Blame.SPACE)
-            .setNoRoomForBlocks(true)
-            .setWrittenBytes(DISK_BYTES / 50);
-    script.end(script.running(MAP).getFirst(), AttemptEnded.newBuilder().setFailure(failure));
-  }
-
-  private void writes(Run run, long bytes, long waitedMillis) {
-    var progress =
-        AttemptProgress.newBuilder()
-            .setAttempt(run.id())
-            .setFraction(0.5f)
-            .setOutputBytes(bytes)
-            .setRoomWaitMillis(waitedMillis);
-    script.say(run.worker(), WorkerEvent.newBuilder().setProgress(progress));
+    refuseBlocks(script.running(MAP).getFirst(), DISK_BYTES / 50);
   }
 
   @Test
@@ -370,6 +297,25 @@ class SpaceTest extends SpaceScenario {
     eachSecond(60, () -> script.running(MAP).forEach(run -> script.outgrow(run, DISK_BYTES / 2)));
 
     assertThat(script.proposed).allMatch(command -> command.getEndJob().getYieldsTo() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, DISK_BYTES / 2})
+  void aJobGivesWayToOneThatWaitsAtItsEndIfThatHoldsRoom(long heldBytes) {
+    script.submit(spec().setMaps(1).setReduces(0));
+    holds("a1", JOB, heldBytes);
+    script.finishAll(MAP);
+    script.commitResults();
+    script.reply(
+        Reply.newBuilder().setFailure(Failure.newBuilder().setCode(ErrorCode.UNAVAILABLE)));
+    submitSecondJob();
+
+    eachSecond(60, () -> script.running(MAP).forEach(run -> script.outgrow(run, DISK_BYTES / 2)));
+
+    assertThat(script.proposed)
+        .extracting(Command::getEndJob)
+        .extracting(EndJob::getJob, EndJob::getYieldsTo)
+        .containsExactly(tuple(JOB, 0L), tuple(2L, heldBytes > 0 ? JOB : 0L));
   }
 
   @Test

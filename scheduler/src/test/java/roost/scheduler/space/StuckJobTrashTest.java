@@ -60,6 +60,15 @@ class StuckJobTrashTest extends SpaceScenario {
     outgrowEveryDiskAt(DISK_BYTES / 2);
   }
 
+  @Test
+  void aTaskThatNeedsTheOtherHalfGetsItFromTheTrash() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.MAY_GIVE, DISK_BYTES / 2, DISK_BYTES / 2, DISK_BYTES / 2);
+    eachSecond(30, () -> failOnHolders(0, DISK_BYTES / 2));
+    assertThat(script.roomWantedFor).isNotEmpty();
+    assertThat(script.proposed).isEmpty();
+  }
+
   private void outgrowEveryDiskAt(long bytes) {
     script.submit(spec().setMaps(1).setReduces(0));
     measure(Trash.MAY_GIVE, bytes, bytes, bytes);

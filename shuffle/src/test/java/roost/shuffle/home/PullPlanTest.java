@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.api.FileId;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.records.Origin;
+import roost.testing.KnownBug;
 import roost.wire.MapDigests;
 import roost.wire.proto.Bookmark;
 import roost.wire.proto.Claim;
@@ -112,6 +113,16 @@ class PullPlanTest {
       now += plan.idleNanos(now);
     }
     assertThat(pauseMillis).containsExactly(40L, 5L, 10L, 20L, 40L, 40L);
+  }
+
+  @Test
+  @KnownBug("Among hundreds of sources, a quiet one's small buffer fills before it is asked again")
+  void aQuietSourceAmongSixHundredIsAskedAgainWithinASecond() {
+    plan.mappers(IntStream.range(0, 600).mapToObj(i -> "w" + i).collect(Collectors.toSet()), 0);
+    for (PullPlan.Order order = plan.next(0); order != null; order = plan.next(0)) {
+      plan.ended(order, true, 0, 0);
+    }
+    assertThat(plan.next(SECOND)).isNotNull();
   }
 
   @Test

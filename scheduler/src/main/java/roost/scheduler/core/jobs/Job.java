@@ -390,7 +390,9 @@ public final class Job {
               .formatted(Runs.name(id), cutOff.stream().map(Worker::name).toList()));
       doWithout(cutOff);
     }
-    tasks.sets.forEach(TaskSet::endBackOffs);
+    if (!space.refusals().pausesWriters()) {
+      tasks.sets.forEach(TaskSet::endBackOffs);
+    }
     shuffle.kept.askAgainIfOutdated();
     if (started) {
       followUp.tick();

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import roost.scheduler.space.FullHomes;
 import roost.scheduler.space.Litter;
 import roost.scheduler.space.Prospects;
 import roost.scheduler.space.Refusals;
+import roost.scheduler.space.Reservations;
 import roost.scheduler.space.Tenant;
 import roost.wire.Frames;
 import roost.wire.Runs;
@@ -80,6 +82,14 @@ final class JobSpace implements Tenant {
           .forEach(task.avoided::remove);
     }
     clearLitterIfDue();
+  }
+
+  /** See {@link Reservations}. Returns whether room is coming. */
+  boolean claimRoom(Task task, List<JobSpace> others) {
+    Set<String> gaining =
+        Reservations.claim(this, names(job.crew.inService()), others, context.ledgers);
+    task.avoided.removeAll(gaining);
+    return !gaining.isEmpty();
   }
 
   private void clearLitterIfDue() {
@@ -200,16 +210,24 @@ final class JobSpace implements Tenant {
   public long stoppedBytesInItsWay(long roomBytes) {
     TaskSet parts = job.tasks.parts();
     long stopped = parts.stoppedOutput.bytes(context.now());
-    if (stopped == 0 || parts.done() == 0) {
+    if (stopped == 0) {
       return 0;
     }
+    OptionalDouble needed = outputToCome();
+    double reach = (double) roomBytes / Frames.COPIES + stopped + unfinishedOutput().getSum();
+    return needed.isPresent() && needed.getAsDouble() <= reach ? Frames.COPIES * stopped : 0;
+  }
+
+  @Override
+  public OptionalDouble outputToCome() {
+    TaskSet parts = job.tasks.parts();
+    if (parts.done() == 0) {
+      return parts.expectedOutputBytes();
+    }
     LongSummaryStatistics finished = finishedParts();
-    LongSummaryStatistics unfinished = unfinishedOutput();
-    boolean fits =
-        unfinished.getMax() <= RUNAWAY * finished.getMax()
-            && (parts.tasks.size() - parts.done()) * finished.getAverage()
-                <= stopped + unfinished.getSum() + (double) roomBytes / Frames.COPIES;
-    return fits ? Frames.COPIES * stopped : 0;
+    return unfinishedOutput().getMax() <= RUNAWAY * finished.getMax()
+        ? OptionalDouble.of((parts.tasks.size() - parts.done()) * finished.getAverage())
+        : OptionalDouble.empty();
   }
 
   private Stream<Attempt> running() {
@@ -218,6 +236,9 @@ final class JobSpace implements Tenant {
 
   @Override
   public OptionalLong waitingOutputBytes() {
+    if (refusals.pausesWriters()) {
+      return OptionalLong.of(refusals.refusedOutputBytes());
+    }
     return running()
         .filter(each -> each.roomWait().isPositive())
         .mapToLong(Attempt::outputBytes)

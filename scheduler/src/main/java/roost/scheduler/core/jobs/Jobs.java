@@ -93,12 +93,12 @@ public final class Jobs {
     List<Worker> lost = roster.expire();
     lost.forEach(worker -> context.ledgers.lost(worker.name()));
     if (ticks % TICKS_PER_SECOND == 0) {
-      List<JobSpace> going =
+      List<JobSpace> heldAtTheirEnds =
           planned.values().stream()
-              .filter(job -> !job.recorder.ending())
+              .filter(job -> job.recorder.obstacle().isPresent())
               .map(job -> job.space)
               .toList();
-      arbiter.decide(going, roster.outlook().trash(), context.now());
+      arbiter.decide(going(), heldAtTheirEnds, roster.outlook().trash(), context.now());
     }
     for (Job job : planned.values()) {
       job.doWithout(lost);
@@ -109,6 +109,14 @@ public final class Jobs {
       job.tick();
     }
     failTheOneThatFillsTheHeap();
+  }
+
+  /** The jobs that are not ending. */
+  List<JobSpace> going() {
+    return planned.values().stream()
+        .filter(job -> !job.recorder.ending())
+        .map(job -> job.space)
+        .toList();
   }
 
   public void changed(JobRecord record) {

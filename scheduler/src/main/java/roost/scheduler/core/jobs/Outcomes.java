@@ -30,7 +30,7 @@ final class Outcomes {
 
   private Outcomes() {}
 
-  static void ended(Job job, Worker worker, AttemptEnded ended, long now) {
+  static void ended(Jobs jobs, Job job, Worker worker, AttemptEnded ended, long now) {
     job.tally.ended(ended);
     // One that was killed or written off is no longer known, and its result can never count.
     Attempt attempt = job.attemptOn(worker, ended.getAttempt());
@@ -47,7 +47,7 @@ final class Outcomes {
         succeeded(
             job, attempt, (noteIsRead ? result : result.clearNote()).build(), ended.getUsage());
       } else {
-        failed(job, attempt, ended, now);
+        failed(jobs, job, attempt, ended, now);
       }
     }
   }
@@ -87,7 +87,7 @@ final class Outcomes {
     }
   }
 
-  private static void failed(Job job, Attempt attempt, AttemptEnded ended, long now) {
+  private static void failed(Jobs jobs, Job job, Attempt attempt, AttemptEnded ended, long now) {
     Task task = attempt.task;
     job.chronicle.failed(attempt.id, ended.getFailure().getMessage());
     task.avoided.add(attempt.worker.name());
@@ -139,6 +139,9 @@ final class Outcomes {
       case TASK, UNRECOGNIZED -> {
         if (ended.getFailure().hasUnprovenBytes() && task.unprovenRefusals++ < MOST_TRIES) {
           // A disk can be full for too short a time to be measured.
+          if (task.unprovenRefusals == MOST_TRIES && job.space.claimRoom(task, jobs.going())) {
+            task.unprovenRefusals = 0;
+          }
           attempt.taskSet.backOff(attempt, Errors.messageOf(ended));
         } else if (++task.ownFailures < MOST_TRIES) {
           attempt.taskSet.abandon(attempt);

@@ -55,7 +55,7 @@ public final class WorkerNews {
           jobs.updateOncePlanned(
               event.getEnded().getAttempt().getJob(),
               worker,
-              job -> Outcomes.ended(job, worker, event.getEnded(), context.now()));
+              job -> Outcomes.ended(jobs, job, worker, event.getEnded(), context.now()));
       case PROGRESS -> {
         Attempt attempt = workloads.find(worker, event.getProgress().getAttempt());
         if (attempt != null) {

@@ -25,6 +25,7 @@ public final class Attempt implements Occupant {
   private double fraction;
   private String status = "";
   private long outputBytes;
+  private long outputAtLastAdvance;
   private Duration roomWait = Duration.ZERO;
   private OptionalDouble readShare = OptionalDouble.empty();
 
@@ -72,8 +73,7 @@ public final class Attempt implements Occupant {
 
   public void progress(AttemptProgress progress, long now) {
     status = progress.getStatus();
-    outputBytes = progress.getOutputBytes();
-    task.mostOutputBytes = Math.max(task.mostOutputBytes, outputBytes);
+    noteOutput(progress);
     roomWait = Duration.ofMillis(progress.getRoomWaitMillis());
     if (progress.hasReadShare()) {
       readShare = OptionalDouble.of(progress.getReadShare());
@@ -81,6 +81,19 @@ public final class Attempt implements Occupant {
     if (progress.getFraction() > fraction) {
       fraction = Math.min(1, progress.getFraction());
       advancedAt = now;
+    }
+  }
+
+  private void noteOutput(AttemptProgress progress) {
+    if (outputBytes > 0 && progress.getFraction() > fraction) {
+      outputAtLastAdvance = progress.getOutputBytes();
+    }
+    outputBytes = progress.getOutputBytes();
+    if (outputBytes > task.mostOutputBytes) {
+      task.mostOutputBytes = outputBytes;
+      boolean followsInput = 2 * outputAtLastAdvance >= outputBytes;
+      task.expectedOutputBytes =
+          followsInput ? outputBytes / Math.max(fraction, progress.getFraction()) : 0;
     }
   }
 

@@ -36,6 +36,9 @@ public final class Task {
   /** The most that any attempt has written to files, without the copies. */
   public long mostOutputBytes;
 
+  /** What that attempt would have written in all. 0 unless its output grew as it read on. */
+  double expectedOutputBytes;
+
   /** Kept output that it adopted was damaged. More may be, and one rerun must be enough. */
   public boolean adoptsNothing;
 

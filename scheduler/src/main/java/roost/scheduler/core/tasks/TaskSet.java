@@ -10,9 +10,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import roost.scheduler.core.figures.Chronicle;
 import roost.scheduler.core.figures.Condensed;
 import roost.scheduler.core.figures.CounterNames;
@@ -331,6 +333,21 @@ public final class TaskSet {
       task.cost = cost;
     }
     requeue(task);
+  }
+
+  /** What all tasks will write, if the progress of those that have written most tells that. */
+  public OptionalDouble expectedOutputBytes() {
+    List<Task> telling = tasks.stream().filter(task -> task.expectedOutputBytes > 0).toList();
+    ToDoubleFunction<Task> written = task -> (double) task.mostOutputBytes;
+    ToDoubleFunction<Task> cost = task -> (double) Math.max(1, task.plannedCost);
+    return 2 * sum(telling, written) > sum(tasks, written)
+        ? OptionalDouble.of(
+            sum(telling, task -> task.expectedOutputBytes) / sum(telling, cost) * sum(tasks, cost))
+        : OptionalDouble.empty();
+  }
+
+  private static double sum(List<Task> some, ToDoubleFunction<Task> measure) {
+    return some.stream().mapToDouble(measure).sum();
   }
 
   private void requeue(Task task) {

@@ -1,0 +1,15 @@
+# A high job's refused `fallocate` failed it beside a low job
+
+**Found by** an independent tester (a model), as a lead.
+
+**How it showed.** A low job held 440 MiB of the only large disk, of 500 MiB. A high job's task asked for 300 MiB in one piece. That job failed in 6 s, and the low one kept its space.
+
+**Cause.** No disk ran low, so nothing confirmed the task's word, and it used up its tries.
+
+**Fix.** Before such refusals begin to cost tries, jobs of lower priority give way if they hold over a quarter as much as some worker has left. The task then gets four more free tries, which take about 12 s. The same high job now succeeded in 6 s, and the low one after it.
+
+**Test.** `ReservationsTest`.
+
+**Left.** It doesn't wait for jobs of its own priority, or ask the trash. A task whose full disk is not the worker's says the same, and would never end on a busy cluster.
+
+**Cost.** Such a false word can make lower jobs start over.
