@@ -24,6 +24,7 @@ import roost.consensus.Transaction;
 import roost.consensus.storage.BufferedTransaction;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.OpenFiles;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Snapshots;
 import roost.meta.namespace.Tree;
@@ -40,6 +41,7 @@ import roost.wire.proto.Purged;
 import roost.wire.proto.ReadRight;
 import roost.wire.proto.Relocate;
 import roost.wire.proto.RemovedPart;
+import roost.wire.proto.RightHeld;
 import roost.wire.proto.Upkeep;
 import roost.wire.proto.Withdraw;
 
@@ -342,6 +344,26 @@ class PrivacyTest {
     run("bob", share("/bob/private", it -> it.addRead("carl")));
     run("carl", job("/carl/frozen", ""));
     assertThat(log.seenBy("carl", "/carl")).contains("/carl/frozen/sub/s");
+  }
+
+  @Test
+  void anOpenFileIsFollowedOutOfAFolderThatIsThenPurged() throws IOException {
+    RightHeld.Builder question =
+        RightHeld.newBuilder()
+            .setRight(
+                Rights.of(log.store, "bob")
+                    .withPlace(
+                        opened("bob", "/bob/in/readme"),
+                        FilePath.parse("/bob/in"),
+                        log.link("/bob/in/readme")));
+    run("bob", move("/bob/in/readme", "/bob/readme"));
+    run("bob", purge("/bob/in"));
+    log.reap(100);
+
+    assertThat(OpenFiles.areScattered(log.store, question.build())).isTrue();
+    assertThat(
+            Rights.of(log.store, "bob").holds(OpenFiles.followed(log.store, question.getRight())))
+        .isTrue();
   }
 
   @Test

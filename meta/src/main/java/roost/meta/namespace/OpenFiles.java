@@ -52,11 +52,12 @@ public final class OpenFiles {
             .anyMatch(folder -> !kept.contains(folder) && FolderShares.isShared(view, folder));
   }
 
-  /** Whether some file has left the ticket's folder since, so that each must be asked about. */
+  /** Whether a file may have left the ticket's folder since, so that each must be asked about. */
   public static boolean areScattered(View view, RightHeld question) {
-    ReadRight right = question.getRight();
-    return right.hasPlace()
-        && read(view, Table.MOVED_FILES.key(right.getPlace().getFolder()), 0) > question.getSince();
+    long folder = question.getRight().getPlace().getFolder();
+    boolean freed = folder != Tree.ROOT && !FolderTotals.read(view, folder).hasParent();
+    return question.getRight().hasPlace()
+        && (freed || read(view, Table.MOVED_FILES.key(folder), 0) > question.getSince());
   }
 
   /** The same right, with the place that its file has now. */
