@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.leader.RepairPurges;
 import roost.meta.repair.RoomNeeds;
 import roost.meta.stored.GroupRecord;
@@ -134,6 +136,19 @@ class RepairPurgesTest {
     log.cancel(first);
 
     assertThat(chosenWithin(LONG_SECONDS)).containsExactly("/enough");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void theTrashGivesWayToACopyInASecondRack(int freeBlocks) throws IOException {
+    cluster.start("r2w1");
+    cluster.workers.get("r2w1").freeBytes = (long) freeBlocks * BLOCK_BYTES;
+    save("/live", 10, STUCK);
+    discard("/in-the-first-rack", 12, AT_THE_TARGET);
+    discard("/enough", 12, List.of("r1w2", "r1w3", "r2w1"));
+
+    assertThat(chosenWithin(LONG_SECONDS)).containsExactly("/enough");
+    assertThat(cluster.health().getRepairObstacle()).contains("r2w1 has too little room");
   }
 
   private void loseHolder() throws IOException {

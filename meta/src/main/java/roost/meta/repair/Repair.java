@@ -98,12 +98,16 @@ public final class Repair {
   List<GroupRecord> plan(boolean mayStart, Agenda agenda, StuckRepairs stuckBefore) {
     List<GroupRecord> waiting = new ArrayList<>();
     List<GroupRecord> others = new ArrayList<>();
+    SecondRacks secondRacks = new SecondRacks(round, usable.workers());
     for (GroupRecord group : agenda.next(round.doubtful())) {
       if (hasNeedlessStandbys(group)) {
         round.releaseStandbys(group);
       } else if (group.getJoining().isEmpty()) {
         if (mayStart && isDue(group) && !awaitsMember(group)) {
           waiting.add(group);
+        }
+        if (mayStart && areSound(group.getHoldersList(), group)) {
+          secondRacks.noteIfStuck(group);
         }
       } else if (!group.getRelieving().isEmpty() && !(mayStart && isDue(group))) {
         others.add(group);

@@ -1,0 +1,13 @@
+# Three copies stayed in one rack, beside trash that could have made room
+
+**Found by** an independent tester (a model). The release has it too.
+
+**How it showed.** Two racks had three full workers each, and 70% of the data was in the trash. Two workers of one rack were destroyed. Repair purged enough for three copies and stopped, so an outage of the other rack made 12 of 71 files unreadable.
+
+**Cause.** Only a group that lacked a copy was ever noted as lacking room.
+
+**Fix.** `SecondRacks` notes a sound group in one rack if no live worker of another rack has room for it. The trash then gives way as for any stuck repair, after those that lack copies, and `status` names the obstacle.
+
+**Test.** `RepairPurgesTest.theTrashGivesWayToACopyInASecondRack`.
+
+**Limit.** Such a group is not shared among several workers, so one must have room for all of it.
