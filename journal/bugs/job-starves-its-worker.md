@@ -6,7 +6,7 @@
 
 **Cause.** Confinement only hid things.
 
-**Fix.** A confined runner and its children have the highest score for the kernel's killer. Under `full`, they may have 4,096 processes and threads together. Control groups would bound memory too, but need a delegation that only some service managers give.
+**Fix.** A confined runner and its children have the highest score for the kernel's killer. Under `full`, they may have 4,096 processes and threads together, and 512 more for each slot. At first the limit was fixed, and an independent tester (a model) passed it with 64 slots of 64 idle threads. Control groups would bound memory too, but need a delegation that only some service managers give.
 
 **Test.** `ConfinementTest.aRunnerGoesFirstWhenMemoryRunsOutAndCannotTakeAllProcesses` checks both settings. No machine was driven out of memory or processes.
 

@@ -122,7 +122,8 @@ public final class WorkerNode implements AutoCloseable {
             (own, code) ->
                 config
                     .confinement()
-                    .around(config.runnerCommand(), folder, budgets.path(), own, code),
+                    .around(
+                        config.runnerCommand(), folder, budgets.path(), own, code, config.slots()),
             config.confinement()::replacesTemporaryFolders,
             config.memory().runnersBytes(),
             () -> runnerConfig(config, self, folder),

@@ -42,6 +42,11 @@ public record Confinement(
     @Nullable Path uplinkFile) {
 
   private static final int LOOK_UP_SECONDS = 5;
+  private static final int THREADS_OF_A_RUNNER = 4096;
+
+  /** Many programs start a thread or two for each of the machine's cores. */
+  private static final int THREADS_PER_SLOT = 512;
+
   private static final String SHARED_MEMORY = "/dev/shm";
   private static final List<String> TEMPORARY =
       Stream.concat(RunnerFolders.TEMPORARY.stream(), Stream.of(SHARED_MEMORY)).toList();
@@ -70,7 +75,7 @@ public record Confinement(
 
   /** Why this machine can't confine at {@code level}, if so. */
   public static Optional<String> obstacle(Level level) throws IOException, InterruptedException {
-    List<String> trial = wrap(level, commonRules(level), List.of("true"));
+    List<String> trial = wrap(level, 0, commonRules(level), List.of("true"));
     Process process = new ProcessBuilder(trial).redirectErrorStream(true).start();
     String said = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
     return process.waitFor() == 0 ? Optional.empty() : Optional.of(said);
@@ -107,7 +112,12 @@ public record Confinement(
    * @param own the runner's folders, on those disks that had room for one
    */
   public List<String> around(
-      List<String> runner, WorkerFolder worker, Path budgetFile, List<Path> own, Runner.Code code)
+      List<String> runner,
+      WorkerFolder worker,
+      Path budgetFile,
+      List<Path> own,
+      Runner.Code code,
+      int slots)
       throws IOException {
     Map<Path, String> rules = commonRules(level);
     List<Path> covered = new ArrayList<>(secrets);
@@ -148,7 +158,7 @@ public record Confinement(
       rules.put(real(uplinkFile), "read-only");
     }
     secrets.forEach(folder -> rules.put(folder, "hidden"));
-    List<String> line = Handover.DISKS.to(wrap(level, rules, runner), budgetFile);
+    List<String> line = Handover.DISKS.to(wrap(level, slots, rules, runner), budgetFile);
     return uplinkFile == null ? line : Handover.UPLINK.to(line, uplinkFile);
   }
 
@@ -199,8 +209,8 @@ public record Confinement(
     return rules;
   }
 
-  private static List<String> wrap(Level level, Map<Path, String> rules, List<String> command)
-      throws IOException {
+  private static List<String> wrap(
+      Level level, int slots, Map<Path, String> rules, List<String> command) throws IOException {
     if (level == Level.OFF) {
       return command;
     }
@@ -212,6 +222,7 @@ public record Confinement(
     }
     String script = IOUtils.toString(Confinement.class.getResource("confine.sh"), UTF_8);
     line.addAll(List.of("bash", "-c", script, "roost-confine"));
+    line.add(Integer.toString(THREADS_OF_A_RUNNER + THREADS_PER_SLOT * slots));
     rules.forEach((folder, rule) -> line.addAll(List.of(rule, folder.toString())));
     line.add("--");
     line.addAll(command);

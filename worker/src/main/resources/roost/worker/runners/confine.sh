@@ -1,9 +1,11 @@
 # shellcheck shell=bash
 # Runs as root of new user and mount namespaces, changes what they show, and starts a runner there.
-# Arguments: pairs of a rule and a path, parents first; then --, and the runner's command.
+# Arguments: the most threads; pairs of a rule and a path, parents first; --; the runner's command.
 # The rules: hidden, read-only, writable; from=FOLDER and size=BYTES, which put that folder or an
 # empty one in memory there, writable; and link=TARGET, which restores a link that was covered.
 set -eu
+threads=$1
+shift
 # A working folder would stay reachable under whatever covers it.
 cd /
 read -r _ user _ </proc/self/uid_map
@@ -62,8 +64,9 @@ done
 # When memory runs out, the kernel ends a job's process, and not a node.
 echo 1000 2>/dev/null >/proc/self/oom_score_adj || true
 # A job that forks without end leaves the worker some processes. A lower limit stays.
-if (($$ == 1)) && [[ $(ulimit -u) == unlimited || $(ulimit -u) -gt 4096 ]]; then
-  ulimit -u 4096
+if (($$ == 1)); then
+  [[ $(ulimit -u) == unlimited || $(ulimit -u) -gt $threads ]] || threads=$(ulimit -u)
+  ulimit -u "$threads"
 fi
 
 # From a further user namespace, these mounts can't be undone.

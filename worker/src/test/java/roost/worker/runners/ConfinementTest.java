@@ -24,7 +24,7 @@ class ConfinementTest {
 
     List<String> line =
         new Confinement(Confinement.Level.FULL, List.of(), List.of(), List.of(), null)
-            .around(List.of("true"), worker, disk, List.of(), new Runner.Code(false, "ann"));
+            .around(List.of("true"), worker, disk, List.of(), new Runner.Code(false, "ann"), 1);
 
     assertThat(line).containsSequence("link=" + disk, link.toString());
   }
@@ -37,7 +37,8 @@ class ConfinementTest {
 
     List<String> line =
         new Confinement(Confinement.Level.FILES, List.of(secrets), List.of(), List.of(), null)
-            .around(List.of("true"), new WorkerFolder(link), disk, List.of(), Runner.Code.ROOSTS);
+            .around(
+                List.of("true"), new WorkerFolder(link), disk, List.of(), Runner.Code.ROOSTS, 64);
 
     assertThat(line).containsSequence("link=" + disk, link.toString());
   }
@@ -48,7 +49,9 @@ class ConfinementTest {
     List<String> said = run(confined("cat /proc/self/oom_score_adj; ulimit -Hu", disk, List.of()));
 
     assertThat(said.getFirst()).isEqualTo("1000");
-    assertThat(Integer.parseInt(said.get(1))).isLessThanOrEqualTo(4096);
+    String machines = run(List.of("bash", "-c", "ulimit -u")).getFirst();
+    long most = machines.equals("unlimited") ? Long.MAX_VALUE : Long.parseLong(machines);
+    assertThat(Long.parseLong(said.get(1))).isEqualTo(Math.min(most, 4096 + 512 * 64));
   }
 
   @Test
@@ -77,7 +80,8 @@ class ConfinementTest {
             new WorkerFolder(disk),
             Files.createFile(disk.resolve("budget")),
             List.of(),
-            Runner.Code.ROOSTS);
+            Runner.Code.ROOSTS,
+            64);
   }
 
   private static List<String> run(List<String> line) throws IOException {
