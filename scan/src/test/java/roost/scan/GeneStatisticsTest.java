@@ -26,6 +26,8 @@ import org.apache.commons.math3.linear.SingularValueDecomposition;
 import org.apache.commons.math3.special.Gamma;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import roost.scan.MemoryJob.Plan;
 
 /** Holds gene tests to the scan of single variants, and to plain matrices. -Dseed=N varies it. */
@@ -106,6 +108,29 @@ class GeneStatisticsTest extends ScanFixture {
         i -> i % 200 == 0,
         i -> i % 5 == 0 ? "0" : "1",
         i -> i < 10 && i != 5 ? "0/1" : "0/0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, 20, 1, 3, 0",
+    "20, 4, 1, 3, 0",
+    "20, 20, 1, 3, 0",
+    "20, 20, 3, 8, 0",
+    "20, 4, 3, 8, 6"
+  })
+  void alsoInASmallSuchGroupBesideALargeOne(
+      int oneIn, int ward, int inWard, int cases, int controls) throws IOException {
+    // Only every fifth sample has the sex that can fall ill.
+    IntPredicate carries =
+        i ->
+            i % oneIn == 0
+                ? i / oneIn < cases
+                : (i % 20 == 5 && i / 20 < inWard) || (i % 20 == 10 && i / 20 < controls);
+    assertOneBurdenIsAsItsVariant(
+        "SEX,WARD",
+        i -> i % oneIn == 0,
+        i -> (i % 5 == 0 ? "0 " : "1 ") + (i % 20 == 5 && i / 20 < ward ? "1" : "0"),
+        i -> carries.test(i) ? "0/1" : "0/0");
   }
 
   @Test

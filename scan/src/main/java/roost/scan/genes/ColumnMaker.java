@@ -31,7 +31,13 @@ final class ColumnMaker {
     return columns;
   }
 
-  Gene.Row row(Bytes label, List<Carried> rare, List<Carried> common, long[] calls) {
+  /** Its parts are the common variants, and then the rare ones merged. */
+  Gene.Row row(
+      Bytes label,
+      List<Carried> rare,
+      List<Carried> common,
+      long[] calls,
+      List<List<ExpectedCopies>> expected) {
     int[] merged = new int[groups.ends.length];
     int[] burden = new int[merged.length];
     for (Carried variant : rare) {
@@ -65,7 +71,8 @@ final class ColumnMaker {
         placeOf(plain),
         listed,
         overlaps(listed),
-        calls);
+        calls,
+        expected);
   }
 
   private int combined(int burden, int copies) {

@@ -3,7 +3,6 @@ package roost.scan.genes;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 import roost.scan.genes.GroupSums.Score;
 import roost.scan.stats.CaseControlTest;
 import roost.scan.stats.Exponential;
@@ -15,7 +14,6 @@ import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Saddlepoint;
 import roost.scan.stats.Shortcuts;
 import roost.scan.stats.Vectors;
-import roost.scan.sums.Design;
 
 /**
  * A case/control column's corrected P, and Firth's effect. They come from the carriers alone where
@@ -42,7 +40,6 @@ final class DiseaseColumn {
   private static final int MOST_STEPS = 100;
 
   private final RawCovariates covariates;
-  private final Design design;
   private final ToDoubleFunction<double[]> mostPredicted;
   private final GroupSums sums;
   private final Runnable progress;
@@ -57,7 +54,6 @@ final class DiseaseColumn {
     this.mostPredicted = mostPredicted;
     this.sums = sums;
     this.progress = progress;
-    design = covariates.design();
   }
 
   /** Without {@code withEffect}, only the result's P counts. */
@@ -200,29 +196,22 @@ final class DiseaseColumn {
 
   /**
    * Firth's fit gives a group without cases half a case, which the quick fit leaves out. This is
-   * about what its carriers would then add, with a level's certain samples taken as one group.
+   * about the most that its carriers would then add. Whichever covariates mark the group, a
+   * member's leverage is at least its share of it.
    */
   private double revivedInformation(Subject subject, Gene.Column column, double beta) {
-    double[] byLevel = new double[design.layout().levels()];
+    double[] sum = {0};
     int[] carriers = subject.gene().slots();
     forCarriers(
         subject,
         column,
         (i, g) -> {
           if (!Odds.varies(sums.odds[i])) {
-            byLevel[design.level(carriers[i])] += g * g * Exponential.of(Math.abs(beta) * g) / 2;
+            double share = subject.model().leverageOf(subject.gene(), carriers[i]);
+            sum[0] += share * g * g * Exponential.of(Math.abs(beta) * g) / 2;
           }
         });
-    if (Arrays.stream(byLevel).allMatch(sum -> sum == 0)) {
-      return 0;
-    }
-    int[] sizes = new int[byLevel.length];
-    for (int slot : subject.model().slotsOf(subject.gene())) {
-      sizes[design.level(slot)] += Odds.varies(subject.values()[slot]) ? 0 : 1;
-    }
-    return IntStream.range(0, sizes.length)
-        .mapToDouble(level -> byLevel[level] / Math.max(1, sizes[level]))
-        .sum();
+    return sum[0];
   }
 
   /**

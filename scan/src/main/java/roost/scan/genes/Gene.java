@@ -33,7 +33,14 @@ record Gene(
    * @param frequency its minor frequency
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Column(int[] groups, int[] values, double frequency) {}
+  record Column(int[] groups, int[] values, double frequency) {
+    /** (1 − f)²⁴, the density of Beta(1, 25) but for a constant. */
+    double weight() {
+      double cube = (1 - frequency) * (1 - frequency) * (1 - frequency);
+      double sixth = cube * cube;
+      return (sixth * sixth) * (sixth * sixth);
+    }
+  }
 
   /**
    * One mask and bin. It names columns by their places in the gene.
@@ -42,6 +49,7 @@ record Gene(
    * @param parts the columns of SKAT and ACAT-V
    * @param overlaps the groups that are in several parts
    * @param calls its variants' calls among each of the study's sets of usable samples
+   * @param expected those of each part's variants
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Row(
@@ -51,7 +59,8 @@ record Gene(
       int plain,
       int[] parts,
       List<Overlap> overlaps,
-      long[] calls) {}
+      long[] calls,
+      List<List<ExpectedCopies>> expected) {}
 
   /** A group, and its values in some of a row's parts, which it names by their places in order. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -71,6 +80,13 @@ record Gene(
       entries += 32 + row.parts().length + 2L * row.calls().length;
       entries += row.overlaps().stream().mapToLong(each -> 16 + 2L * each.parts().length).sum();
     }
-    return Integer.BYTES * entries + uncovered.size() / Byte.SIZE;
+    long expected =
+        rows.stream()
+            .flatMap(row -> row.expected().stream())
+            .flatMap(List::stream)
+            .distinct()
+            .mapToLong(ExpectedCopies::bytes)
+            .sum();
+    return expected + Integer.BYTES * entries + uncovered.size() / Byte.SIZE;
   }
 }

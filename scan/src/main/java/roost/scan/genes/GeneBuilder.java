@@ -23,7 +23,13 @@ final class GeneBuilder {
   private static final int BYTES_PER_CALL = 16;
 
   /** The variants that are in exactly the same rows. */
-  private record Cell(int number, CallCounts calls, List<Carried> rare, List<Carried> common) {}
+  private record Cell(
+      int number,
+      CallCounts calls,
+      List<Carried> rare,
+      List<Carried> common,
+      ExpectedCopies ofRare,
+      List<ExpectedCopies> ofCommon) {}
 
   private final GeneStudy study;
   private final Masks masks;
@@ -89,6 +95,8 @@ final class GeneBuilder {
                     cells.size(),
                     new CallCounts(study.lists()),
                     new ArrayList<>(),
+                    new ArrayList<>(),
+                    new ExpectedCopies(study.spacedSlots()),
                     new ArrayList<>()));
     cell.calls().add(calls);
     boolean rare = calls.alleles() <= HANDFUL;
@@ -99,6 +107,10 @@ final class GeneBuilder {
                 calls.lists(), new int[0], calls.carriers(), calls.copies(), calls.alleles()));
     (rare ? cell.rare() : cell.common()).add(carried);
     variants.add(carried);
+    if (!rare) {
+      cell.ofCommon().add(new ExpectedCopies(study.spacedSlots()));
+    }
+    (rare ? cell.ofRare() : cell.ofCommon().getLast()).add(member);
   }
 
   private Gene assemble(Bytes key, Coverage coverage) throws BadInputException {
@@ -116,20 +128,25 @@ final class GeneBuilder {
     for (int row = 0; row < masks.labels().size(); row++) {
       List<Carried> rare = new ArrayList<>();
       List<Carried> common = new ArrayList<>();
+      List<List<ExpectedCopies>> expected = new ArrayList<>();
+      List<ExpectedCopies> ofRare = new ArrayList<>();
       long[] called = new long[study.usables().size()];
       for (Map.Entry<BitSet, Cell> cell : cells.entrySet()) {
         if (cell.getKey().get(row)) {
           rare.addAll(cell.getValue().rare());
           common.addAll(cell.getValue().common());
+          cell.getValue().ofCommon().forEach(one -> expected.add(List.of(one)));
+          ofRare.add(cell.getValue().ofRare());
           for (int i = 0; i < called.length; i++) {
             called[i] += calls.get(cell.getValue().number())[i];
           }
         }
       }
+      expected.add(ofRare);
       String label = masks.labels().get(row);
       refuseTooMany(common.size() + (rare.isEmpty() ? 0 : 1), key, label);
       if (!rare.isEmpty() || !common.isEmpty()) {
-        rows.add(maker.row(Names.bytes(label), rare, common, called));
+        rows.add(maker.row(Names.bytes(label), rare, common, called, expected));
       }
     }
     groups.release();

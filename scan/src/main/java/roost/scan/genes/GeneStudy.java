@@ -28,6 +28,7 @@ public final class GeneStudy {
    */
   record Trait(String name, boolean linear, int usable) {}
 
+  private final SpacedSlots spacedSlots;
   private final Budget budget;
   private final int[] lines;
   private final RawCovariates covariates;
@@ -105,6 +106,7 @@ public final class GeneStudy {
     for (int left = in.readInt(); left > 0; left--) {
       usables.add(new Usable(BitSet.valueOf(Binary.readBytes(in)), lists()));
     }
+    spacedSlots = new SpacedSlots(lists());
   }
 
   private static char[] readLevels(DataInput in) throws IOException {
@@ -175,5 +177,9 @@ public final class GeneStudy {
   /** The distinct sets of the phenotypes' samples. */
   List<Usable> usables() {
     return usables;
+  }
+
+  SpacedSlots spacedSlots() {
+    return spacedSlots;
   }
 }

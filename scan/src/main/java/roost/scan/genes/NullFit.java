@@ -17,6 +17,8 @@ import roost.scan.fit.Binary;
 import roost.scan.stats.Equations;
 import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Trait;
+import roost.scan.stats.Vectors;
+import roost.scan.sums.Design;
 import roost.scan.text.DoubleStore;
 
 /** One phenotype's model without genotypes, on all of its samples or a gene's. Thread-safe. */
@@ -174,6 +176,25 @@ final class NullFit {
               return new Regressions(covariates, slots).leastSquares(new double[slots.length]);
             })
         .equations;
+  }
+
+  /** A slot's among a gene's samples, without weights. */
+  double leverageOf(Gene gene, int slot) {
+    Equations equations = unweightedOn(gene);
+    double[] row = equations.newVector();
+    addRow(slot, 1, row);
+    equations.whiten(row);
+    return Vectors.dot(row, row);
+  }
+
+  /** Adds a multiple of a slot's covariates and level to a vector of those equations. */
+  void addRow(int slot, double times, double[] vector) {
+    Design design = covariates.design();
+    int slopes = design.layout().slopes();
+    vector[slopes + design.level(slot)] += times;
+    for (int j = 0; j < slopes; j++) {
+      vector[j] += times * design.covariate(slot, j);
+    }
   }
 
   /** Which of them a machine has kept changes no result. */

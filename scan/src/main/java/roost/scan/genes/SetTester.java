@@ -54,7 +54,8 @@ final class SetTester {
   /** With less V, the weights may hide whether the covariates explain a column. */
   private static final double LEAST_CLEAR_VARIANCE = 1e-6;
 
-  private final Design whole;
+  private final Design design;
+  private final SpacedSlots spaced;
   private final GroupSums sums;
   private final DiseaseColumn disease;
   private double[] covariance = {};
@@ -68,8 +69,9 @@ final class SetTester {
       RawCovariates covariates,
       ToDoubleFunction<double[]> mostPredicted,
       Runnable progress) {
-    whole = study.covariates().design();
-    sums = new GroupSums(new CarrierRows(covariates.design(), study.budget().task() / 8));
+    design = covariates.design();
+    spaced = study.spacedSlots();
+    sums = new GroupSums(new CarrierRows(design, study.budget().task() / 8));
     disease = new DiseaseColumn(covariates, mostPredicted, sums, progress);
   }
 
@@ -98,7 +100,6 @@ final class SetTester {
     Gene gene = subject.gene();
     Equations equations = subject.model().unweightedOn(gene);
     double[] products = equations.newVector();
-    int slopes = whole.layout().slopes();
     double squares = 0;
     for (int at = 0; at < column.groups().length; at++) {
       int group = column.groups()[at];
@@ -106,10 +107,7 @@ final class SetTester {
         int slot = gene.slots()[i];
         double copies = Float.isNaN(subject.values()[slot]) ? 0 : column.values()[at];
         squares += copies * copies;
-        products[slopes + whole.level(slot)] += copies;
-        for (int j = 0; j < slopes; j++) {
-          products[j] += copies * whole.covariate(slot, j);
-        }
+        subject.model().addRow(slot, copies, products);
       }
     }
     equations.whiten(products);
@@ -159,6 +157,7 @@ final class SetTester {
     private final List<Score> scores;
     private final @Nullable Column[] columns;
     private final BitSet burdens = new BitSet();
+    private @Nullable UnevenCalls unevenCalls;
 
     Rows(Subject subject, List<Score> scores) {
       this.subject = subject;
@@ -190,7 +189,7 @@ final class SetTester {
       for (int part : live) {
         Column column = column(row.parts()[part]);
         double frequency = subject.gene().columns().get(row.parts()[part]).frequency();
-        double weight = weightOf(frequency);
+        double weight = subject.gene().columns().get(row.parts()[part]).weight();
         acatV.add(
             column.log10P(), column.cotangent(), weight * weight * frequency * (1 - frequency));
       }
@@ -198,6 +197,10 @@ final class SetTester {
       int contig = subject.gene().contig();
       double scale = subject.model().unit * (contig == Contigs.Y || contig == Contigs.MT ? 2 : 1);
       double combined = acatV.log10P();
+      double all = new Cauchy().add(burden).add(skat).add(combined).log10P();
+      if (all < UnevenCalls.LOG10_P && unevenCalls().explain(row, live, this::evidenceOf)) {
+        return RowResult.untested(Outcome.UNEVEN_CALLS, score.carriers());
+      }
       return new RowResult(
           Outcome.TESTED,
           score.carriers(),
@@ -206,7 +209,22 @@ final class SetTester {
           burden,
           skat,
           combined,
-          new Cauchy().add(burden).add(skat).add(combined).log10P());
+          all);
+    }
+
+    private UnevenCalls.Evidence evidenceOf(int place) {
+      double spread = linear ? subject.fit().squares / subject.freedom() : 1;
+      return new UnevenCalls.Evidence(
+          subject.gene().columns().get(place).weight(),
+          scores.get(place).score(),
+          spread * Math.max(scores.get(place).variance(), column(place).widened()));
+    }
+
+    private UnevenCalls unevenCalls() {
+      if (unevenCalls == null) {
+        unevenCalls = new UnevenCalls(subject, design, spaced);
+      }
+      return unevenCalls;
     }
 
     private Column column(int place) {
@@ -257,7 +275,7 @@ final class SetTester {
       double statistic = 0;
       for (int j = 0, at = 0; j < live.length; j++) {
         int place = row.parts()[live[j]];
-        double weight = weightOf(subject.gene().columns().get(place).frequency());
+        double weight = subject.gene().columns().get(place).weight();
         double weighted = weight * scores.get(place).score();
         statistic += weighted * weighted;
         factors[j] *= weight;
@@ -331,12 +349,5 @@ final class SetTester {
         }
       }
     }
-  }
-
-  /** (1 − f)²⁴, the density of Beta(1, 25) but for a constant. */
-  private static double weightOf(double frequency) {
-    double cube = (1 - frequency) * (1 - frequency) * (1 - frequency);
-    double sixth = cube * cube;
-    return (sixth * sixth) * (sixth * sixth);
   }
 }

@@ -161,6 +161,7 @@ public final class RowTally {
       case NO_CASE_OR_CONTROL -> "no called case, or no called control";
       case MONOMORPHIC -> "monomorphic";
       case PERFECT_FIT -> "the phenotype is fully predicted";
+      case UNEVEN_CALLS -> "absent calls explain the hit, so make the batch a covariate";
     };
   }
 }

@@ -9,7 +9,8 @@ public final class Result {
     TOO_FEW_SAMPLES,
     NO_CASE_OR_CONTROL,
     MONOMORPHIC,
-    PERFECT_FIT
+    PERFECT_FIT,
+    UNEVEN_CALLS
   }
 
   /** The most that a case/control row needed for its accuracy. */
