@@ -25,6 +25,11 @@ public interface InputFormat<R> {
     return !path.contains("/.") && !path.contains("/_");
   }
 
+  /** Whether a file, given as to {@link #accepts}, is not even to be found as a side file. */
+  default boolean isExcluded(String relativePath) {
+    return false;
+  }
+
   /**
    * For a format that reads a file in one of several ways, chosen by its name: which way. {@link
    * Pipeline#keep Kept} output is not used once a file has a name of another kind.

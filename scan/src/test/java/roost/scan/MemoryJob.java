@@ -457,6 +457,9 @@ final class MemoryJob implements Finisher.Results {
       String path =
           file.path().substring(0, file.path().lastIndexOf('/') + 1).replace("/moved/", "/in/")
               + name;
+      if (pipeline.input().isExcluded(path.replaceFirst("^/in/", ""))) {
+        return Optional.empty();
+      }
       return inputs.values().stream().filter(input -> input.path().equals(path)).findAny();
     }
 

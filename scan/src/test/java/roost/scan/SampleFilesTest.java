@@ -202,4 +202,13 @@ class SampleFilesTest extends ScanFixture {
     remove("");
     assertThat(run().summary()).contains("/list lists no samples");
   }
+
+  @Test
+  void anExcludedSampleFileIsSkipped() throws IOException {
+    bgen("0 A 0,0 B 0,0 C 0,0 D 0,0 X 0,0 Y 0", "A", "B", "C", "D", "E", "F");
+    assertTested(4);
+    flags += " --exclude *.sample";
+    assertTested(6);
+    assertThat(counted("Files skipped")).isEqualTo(1);
+  }
 }

@@ -153,6 +153,7 @@ public final class Attempt {
     skipped = selection.skipped();
     context = new AttemptContext(this, selection.paths());
     context.referencesReadOnce = pipeline.referencesReadOnce();
+    context.inputFiles.excluded = InputSelection.excluded(roots, pipeline.input());
     context.suffix = pipeline.suffix();
     emptyParts = pipeline.emptyParts();
     if (!given.isEmpty() && !context.readsTemporaryFiles()) {

@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.api.FileId;
 import roost.api.InputFormat;
@@ -31,6 +32,9 @@ public final class InputFiles {
   }
 
   private static final int MOST_LEARNT_PATHS = 100_000;
+
+  /** The paths at which no side file is found. */
+  volatile Predicate<String> excluded = _ -> false;
 
   private final Finder finder;
 
@@ -113,6 +117,9 @@ public final class InputFiles {
     }
     sideLookUps.incrementAndGet();
     String wanted = path.substring(0, path.lastIndexOf('/') + 1) + name;
+    if (excluded.test(wanted)) {
+      return Optional.empty();
+    }
     if (!sideFiles.containsKey(wanted)) {
       try {
         sideFiles.put(wanted, Optional.of(finder.find(FindInputFile.newBuilder().setPath(wanted))));

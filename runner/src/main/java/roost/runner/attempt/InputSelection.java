@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import roost.api.BadInputException;
 import roost.api.InputFormat;
@@ -71,5 +72,11 @@ public record InputSelection(
       }
     }
     return start;
+  }
+
+  /** Tests whole paths. */
+  static Predicate<String> excluded(List<String> roots, InputFormat<?> format) {
+    Set<String> folders = foldersOf(roots);
+    return path -> format.isExcluded(path.substring(startBelowInput(path, folders)));
   }
 }

@@ -29,17 +29,20 @@ class InputFilesTest {
       };
 
   private static long reading(String path, Map<String, Integer> blocks) throws IOException {
+    return filesIn(blocks).reading(path, FORMAT);
+  }
+
+  private static InputFiles filesIn(Map<String, Integer> blocks) {
     return new InputFiles(
-            request -> {
-              Integer block = blocks.get(request.getPath());
-              if (block == null) {
-                throw new FileNotFoundException(request.getPath());
-              }
-              FoundInputFile.Builder found = FoundInputFile.newBuilder();
-              found.getFileBuilder().getDataBuilder().addExtentsBuilder().setBlock(block);
-              return found.build();
-            })
-        .reading(path, FORMAT);
+        request -> {
+          Integer block = blocks.get(request.getPath());
+          if (block == null) {
+            throw new FileNotFoundException(request.getPath());
+          }
+          FoundInputFile.Builder found = FoundInputFile.newBuilder();
+          found.getFileBuilder().getDataBuilder().addExtentsBuilder().setBlock(block);
+          return found.build();
+        });
   }
 
   @Test
@@ -54,5 +57,14 @@ class InputFilesTest {
   void aReadingChangesWithItsKind() throws IOException {
     assertThat(reading("/in/a.vcf", Map.of())).isZero();
     assertThat(reading("/in/a.bcf", Map.of())).isNotZero();
+  }
+
+  @Test
+  void anExcludedSideFileIsAbsentAlsoForWhatIsKept() throws IOException {
+    InputFiles files = filesIn(Map.of("/in/a.fam", 1));
+    files.excluded = "/in/a.fam"::equals;
+
+    assertThat(files.beside("/in/a.bed", "a.fam")).isEmpty();
+    assertThat(files.reading("/in/a.bed", FORMAT)).isEqualTo(reading("/in/a.bed", Map.of()));
   }
 }

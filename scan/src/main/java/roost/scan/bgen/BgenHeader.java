@@ -54,7 +54,7 @@ record BgenHeader(long bytes, long variants, Compression compression, Roster peo
     String name = BgenReader.sampleFileOf(SideFileLines.nameOf(file));
     Optional<Split> list = context.sideFile(file, name);
     if (list.isEmpty() && !hasIds) {
-      throw BadFile.whole("it names no samples, and " + name + " is not beside it");
+      throw BadFile.whole("it names no samples, and " + name + " is not beside it, or is excluded");
     }
     Roster people =
         list.isPresent()

@@ -105,7 +105,7 @@ public final class GenotypeFiles implements InputFormat<Split> {
   /** Whether the map's skipped file, which has this path, is read with another beside it. */
   public boolean isReadAsSideFile(TaskContext context, String path) throws IOException {
     Matcher side = SIDE_FILE.matcher(path);
-    if (!side.find()) {
+    if (!side.find() || isExcluded(path)) {
       return false;
     }
     int nameAt = path.lastIndexOf('/') + 1;
@@ -125,6 +125,7 @@ public final class GenotypeFiles implements InputFormat<Split> {
   }
 
   /** A path also excludes itself, so that one from an error can be pasted whatever is in it. */
+  @Override
   public boolean isExcluded(String path) {
     return globs.contains(path) || excluded.stream().anyMatch(glob -> glob.matcher(path).matches());
   }

@@ -67,6 +67,7 @@ final class SideFiles {
       }
     }
     throw BadFile.whole(
-        "%s, which lists its %s, is not beside it".formatted(String.join(" or ", names), listed));
+        "%s, which lists its %s, is not beside it, or is excluded"
+            .formatted(String.join(" or ", names), listed));
   }
 }
