@@ -23,3 +23,15 @@ A linear row is defined as least squares with Student's P, and is checked agains
 The same holds for two limits of `roost fit`. Its predictions are REGENIE's method to 0.001, which shrinks BETA in large families and fits noise with a dozen cases. Only another method, such as a mixed model, would not.
 
 Nor can gene tests treat missing calls otherwise. The specification counts them as `0/0`, since batches list only what they carry, and its check compares the rows. `FILLED` gives their share, and the manual says to make batch a covariate.
+A hit that they explain is [now NA](bugs/absent-calls-make-gene-hits.md).
+
+## A model of a dozen cases
+
+Its noise gave no false hits. Ten null diseases had 12 cases each among 3,000 samples, and 8,000 variants were fitted and scanned. These are the shares of rows that reached a level, as multiples of it.
+
+| Level | 0.05 | 0.001 | 0.0001 |
+|---|---|---|---|
+| Without the model | 0.51 | 0.22 | 0.37 |
+| With it | 0.51 | 0.25 | 0.50 |
+
+So such a model is useless there, but not wrong. What it costs in power was not measured.

@@ -1,5 +1,7 @@
 package roost.scan;
 
+import static org.assertj.core.api.Assertions.within;
+import roost.testing.KnownBug;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +24,7 @@ class UnevenCallsTest extends ScanFixture {
   private static final int CLINIC = 3000;
   private static final int GENES = 9;
   private static final int VARIANTS = 40;
+  private static final int BETA = 9;
   private static final int P = 14;
   private static final List<String> CALLS = List.of("./.", "0/0", "0/1");
 
@@ -118,5 +121,16 @@ class UnevenCallsTest extends ScanFixture {
     writeBatchesOf(8);
 
     assertThat(scan("").summary()).doesNotContain("make the batch");
+  }
+
+  @Test
+  @KnownBug("Without the batch as a covariate, absent calls bias a gene's row unless it is NA")
+  void aRealHitHasNoBias() throws IOException {
+    makeCohort(-2, 2, true);
+    writeBatchesOf(CLINIC);
+
+    List<String> row = Scans.rows(scan(" --build-mask sum").table("Y/")).get(1);
+
+    assertThat(Double.parseDouble(row.get(BETA))).isCloseTo(2, within(0.3));
   }
 }
