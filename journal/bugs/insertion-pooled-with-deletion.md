@@ -11,6 +11,6 @@ Found by independent testers (models), with PLINK's own files. The last two were
 
 [One rule](../one-rule-for-provisional-indels.md) replaces the earlier patches. That entry also shows what no reader can tell.
 
-**Tests.** `IndelSweepTest`, `NamesOfVariantsTest.aListedIdJoinsACommonIndelThatTwoBatchesHaveTurnedDifferently` and `PlinkBatchesTest.aRepeatedRecordStillHasItsFrequency` were seen failing. The tester's sweep went from 46 wrong cases to 32, of which none is new. Another 133 gained samples.
+**Tests.** `IndelSweepTest`, `NamesOfVariantsTest.aListedIdJoinsACommonIndelThatTwoBatchesHaveTurnedDifferently` and `PlinkBatchesTest.aRepeatedRecordStillHasItsFrequency` were seen failing. The tester's sweep went from 46 wrong cases to 38, of which none is new. Another 133 gained samples.
 
-**Cost.** Provisional indels and their matches are decoded twice, which was not timed. In batches from different continents, up to 5% of common provisional indels lose a batch, with a count and a warning. So do 50 of the sweep's cases, whose frequencies are 0.45 or more apart.
+**Cost.** Provisional indels and their matches are decoded twice, which was not timed. In batches from different continents, up to 3% of common provisional indels lose a batch, with a count and a warning. So do 37 of the sweep's cases, whose frequencies are over 0.5 apart.

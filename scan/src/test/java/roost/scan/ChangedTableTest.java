@@ -46,6 +46,10 @@ class ChangedTableTest extends FitFixture {
     PredictionList model = model();
     if (old) {
       Files.deleteIfExists(folder.resolve("table.bin"));
+      for (String name : List.of("Y.weights", "CASE.weights")) {
+        byte[] stamped = Files.readAllBytes(folder.resolve(name));
+        Files.write(folder.resolve(name), Arrays.copyOf(stamped, stamped.length - Long.BYTES));
+      }
       int first = firstOfTheFit();
       OldDesign.rewrite(
           folder.resolve("design.bin"),

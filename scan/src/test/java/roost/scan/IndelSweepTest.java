@@ -84,7 +84,8 @@ class IndelSweepTest extends ScanFixture {
   }
 
   private void addRepeats(Ids ids) {
-    for (double[] shares : new double[][] {{.005, .004}, {.1, .05}, {.3, .2}, {.4, .35}}) {
+    for (double[] shares :
+        new double[][] {{.005, .004}, {.1, .05}, {.2, .15}, {.3, .2}, {.4, .35}}) {
       double[] insertion = {shares[0], shares[0], shares[0]};
       double[] deletion = {shares[1], shares[1], shares[1]};
       for (boolean exclusive : List.of(false, true)) {
@@ -93,7 +94,7 @@ class IndelSweepTest extends ScanFixture {
         add(ids, "01,01,01", insertion, deletion, exclusive, true);
       }
       // Otherwise these are the bytes of one indel in two populations.
-      if (shares[0] + shares[1] <= (writers.contains("v") ? 0.5 : 0.4)) {
+      if (shares[0] + shares[1] < 0.5) {
         add(ids, "0,1,", insertion, deletion, false, false);
       }
     }

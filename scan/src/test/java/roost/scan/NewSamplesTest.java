@@ -209,6 +209,25 @@ class NewSamplesTest extends FitFixture {
         .contains("Warning: any new samples in those batches took the mean");
   }
 
+  @Test
+  void refusesTheWeightsOfAFitWithOtherCovariates() throws IOException {
+    age[FITTED - 1] += 5;
+    byte[] other = fit("Y", Plan.SIMPLE).bytes("Y.weights");
+    age[FITTED - 1] -= 5;
+    PredictionList model = model();
+    String flags = "--pheno-name Y --region 2" + COVARIATES;
+    String plain = scan(flags, model, Plan.SIMPLE).table("");
+    Path weights = folder.resolve("Y.weights");
+    byte[] own = Files.readAllBytes(weights);
+
+    Files.write(weights, other);
+    assertThatThrownBy(() -> scan(flags, model, Plan.SIMPLE))
+        .hasMessageContaining("Y.weights is not as");
+
+    Files.write(weights, Arrays.copyOf(own, own.length - Long.BYTES));
+    assertThat(scan(flags, model, Plan.SIMPLE).table("")).as("as released").isEqualTo(plain);
+  }
+
   private static byte[] named(String id, byte[] text) {
     return new String(text, UTF_8).replace("\n1\t1\t.", "\n1\t1\t" + id).getBytes(UTF_8);
   }

@@ -1,9 +1,8 @@
 package roost.scan;
 
-import static org.assertj.core.api.Assertions.within;
-import roost.testing.KnownBug;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.scan.MemoryJob.Plan;
+import roost.testing.KnownBug;
 
 /** Gene tests of a clinic with more cases, whose panel has other variants than the cohort's. */
 class UnevenCallsTest extends ScanFixture {

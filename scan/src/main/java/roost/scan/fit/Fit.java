@@ -102,10 +102,13 @@ public final class Fit {
         });
   }
 
+  Model model(TaskContext context) throws IOException {
+    return new Model(table().covariates().names(), recipe, variants(), sorted(context).names());
+  }
+
   /** Writes the files that belong to no one phenotype. */
   public void writeCommonFiles(TaskContext context, Finisher.Results results) throws IOException {
-    new Model(table().covariates().names(), recipe, variants(), sorted(context).names())
-        .write(results.create(Model.FILE));
+    model(context).write(results.create(Model.FILE));
     FittedTable.write(
         table(),
         recipe,

@@ -6,7 +6,10 @@ import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedOutputStream;
 import roost.api.BadInputException;
 import roost.api.Split;
 import roost.api.TaskContext;
@@ -33,6 +36,13 @@ record Model(List<String> covariates, Recipe recipe, int variants, List<String> 
       out.writeInt(variants);
       Binary.writeTexts(samples, out);
     }
+  }
+
+  /** Ends each file of weights, so that another fit's can be told. */
+  byte[] stamp() throws IOException {
+    CRC32 sum = new CRC32();
+    write(new CheckedOutputStream(OutputStream.nullOutputStream(), sum));
+    return ByteBuffer.allocate(Long.BYTES).putLong(sum.getValue()).array();
   }
 
   /** Read once on each machine. */

@@ -54,7 +54,7 @@ public final class PhenotypeReducer implements Reducer<Parcel, Bytes>, AutoClose
     }
     current.addWeights(key.part(), key.block(), floats);
     if (lastBlock && key.part() == FOLDS - 1) {
-      current.weights.write(context.create(current.fileName(Weights.SUFFIX)));
+      current.weights.write(context.create(current.fileName(Weights.SUFFIX)), fit.model(context));
       current = null;
     }
   }

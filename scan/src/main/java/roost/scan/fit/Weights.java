@@ -9,6 +9,7 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
 import roost.api.Split;
 
 /**
@@ -57,13 +58,14 @@ final class Weights {
     return ofCovariates[fold][(contig - 1) * columns + column];
   }
 
-  void write(OutputStream file) throws IOException {
+  void write(OutputStream file, Model model) throws IOException {
     try (DataOutputStream out = Binary.to(file)) {
       out.writeLong(Model.MAGIC);
       for (int fold = 0; fold < FOLDS; fold++) {
         Binary.writeFloats(ofVariants[fold], out);
         Binary.writeFloats(ofCovariates[fold], out);
       }
+      out.write(model.stamp());
     }
   }
 
@@ -77,6 +79,11 @@ final class Weights {
             || weights.ofCovariates[fold].length != CONTIGS * weights.columns) {
           throw Model.changed(file.path());
         }
+      }
+      // Earlier releases wrote none.
+      byte[] stamp = in.readNBytes(Long.BYTES);
+      if (stamp.length > 0 && !Arrays.equals(stamp, model.stamp())) {
+        throw Model.changed(file.path());
       }
     } catch (EOFException _) {
       throw Model.changed(file.path());

@@ -11,8 +11,8 @@ record Frequency(long units, long called) {
 
   private static final double MOST_APART = 0.2;
 
-  /** By more than this, few variants differ even between continents. */
-  static final double BETWEEN_POPULATIONS = 0.35;
+  /** Two indels are further apart if most have the reference. One seldom is, between continents. */
+  static final double FAR = 0.5;
 
   Frequency plus(Frequency other) {
     return new Frequency(units + other.units, called + other.called);
@@ -34,9 +34,9 @@ record Frequency(long units, long called) {
   }
 
   /** Never for a handful of samples, whose own calls would otherwise decide whether they count. */
-  boolean isFarFrom(Frequency other, double gap) {
+  boolean isFarFrom(Frequency other) {
     double largestError = Math.sqrt(0.125 / called + 0.125 / other.called);
-    return gapTo(other) > gap + 4 * largestError;
+    return gapTo(other) > FAR + 4 * largestError;
   }
 
   double gapTo(Frequency other) {

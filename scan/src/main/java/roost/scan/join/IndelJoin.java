@@ -30,9 +30,6 @@ import roost.scan.shuffle.VariantId;
  * presents them as.
  */
 final class IndelJoin {
-  /** What is far where no batch knows REF, so that a gap on either side counts. */
-  private static final double FAR_EITHER_WAY = 0.5;
-
   private final Alleles insertion;
   private final Alleles deletion;
   private final List<Alleles> directions;
@@ -134,11 +131,10 @@ final class IndelJoin {
     List<Indel> certain = own.stream().filter(Indel::isCertain).toList();
     List<Indel> leading = certain.isEmpty() ? List.of(median(own)) : certain;
     Frequency usual = Indel.frequencyOf(leading);
-    double far = certain.isEmpty() ? FAR_EITHER_WAY : Frequency.BETWEEN_POPULATIONS;
     Set<String> sure = namesOf(leading);
     sure.removeIf(not(VariantIdentity::spellsUnsortedAlleles));
     return own.stream()
-        .filter(indel -> !indel.isCertain() && indel.frequency().isFarFrom(usual, far))
+        .filter(indel -> !indel.isCertain() && indel.frequency().isFarFrom(usual))
         .filter(indel -> Collections.disjoint(sure, indel.names()))
         .filter(
             indel ->
@@ -183,7 +179,7 @@ final class IndelJoin {
     Frequency other = Indel.frequencyOf(takenFor(deletion));
     return one.isLike(other)
         || shared.stream().anyMatch(VariantIdentity::spellsUnsortedAlleles)
-        || (one.gapTo(other) < FAR_EITHER_WAY && shared.stream().anyMatch(locus::isAskedFor));
+        || (one.gapTo(other) < Frequency.FAR && shared.stream().anyMatch(locus::isAskedFor));
   }
 
   private void leaveOut(List<Indel> left) {

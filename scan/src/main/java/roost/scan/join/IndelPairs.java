@@ -59,7 +59,7 @@ final class IndelPairs {
     Set<Naming> known = namings(certain.isEmpty() ? clearest.both() : certain);
     for (Pair pair : pairs) {
       Set<Naming> own = namings(pair.both());
-      if (pair.gap() <= Frequency.BETWEEN_POPULATIONS
+      if (pair.gap() <= Frequency.FAR
           && own.stream().noneMatch(known::contains)
           && own.stream().anyMatch(as -> known.contains(new Naming(as.name(), !as.insertion())))) {
         var _ = pair.turnRound();
