@@ -17,7 +17,13 @@ public final class Threads {
   private static final Executor STARTER =
       VIRTUAL ? work -> LIGHT.newThread(work).start() : Executors.newCachedThreadPool(LIGHT);
 
+  private static final Class<?> LIGHT_CLASS = LIGHT.newThread(() -> {}).getClass();
+
   private Threads() {}
+
+  public static boolean currentIsVirtual() {
+    return VIRTUAL && LIGHT_CLASS.isInstance(Thread.currentThread());
+  }
 
   /** A virtual thread, or a platform thread on an older Java. */
   public static Thread unstarted(Runnable work) {

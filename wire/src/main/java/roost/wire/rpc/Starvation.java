@@ -23,10 +23,10 @@ final class Starvation {
         });
   }
 
-  /** Call it after a wait for a socket. */
+  /** Call it after a wait for a socket. A platform thread would only give its core away. */
   @SuppressWarnings("ThreadPriorityCheck") // No other call moves a thread to another queue.
   static void letOthersRun() {
-    if (WAITING.get() > 0) {
+    if (WAITING.get() > 0 && Threads.currentIsVirtual()) {
       WAITING.incrementAndGet();
       Thread.yield();
       WAITING.decrementAndGet();
