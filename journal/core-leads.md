@@ -9,6 +9,7 @@ Models that read or tested Roost left these. Those that proved to be bugs are in
 | `Relocation` can choose two holders on one machine | It can. The copy on a third machine stands by, and repair spreads the group before that is let go. `fsck` counts machines. `RelocationTest.aStandbyOnAThirdMachineStaysUntilTheHoldersAreOnThree` passed with no change |
 | `can-stop` ignores racks | Each group has a holder that is alone in its rack, so hardly a worker could ever stop. The manual now says that the next failure is a machine's |
 | The leader's records of forgotten workers have no bound | There is one for each name that a worker ever had, and only a node's secret can add one. Drains and mount points must outlast the forgetting. Read only. No queue was tested under overload for this |
+| `Overtaking` may starve a task | Results and ends of jobs have no names, so they are never held back. A save is held back only if its path or a folder above it changes within each round trip. An import of 3,000 files took 9 s beside a loop of `share` on its parent, which got only four through |
 | Raft's election time-out ignores pings | A ping shows that a process lives, not that it can replicate. An election costs only time. Read only |
 
 ## No fix is possible
@@ -20,6 +21,8 @@ Models that read or tested Roost left these. Those that proved to be bugs are in
 
 - **A drain needs room for a whole group on one worker.** I made repair treat a draining holder as lost, to get its sharing of blocks. The group still did not move, and undoing a drain no longer cancelled its moves.
   A shared group also keeps its leaver as a standby until one worker has it all, so a fix needs standbys that leave block by block. `SpreadingTest` has a test of this known bug.
+  A second try also left the draining worker out of the counts of copies. In the simulated cluster all ten blocks then got three other copies, but the worker stayed a standby, since the log can only release all standbys at once.
+  It was not kept: it fills three workers, and the drain still doesn't end.
 - **`withdrawAllResults` takes time for every result of every running job.** For a million, the most maps that a job has, it took 2.6 s of processor time in memory, in one run. It runs only after lost changes.
   Its changes spill to disk, and a leader that applies one long entry keeps the lead. I tried leaving the rows to the sweep of ended jobs. Two tests of `JobsTest` failed: a withdrawn result still made output, and a new one was missing.
   A fix needs a new key for each run of a job's tasks, so it was undone. No promise depends on that time. A job's end was not measured.

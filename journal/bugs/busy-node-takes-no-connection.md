@@ -6,7 +6,7 @@
 
 **Cause.** In JDK 25 a carrier of virtual threads stays with one queue while that has work. Threads that a socket wakes share one queue, and a new connection's thread is in another.
 
-**Fix.** While a new connection's thread has yet to begin, each thread that has read from a socket yields. That empties the sockets' queue, so the carriers look at the others. Those that have yielded count as waiting too.
+**Fix.** While a new connection's thread has yet to begin, each virtual thread that has read from a socket yields. That empties the sockets' queue, so the carriers look at the others. Those that have yielded count as waiting too.
 
 One run of 45 s each, on four cores that other work shared:
 

@@ -13,6 +13,8 @@ So refused tasks now pause until the workers have room for the estimate, or for 
 
 **Tests.** `StoppedOutputTest.oneThatHasFinishedNoPartIsJudgedByItsProgress` and `itsRefusedTasksDoNotFillThatRoomAsItReturns`.
 
+`job-too-big` passed its conditions in two rounds of two, on four cores and with no start-up cache. The job without reduces failed after 52 and 54 s, most of which it took to fill the disks, and the other after 36 and 24 s. The run was cut off before its final check of the history.
+
 **Left.** A task that reads all its input before it writes, as `sort` does, gives no estimate. The scheduler hears the same from it as from the hopeless tasks of `job-too-big`, which must fail within a minute: `soDoesOneWhoseProgressSaysNothingOfItsOutput`.
 
 **Cost.** The estimate errs towards waiting. A job that is somewhat too large, and has lost an attempt, fails after 15 minutes and not at once.
