@@ -6,8 +6,8 @@
 
 **Cause.** Only a group that lacked a copy was ever noted as lacking room.
 
-**Fix.** `SecondRacks` notes a sound group in one rack if no live worker of another rack has room for it. The trash then gives way as for any stuck repair, after those that lack copies, and `status` names the obstacle.
+**Fix.** `SecondRacks` notes a sound group in one rack if no live worker of another rack has room for it. The trash then gives way as for any stuck repair, after those that lack copies, and `status` and `fsck` name the obstacle.
 
-**Test.** `RepairPurgesTest.theTrashGivesWayToACopyInASecondRack`.
+**Test.** `RepairPurgesTest.theTrashGivesWayToACopyInASecondRack`, and `FsckCommandTest`. The tester's script still failed, since it stops waiting after 100 s, just as the second purge came. With a longer wait it held, after 130 s.
 
 **Limit.** Such a group is not shared among several workers, so one must have room for all of it.

@@ -88,13 +88,16 @@ public final class FsckCommand implements Callable<Integer> {
     return healthy ? code : 1;
   }
 
-  private static String describe(Health health, boolean healthy) {
+  static String describe(Health health, boolean healthy) {
     if (healthy) {
       return "Healthy: all " + health.getBlocks() + " blocks have three live copies.";
     }
     if (health.getUnderReplicated() + health.getMissing() == 0) {
-      return "Unhealthy: of %d blocks, %d have all their copies in one rack. Repair moves one to another rack that has room."
-          .formatted(health.getBlocks(), health.getInOneRack());
+      return "Unhealthy: of %d blocks, %d have all their copies in one rack. %s"
+          .formatted(
+              health.getBlocks(),
+              health.getInOneRack(),
+              obstacleOr("Repair moves one to another rack that has room.", health));
     }
     return "Unhealthy: of %d blocks, %d have too few live copies and %d have none. %s"
         .formatted(
@@ -109,8 +112,12 @@ public final class FsckCommand implements Callable<Integer> {
     if (health.getMissing() > 0) {
       return "Bring back the workers that are down. `roost fsck --files` names the files.";
     }
+    return obstacleOr("Repair runs by itself while three machines are live.", health);
+  }
+
+  private static String obstacleOr(String otherwise, Health health) {
     return health.getRepairObstacle().isEmpty()
-        ? "Repair runs by itself while three machines are live."
+        ? otherwise
         : Terminal.printable(health.getRepairObstacle()) + ".";
   }
 }
