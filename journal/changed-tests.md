@@ -394,4 +394,17 @@ An independent reader (a model) read the changes, and ran nothing.
 
 Not read: `PurgeMarksTest`, `TicketsTest`, `FailureLineTest`, `OldDesign`, the new cases of `ModelNamesTest`, and most changes to the product. The last commit read is `0008afd3`.
 
-Nobody else has read what came later: the fault runner's `ABORT`, `CREATE` and `CLOSE`, and the new form of `SpaceTest`'s case of a small newer job.
+## After `0008afd3`
+
+An independent reader (a model) read every change to an existing test or to `faults`, up to `fbf2f2a1`. It gave the checker 16 short made-up records, and ran no fault.
+
+| Test | Verdict |
+|---|---|
+| The fault runner's `ABORT` | Stricter. An abort must succeed for an open upload and find no other, an aborted upload no longer excuses a purge of an absent name, and the limit on stalls applies. A failed abort is repeated within the same limit as before. An upload whose opening was never answered is still aborted without a record |
+| Its `CREATE` | Rightly new, since Hadoop now makes the folder first. The requests and the random draws are the same. But **looser:** "not found" from a create was always a violation. It is now an uncertain `FAILED`, which passes though nobody removed the folder, is no failed write to `Progress`, and can excuse that folder's return at any later time |
+| Its `CLOSE` | As strict for lost, early and overwritten files. "Not found" passes only if the folder has gone since the create, which is the documented rule. **The other half of that rule is not checked:** a close that succeeds after its folder's purge passes |
+| Both, in `Progress` | **Looser in time,** as for uploads: each half gets the whole limit on stalls, and a file that is being created as a fault begins need not be closed before it ends. Slightly stricter: a Hadoop write no longer counts as the write that must succeed |
+| `CheckerTest` | Unchanged, so it has no case of these three operations |
+| `Disk.remount` | As strict. Unsynced data is dropped before the new wait, so as much is lost. Nodes may start about 10 s later for each disk. If the wait runs out, it mounts without a word, and the old false failure can return |
+| `SpaceTest`'s case of a small newer job | **Looser.** The hopeless job had to fail within 15 s, and the small one to keep its output. Now the small one must give way, and the other has 180 s. That follows [a fix that was undone](bugs/hopeless-job-beside-a-small-one.md), and it still rules out the wait of 15 minutes. It allows a minute more than the documented two, and would pass if the job got no try at all |
+| `CompressionTest`, `ChangedTableTest`, `UnsoundCohortsTest` | Stricter: each only gained a case. The first one's asks only for some lines, not for the right ones |

@@ -245,7 +245,7 @@ The 42 faults that `bin/test` lacks ran on a busy machine, most of them on seven
 | `56b1e9c1` | Sixteen, on links, drains, restarts, `recover` and full disks | Passed |
 | `b12464cb` | Three runs of power cuts, lost folders, cold starts and damage, two of them with all clients | **Each failed,** when an emptied metadata node did not catch up in two minutes. In the one that was examined, [it was starved](bugs/slow-catch-up.md). The checker found nothing else |
 | `de186123` | `kill` and `kill-leader` three times, with all clients | **Failed.** The checker didn't know that Hadoop now makes a file's folder first, nor that the runner itself aborts uploads |
-| `de186123` | `stale-majority`, `power-cut-in-repair`, `lose-disk`, `later-nights` | The first three healed. **The last failed:** after its power cut, three workers' disks gave `Input/output error` at every start, and those workers exited with that reason. The kernel's log shows that only eight of the eleven stopped file systems had been released, so the runner mounted three of them again as they were. A dying runner probably held them. `Disk.remount` now waits for that, which nobody else has read |
+| `de186123` | `stale-majority`, `power-cut-in-repair`, `lose-disk`, `later-nights` | The first three healed. **The last failed:** after its power cut, three workers' disks gave `Input/output error` at every start, and those workers exited with that reason. The kernel's log shows that only eight of the eleven stopped file systems had been released, so the runner mounted three of them again as they were. A dying runner probably held them. `Disk.remount` now waits for that |
 | `6f73c380` | `kill` and `kill-leader` four times, with all clients | Passed |
 | `6f73c380` | `worker-mtu`, `recover`, `cold-start`, `drain-and-refill` | Passed. On three cores at a load of 100, `worker-mtu` had stalled writes for 17 s, against a limit of 10 |
 | That, with the new `Disk.remount` | `power-cut`, `two-disks` | Passed |

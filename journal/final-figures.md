@@ -1,6 +1,6 @@
 # How the performance page's figures were taken
 
-[The page](../docs/performance.md) has the figures. Each series ran on a fresh VM of 32 cores and 128 GiB, with no run thrown away. Older versions ran under today's benchmark, with `--roost` and `--generator`.
+[The page](../docs/performance.md) has the figures, and [some were taken again](cost-of-fixes.md). Each series ran on a fresh VM of 32 cores and 128 GiB, with no run thrown away. Older versions ran under today's benchmark, with `--roost` and `--generator`.
 
 | Series | Commit | Commands |
 |---|---|---|
@@ -11,6 +11,9 @@
 | Faults | `ad576b78` | As the linear nights, with seed 93, `--rewind`, and `first death lost-leader two-deaths rack-outage` |
 | Short jobs and small files | `e95eff72` | `bench/run load rescan --shape small`, `one-file closes tiny-files`, and `sort-load sort --sort-gb 0.3`, with seed 91 |
 | 600 workers | `c4e45eb7` | [The third run](six-hundred-workers.md#the-third-run) |
+
+The page no longer has these runs. A row of 100 mixed phenotypes took 124, 158 and 143 µs, and the fixed cost of 100 phenotypes was 40 to 156 core-seconds.
+The linear nights took 39.6, 39.9 and 40.0 s, and then 9.5, 10.1 and 10.3. The case/control nights took 6.3, 6.1 and 6.3 s, and then 2.2, 2.3 and 3.8.
 
 ## What weakens them
 
