@@ -1,11 +1,14 @@
 package roost.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -106,12 +109,37 @@ class ImporterTest extends ClusterTestBase {
   }
 
   @Test
-  @KnownBug("A file whose writer pauses looks finished")
   void aFileThatIsStillOpenForWritingIsLeftForLater() throws IOException {
     try (OutputStream paused = Files.newOutputStream(source.resolve("f"))) {
       paused.write(1);
       importer().copy(deal().iterator(), 0, 1, 0);
     }
+
+    assertThat(cluster.meta.entries).doesNotContainKey("/t/f");
+  }
+
+  @Test
+  void aPutLeavesItOutTooButTakesATemporaryFileThatIsOpenBothWays() throws IOException {
+    link("link", Path.of("cut"));
+    try (OutputStream paused = Files.newOutputStream(source.resolve("cut"));
+        var temporary = new RandomAccessFile(source.resolve("whole").toFile(), "rw")) {
+      paused.write(1);
+      temporary.write(1);
+      assertThatThrownBy(() -> client.put(source, "/t")).hasMessageContaining("open for writing");
+      assertThatThrownBy(() -> client.put(source.resolve("cut"), "/cut"))
+          .hasMessageContaining("open for writing");
+    }
+    client.put(source.resolve("cut"), "/closed");
+
+    assertThat(cluster.meta.entries).containsOnlyKeys("/", "/t", "/t/whole", "/closed");
+  }
+
+  @Test
+  @KnownBug("A file looks finished if its writer is elsewhere, or closes it between its parts")
+  void aFileThatIsWrittenInPartsIsLeftForLater() throws IOException {
+    file("f");
+    importer().copy(deal().iterator(), 0, 1, 0);
+    Files.writeString(source.resolve("f"), "the rest", StandardOpenOption.APPEND);
 
     assertThat(cluster.meta.entries).doesNotContainKey("/t/f");
   }

@@ -47,7 +47,6 @@ import roost.wire.proto.Totals;
 /** {@code roost://}, over the Java client. Thread-safe. */
 public final class RoostFileSystem extends FileSystem {
   private static final String SCHEME = "roost";
-  private static final int HDFS_CHUNK_BYTES = 512;
 
   private record Connection(URI uri, RoostClient client, Replaces overwrites) {}
 
@@ -281,10 +280,12 @@ public final class RoostFileSystem extends FileSystem {
         .build();
   }
 
-  /** Only if HDFS is set to give the same kind, since DistCp takes any other for a corruption. */
+  /** None where DistCp would take one of another kind or block size for a corruption. */
   @Override
   public @Nullable FileChecksum getFileChecksum(Path file, long length) throws IOException {
-    if (!"COMPOSITE_CRC".equalsIgnoreCase(getConf().getTrimmed("dfs.checksum.combine.mode"))) {
+    boolean composite =
+        "COMPOSITE_CRC".equalsIgnoreCase(getConf().getTrimmed("dfs.checksum.combine.mode"));
+    if (!composite && !Callers.decideWhetherToUpdate()) {
       return null;
     }
     Entry entry = call(file, path -> namespace().look(path).getEntry());
@@ -292,9 +293,12 @@ public final class RoostFileSystem extends FileSystem {
       return null;
     }
     FileData data = entry.getData();
+    if (!composite) {
+      return entry.getRestricted() ? null : new HdfsChecksum(this, file, data);
+    }
     int crc =
         data.hasCrc32C() && length >= data.getSize() ? data.getCrc32C() : readCrc(file, length);
-    return new CompositeCrcFileChecksum(crc, DataChecksum.Type.CRC32C, HDFS_CHUNK_BYTES);
+    return new CompositeCrcFileChecksum(crc, DataChecksum.Type.CRC32C, HdfsChecksum.CHUNK_BYTES);
   }
 
   private int readCrc(Path file, long length) throws IOException {

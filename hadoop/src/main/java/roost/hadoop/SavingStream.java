@@ -1,7 +1,6 @@
 package roost.hadoop;
 
 import java.io.IOException;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem.Statistics;
@@ -14,17 +13,6 @@ import roost.wire.RoostException;
  * A file that is saved by its close. {@code hflush} does nothing, since Parquet always calls it.
  */
 final class SavingStream extends FSDataOutputStream {
-  /** Hadoop's copy loops close a finished stream themselves, and have a failed one cleaned up. */
-  private static final Set<String> COPY_LOOPS =
-      Set.of(
-          "org.apache.hadoop.io.IOUtils.copyBytes",
-          "org.apache.hadoop.tools.mapred.RetriableFileCopyCommand.copyBytes");
-
-  private static final Set<String> CLEANUPS =
-      Set.of(
-          "org.apache.hadoop.io.IOUtils.cleanupWithLogger",
-          "org.apache.hadoop.io.IOUtils.closeStream");
-
   private record Aborted(boolean alreadyClosed, @Nullable IOException anyCleanupException)
       implements AbortableResult {}
 
@@ -39,7 +27,7 @@ final class SavingStream extends FSDataOutputStream {
   @Override
   public void close() throws IOException {
     ended.set(true);
-    if (followsFailedCopy()) {
+    if (Callers.cleanUpFailedCopy()) {
       file.abort();
     }
     try {
@@ -47,19 +35,6 @@ final class SavingStream extends FSDataOutputStream {
     } catch (RoostException e) {
       throw Errors.typed(e);
     }
-  }
-
-  /** Only the stack tells, since those loops never abort. See journal/bugs/cut-file-saved.md. */
-  private static boolean followsFailedCopy() {
-    return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames
-                    .map(frame -> frame.getClassName() + "." + frame.getMethodName())
-                    .dropWhile(method -> !CLEANUPS.contains(method))
-                    .dropWhile(CLEANUPS::contains)
-                    .limit(1)
-                    .anyMatch(COPY_LOOPS::contains));
   }
 
   @Override

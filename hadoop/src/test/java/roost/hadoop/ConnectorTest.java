@@ -39,7 +39,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import roost.testing.KnownBug;
 
 /** What docs/hadoop.md promises beyond Hadoop's contract. */
 class ConnectorTest {
@@ -296,7 +295,6 @@ class ConnectorTest {
   }
 
   @Test
-  @KnownBug("Without COMPOSITE_CRC, DistCp has only sizes and times to compare")
   void distCpUpdatesFromAnOlderFileOfTheSameSize(@TempDir File local) throws Exception {
     write(fs, path("from/file"), SMALL);
     write(fs, path("to/file"), new byte[SMALL.length]);

@@ -1,5 +1,6 @@
 package roost.system;
 
+import roost.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +73,20 @@ class FileCommandsTest {
     run("roost put - /closed <&-", 1);
     run("roost put /dev/stdin /closed <&-", 1);
     run("roost ls /closed <&-", 3);
+  }
+
+  @Test
+  @KnownBug("A pipe ends in the same way whether its writer has finished or crashed")
+  void aPutWhoseProducerCrashesSavesNothing() throws Exception {
+    run("sh -c 'echo half; kill -9 $$' | roost put - /half; roost ls /half", 3);
+  }
+
+  @Test
+  void anImportLeavesOutWhatIsStillWrittenOnTheCommandsMachine() throws Exception {
+    String script = "mkdir src; echo >src/whole; exec 3>src/cut; roost import src /paused 3>&-";
+
+    assertThat(run(script, 1)).contains("cut: it is still open for writing");
+    assertThat(cluster.ok("ls", "/paused").out()).contains("whole").doesNotContain("cut");
   }
 
   @Test

@@ -16,6 +16,7 @@ import roost.client.RoostClient;
 import roost.client.cluster.Namespace;
 import roost.client.cluster.RoostPaths;
 import roost.client.cluster.Workers;
+import roost.client.tree.OpenFiles;
 import roost.runner.imports.ImportJob;
 import roost.wire.proto.JobSpec;
 
@@ -77,7 +78,9 @@ public final class ImportCommand implements Callable<Integer> {
       if (workers == 0) {
         throw Workers.noneLive();
       }
-      var order = new ImportJob.Order(root, target, workers, exclusions, withPurged);
+      var order =
+          new ImportJob.Order(
+              root, target, workers, exclusions, OpenFiles.unfinishedBelow(root), withPurged);
       // Refuses a file in the way. The workers make the folder, once they have seen the source.
       new Namespace(client.meta()).folderAt(target);
       JobSpec.Builder spec =

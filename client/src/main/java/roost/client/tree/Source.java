@@ -44,6 +44,7 @@ interface Source {
 
     @Override
     public void checkUnchanged() throws IOException {
+      OpenFiles.requireFinished(path, modified);
       if (hasChanged()) {
         throw new IOException(CHANGED);
       }

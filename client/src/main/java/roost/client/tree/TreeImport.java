@@ -5,9 +5,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import roost.client.Progress;
@@ -60,6 +62,7 @@ public final class TreeImport {
   private final Progress progress;
   private final Skips skips;
   private final AtomicLong commits = new AtomicLong();
+  private final Set<Path> unfinished = new HashSet<>();
   private long crossRackBytes;
 
   public TreeImport(
@@ -91,10 +94,28 @@ public final class TreeImport {
     try (LocalWalk walk = new LocalWalk(source, unwanted, path, WALK_THREADS, skips, progress)) {
       for (var wave = walk.nextWave(); !wave.isEmpty(); wave = walk.nextWave()) {
         Unstored.Open<LocalFile> open = unstored.lookUp(wave, ImportEntry::of);
-        hand(open.free(), spread, shares);
+        hand(finishedAmong(open.free()), spread, shares);
         hand(open.undated(), spread, shares::addUndated);
       }
     }
+  }
+
+  /** Names files, relative to the source, whose writers a confined task could not see. */
+  public void leaveForLater(List<Path> files) {
+    files.forEach(file -> unfinished.add(source.resolve(file)));
+  }
+
+  private List<LocalFile> finishedAmong(List<LocalFile> files) {
+    List<LocalFile> finished = new ArrayList<>();
+    for (LocalFile file : files) {
+      Path local = ((Source.OnDisk) file.source()).path();
+      if (unfinished.contains(local)) {
+        skips.add(local, OpenFiles.UNFINISHED);
+      } else {
+        finished.add(file);
+      }
+    }
+    return finished;
   }
 
   private static void hand(List<LocalFile> files, Spread spread, Shares shares) throws IOException {

@@ -40,6 +40,7 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
         order,
         importer -> {
           order.checkExclusions();
+          importer.leaveForLater(order.unfinished());
           importer.deal(order.reduces(), order.excluded(), shares(out));
           if (!dealtAny) {
             importer.makeTarget(attempt.id().getJob());

@@ -42,16 +42,25 @@ public final class ImportJob implements Job {
    *
    * @param workers how many to spread the files over
    * @param excluded files and folders to pass over, relative to the source
+   * @param unfinished files that were open for writing at the submission, named in the same way
    */
   public record Order(
-      Path source, String path, int workers, List<Path> excluded, boolean withPurged) {
+      Path source,
+      String path,
+      int workers,
+      List<Path> excluded,
+      List<Path> unfinished,
+      boolean withPurged) {
     /** It stands among the exclusions, which are relative. */
     private static final String WITH_PURGED = "/with-purged";
+
+    private static final Path UNFINISHED = Path.of("/unfinished");
 
     public List<String> toArgs() {
       return Stream.of(
               List.of(source, path, workers),
               excluded,
+              unfinished.stream().map(UNFINISHED::resolve).toList(),
               withPurged ? List.of(WITH_PURGED) : List.of())
           .flatMap(List::stream)
           .map(String::valueOf)
@@ -99,7 +108,12 @@ public final class ImportJob implements Job {
             Path.of(args.get(0)),
             args.get(1),
             Integer.parseInt(args.get(2)),
-            rest.stream().map(Path::of).toList(),
+            rest.stream().map(Path::of).filter(path -> !path.isAbsolute()).toList(),
+            rest.stream()
+                .map(Path::of)
+                .filter(Path::isAbsolute)
+                .map(Order.UNFINISHED::relativize)
+                .toList(),
             withPurged);
     InputFormat<Bytes> nothing = (_, _) -> {};
     return Pipeline.<Bytes, Bytes, Finding>map(

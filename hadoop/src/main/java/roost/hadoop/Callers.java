@@ -1,0 +1,44 @@
+package roost.hadoop;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What Hadoop's tools tell a file system only through the call stack. If a method is renamed, the
+ * answer is no, and {@code ConnectorTest} fails.
+ */
+final class Callers {
+  /** Hadoop's copy loops close a finished stream themselves, and have a failed one cleaned up. */
+  private static final Set<String> COPY_LOOPS =
+      Set.of(
+          "org.apache.hadoop.io.IOUtils.copyBytes",
+          "org.apache.hadoop.tools.mapred.RetriableFileCopyCommand.copyBytes");
+
+  private static final Set<String> CLEANUPS =
+      Set.of(
+          "org.apache.hadoop.io.IOUtils.cleanupWithLogger",
+          "org.apache.hadoop.io.IOUtils.closeStream");
+
+  private Callers() {}
+
+  /** Those loops never abort. See journal/bugs/cut-file-saved.md. */
+  static boolean cleanUpFailedCopy() {
+    return methods().stream()
+        .dropWhile(method -> !CLEANUPS.contains(method))
+        .dropWhile(CLEANUPS::contains)
+        .limit(1)
+        .anyMatch(COPY_LOOPS::contains);
+  }
+
+  /** Then checksums that differ only make DistCp copy the file. After a copy, they fail it. */
+  static boolean decideWhetherToUpdate() {
+    return methods().contains("org.apache.hadoop.tools.mapred.CopyMapper.canSkip");
+  }
+
+  private static List<String> methods() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.map(frame -> frame.getClassName() + "." + frame.getMethodName()).toList());
+  }
+}

@@ -1,0 +1,108 @@
+package roost.hadoop;
+
+import java.io.BufferedInputStream;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.zip.CRC32C;
+import org.apache.hadoop.fs.FileChecksum;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.DataOutputBuffer;
+import org.apache.hadoop.io.MD5Hash;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.FileData;
+
+/**
+ * What HDFS gives by default for a file with blocks of the configured size: an MD5 of each block's
+ * MD5 of its chunks' CRCs. Its bytes take a read of the file, which two of Roost's own need not.
+ */
+final class HdfsChecksum extends FileChecksum {
+  static final int CHUNK_BYTES = 512;
+  private static final long DEFAULT_BLOCK_BYTES = 128 << 20;
+
+  private final FileSystem fs;
+  private final Path file;
+  private final FileData data;
+  private final long blockBytes;
+
+  HdfsChecksum(FileSystem fs, Path file, FileData data) {
+    this.fs = fs;
+    this.file = file;
+    this.data = data;
+    blockBytes = fs.getConf().getLongBytes("dfs.blocksize", DEFAULT_BLOCK_BYTES);
+  }
+
+  @Override
+  public String getAlgorithmName() {
+    return "MD5-of-" + chunksPerBlock() + "MD5-of-" + CHUNK_BYTES + "CRC32C";
+  }
+
+  @Override
+  public int getLength() {
+    return Integer.BYTES + Long.BYTES + MD5Hash.MD5_LEN;
+  }
+
+  @Override
+  public byte[] getBytes() {
+    try (InputStream in = new BufferedInputStream(fs.open(file), 64 << 10)) {
+      DataOutputBuffer blocks = new DataOutputBuffer();
+      for (long start = 0; start < data.getSize(); start += blockBytes) {
+        blocks.write(digestOfBlock(in));
+      }
+      // HDFS also digests the unused end of its buffer.
+      byte[] digest = MD5Hash.digest(blocks.getData()).getDigest();
+      return ByteBuffer.allocate(getLength())
+          .putInt(CHUNK_BYTES)
+          .putLong(chunksPerBlock())
+          .put(digest)
+          .array();
+    } catch (IOException unreadable) {
+      // It equals no other, so the file is copied, and a source's failure is reported then.
+      return new byte[0];
+    }
+  }
+
+  private long chunksPerBlock() {
+    return data.getSize() > blockBytes ? blockBytes / CHUNK_BYTES : 0;
+  }
+
+  private byte[] digestOfBlock(InputStream in) throws IOException {
+    MessageDigest md5 = MD5Hash.getDigester();
+    byte[] chunk = new byte[CHUNK_BYTES];
+    int count;
+    for (long at = 0;
+        at < blockBytes && (count = in.readNBytes(chunk, 0, CHUNK_BYTES)) > 0;
+        at += count) {
+      CRC32C crc = new CRC32C();
+      crc.update(chunk, 0, count);
+      md5.update(ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array());
+    }
+    return md5.digest();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return (other instanceof HdfsChecksum own && data.hasCrc32C() && own.data.hasCrc32C())
+        ? data.getCrc32C() == own.data.getCrc32C()
+        : super.equals(other);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(data.getSize());
+  }
+
+  @Override
+  public void write(DataOutput out) throws IOException {
+    out.write(getBytes());
+  }
+
+  @Override
+  public void readFields(DataInput in) {
+    throw new UnsupportedOperationException("It is only for comparing");
+  }
+}
