@@ -16,7 +16,6 @@ import roost.client.cluster.Namespace;
 import roost.client.cluster.RoostPaths;
 import roost.client.cluster.Workers;
 import roost.client.read.BlockReader;
-import roost.client.read.CopyProof;
 import roost.client.read.LocalBlocks;
 import roost.client.read.ReadScope;
 import roost.client.tree.TreeGet;
@@ -123,7 +122,7 @@ public final class RoostClient implements AutoCloseable {
 
   /** Reads every copy of a file. Fails with UNAVAILABLE unless three machines have each byte. */
   public void requireCopies(StatReply file) throws IOException {
-    new CopyProof(meta.rpc()).require(file);
+    reader.requireCopies(file);
   }
 
   /** Opens a file whose extents are known and that many machines read, through the rack's cache. */

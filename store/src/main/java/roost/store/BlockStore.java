@@ -51,6 +51,7 @@ public final class BlockStore implements AutoCloseable {
   private static final Duration LATE_TURN = CHORE_INTERVAL.multipliedBy(3);
   private static final Duration FIRST_SCRUB = Duration.ofSeconds(30);
   private static final Duration BETWEEN_SCRUBS = Duration.ofMinutes(10);
+  private static final int REMEMBERS_REVOCATIONS_SINCE_FORMAT = 6;
 
   private interface Chore {
     void run() throws IOException, InterruptedException;
@@ -317,7 +318,7 @@ public final class BlockStore implements AutoCloseable {
     }
     lastReply = reply;
     guard.hear(reply);
-    if (reply.getActiveFormat() >= 6) {
+    if (reply.getActiveFormat() >= REMEMBERS_REVOCATIONS_SINCE_FORMAT) {
       ids.known().learnRevocations(guard.revocations());
     }
     reconciler.assign(reply.getAssignmentsList(), reply.getRepairReserveBytes());

@@ -1,6 +1,5 @@
 package roost.system;
 
-import roost.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.testing.KnownBug;
 
 /** The file commands in a shell, with awkward pipes, descriptors and names. */
 class FileCommandsTest {

@@ -22,16 +22,19 @@ public interface Asker {
 
   /** The same asker, with these conditions in place of its own. */
   default Asker onlyIf(Conditions conditions) {
-    return new Asker() {
-      @Override
-      public void requireWaiting() throws IOException {
-        Asker.this.requireWaiting();
-      }
+    return new Conditional(this, conditions);
+  }
 
-      @Override
-      public void requireConditions() throws IOException {
-        conditions.require();
-      }
-    };
+  /** Equal ones need only one check between them. */
+  record Conditional(Asker asker, Conditions conditions) implements Asker {
+    @Override
+    public void requireWaiting() throws IOException {
+      asker.requireWaiting();
+    }
+
+    @Override
+    public void requireConditions() throws IOException {
+      conditions.require();
+    }
   }
 }

@@ -22,6 +22,7 @@ import roost.wire.proto.GroupLocation;
 import roost.wire.proto.LocateRequest;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.ReadTicket;
+import roost.wire.proto.StatReply;
 import roost.wire.proto.WorkerInfo;
 
 /** Chooses where bytes come from: the local disk, the client's own worker, or the holders. */
@@ -43,6 +44,10 @@ public final class BlockReader {
     this.workers = workers;
     this.local = local;
     holders = new HolderReader(meta.rpc(), local == null ? RackBudget.UNLIMITED : local.throttle());
+  }
+
+  public void requireCopies(StatReply file) throws IOException {
+    new CopyProof(holders).require(file);
   }
 
   SweepSize sweepSize() {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import roost.client.read.HolderReader.Source;
 import roost.wire.Frames;
-import roost.wire.RackBudget;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
@@ -14,25 +13,22 @@ import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.StatReply;
-import roost.wire.rpc.Rpc;
 
 /** Counts a file's good copies by reading them. The leader knows only of damage that was found. */
-public final class CopyProof {
+final class CopyProof {
   private final HolderReader holders;
 
-  public CopyProof(Rpc rpc) {
-    holders = new HolderReader(rpc, RackBudget.UNLIMITED);
+  CopyProof(HolderReader holders) {
+    this.holders = holders;
   }
 
-  public void require(StatReply file) throws IOException {
+  void require(StatReply file) throws IOException {
     FileData data = file.getEntry().getData();
     for (int i = 0; i < data.getExtentsCount(); i++) {
       Extent extent = data.getExtents(i);
       ReadRequest.Builder range = ReadRequest.newBuilder().setBlock(extent.getBlock());
       range.setOffset(extent.getOffset()).setStoredLength(Frames.storedLength(extent.getLength()));
-      if (i < data.getTicketsCount()) {
-        range.addTickets(data.getTickets(i));
-      }
+      range.addAllTickets(Page.ticketsOf(data, i));
       int copies = 0;
       for (GroupLocation location : file.getLocationsList()) {
         if (location.getGroup() == Frames.group(extent.getBlock())) {

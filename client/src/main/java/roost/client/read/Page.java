@@ -45,9 +45,11 @@ final class Page {
   }
 
   void addTicket(FileData file, int extent) {
-    if (extent < file.getTicketsCount()) {
-      tickets.add(file.getTickets(extent));
-    }
+    tickets.addAll(ticketsOf(file, extent));
+  }
+
+  static List<ReadTicket> ticketsOf(FileData file, int extent) {
+    return extent < file.getTicketsCount() ? List.of(file.getTickets(extent)) : List.of();
   }
 
   long end() {

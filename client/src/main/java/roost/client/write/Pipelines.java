@@ -99,7 +99,7 @@ final class Pipelines {
     boolean roomMayCome = true;
     while (true) {
       try {
-        return askHeads(wanted, wish);
+        return new Search().askHeads(wanted, wish);
       } catch (RoostException e) {
         boolean full =
             e.getCause() instanceof RoostException cause && cause.code() == ErrorCode.NO_SPACE;
@@ -116,60 +116,72 @@ final class Pipelines {
     }
   }
 
-  private WriteSession askHeads(@Nullable WorkerInfo wanted, WriteRequest wish) throws IOException {
-    List<String> tried = new ArrayList<>();
-    RoostException failure = null;
-    List<String> refusers = new ArrayList<>();
-    int refusals = 0;
-    long deadline = System.nanoTime() + PATIENCE_WITH_LOST_HEADS_NANOS;
-    boolean refused = false;
-    int misfits = 0;
-    while (refusals < MOST_REFUSALS && System.nanoTime() - deadline < 0) {
-      if (refusals > 0 && !refused) {
-        // From here, however long the first head took to refuse.
-        refused = true;
-        deadline = System.nanoTime() + PATIENCE_NANOS;
+  /** One search for a head that lends a block. */
+  private final class Search {
+    private final List<String> tried = new ArrayList<>();
+    private final List<String> refusers = new ArrayList<>();
+    private @Nullable RoostException failure;
+    private int refusals;
+    private int misfits;
+
+    WriteSession askHeads(@Nullable WorkerInfo wanted, WriteRequest wish) throws IOException {
+      long deadline = System.nanoTime() + PATIENCE_WITH_LOST_HEADS_NANOS;
+      boolean refused = false;
+      while (refusals < MOST_REFUSALS && System.nanoTime() - deadline < 0) {
+        if (refusals > 0 && !refused) {
+          // From here, however long the first head took to refuse.
+          refused = true;
+          deadline = System.nanoTime() + PATIENCE_NANOS;
+        }
+        List<String> avoid = suspects.names();
+        WorkerInfo head = chooseHead(wanted, avoid, tried);
+        if (head == null) {
+          startOver();
+          continue;
+        }
+        try {
+          // In a small cluster the workers to avoid may be the only ones there are.
+          return borrow(head, refusals < 2 ? avoid : List.of(), wish);
+        } catch (RoostException e) {
+          noteFailure(head.getName(), e);
+        }
       }
-      List<String> avoid = suspects.names();
-      WorkerInfo head = chooseHead(wanted, avoid, tried);
-      if (head == null && misfits > 0 && misfits == tried.size() && failure != null) {
+      throw failure == null ? Workers.noneLive() : refusal(failure);
+    }
+
+    /** Everyone has been asked. One may be back by now, perhaps at another address. */
+    private void startOver() throws IOException {
+      if (misfits > 0 && misfits == tried.size() && failure != null) {
         throw failure;
       }
-      if (head == null) {
-        misfits = 0;
-        // Everyone has been asked. One may be back by now, perhaps at another address.
-        Pause.millis(++refusals * REFUSAL_PAUSE_MILLIS);
-        workers.forget();
-        tried.clear();
-        continue;
-      }
-      try {
-        // In a small cluster the workers to avoid may be the only ones there are.
-        return borrow(head, refusals < 2 ? avoid : List.of(), wish);
-      } catch (RoostException e) {
-        Pause.failIfInterrupted();
-        tried.add(head.getName());
-        // A few workers may have other keys or settings, and then count as dead.
-        boolean misfit = e.isRefusedConnection() && ++misfits <= MOST_MISFITS;
-        switch (misfit ? ErrorCode.UNREACHABLE : e.code()) {
-          case DENIED, INVALID -> throw e;
-          case UNREACHABLE, CONNECTION_LOST -> {
-            blame(head.getName());
-            failure = failure == null ? e : failure;
-          }
-          default -> {
-            Pause.millis(refusals++ * REFUSAL_PAUSE_MILLIS);
-            failure = e;
-            refusers.add(head.getName());
-            if (refusals == MOST_REFUSALS) {
-              refusals -= countUnfit(refusers);
-              refusers.clear();
-            }
+      misfits = 0;
+      Pause.millis(++refusals * REFUSAL_PAUSE_MILLIS);
+      workers.forget();
+      tried.clear();
+    }
+
+    private void noteFailure(String head, RoostException e) throws IOException {
+      Pause.failIfInterrupted();
+      tried.add(head);
+      // A few workers may have other keys or settings, and then count as dead.
+      boolean misfit = e.isRefusedConnection() && ++misfits <= MOST_MISFITS;
+      switch (misfit ? ErrorCode.UNREACHABLE : e.code()) {
+        case DENIED, INVALID -> throw e;
+        case UNREACHABLE, CONNECTION_LOST -> {
+          blame(head);
+          failure = failure == null ? e : failure;
+        }
+        default -> {
+          Pause.millis(refusals++ * REFUSAL_PAUSE_MILLIS);
+          failure = e;
+          refusers.add(head);
+          if (refusals == MOST_REFUSALS) {
+            refusals -= countUnfit(refusers);
+            refusers.clear();
           }
         }
       }
     }
-    throw failure == null ? Workers.noneLive() : refusal(failure);
   }
 
   static RoostException refusal(RoostException cause) {

@@ -90,8 +90,8 @@ final class SmallFiles {
         };
     Asker.Conditions ofAll =
         () -> {
-          for (Closing file : files) {
-            file.asker().requireConditions();
+          for (Asker asker : files.stream().map(Closing::asker).distinct().toList()) {
+            asker.requireConditions();
           }
         };
     try {

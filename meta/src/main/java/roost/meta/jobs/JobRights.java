@@ -31,6 +31,7 @@ import roost.wire.proto.Priority;
  */
 public final class JobRights {
   private static final String HIGH_PRIORITY_GROUP = "high-priority";
+  private static final int PRIORITY_RECHECKED_SINCE_FORMAT = 6;
 
   private JobRights() {}
 
@@ -113,7 +114,8 @@ public final class JobRights {
                 .withOwners(job.getPinnedOwnersList()),
             job.getSpec());
         requireOutput(now, job.getSpec());
-        if (format >= 6 && job.getSpec().getPriority() == Priority.HIGH) {
+        if (format >= PRIORITY_RECHECKED_SINCE_FORMAT
+            && job.getSpec().getPriority() == Priority.HIGH) {
           requireHighPriority(view, job.getOwner());
         }
         if (!running.getSnapshotsList().stream().allMatch(now::mayReadSourceOf)) {

@@ -55,6 +55,7 @@ public final class Jobs {
   private static final long SMALL_RECORD_BYTES = 16 << 10;
   private static final long HEAP_BYTES_FOR_AN_ARGUMENT = 48;
   private static final long MOST_SWEPT_BYTES = 16 << 20;
+  private static final int EVERY_END_NEEDS_RIGHT_SINCE_FORMAT = 6;
 
   private final Transaction store;
   private final long currentEpoch;
@@ -282,7 +283,8 @@ public final class Jobs {
     RunningJob running = records.findRunning(job.getId());
     boolean cancels = request.getState() == JobState.CANCELLED;
     boolean ofEarlierRun = !cancels && Runs.currentId(job) != request.getJob();
-    boolean needsRight = actor.format() >= 6 || (running != null && !ofEarlierRun);
+    boolean needsRight =
+        actor.format() >= EVERY_END_NEEDS_RIGHT_SINCE_FORMAT || (running != null && !ofEarlierRun);
     if (needsRight && !actor.mayChangeWhatIsOwnedBy(job.getOwner())) {
       throw new RoostException(
           ErrorCode.DENIED,

@@ -71,11 +71,11 @@ public final class Removals {
   public void remove(Remove request) throws RoostException {
     FilePath path = actor.parse(request.getPath());
     if (request.getToTrash()) {
-      names.requireRemovable(path, path, request.getRecursive());
+      names.checks().requireRemovable(path, path, request.getRecursive());
       trash.add(path, request.getUnlistedIfNoFiles());
 
     } else {
-      names.requirePurgeable(path, path, request.getRecursive());
+      names.checks().requirePurgeable(path, path, request.getRecursive());
       if (actor.format() == 1) {
         names.purgeThroughHistory(path);
       } else {
@@ -127,7 +127,7 @@ public final class Removals {
         }
       }
       if (empty && (thorough || file.getData().getSize() > 0)) {
-        removals.names.requireRemovable(path, path, false);
+        removals.names.checks().requireRemovable(path, path, false);
       }
       if (empty && !thorough) {
         removals.names.purge(path, Pins.readers(removals.jobs, path, Long.MAX_VALUE));
@@ -152,7 +152,7 @@ public final class Removals {
     if (!old.getFile().getFacts().getHeadersMap().equals(next.getFacts().getHeadersMap())) {
       return false;
     }
-    if (names.owns(path, "replace", path)) {
+    if (names.checks().owns(path, "replace", path)) {
       if (!old.getOwner().equals(actor.owner())) {
         return false;
       }
@@ -220,9 +220,9 @@ public final class Removals {
     boolean recursive = request.getRecursive();
     boolean exists = Tree.current(store).find(path) != null;
     if (exists) {
-      names.requirePurgeable(path, path, recursive);
+      names.checks().requirePurgeable(path, path, recursive);
     } else {
-      var _ = names.owns(path, "remove", path);
+      var _ = names.checks().owns(path, "remove", path);
     }
     TrashSearch found = TrashSearch.of(store, actor, path, request);
     Purged.Builder purged = Purged.newBuilder().setDoubtful(found.doubtful());

@@ -22,6 +22,8 @@ public final class Trash {
   /** Above every id that is given out, and low enough for a scan to have an end. */
   public static final long FOLDER = Long.MAX_VALUE - 1;
 
+  private static final int BY_KEY_SINCE_FORMAT = 6;
+
   private final Transaction store;
   private final long index;
   private final Actor actor;
@@ -73,7 +75,11 @@ public final class Trash {
 
   /** For what goes when an S3 client deletes one key. */
   public void addByKey(FilePath path) throws RoostException {
-    add(path, Removal.newBuilder().setUnlistedIfNoFiles(true).setByKey(actor.format() >= 6));
+    add(
+        path,
+        Removal.newBuilder()
+            .setUnlistedIfNoFiles(true)
+            .setByKey(actor.format() >= BY_KEY_SINCE_FORMAT));
   }
 
   private void add(FilePath path, Removal.Builder removal) throws RoostException {
@@ -102,7 +108,7 @@ public final class Trash {
           ErrorCode.NOT_FOUND,
           part.getPath() + " is no longer in the trash. `roost trash` lists what is");
     }
-    trash.requireOwn(place, "restore", FilePath.parse(part.getPath()));
+    trash.checks().requireOwn(place, "restore", FilePath.parse(part.getPath()));
     Rights.of(store, actor).requireWritable(to);
     if (actor.admin() && actor.format() >= Rights.SINCE_FORMAT && FolderTotals.areComplete(store)) {
       restoreParents(place, FilePath.parse(part.getPath()), to);
@@ -156,7 +162,9 @@ public final class Trash {
   public void requirePurgeable(RemovedPart part, boolean recursive) throws RoostException {
     FilePath place = find(part);
     if (place != null) {
-      holding(part.getId()).requirePurgeable(place, FilePath.parse(part.getPath()), recursive);
+      holding(part.getId())
+          .checks()
+          .requirePurgeable(place, FilePath.parse(part.getPath()), recursive);
     }
   }
 

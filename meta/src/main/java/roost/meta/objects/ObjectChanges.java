@@ -88,9 +88,9 @@ public final class ObjectChanges {
 
   /** The folders go to the trash too, since a purge finds earlier removals through them. */
   private void removeWithImpliedFolders(FilePath path) throws RoostException {
-    names.requireRemovable(path, path, false);
-    FilePath top = names.highestRemovable(path, this::goesWithItsLastEntry);
-    names.requireRemovable(top, top, true);
+    names.checks().requireRemovable(path, path, false);
+    FilePath top = names.checks().highestRemovable(path, this::goesWithItsLastEntry);
+    names.checks().requireRemovable(top, top, true);
     new Trash(store, index, actor).addByKey(top);
   }
 
