@@ -135,6 +135,19 @@ def folder_locks():
             assert (answers.count(b""), answers.count("PreconditionFailed")) == (1, 7), answers
 
 
+def repeats_beside_deletes():
+    key = {"Bucket": "roost", "Key": "ann/raced"}
+
+    def put_or_delete(turn):
+        try:
+            s3.put_object(Body=b"same", **key) if turn % 3 else s3.delete_object(**key)
+        except s3.exceptions.ClientError as e:
+            assert e.response["Error"]["Code"] == "ServiceUnavailable", e
+
+    with concurrent.futures.ThreadPoolExecutor(8) as threads:
+        list(threads.map(put_or_delete, range(400)))
+
+
 def moved_times():
     s3.put_object(**at("times/old/sub/file"), Body=b"old")
     s3.put_object(**at("times/single"), Body=b"one")

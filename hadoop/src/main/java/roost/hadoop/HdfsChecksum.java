@@ -10,11 +10,11 @@ import java.security.MessageDigest;
 import java.util.zip.CRC32C;
 import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.MD5MD5CRC32CastagnoliFileChecksum;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.DataOutputBuffer;
 import org.apache.hadoop.io.MD5Hash;
 import org.jspecify.annotations.Nullable;
-import roost.wire.proto.FileData;
 
 /**
  * What HDFS gives by default for a file with blocks of the configured size: an MD5 of each block's
@@ -26,13 +26,15 @@ final class HdfsChecksum extends FileChecksum {
 
   private final FileSystem fs;
   private final Path file;
-  private final FileData data;
+  private final long size;
+  private final @Nullable Integer storedCrc;
   private final long blockBytes;
 
-  HdfsChecksum(FileSystem fs, Path file, FileData data) {
+  HdfsChecksum(FileSystem fs, Path file, long size, @Nullable Integer storedCrc) {
     this.fs = fs;
     this.file = file;
-    this.data = data;
+    this.size = size;
+    this.storedCrc = storedCrc;
     blockBytes = fs.getConf().getLongBytes("dfs.blocksize", DEFAULT_BLOCK_BYTES);
   }
 
@@ -50,16 +52,13 @@ final class HdfsChecksum extends FileChecksum {
   public byte[] getBytes() {
     try (InputStream in = new BufferedInputStream(fs.open(file), 64 << 10)) {
       DataOutputBuffer blocks = new DataOutputBuffer();
-      for (long start = 0; start < data.getSize(); start += blockBytes) {
+      for (long start = 0; start < size; start += blockBytes) {
         blocks.write(digestOfBlock(in));
       }
       // HDFS also digests the unused end of its buffer.
-      byte[] digest = MD5Hash.digest(blocks.getData()).getDigest();
-      return ByteBuffer.allocate(getLength())
-          .putInt(CHUNK_BYTES)
-          .putLong(chunksPerBlock())
-          .put(digest)
-          .array();
+      MD5Hash digest = MD5Hash.digest(blocks.getData());
+      return new MD5MD5CRC32CastagnoliFileChecksum(CHUNK_BYTES, chunksPerBlock(), digest)
+          .getBytes();
     } catch (IOException unreadable) {
       // It equals no other, so the file is copied, and a source's failure is reported then.
       return new byte[0];
@@ -67,7 +66,7 @@ final class HdfsChecksum extends FileChecksum {
   }
 
   private long chunksPerBlock() {
-    return data.getSize() > blockBytes ? blockBytes / CHUNK_BYTES : 0;
+    return size > blockBytes ? blockBytes / CHUNK_BYTES : 0;
   }
 
   private byte[] digestOfBlock(InputStream in) throws IOException {
@@ -86,14 +85,14 @@ final class HdfsChecksum extends FileChecksum {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return (other instanceof HdfsChecksum own && data.hasCrc32C() && own.data.hasCrc32C())
-        ? data.getCrc32C() == own.data.getCrc32C()
+    return (other instanceof HdfsChecksum own && storedCrc != null && own.storedCrc != null)
+        ? storedCrc.equals(own.storedCrc)
         : super.equals(other);
   }
 
   @Override
   public int hashCode() {
-    return Long.hashCode(data.getSize());
+    return Long.hashCode(size);
   }
 
   @Override

@@ -294,7 +294,8 @@ public final class RoostFileSystem extends FileSystem {
     }
     FileData data = entry.getData();
     if (!composite) {
-      return entry.getRestricted() ? null : new HdfsChecksum(this, file, data);
+      Integer stored = data.hasCrc32C() ? data.getCrc32C() : null;
+      return entry.getRestricted() ? null : new HdfsChecksum(this, file, data.getSize(), stored);
     }
     int crc =
         data.hasCrc32C() && length >= data.getSize() ? data.getCrc32C() : readCrc(file, length);

@@ -25,13 +25,16 @@ import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FsShell;
 import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.MD5MD5CRC32CastagnoliFileChecksum;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.io.IOUtils;
+import org.apache.hadoop.io.MD5Hash;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.tools.DistCp;
 import org.junit.jupiter.api.AfterEach;
@@ -278,6 +281,16 @@ class ConnectorTest {
     crc.update(LARGE, 0, 100_000);
     assertThat(with("dfs.checksum.combine.mode", "COMPOSITE_CRC").getFileChecksum(file, 100_000))
         .hasToString("COMPOSITE-CRC32C:0x%08x".formatted(crc.getValue()));
+  }
+
+  /** Otherwise every update would copy everything. The value is from HDFS 3.5.0. */
+  @Test
+  void theChecksumForUpdatesIsThatOfHdfsByDefault() throws IOException {
+    write(fs, file, new byte[9_000_001]);
+    HdfsChecksum sum = new HdfsChecksum(with("dfs.blocksize", "4m"), file, 9_000_001, null);
+    MD5Hash md5 = new MD5Hash("567178a4966eb87b23df5dad813d5230");
+
+    assertThat((FileChecksum) new MD5MD5CRC32CastagnoliFileChecksum(512, 8192, md5)).isEqualTo(sum);
   }
 
   @Test

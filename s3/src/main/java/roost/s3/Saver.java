@@ -107,15 +107,23 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
     if (size >= 0 && size != obstacle.getData().getSize()) {
       throw otherBytes(path);
     }
-    return call.namespace().statFile(path);
+    try {
+      return call.namespace().statFile(path);
+    } catch (RoostException e) {
+      throw unlessDeleted(e, path);
+    }
   }
 
   /** The stored file takes the repeat's headers, and keeps its ETag. */
   Entry acceptRepeat(Call call, StatReply stored, long size, ObjectFacts facts, Sameness same)
       throws IOException {
     Entry file = stored.getEntry();
-    if (file.getData().getSize() != size || !same.of(stored)) {
-      throw otherBytes(file.getPath());
+    try {
+      if (file.getData().getSize() != size || !same.of(stored)) {
+        throw otherBytes(file.getPath());
+      }
+    } catch (RoostException e) {
+      throw unlessDeleted(e, file.getPath());
     }
     // The repeat's own bytes are dropped, and it may have come because the file can't be read.
     call.client().requireCopies(stored);
@@ -127,7 +135,7 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
           && file.getData().getFacts().getHeadersMap().equals(facts.getHeadersMap())) {
         return file; // It is another's, and just as the client wants it.
       }
-      throw e.code() == ErrorCode.NOT_FOUND ? changedMeanwhile(file.getPath()) : e;
+      throw unlessDeleted(e, file.getPath());
     }
   }
 
@@ -141,6 +149,10 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
   static void describe(Call call, Entry file, Describe.Builder change) throws IOException {
     change.setFirst(Frames.firstExtent(file.getData()));
     call.change(file.getPath(), ChangeObject.newBuilder().setDescribe(change));
+  }
+
+  private static IOException unlessDeleted(RoostException failure, String path) {
+    return failure.code() == ErrorCode.NOT_FOUND ? changedMeanwhile(path) : failure;
   }
 
   private static Refusal changedMeanwhile(String path) {

@@ -54,6 +54,7 @@ class S3WritesTest {
         "presigned",
         "owners",
         "repeats",
+        "repeats_beside_deletes",
         "abandoned",
         "superseded",
         "folder_locks",
