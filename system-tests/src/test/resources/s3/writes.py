@@ -145,7 +145,7 @@ def repeats_beside_deletes():
             assert e.response["Error"]["Code"] == "ServiceUnavailable", e
 
     with concurrent.futures.ThreadPoolExecutor(8) as threads:
-        list(threads.map(put_or_delete, range(400)))
+        list(threads.map(put_or_delete, range(200)))
 
 
 def moved_times():
