@@ -21,6 +21,8 @@ Nor did a commit look at racks, so a head that still lent a block of a one-rack 
 write, and fail it in a cluster of three. Moving whatever a broken pipeline had touched would do so on every stall.
 
 **Left.** A holder that dies in the last 3 s before a close, and is not in the pipeline of that moment, can't be told from one that dies just after it.
+Its copy was synced, and it has no further part in the close. So both orders leave the same bytes on the same disks, and the same log. Asking it again would only shorten the gap between its last answer and the acknowledgement.
+On real processes, with four workers and `--repair-delay 5`, a multipart upload was acknowledged 0.4 s after a holder was killed, and in a control just before. In both, `fsck` named 3 of 4 blocks after 3 s, those had a new holder after about 6 s, and the file read back whole. A `put -` whose pipeline held the dead worker waited 5 s, and closed on three live ones. Each ran once.
 
 **Tests.** `LongWriteTest` on real processes, `OpenWritesTest` and `StrandedWriteTest`. The simulation has writes that stay open for a minute, and checks at each commit that no holder is long dead.
 So has the fault runner, where `faults/defects/close-on-dead-holders.patch` plants the bug. Its first form missed that in three deaths: those closes still had bytes to send, and repair sealed their blocks first.

@@ -6,7 +6,7 @@
 
 **Cause.** Hadoop's two copy loops close their target in a `finally`, and a close saves.
 
-**Fix.** Both loops close a finished stream themselves, and only a failed one through `IOUtils.cleanupWithLogger`. `SavingStream` sees that on its stack, and aborts. It also offers Hadoop's `abort`.
+**Fix.** Both loops close a finished stream themselves, and only a failed one through `IOUtils.cleanupWithLogger`. `Callers` sees that on the stack, and the stream aborts. It also offers Hadoop's `abort`.
 To abort at every quiet close would lose files, since many programs close a finished stream that way. If Hadoop renames a loop, the old behaviour returns. Only Hadoop 3.5.0 was run.
 
 **Tests.** `ConnectorTest.aDirectCopyWhoseSourceFailsSavesNothing` and `aWriterMayAbortOrCloseQuietly`.
@@ -16,7 +16,15 @@ To abort at every quiet close would lose files, since many programs close a fini
 | Case | Why |
 |---|---|
 | A Java `close` after the writer's own exception | The stream gets the same calls as for a shorter file. A separate commit would silently drop the files of all programs that only close. `WriteTest` shows it |
-| `put -` after its producer crashed | A pipe ends in the same way in both cases, and the exit status goes to the shell, often before Roost has started |
-| `put` or `import` while the file's writer pauses | Size and time stand still. `ImporterTest` shows it. The next import reports the file as changed |
+| `put -` after its producer crashed | A pipe ends in the same way in both cases, and the exit status goes to the shell, often before Roost has started. Nor would a status decide, since `grep` exits 1 with whole output. `FileCommandsTest` shows it |
+| `put` or `import` while a writer pauses that is another user's, is on another machine, or has closed the file | Size and time stand still, and nothing else can be seen. `ImporterTest` shows it. The next import reports the file as changed |
 
-For the last, I tried Linux's read lease, which is refused while a file is open for writing. It told the two apart for the file's owner, but any other user got `EACCES` in both cases, and workers don't own their sources.
+## A paused writer that can be seen
+
+`put` and `import` saved its half-written file, with exit 0. Now `OpenFiles` looks for the file in `/proc/*/fd`. A confined task sees no other process, so `roost import` looks on its own machine, and hands the names to the job. Only write-only descriptors count: programs hand over whole temporary files that they keep open both ways. The command's own log is exempt.
+
+**Tests.** `ImporterTest.aFileThatIsStillOpenForWritingIsLeftForLater` and its neighbour; `FileCommandsTest.anImportLeavesOutWhatIsStillWrittenOnTheCommandsMachine`.
+
+**Cost.** One pass over the visible descriptors, repeated only for a file that is newer than it, and one more `lstat` for each file. That was not timed. A worker of the earlier release fails an import that names such a file.
+
+I first tried Linux's read lease, which is refused while a file is open for writing. It told the two apart for the file's owner, but any other user got `EACCES` in both cases, and workers don't own their sources.

@@ -9,9 +9,17 @@
 
 **Cost.** A sync by time copies a restored folder again.
 
+## DistCp's `-update` by default
+
+Without `COMPOSITE_CRC` the connector gave no checksum, so `-update` skipped an older source of the same size. HDFS's default checksum depends on the source's block size, which Roost isn't told, and after a copy DistCp takes a difference for corruption.
+But when DistCp decides whether to skip a file, a difference only costs a copy. So there, and only there, the connector gives HDFS's kind, for the configured block size (`HdfsChecksum`). Only the call stack tells the two questions apart. `ConnectorTest.distCpUpdatesFromAnOlderFileOfTheSameSize` shows it.
+
+**Rejected.** Making `COMPOSITE_CRC` the default from the jar would change HDFS's checksums for every program that has the jar on its path.
+
+**Cost.** Against HDFS, `-update` reads Roost's copies. Between two Roost paths it reads nothing that has a stored CRC. Against a file system without checksums, DistCp compares none, whatever Roost gives.
+
 ## Not fixed
 
-- **DistCp's `-update` without `COMPOSITE_CRC`.** DistCp takes a checksum of another kind than HDFS's for corruption. HDFS's default depends on the source's block size, and a file system is not told what it will be compared with. `ConnectorTest.distCpUpdatesFromAnOlderFileOfTheSameSize` shows the miss.
 - **bcftools and tabix reuse another file's index.** htslib finds it in the working folder by its last name. The endpoint has no part in that.
 - **`hflush` does nothing.** It promises only that readers see the bytes, and Roost shows no file before its close. To refuse it would fail every Parquet writer.
 - **An S3 listing is not of one moment.** Neither is Amazon's, across pages.
