@@ -26,6 +26,7 @@ import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.OpenFiles;
 import roost.meta.namespace.Rights;
+import roost.meta.namespace.Sight;
 import roost.meta.namespace.Snapshots;
 import roost.meta.namespace.Tree;
 import roost.meta.tables.Table;
@@ -323,7 +324,17 @@ class PrivacyTest {
     run("carl", snapshot("/bob/in", "/carl"));
     run("bob", move("/bob/in/readme", "/bob/private"));
 
-    assertThat(log.seenBy("carl", "/carl")).isEmpty();
+    assertRefused(DENIED, "lack", () -> log.seenBy("carl", "/carl/readme"));
+    assertRefused(DENIED, "moved out", () -> log.seenBy("carl", "/carl"));
+    assertRefused(DENIED, "moved out", () -> log.seenBy("carl", "/"));
+    Sight sight = new Sight(log.store, Rights.of(log.store, "carl"));
+    assertRefused(
+        DENIED, "moved out", () -> sight.page(FilePath.parse("/carl"), "z", 1, (_, _, _) -> {}));
+    run("carl", move("/carl", "/mine/_frozen"));
+    Command.Builder job = job("/mine", "");
+    assertRefused(DENIED, "moved out", () -> run("carl", job));
+    job.getSubmitJobBuilder().getSpecBuilder().setJobClass("roost.scan.ScanJob");
+    run("carl", job);
   }
 
   @ParameterizedTest
@@ -367,7 +378,7 @@ class PrivacyTest {
   }
 
   @Test
-  void onlyAMoveOutOfAShareHasTicketsCheckedAndItsRowsGoWithTheFile() throws IOException {
+  void onlyAMoveOutOfAShareHasTicketsCheckedAndItsRowOutlastsAPurge() throws IOException {
     run("bob", move("/bob/in/readme", "/bob/in/sub/readme"));
     assertThat(log.state.revocations().getMoved()).isZero();
     run("bob", toTrash("/bob/in/sub/readme"));
@@ -376,7 +387,7 @@ class PrivacyTest {
 
     run("bob", purge("/bob"));
     log.reap(100);
-    assertThat(log.rows(Table.MOVED_FILES)).isZero();
+    assertThat(log.rows(Table.MOVED_FILES)).isOne();
   }
 
   @Test
@@ -389,7 +400,7 @@ class PrivacyTest {
       both.put("dora", "/ann/in/hers/d");
       both.run("dora", share("/ann/in/hers", it -> it.addRead("carl")));
     }
-    later.run("bob", move("/bob", "/renamed"));
+    later.run("bob", move("/bob/in", "/renamed/in"));
     later.run("bob", share("/renamed", it -> it.addRevoke("carl")));
     later.run("ann", share("/ann/in", it -> it.addRevoke("dora")));
     later.run("admin", Command.newBuilder().setChangeGroup(lab.toBuilder().addRemove("carl")));

@@ -14,12 +14,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Rights;
+import roost.meta.namespace.Sight;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
@@ -35,7 +37,8 @@ class RightsModelTest {
       ManualEntry source,
       String sourcePath,
       List<String> authors,
-      Map<String, List<ManualEntry>> waysToFiles) {}
+      List<ManualEntry> shown,
+      List<String> files) {}
 
   private final TestLog log = TestLog.withBlock();
   private final Random random = new Random(0);
@@ -227,14 +230,12 @@ class RightsModelTest {
             source,
             pathOf(source),
             source.tree().map(each -> each.owner).toList(),
+            source.tree().toList(),
             source
                 .tree()
                 .filter(each -> !each.folder)
-                .collect(
-                    Collectors.toMap(
-                        each -> path + pathOf(each).substring(cut),
-                        each ->
-                            each.upwards().takeWhile(above -> !above.equals(source)).toList())));
+                .map(each -> path + pathOf(each).substring(cut))
+                .toList());
     if (run(who, TestLog.snapshot(pathOf(source), path), isOpen(frozen, who))) {
       snapshots.add(frozen);
     }
@@ -247,15 +248,13 @@ class RightsModelTest {
   /**
    * What has left the source takes the right to where it is now, but not from the source's host.
    */
-  private Stream<String> filesOf(Frozen frozen, String who) {
+  private boolean isWhole(Frozen frozen, String who) {
     Predicate<ManualEntry> open =
         entry ->
             frozen.source.isHostedBy(who)
                 || entry.upwards().anyMatch(frozen.source::equals)
                 || entry.tree().allMatch(each -> entry.shows(who, each.owner, withdrawn));
-    return frozen.waysToFiles.entrySet().stream()
-        .filter(file -> file.getValue().stream().allMatch(open))
-        .map(Map.Entry::getKey);
+    return frozen.shown.stream().allMatch(open);
   }
 
   private void withdrawOrUndo(String who) {
@@ -282,11 +281,31 @@ class RightsModelTest {
         entries.stream()
             .filter(each -> !each.folder && each.isLive() && each.shows(who, each.owner, withdrawn))
             .map(ManualEntry::pathOf);
-    Stream<String> frozen =
-        snapshots.stream().filter(each -> isOpen(each, who)).flatMap(each -> filesOf(each, who));
-    assertThat(log.seenBy(who, "/").stream().filter(path -> path.contains("file")))
+    List<String> seen = new ArrayList<>();
+    Sight sight = new Sight(log.store, Rights.of(log.store, who));
+    sight.walk(
+        FilePath.parse("/"),
+        false,
+        (top, _, _) -> {
+          if (!top.equals("/snapshots")) {
+            seen.addAll(log.seenBy(who, top));
+          }
+        });
+    List<String> frozen = new ArrayList<>();
+    for (Frozen each : snapshots) {
+      if (isOpen(each, who) && isWhole(each, who)) {
+        frozen.addAll(each.files);
+        seen.addAll(log.seenBy(who, each.path));
+      } else {
+        Refusals.assertRefused(
+            ErrorCode.DENIED,
+            "",
+            () -> sight.walk(FilePath.parse(each.path), true, (_, _, _) -> {}));
+      }
+    }
+    assertThat(seen.stream().filter(path -> path.contains("file")))
         .as(() -> history + "files of " + who)
-        .containsExactlyInAnyOrderElementsOf(Stream.concat(live, frozen).toList());
+        .containsExactlyInAnyOrderElementsOf(Stream.concat(live, frozen.stream()).toList());
     assertThat(log.trashOf(who))
         .as(() -> history + "trash of " + who)
         .isEqualTo(

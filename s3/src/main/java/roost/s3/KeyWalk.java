@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import roost.wire.RoostException;
 import roost.wire.proto.Entry;
@@ -84,7 +85,10 @@ final class KeyWalk {
     }
   }
 
-  /** Passes over a snapshot that she may not read. A folder that she has just lost is not seen. */
+  /**
+   * Passes over a snapshot that she may not read at all. A folder that she has just lost is not
+   * seen.
+   */
   private @Nullable Entry nextIn(Level level) throws IOException {
     try {
       return level.next();
@@ -92,7 +96,7 @@ final class KeyWalk {
       if (e.code() != ErrorCode.DENIED
           || levels.size() == 1
           || items.size() > level.itemsBefore
-          || folderAt(level.folder) == null) {
+          || Optional.ofNullable(folderAt(level.folder)).filter(Entry::getRestricted).isEmpty()) {
         throw e;
       }
       return null;

@@ -64,12 +64,15 @@ class KeyWalkTest {
     add("a/", "closed", true);
     add("a/", "file", false);
     RoostException denied = new RoostException(ErrorCode.DENIED, "no");
+    AtomicBoolean wholly = new AtomicBoolean(true);
     KeyWalk.Folders oneClosed =
         (path, from, most) -> {
           if (path.contains("closed")) {
             throw denied;
           }
-          return page(path, from, most);
+          return page(path, from, most).stream()
+              .map(entry -> entry.toBuilder().setRestricted(wholly.get()).build())
+              .toList();
         };
     AtomicBoolean lost = new AtomicBoolean();
     KeyWalk.Folders losing =
@@ -85,6 +88,8 @@ class KeyWalkTest {
         .map(KeyWalk.Item::key)
         .containsExactly("a/file");
     assertThatThrownBy(() -> KeyWalk.list(losing, "a/", "", "", 10)).isSameAs(denied);
+    wholly.set(false);
+    assertThatThrownBy(() -> KeyWalk.list(oneClosed, "a/", "", "", 10)).isSameAs(denied);
   }
 
   @Test

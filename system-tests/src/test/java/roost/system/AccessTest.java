@@ -138,7 +138,8 @@ class AccessTest extends Institutions {
     for (ListedFile hers : anns) {
       assertThat(hers.open()).hasContent("lent\n");
     }
-    assertThat(client("bob").snapshot("/bob/unmoved", true, _ -> true)).hasSize(2);
+    assertDenied(() -> client("bob").snapshot("/bob/unmoved", true, _ -> true));
+    cluster.ok("rm", "-r", "--purge", as("bob"), "/bob/unmoved");
   }
 
   @Test

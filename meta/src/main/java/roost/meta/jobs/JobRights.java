@@ -58,13 +58,17 @@ public final class JobRights {
    */
   static Set<Long> snapshotsOf(View view, Actor actor, JobSpec spec) throws RoostException {
     Set<Long> snapshots = new TreeSet<>();
+    // Tasks get every file, and an analyst's code need not skip any.
+    boolean skipsHidden = JobTrust.runsOnlyRoostsCode(JobRecord.newBuilder().setSpec(spec).build());
     Rights rights = Rights.of(view, actor);
     for (FilePath path : Pins.readBy(spec)) {
       for (long snapshot : new Snapshots(view).reachedFrom(path)) {
         if (snapshots.add(snapshot) && !rights.mayReadSourceOf(snapshot)) {
           throw rights.deniedAtSource(path.toString());
         }
-        rights.requireNoneClosed(snapshot, path);
+        if (!skipsHidden || !new Snapshots(view).isHiddenBelow(snapshot, path)) {
+          rights.requireNoneClosed(snapshot, path);
+        }
       }
     }
     return snapshots;

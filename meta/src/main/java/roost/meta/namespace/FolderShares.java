@@ -126,7 +126,10 @@ public final class FolderShares {
       if (guest && knowsGuests && !isAtHome(store, path, actor.owner())) {
         requireGivenBy(store, actor.owner(), folder, all, request.getRevokeList());
       }
-      revokeBelow(store, folder, all, request.getRevokeList());
+      Map<Long, Shares> ended = revokeBelow(store, folder, all, request.getRevokeList());
+      if (knowsGuests) {
+        RevocationLog.noteBelow(store, index, ended, request.getRevokeList());
+      }
     }
     Shares changed = change(of(store, folder), request);
     if (knowsGuests
@@ -251,20 +254,24 @@ public final class FolderShares {
   static void revoke(Transaction store, long folder, String who) {
     save(store, folder, change(of(store, folder), Share.newBuilder().addRevoke(who).build()));
     if (folder != Tree.ROOT) {
-      revokeBelow(store, folder, all(store), List.of(who));
+      var _ = revokeBelow(store, folder, all(store), List.of(who));
     }
   }
 
-  private static void revokeBelow(
+  /** Returns the former shares of the folders that it has changed. */
+  private static Map<Long, Shares> revokeBelow(
       Transaction store, long top, Map<Long, Shares> all, List<String> revoked) {
+    Map<Long, Shares> ended = new TreeMap<>();
     Share revocation = Share.newBuilder().addAllRevoke(revoked).build();
     all.forEach(
         (folder, shares) -> {
           Shares left = change(shares, revocation);
           if (!left.equals(shares) && above(store, folder).contains(top)) {
             save(store, folder, left);
+            ended.put(folder, shares);
           }
         });
+    return ended;
   }
 
   /**
@@ -308,7 +315,7 @@ public final class FolderShares {
     return above;
   }
 
-  private static boolean names(Shares shares, String who) {
+  static boolean names(Shares shares, String who) {
     return shares.getReadersList().contains(who) || shares.getWritersList().contains(who);
   }
 

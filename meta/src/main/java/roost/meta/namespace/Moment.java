@@ -9,17 +9,12 @@ import roost.meta.tables.Table;
  * @param index the links that it has were there after this log entry
  * @param past where those are that have changed since, if any may have
  * @param readAt the last entry whose purges count. Inside a snapshot it is later than the index
- * @param reader if given, snapshots lack what is closed to her
  */
-record Moment(long index, @Nullable Table past, long readAt, @Nullable Rights reader) {
-  static final Moment NOW = new Moment(Long.MAX_VALUE, null, Long.MAX_VALUE, null);
+record Moment(long index, @Nullable Table past, long readAt) {
+  static final Moment NOW = new Moment(Long.MAX_VALUE, null, Long.MAX_VALUE);
 
   Moment inside(long snapshot) {
-    return new Moment(snapshot - 1, Table.FROZEN, readAt, reader);
-  }
-
-  Moment seenBy(Rights rights) {
-    return new Moment(index, past, readAt, rights);
+    return new Moment(snapshot - 1, Table.FROZEN, readAt);
   }
 
   boolean isFrozen() {
@@ -28,9 +23,6 @@ record Moment(long index, @Nullable Table past, long readAt, @Nullable Rights re
 
   /** A snapshot shows neither what has been purged nor other snapshots. */
   boolean hides(StoredLink link) {
-    return isFrozen()
-        && (link.isSnapshot
-            || (link.purged != 0 && link.purged <= readAt)
-            || (reader != null && reader.leaversOf(index + 1).isClosed(link.parse())));
+    return isFrozen() && (link.isSnapshot || (link.purged != 0 && link.purged <= readAt));
   }
 }

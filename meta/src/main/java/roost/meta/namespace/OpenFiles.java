@@ -2,12 +2,14 @@ package roost.meta.namespace;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.access.Withdrawals;
 import roost.meta.stored.Link;
+import roost.meta.tables.Fifo;
 import roost.meta.tables.Table;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
@@ -21,6 +23,9 @@ import roost.wire.proto.RightHeld;
  * folders needs a row. See journal/bugs/moved-file-stays-readable.md.
  */
 public final class OpenFiles {
+  private static final Fifo<Extent> FREED = new Fifo<>(Table.MOVED_AND_FREED, Extent.parser());
+  private static final int FREED_ROWS_KEPT = 100_000;
+
   private OpenFiles() {}
 
   /** Call it once an entry has come to a path. {@code hint} is as for {@link Rights#ofFolder}. */
@@ -67,19 +72,21 @@ public final class OpenFiles {
     return right.toBuilder().setPlace(was.toBuilder().setFolder(now)).build();
   }
 
-  /** For a file that is being freed. */
+  /** For a file that is being freed. Its bytes stay for some minutes, and so must its row. */
   static void forget(Transaction store, Link file) {
-    if (file.getMovedMillis() != 0) {
-      deleteIfThere(store, key(Frames.firstExtent(file.getFile())));
+    Extent first = Frames.firstExtent(file.getFile());
+    if (file.getMovedMillis() != 0 && store.get(key(first)) != null) {
+      FREED.add(store, first);
+      if (FREED.end(store) > FREED_ROWS_KEPT) {
+        store.delete(key(Objects.requireNonNull(FREED.first(store))));
+        FREED.removeFirst(store);
+      }
     }
   }
 
   /** For a folder that is being freed. */
   static void forget(Transaction store, long folder) {
-    deleteIfThere(store, Table.MOVED_FILES.key(folder));
-  }
-
-  private static void deleteIfThere(Transaction store, byte[] key) {
+    byte[] key = Table.MOVED_FILES.key(folder);
     if (store.get(key) != null) {
       store.delete(key);
     }

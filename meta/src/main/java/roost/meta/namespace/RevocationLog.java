@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import roost.consensus.Transaction;
 import roost.consensus.View;
@@ -17,6 +18,7 @@ import roost.wire.proto.ChangeGroup;
 import roost.wire.proto.Command;
 import roost.wire.proto.EndedRight;
 import roost.wire.proto.Revocations;
+import roost.wire.proto.Shares;
 
 /**
  * The latest shares and memberships that were ended. Workers remember them, so that a restored
@@ -50,6 +52,25 @@ public final class RevocationLog {
       ended.setFolder(shared.getFolder());
     }
     add(store, names.stream().map(who -> ended.setWho(who).build()).toList());
+  }
+
+  /** A backup may have these folders elsewhere than below the one that the command named. */
+  static void noteBelow(
+      Transaction store, long index, Map<Long, Shares> former, List<String> revoked) {
+    List<EndedRight> ended = new ArrayList<>();
+    former.forEach(
+        (folder, shares) ->
+            revoked.stream()
+                .filter(who -> FolderShares.names(shares, who))
+                .forEach(
+                    who ->
+                        ended.add(
+                            EndedRight.newBuilder()
+                                .setIndex(index)
+                                .setFolder(folder)
+                                .setWho(who)
+                                .build())));
+    add(store, ended);
   }
 
   /** Those that a worker remembers, and that the log lacks though they are not too old for it. */

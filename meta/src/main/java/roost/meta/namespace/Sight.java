@@ -38,7 +38,7 @@ public final class Sight {
 
   public Sight(View view, Rights rights) {
     this.view = view;
-    this.tree = Tree.seenBy(view, rights);
+    this.tree = Tree.current(view);
     this.rights = rights;
   }
 
@@ -61,6 +61,7 @@ public final class Sight {
   public void walk(FilePath path, boolean recursive, Visitor visitor) throws IOException {
     Rights.Step top = get(path);
     if (top.clearance().read()) {
+      requireWhole(top, path);
       tree.walk(path, recursive, below(top, recursive, visitor));
     } else {
       pick(new Level(path, top, ByteString.EMPTY), recursive, Long.MAX_VALUE, visitor);
@@ -71,9 +72,17 @@ public final class Sight {
   public void page(FilePath folder, String from, int most, Visitor visitor) throws IOException {
     Rights.Step top = get(folder);
     if (top.clearance().read()) {
+      requireWhole(top, folder);
       tree.page(folder, from, most, below(top, false, visitor));
     } else {
       pick(new Level(folder, top, ByteString.copyFromUtf8(from)), false, most, visitor);
+    }
+  }
+
+  /** A part of a freeze must not pass for all of it. */
+  private void requireWhole(Rights.Step top, FilePath path) throws RoostException {
+    if (Snapshots.idOf(top.link()) != 0) {
+      rights.requireNoneClosed(Snapshots.idOf(top.link()), path);
     }
   }
 

@@ -174,6 +174,15 @@ public record Snapshots(View view) {
         .toList();
   }
 
+  /** Whether it lies below a name that jobs skip, as seen from this input. */
+  public boolean isHiddenBelow(long id, FilePath input) {
+    FilePath place = pathOf(requireNonNull(find(id)));
+    return place != null
+        && place.names().stream()
+            .skip(input.names().size())
+            .anyMatch(name -> name.startsWith("_") || name.startsWith("."));
+  }
+
   /**
    * Where the originals lie of what a read of all at this path gets through snapshots. A source
    * that has been removed is left out, since its path may be another's now.

@@ -55,18 +55,13 @@ public final class Tree {
     return new Tree(view, root, Moment.NOW);
   }
 
-  /** Without the {@link Leavers} that are closed to this reader. */
-  static Tree seenBy(View view, Rights reader) {
-    return new Tree(view, ROOT, Moment.NOW.seenBy(reader));
-  }
-
   public static Tree pinned(View view, long index) {
     Departure latest = Reaper.DEPARTURES.last(view);
     return new Tree(
         view,
         ROOT,
         new Moment(
-            index, latest != null && latest.getGone() > index ? Table.HISTORY : null, index, null));
+            index, latest != null && latest.getGone() > index ? Table.HISTORY : null, index));
   }
 
   /** Fails with NOT_FOUND if nothing has this path. */

@@ -361,7 +361,9 @@ final class ReadService {
     @Override
     public void visit(String path, Link link, Rights.Step right) throws RoostException {
       Entry plain = entry(path, link, request.getWithExtents());
-      Entry entry = request.getWithTotals() ? withTotals(view, link, right, plain) : plain;
+      boolean closed = link.getSnapshot() != 0 && !right.clearance().read();
+      Entry entry =
+          request.getWithTotals() || closed ? withTotals(view, link, right, plain) : plain;
       if (issuer != null && link.hasFile()) {
         entry = issuer.withTickets(entry, link, right);
       }

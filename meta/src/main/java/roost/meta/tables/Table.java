@@ -97,6 +97,8 @@ public enum Table {
    * at which a file last left it.
    */
   MOVED_FILES('>'),
+  /** A queue of the first Extent of each such file that has been freed. */
+  MOVED_AND_FREED('='),
   /** Name to WorkerRecord. */
   WORKERS('W'),
   /** Group id to GroupRecord. */
