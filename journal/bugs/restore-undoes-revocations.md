@@ -6,7 +6,7 @@
 
 **Cause.** Only the lost log knew of a revocation. A frozen cluster refused every change of files.
 
-**Fix.** From format 6, workers remember the last 200 ended shares and memberships, by the folder's id (`RevocationLog`). That includes each share that ends below the named folder, since a backup may have it elsewhere, as a tester (a model) showed. A frozen leader ends them again. An admin can purge, move and `chown` before the resume. Workers still delete nothing until then.
+**Fix.** From format 6, workers remember the last 200 ended shares and memberships, by the folder's id (`RevocationLog`). That includes each share that ends below the named folder, since a backup may have it elsewhere, as a tester (a model) showed. A frozen leader ends them again. An admin can purge, move and `chown` before the resume. Workers still delete nothing until then. At first such a `chown` hid the withdrawals that late workers remembered, as a tester (a model) showed. It now counts as a move.
 
 **Purges can't be repeated that way.** A folder may have been emptied by moves before it was purged. The backup has those files in it, so a repeat would destroy data that nobody withdrew.
 A list of the purged files themselves has no bound. Their bytes are normally freed within minutes, so it is their names that return.

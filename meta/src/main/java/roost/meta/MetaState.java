@@ -371,7 +371,7 @@ public final class MetaState implements StateMachine {
             || unshared
             || Withdrawals.follow(command))) {
       forced.addAll(JobRights.forfeited(store, epoch, actor.format()));
-      Withdrawals.note(store, command, index);
+      Withdrawals.note(store, command, index, cluster.getFrozen());
       RevocationLog.note(store, index, command);
       revoked = true;
     }

@@ -424,6 +424,15 @@ class PrivacyTest {
   }
 
   @Test
+  void anEarlyChownDoesNotOvertakeWhatTheWorkersRemember() throws IOException {
+    Restoration.freeze(log.index, log.store);
+    run("admin", TestLog.chown("bob", "/ann/export"));
+
+    assertThat(log.state.revocations().getIndex()).isZero();
+    assertThat(log.state.revocations().getMoved()).isEqualTo(log.index);
+  }
+
+  @Test
   @KnownBug("A restored backup undoes later purges until an admin repeats them")
   void aPurgeOutlastsTheRestoreOfAnEarlierBackup() throws IOException {
     Transaction backup = new BufferedTransaction(log.store.snapshot());

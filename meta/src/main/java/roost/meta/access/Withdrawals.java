@@ -57,8 +57,11 @@ public final class Withdrawals {
   }
 
   /** Makes every node check again what it has allowed so far. */
-  public static void note(Transaction store, Command command, long index) {
-    if (!isRemembered(command)) {
+  public static void note(Transaction store, Command command, long index, boolean frozen) {
+    if (frozen && command.hasChown()) {
+      // A new index would make the lists of workers that have yet to report look old.
+      noteMove(store, index);
+    } else if (!isRemembered(command)) {
       save(store, read(store).toBuilder().setIndex(index));
     }
   }
