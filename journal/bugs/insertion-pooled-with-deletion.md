@@ -11,6 +11,8 @@ Found by independent testers (models), with PLINK's own files. The last two were
 
 [One rule](../one-rule-for-provisional-indels.md) replaces the earlier patches. That entry also shows what no reader can tell.
 
+**What failed.** My first version kept the files' order of alleles if every batch had turned both of a repeat's indels. Another tester (a model) showed that `--condition` by place then took the opposite indel: P = 6e-27 for 0.68. Such rows now get their true alleles, as `NamesOfVariantsTest.aPlaceNamesItsOwnIndelThoughEveryBatchHasTurnedBothOfARepeat` checks. An earlier release's model from one such BGEN has those two the other way round, and would give new samples the wrong one's calls. Fit it again.
+
 **Tests.** `IndelSweepTest`, `NamesOfVariantsTest.aListedIdJoinsACommonIndelThatTwoBatchesHaveTurnedDifferently` and `PlinkBatchesTest.aRepeatedRecordStillHasItsFrequency` were seen failing. The tester's sweep went from 46 wrong cases to 38, of which none is new. Another 133 gained samples.
 
 **Cost.** Provisional indels and their matches are decoded twice, which was not timed. In batches from different continents, up to 3% of common provisional indels lose a batch, with a count and a warning. So do 37 of the sweep's cases, whose frequencies are over 0.5 apart.

@@ -310,4 +310,12 @@ class NamesOfVariantsTest extends ScanFixture {
     gene("1:100:CA:C", "rs900");
     assertThat(variantsAndCarriers()).isEqualTo("1 3");
   }
+
+  @Test
+  void aPlaceNamesItsOwnIndelThoughEveryBatchHasTurnedBothOfARepeat() throws IOException {
+    records("1 100 rs1 CA C . . PR GT 1/1 0/1 0/1 1/1 1/1 1/1", "1 100 rs2 C CA . . PR" + RARE_REF);
+    assertThat(firstColumns(5)).containsExactly("1 100 rs1 C CA", "1 100 rs2 CA C");
+    gene("1:100:C:CA");
+    assertThat(variantsAndCarriers()).isEqualTo("1 2");
+  }
 }

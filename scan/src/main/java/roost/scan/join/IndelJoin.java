@@ -65,10 +65,6 @@ final class IndelJoin {
       Alleles rarer = Indel.frequencyOf(records).share() <= 0.5 ? insertion : deletion;
       records.forEach(record -> record.taken = rarer);
     }
-    // Files that agree keep their order of alleles, as they do for any other variant.
-    if (records.stream().allMatch(Indel::isTurned)) {
-      records.forEach(Indel::turnRound);
-    }
     for (Indel indel : records) {
       variants
           .computeIfAbsent(indel.taken, _ -> new ArrayList<>())
