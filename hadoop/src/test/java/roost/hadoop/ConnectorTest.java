@@ -42,6 +42,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import roost.testing.KnownBug;
 
 /** What docs/hadoop.md promises beyond Hadoop's contract. */
 class ConnectorTest {
@@ -362,6 +363,16 @@ class ConnectorTest {
     }
 
     assertHolds(path("inbox/new"), SMALL);
+  }
+
+  @Test
+  @KnownBug("A close can't tell the removal of an implied folder from that of its last object")
+  void aCloseFailsIfAnImpliedFolderWasRemovedWhole() throws IOException {
+    Cluster.s3("put_object", folder + "/inbox/old");
+    FSDataOutputStream out = fs.create(path("inbox/new"));
+    fs.delete(path("inbox"), true);
+
+    assertThatThrownBy(out::close).isInstanceOf(FileNotFoundException.class);
   }
 
   @Test

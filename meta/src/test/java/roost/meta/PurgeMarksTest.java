@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.PurgeMarks;
 import roost.meta.tables.Table;
+import roost.testing.KnownBug;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.FileData;
@@ -122,8 +123,41 @@ class PurgeMarksTest {
   void aMarkEndsOnceItsPathIsLoadedAgainOnRequest(String purged) throws IOException {
     log.run(by("admin", purge(purged)));
     load(log.file("/c/batch/a", 100), true);
+    log.run(move("/c/batch", "/old"));
 
-    assertThat(log.rows(Table.PURGE_MARKS)).isZero();
+    assertThat(covered("/c/batch/a", "/c")).isFalse();
+  }
+
+  @Test
+  void theRestOfAFolderStaysOutAndALaterPurgeCountsAgain() throws IOException {
+    log.run(by("admin", purge("/c/batch")));
+    load(log.file("/c/batch/a", 100), true);
+    assertThat(covered("/c/batch/b", "/c")).isTrue();
+
+    log.timeMillis += 1000;
+    log.run(by("admin", purge("/c/batch")));
+    assertThat(covered("/c/batch/a", "/c")).isTrue();
+  }
+
+  @Test
+  void aFileThatHadTwoSizesStaysOutWhateverItsTime() throws IOException {
+    log.run(toTrash("/c/batch/a"));
+    log.run(TestLog.createFiles(log.file("/c/batch/a", 7)));
+    log.run(by("admin", purge("/c/batch/a")));
+    log.run(toTrash("/c/batch"));
+    NamedFile.Builder touched = log.file("/c/batch/a", 7).toBuilder();
+    touched.getDataBuilder().setSourceModifiedNanos((log.timeMillis + 60_000) * 1_000_000);
+
+    assertThatThrownBy(() -> load(touched.build(), false)).hasMessageContaining("purged meanwhile");
+  }
+
+  @Test
+  @KnownBug("A purge doesn't know the paths that a file had before a move")
+  void aFileThatWasMovedBeforeItsPurgeIsMarkedWhereItWas() throws IOException {
+    log.run(move("/c/batch", "/c/done"));
+    log.run(by("admin", purge("/c/done/a")));
+
+    assertThat(covered("/c/batch/a", "/c")).isTrue();
   }
 
   @ParameterizedTest

@@ -33,6 +33,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.WorkerInfo;
 
 /** One put. A tree flows in waves: walk, {@link Spread}, {@link Loader}, {@link Committer}. */
@@ -88,8 +89,27 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     // Only what is missing counts as found, so that a progress bar can reach its end.
     try (LocalWalk walk =
         new LocalWalk(local, Exclusions.NONE, path, WALK_THREADS, skips, new Progress())) {
-      Committer.Naming naming = (batch, files, folders) -> unstored.name(batch, files, folders, 0);
+      Committer.Naming naming =
+          (batch, files, folders) -> nameMissing(unstored, batch, files, folders);
       putWaves(() -> nextMissing(walk, unstored), naming, skips, path, unused -> true);
+    }
+  }
+
+  /** Goes on without the files that were purged or stored since their look-up. */
+  private void nameMissing(
+      Unstored unstored, Batch batch, List<NamedFile> files, List<String> folders)
+      throws IOException {
+    try {
+      unstored.name(batch, files, folders, 0);
+    } catch (RoostException e) {
+      List<NamedFile> left =
+          e.code() == ErrorCode.ALREADY_EXISTS ? unstored.among(files, ImportEntry::of) : files;
+      if (left.size() == files.size()) {
+        throw e;
+      }
+      nameMissing(unstored, batch, left, unstored.among(folders, ImportEntry::ofFolder));
+      // The committer counts all that it handed over.
+      progress.addSaved(left.size() - files.size());
     }
   }
 

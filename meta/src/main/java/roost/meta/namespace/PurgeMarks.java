@@ -2,6 +2,7 @@ package roost.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,13 @@ public final class PurgeMarks {
 
   /** Any others stay, and do no harm, since no folder gets that id again. */
   private static final int MOST_DROPPED = 10_000;
+
+  /** For a path that had files of several sizes. */
+  private static final FileData ANY_FILE =
+      FileData.newBuilder().setSourceModifiedNanos(Long.MAX_VALUE).build();
+
+  /** Lets one file pass the mark of a folder. It holds that mark, so a later purge ends it. */
+  private record Pass(ByteString key, FileData mark, boolean needed) {}
 
   private final View view;
   private final Map<Long, Boolean> markedFolders = new HashMap<>();
@@ -91,11 +99,11 @@ public final class PurgeMarks {
             .setSourceModifiedNanos(TimeUnit.MILLISECONDS.toNanos(actor.millis()))
             .build();
     FileData before = Values.find(store, key, FileData.parser());
-    boolean hasOneSize = purged.hasFile() && (before == null || before.equals(size));
-    store.put(key, (hasOneSize ? size : time).toByteArray());
+    FileData ofFile = before == null || before.equals(size) ? size : ANY_FILE;
+    store.put(key, (purged.hasFile() ? ofFile : time).toByteArray());
   }
 
-  /** Holds a commit to what its look-up would say now, or ends the marks that it may pass. */
+  /** Holds a commit to what its look-up would say now, or notes that its files may pass. */
   public static void admit(Transaction store, Actor actor, CreateFiles save) throws RoostException {
     if (save.getPurgedBelow().isEmpty()) {
       return;
@@ -104,12 +112,15 @@ public final class PurgeMarks {
     PurgeMarks marks = new PurgeMarks(store);
     for (NamedFile file : save.getFilesList()) {
       FilePath path = FilePath.parseNew(file.getPath());
-      List<byte[]> covering = marks.covering(path, file.getData(), top);
+      List<Pass> covering = marks.covering(path, file.getData(), top);
       if (!covering.isEmpty() && !save.getWithPurged()) {
         Rights.of(store, actor).requireWritable(path);
         throw new RoostException(ErrorCode.ALREADY_EXISTS, path + " was purged meanwhile");
       }
-      covering.forEach(store::delete);
+      // A file's own marks end when it takes its name.
+      covering.stream()
+          .filter(Pass::needed)
+          .forEach(pass -> store.put(pass.key.toByteArray(), pass.mark.toByteArray()));
     }
   }
 
@@ -127,9 +138,10 @@ public final class PurgeMarks {
     return !covering(path, source, top).isEmpty();
   }
 
-  private List<byte[]> covering(FilePath path, FileData source, FilePath top) {
+  /** The passes that a file lacks. */
+  private List<Pass> covering(FilePath path, FileData source, FilePath top) {
     List<Long> way = foldersAbove(path);
-    List<byte[]> covering = new ArrayList<>();
+    List<Pass> covering = new ArrayList<>();
     int last = Math.min(path.names().size(), way.size() + MOST_NAMES);
     for (int depth = top.names().size() + 1; depth <= last; depth++) {
       for (byte[] key : keysOf(way, path.prefix(depth))) {
@@ -141,7 +153,13 @@ public final class PurgeMarks {
                 ? source.getSourceModifiedNanos() > mark.getSourceModifiedNanos()
                 : source.getSize() != mark.getSize() || depth < path.names().size();
         if (inTheGap || !isNew) {
-          covering.add(key);
+          String below = String.join("/", path.names().subList(depth, path.names().size()));
+          ByteString pass =
+              ByteString.copyFrom(key)
+                  .concat(ByteString.copyFrom(Digests.of(below.getBytes(UTF_8))));
+          if (!mark.equals(Values.find(view, pass.toByteArray(), FileData.parser()))) {
+            covering.add(new Pass(pass, mark, !below.isEmpty()));
+          }
         }
       }
     }
