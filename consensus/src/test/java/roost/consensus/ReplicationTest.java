@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.IOUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -127,10 +130,14 @@ class ReplicationTest {
   }
 
   @Test
-  void aFailureToApplyIsReported() throws IOException {
+  @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aFailureToApplyIsReportedAndHoldsUpNoStop() throws IOException {
     try (TestGroup group = new TestGroup(root, 1).startAll()) {
       TestNode node = group.leader();
+      // So that the stop comes before Ratis has seen the failure.
+      var _ = node.failure.thenRun(() -> LockSupport.parkNanos(Duration.ofSeconds(2).toNanos()));
       var _ = node.propose("fail");
+      group.awaitTrue("the failure", node.failure::isDone);
       assertThat(node.failure.join()).hasRootCauseMessage("told to fail");
     }
   }

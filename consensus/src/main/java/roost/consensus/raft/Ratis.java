@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -70,6 +71,7 @@ final class Ratis implements AutoCloseable {
   private final HistoryFile history;
   private final Trimmer trimmer;
   private final Transport transport;
+  private final RatisMachine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
   private volatile long heardNanos = System.nanoTime();
@@ -111,11 +113,12 @@ final class Ratis implements AutoCloseable {
             listener);
     List<RaftPeer> members =
         peers.names().stream().map(name -> RaftPeer.newBuilder().setId(name).build()).toList();
+    machine = new RatisMachine(replica, trimmer, files, transport.votes(), listener);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(peers.self()))
             .setGroup(RaftGroup.valueOf(LogFolder.GROUP, members))
-            .setStateMachine(new RatisMachine(replica, trimmer, files, transport.votes(), listener))
+            .setStateMachine(machine)
             .setProperties(RatisSettings.of(current.raft(), limits))
             .setParameters(transport.asParameters())
             .setOption(RaftStorage.StartupOption.RECOVER)
@@ -450,6 +453,10 @@ final class Ratis implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    // Ratis then closes itself. A close that comes first waits for ever for the failed entry.
+    while (machine.applyFailed() && !division.getInfo().getLifeCycleState().isClosingOrClosed()) {
+      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+    }
     server.close();
     trimmer.awaitFlush();
   }

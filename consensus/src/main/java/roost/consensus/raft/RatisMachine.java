@@ -30,6 +30,8 @@ final class RatisMachine extends BaseStateMachine {
   private final Votes votes;
   private final Engine.Listener listener;
 
+  private volatile boolean applyFailed;
+
   RatisMachine(
       Replica replica, Trimmer trimmer, LogFolder files, Votes votes, Engine.Listener listener) {
     this.replica = replica;
@@ -75,9 +77,14 @@ final class RatisMachine extends BaseStateMachine {
           e instanceof UnknownFormatException unknown
               ? unknown
               : new IllegalStateException("Cannot apply the entry " + at, e);
+      applyFailed = true;
       listener.failed(failure);
       throw failure;
     }
+  }
+
+  boolean applyFailed() {
+    return applyFailed;
   }
 
   private long committed() throws IOException {
