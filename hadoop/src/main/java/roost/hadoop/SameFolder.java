@@ -15,12 +15,17 @@ import roost.wire.proto.FolderKind;
  * learns that its earlier files were removed. A folder is known by the time when it was made.
  */
 record SameFolder(RoostClient client, String path, long madeMillis) implements Asker.Conditions {
+  private static final int MOST_TRIES = 20;
+
   /** Makes the folder if it is missing. One that S3 implied may come and go with its objects. */
   static Asker writerIn(RoostClient client, String path) throws IOException {
     Entry folder = find(client, path);
-    if (folder == null) {
+    for (int tries = 0; folder == null; tries++) {
+      if (tries == MOST_TRIES) {
+        throw new RoostException(ErrorCode.NOT_FOUND, path + " is removed as soon as it is made");
+      }
       client.makeFolder(path);
-      folder = new Namespace(client.meta()).look(path).getEntry();
+      folder = find(client, path);
     }
     return folder.getKind() == FolderKind.IMPLIED
         ? Asker.CALLER

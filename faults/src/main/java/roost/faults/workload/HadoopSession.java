@@ -42,13 +42,8 @@ final class HadoopSession implements Closeable {
             path,
             value,
             () -> {
-              try {
-                opened.add(files.create(new Path(base + path), false));
-                return Result.OK;
-              } catch (FileNotFoundException e) {
-                // Its new folder was removed at once.
-                return Result.of(Outcome.FAILED, e.toString());
-              }
+              opened.add(files.create(new Path(base + path), false));
+              return Result.OK;
             });
     if (!created.succeeded()) {
       return created;

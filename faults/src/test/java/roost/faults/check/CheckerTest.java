@@ -8,8 +8,11 @@ import static roost.faults.check.Checker.Promise.NOTHING_CHANGED;
 import static roost.faults.check.Checker.Promise.ONE_ORDER;
 import static roost.faults.check.Checker.Promise.PROGRESS;
 import static roost.faults.check.Checker.Promise.RECOVERY;
+import static roost.faults.history.Op.Kind.ABORT;
+import static roost.faults.history.Op.Kind.CLOSE;
 import static roost.faults.history.Op.Kind.COMPLETE;
 import static roost.faults.history.Op.Kind.CONDITION;
+import static roost.faults.history.Op.Kind.CREATE;
 import static roost.faults.history.Op.Kind.FAULT;
 import static roost.faults.history.Op.Kind.GRANT;
 import static roost.faults.history.Op.Kind.GUEST_READ;
@@ -82,6 +85,29 @@ class CheckerTest {
     assertThat(broken(open, op(2, 3, REMOVE, A, "", NOT_FOUND))).containsExactly(ONE_ORDER);
     assertThat(broken(open, op(2, 3, REMOVE, B, "", OK))).containsExactly(ONE_ORDER);
     assertThat(broken(open, saved, op(6, 7, READ, A, "", NOT_FOUND))).containsExactly(ONE_ORDER);
+  }
+
+  @Test
+  void anAbortEndsItsUpload() {
+    String upload = ONE + "#1";
+    Op open = op(0, 1, UPLOAD, A, upload, OK);
+    Op abort = op(2, 3, ABORT, A, upload, OK);
+
+    assertThat(broken(open, abort, op(4, 5, COMPLETE, A, upload, NOT_FOUND))).isEmpty();
+    assertThat(broken(open, abort, op(4, 5, COMPLETE, A, upload, OK))).containsExactly(ONE_ORDER);
+    assertThat(broken(open, op(2, 3, ABORT, A, upload, NOT_FOUND))).containsExactly(ONE_ORDER);
+  }
+
+  @Test
+  void hadoopMissesAFolderOnlyAtACloseAfterItsRemoval() {
+    String file = ONE + "#h1";
+    Op create = op(0, 1, CREATE, A, file, OK);
+    Op gone = op(4, 5, CLOSE, A, file, NOT_FOUND);
+
+    assertThat(broken(create, op(4, 5, CLOSE, A, file, OK), op(6, 7, READ, A, ONE, OK))).isEmpty();
+    assertThat(broken(create, op(2, 3, REMOVE, "/k", "", OK), gone)).isEmpty();
+    assertThat(broken(create, gone)).containsExactly(ONE_ORDER);
+    assertThat(broken(op(0, 1, CREATE, A, file, NOT_FOUND))).containsExactly(ONE_ORDER);
   }
 
   @Test
