@@ -10,7 +10,10 @@ import roost.wire.SpaceUses;
  * runs low. Its word may be false, so it can cost only jobs of lower priority their space.
  */
 public final class Reservations {
-  /** A job is in the way if it holds one part in so many of the room that a worker has left. */
+  /**
+   * Jobs are in the way if together they hold one part in so many of the room that a worker has
+   * left.
+   */
   private static final int LEAST_SHARE = 4;
 
   private Reservations() {}
@@ -18,19 +21,23 @@ public final class Reservations {
   /** Has lower jobs give way on the job's workers. Returns those that will gain room. */
   public static Set<String> claim(
       Tenant job, List<String> workers, List<? extends Tenant> others, Ledgers ledgers) {
+    List<? extends Tenant> lower =
+        others.stream().filter(other -> other.priority() < job.priority()).toList();
     Set<String> gaining = new TreeSet<>();
-    for (Tenant other : others) {
-      List<String> crowded = workers.stream().filter(on -> crowds(other, on, ledgers)).toList();
-      if (other.priority() < job.priority() && !crowded.isEmpty()) {
-        other.yieldTo(job);
-        gaining.addAll(crowded);
+    for (String worker : workers) {
+      long held = lower.stream().mapToLong(other -> bytesOf(other, worker, ledgers)).sum();
+      if (held > ledgers.of(worker).getRoomBytes() / LEAST_SHARE) {
+        gaining.add(worker);
       }
     }
+    lower.stream()
+        .filter(other -> gaining.stream().anyMatch(worker -> bytesOf(other, worker, ledgers) > 0))
+        .toList()
+        .forEach(other -> other.yieldTo(job));
     return gaining;
   }
 
-  private static boolean crowds(Tenant job, String worker, Ledgers ledgers) {
-    return SpaceUses.total(ledgers.useOf(job.run(), worker))
-        > ledgers.of(worker).getRoomBytes() / LEAST_SHARE;
+  private static long bytesOf(Tenant job, String worker, Ledgers ledgers) {
+    return SpaceUses.total(ledgers.useOf(job.run(), worker));
   }
 }

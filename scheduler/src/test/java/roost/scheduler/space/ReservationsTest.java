@@ -32,6 +32,22 @@ class ReservationsTest extends SpaceScenario {
     assertThat(ends()).containsExactly(tuple(2L, JOB), tuple(JOB, 0L));
   }
 
+  @Test
+  void soDoSeveralThatHoldMuchOnlyTogether() {
+    submitBeside(Priority.LOW, DISK_BYTES / 7);
+    script.submit(
+        3,
+        spec().setMaps(1).setReduces(0).setPriority(Priority.LOW),
+        Inputs.file("/in/c", Inputs.extent(1, 3, 0, 9)));
+    hasRoom("a1", 5 * DISK_BYTES / 7);
+    holds("a1", 2, DISK_BYTES / 7);
+    holds("a1", 3, DISK_BYTES / 7);
+
+    refuseFor(10);
+
+    assertThat(ends()).containsExactlyInAnyOrder(tuple(2L, JOB), tuple(3L, JOB));
+  }
+
   @ParameterizedTest
   @CsvSource({"LOW, 100", "NORMAL, 2", "HIGH, 2"})
   void noOtherJobLosesItsWork(Priority priority, int partOfADisk) {
