@@ -11,3 +11,5 @@
 **Test.** `RepairPurgesTest.theTrashGivesWayToACopyInASecondRack`, and `FsckCommandTest`. The tester's script still failed, since it stops waiting after 100 s, just as the second purge came. With a longer wait it held, after 130 s.
 
 **Limit.** Such a group is not shared among several workers, so one must have room for all of it.
+
+**The first form purged for nothing.** Another tester (a model) found that a group smaller than a block still stayed. The purge made room for the group, but the move waited for a worker that takes new files, which needs more. Both now ask `SecondRacks`. See `RepairPurgesTest.aSmallGroupGoesToASecondRackThatIsTooFullForNewFiles`.

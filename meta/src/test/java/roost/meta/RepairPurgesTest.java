@@ -151,6 +151,18 @@ class RepairPurgesTest {
     assertThat(cluster.health().getRepairObstacle()).contains("r2w1 has too little room");
   }
 
+  @Test
+  void aSmallGroupGoesToASecondRackThatIsTooFullForNewFiles() throws IOException {
+    cluster.start("r2w1");
+    cluster.workers.get("r2w1").freeBytes = 2L * BLOCK_BYTES - 1;
+    cluster.percentOfABlock = 25;
+    save("/live", 1, STUCK);
+
+    cluster.run(LONG_SECONDS);
+
+    assertThat(cluster.health().getInOneRack()).isZero();
+  }
+
   private void loseHolder() throws IOException {
     cluster.run(2);
     cluster.stop("r1w1");

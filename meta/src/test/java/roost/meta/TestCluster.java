@@ -39,6 +39,9 @@ final class TestCluster {
   static final int REPAIR_SECONDS = 20;
   static final int BLOCK_BYTES = 1 << 20;
 
+  /** How full the workers report each block. */
+  int percentOfABlock = 100;
+
   /** A worker named like r2w1 is in rack r2. */
   static final class Worker {
     final String name;
@@ -213,7 +216,10 @@ final class TestCluster {
     worker.copies.forEach(
         (id, epoch) ->
             beat.addComplete(
-                GroupCopy.newBuilder().setGroup(id).setEpoch(epoch).setBytes(bytes(group(id)))));
+                GroupCopy.newBuilder()
+                    .setGroup(id)
+                    .setEpoch(epoch)
+                    .setBytes(bytes(group(id)) * percentOfABlock / 100)));
     worker.failures += worker.failing || worker.freeBytes == 0 ? 1 : 0;
     for (GroupRecord group : groupsOf(worker.name)) {
       if (worker.failures > 0

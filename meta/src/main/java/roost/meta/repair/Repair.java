@@ -49,14 +49,11 @@ public final class Repair {
   private final Copies copies;
   private final RepairLoad load;
   private final Spreading spreading;
+  private final SecondRacks secondRacks;
 
   /** The workers that repair may use, if they have room. */
   private final Candidates usable;
 
-  /** Those of them that take new data. */
-  private final Candidates targets;
-
-  private final boolean hasSecondRack;
   private final Set<String> vanishedRacks;
   private final Set<Integer> hurried;
   private final Map<String, Integer> groupsByTarget = new HashMap<>();
@@ -74,8 +71,7 @@ public final class Repair {
             .require(worker -> roster.isWorking(worker.getName()) && !worker.getDraining())
             .require(worker -> !roster.isUnsteady(worker.getName()))
             .prefer(worker -> !roster.cutOff().contains(worker.getName()));
-    targets = usable.require(worker -> roster.hasRoom(worker.getName()));
-    hasSecondRack = targets.workers().stream().map(WorkerInfo::getRack).distinct().count() > 1;
+    secondRacks = new SecondRacks(round, usable.workers());
     vanishedRacks =
         topology.workers().stream()
             .filter(
@@ -98,7 +94,7 @@ public final class Repair {
   List<GroupRecord> plan(boolean mayStart, Agenda agenda, StuckRepairs stuckBefore) {
     List<GroupRecord> waiting = new ArrayList<>();
     List<GroupRecord> others = new ArrayList<>();
-    SecondRacks secondRacks = new SecondRacks(round, usable.workers());
+
     for (GroupRecord group : agenda.next(round.doubtful())) {
       if (hasNeedlessStandbys(group)) {
         round.releaseStandbys(group);
@@ -159,7 +155,7 @@ public final class Repair {
       return false;
     }
     if (areSound(holders, group)) {
-      return isBunched(holders);
+      return isBunched(group);
     }
     boolean urgent =
         (copies.isUrgent(group) || hurried.contains(group.getId()))
@@ -184,22 +180,15 @@ public final class Repair {
     return urgent || roster.absentMillis(holder) >= delays * round.delayMillis;
   }
 
-  private boolean isBunched(List<String> holders) {
-    return copies.machines(holders) < Frames.COPIES
-        || (copies.racks(holders) == 1 && hasRackBeside(holders.getFirst()));
-  }
-
-  private boolean hasRackBeside(String worker) {
-    String rack = topology.info(worker).getRack();
-    return hasSecondRack
-        || targets.workers().stream().limit(1).anyMatch(target -> !target.getRack().equals(rack));
+  private boolean isBunched(GroupRecord group) {
+    return copies.machines(group.getHoldersList()) < Frames.COPIES || secondRacks.canTake(group);
   }
 
   /** Looks after a move. Returns false if it needs another target. */
   private boolean follow(GroupRecord group) {
     String joiner = group.getJoining();
     List<String> holders = group.getHoldersList();
-    if (group.getLiveBlocks() == 0 || (areSound(holders, group) && !isBunched(holders))) {
+    if (group.getLiveBlocks() == 0 || (areSound(holders, group) && !isBunched(group))) {
       round.cancel(group);
     } else if (!round.swapIfJoined(group, () -> leaver(group, List.of(joiner)))
         && !swapsWithoutLostBlocks(group)

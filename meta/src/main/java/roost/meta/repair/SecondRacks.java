@@ -8,7 +8,7 @@ import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.proto.WorkerInfo;
 
-/** Notes the groups that stay in one rack because no worker of another has room for them. */
+/** Tells whether a worker of another rack has room for a group that lies in one. */
 final class SecondRacks {
   private record Outside(List<String> workers, long mostRoom) {}
 
@@ -21,13 +21,21 @@ final class SecondRacks {
     this.usable = usable;
   }
 
+  /** A joiner's room shrinks as it copies, so it counts whatever is left. */
+  boolean canTake(GroupRecord group) {
+    Outside outside = outside(group);
+    return round.copies.racks(group.getHoldersList()) == 1
+        && !outside.workers.isEmpty()
+        && (outside.mostRoom >= round.roster.bytes(group)
+            || outside.workers.contains(group.getJoining()));
+  }
+
   /** For a group with three sound copies. */
   void noteIfStuck(GroupRecord group) {
     if (group.getLiveBlocks() == 0 || round.copies.racks(group.getHoldersList()) > 1) {
       return;
     }
-    Outside outside =
-        byRack.computeIfAbsent(round.topology.info(group.getHolders(0)).getRack(), this::outside);
+    Outside outside = outside(group);
     long bytes = round.roster.bytes(group);
     if (!outside.workers.isEmpty() && outside.mostRoom < bytes) {
       Shortfall all =
@@ -35,6 +43,11 @@ final class SecondRacks {
               group.getId(), _ -> true, Frames.COPIES, bytes, bytes / group.getLiveBlocks());
       round.stuck.lacksRoom(new Need(all, outside.workers, 1));
     }
+  }
+
+  private Outside outside(GroupRecord group) {
+    return byRack.computeIfAbsent(
+        round.topology.info(group.getHolders(0)).getRack(), this::outside);
   }
 
   private Outside outside(String rack) {
