@@ -144,3 +144,6 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [Leads in storage and consensus that changed no code](core-leads.md)
 - [What a job will need is unknown](needs-unknown.md)
 - [Promises that the shorter manual dropped](promises-restored.md)
+- [Confining jobs further](confining-further.md)
+- [What the fixes after `3ae707c4` cost](cost-of-fixes.md)
+- [One rule for provisional indels](one-rule-for-provisional-indels.md)

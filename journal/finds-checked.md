@@ -52,3 +52,7 @@ Both failures are bash's own rules, but a user who only follows the refusal's ad
 | `nights` | `full-home-livelock`, `hung-disk-stops-scan`, `kept-not-free`, `notices-kill-workers`, `purged-text-stays`, `replaced-worker`, `scan-empties-trash` |
 | `operator` | `bare-mount-point.py`, `crash-loop.py`, `drain-under-writer.py`, `health-while-restarting.py`, `hung-worker-disk.py`, `kept-on-bare-mount-point.py`, `move-back.py`, `purge-held-by-other-job.py`, `purge-open-block.py`, `replace-all-five.py`, `replaced-disk-unused.py`, `trash-starves-shuffle.py` |
 | `power` | `power-cut-hides-replace`, `slow-disk-stops-restart` |
+
+## At `fbf2f2a1`
+
+All 57 scripts of `jobs`, `limits`, `power`, `nights`, `clients`, `answers` and `calibration` ran as they stand, and 55 held. `failed-stage-unnoticed` and `head-drops-the-rest` gave no verdict, as before.

@@ -95,3 +95,8 @@ The runner now divides by the maps of all stages. The limit is the same, and so 
 
 `bin/test` does not run `--all-clients` yet. Two full runs explained every answer: the first failed for the Hadoop exception above, and the second for the leader that ended.
 Later tries met a machine with over ten times more runnable threads than cores, and say nothing about steadiness.
+
+## At `fbf2f2a1`
+
+A new tester (a model) recorded 6,802 requests from the command, Java, S3 and Hadoop, with 68 jobs and 26 scans, under 30 faults. Those included real power cuts and late requests.
+Its checker caught 21 of 21 planted errors, and objected only to [a put that got 404](bugs/s3-put-gets-404.md). It timed out on 767 requests, which stayed unjudged. Its model follows the code, and has no changing rights or quotas.

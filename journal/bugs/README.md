@@ -2,6 +2,7 @@
 
 Who found each, how it showed, its cause, the fix, its test and its cost. The testers were independent models.
 
+- [A Hadoop `create` failed if its new folder was removed at once](hadoop-create-races-a-removal.md)
 - [A Java job succeeded without its late records](late-records-dropped.md)
 - [A PLINK batch that was all G was missing for A>T](homozygous-batch-other-alts.md)
 - [A PLINK batch that was all homozygous for ALT was left out](provisional-no-alt.md)
@@ -12,7 +13,9 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A bare mount point passed beside a disk that had never seen it in use](mount-point-unknown-to-the-other-disk.md)
 - [A batch in a text format was skipped like an index](text-genotypes-skipped.md)
 - [A batch whose calls were all in LGT was taken as missing](batch-without-gt.md)
+- [A burden's SE was off beside two groups without cases](burden-beside-two-groups-without-cases.md)
 - [A burden's effect ignored carriers in a group without cases](burden-beside-a-group-without-cases.md)
+- [A busy node served no new connection](busy-node-takes-no-connection.md)
 - [A category in other capitals left its mask](category-in-other-capitals.md)
 - [A change just before `put`'s commit was never noticed](changed-before-commit.md)
 - [A chromosome in shards was skipped like an index](shards-skipped.md)
@@ -40,6 +43,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A failed record without ALT let a PLINK record be turned round](failed-no-alt-turns-indel.md)
 - [A failover just after a lossy recovery left jobs retrying for ever](failover-spares-lost-jobs.md)
 - [A file that vanished before its repair came back in part, and counted as whole](vanished-file-mended-in-part.md)
+- [A file that was moved out of a share stayed readable](moved-file-stays-readable.md)
 - [A filter did nothing or too much, and a `.bed` batch was skipped](filters-and-bed-dropped-silently.md)
 - [A filtered data frame's index was taken for the ids](row-numbers-taken-as-ids.md)
 - [A fit's temporary files counted in quotas](quota-fails-fit-that-fits.md)
@@ -62,12 +66,14 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A guest's purge took another's file out of the host's snapshots](guests-purge-reaches-others-frozen-files.md)
 - [A hard link to an excluded link was imported](import-hard-linked-link.md)
 - [A helper's output was cut while storage stalled](stream-helper-cut.md)
+- [A high job's refused `fallocate` failed it beside a low job](refused-reservation-fails-job.md)
 - [A hopeless job kept the disks full for 15 minutes beside a small one](hopeless-job-beside-a-small-one.md)
 - [A huge outlier in a group without called cases hid its covariate](outlier-hid-a-covariate.md)
 - [A jar could read what it had kept of files that were closed since](jar-reads-kept-after-revocation.md)
 - [A job could crash or stall its worker through the budget files](budget-files-damaged.md)
 - [A job could have its worker killed for memory, or take all its processes](job-starves-its-worker.md)
 - [A job failed for disks that others had filled](job-blamed-for-full-disks.md)
+- [A job failed for room that a finished job still held](finished-job-holds-room-unseen.md)
 - [A job failed for space beside roomy disks of the same workers](task-tied-to-one-disk.md)
 - [A job failed for space that the trash held](trash-starves-jobs.md)
 - [A job kept high priority after its owner left the group](high-priority-outlasts-group.md)
@@ -75,6 +81,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A job reported more reused bytes than its input has](reused-bytes-of-stages.md)
 - [A job succeeded on a failed attempt's kept output, or on a mix of two attempts](failed-attempt-kept.md)
 - [A job that can never fit failed late](job-too-big-fails-late.md)
+- [A job that fitted failed for its stopped attempt's output](stopped-output-fails-job.md)
 - [A job that named many paths held back every purge](many-paths-hold-all-purges.md)
 - [A job that waited for room failed when it got some](job-fails-when-room-returns.md)
 - [A job waited without end for a dead worker's room](job-waits-for-dead-worker.md)
@@ -91,6 +98,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A large commit made the leader step down](large-commit-deposes-leader.md)
 - [A large task of low priority kept a high one from starting](big-task-blocks-high-priority.md)
 - [A large upload after many scans stopped all metadata nodes](large-upload-after-many-scans.md)
+- [A late removal undid a write that changed no link](late-removal-of-a-name-asked-for-again.md)
 - [A late worker with slow disks passed for drained](slow-disks-pass-for-drained.md)
 - [A later scan chose another cohort's shuffle, or failed for the space that it held](wrong-shuffle.md)
 - [A leader that could send only heartbeats stayed in office](leader-loses-large-packets.md)
@@ -108,6 +116,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A metadata follower that got no entries passed for caught up](starved-follower-counts.md)
 - [A metadata node applied log entries of a newer format](newer-entries-applied.md)
 - [A metadata node with a damaged table stayed ready](damaged-database.md)
+- [A metadata node with its own account stopped all jobs on its machine](others-folder-stops-runners.md)
 - [A metadata node without room for a snapshot was sent one for ever](snapshot-never-fits.md)
 - [A metadata node's stop lost its last reads from the audit trail](audit-loses-last-reads.md)
 - [A misspelt `scan --exclude` let a withdrawn batch in](misspelt-exclude.md)
@@ -124,6 +133,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A new batch took variants out of their sets](new-batch-renames-a-sets-variants.md)
 - [A node refused an analyst after her readmission](readmitted-analyst-refused.md)
 - [A node that reads late is blamed on the MTU](late-reader-blamed-on-mtu.md)
+- [A node that returned after a recovery discarded its changes](recovery-discards-a-history.md)
 - [A node that was behind showed its page to a withdrawn analyst](page-misses-withdrawal.md)
 - [A padded record without ALT did not count for shortened variants](no-alt-padded.md)
 - [A padded variant passed for a gVCF, and a failed gVCF record did not](padded-variant-called-gvcf.md)
@@ -138,6 +148,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A purged file's name stayed in the record of changes](purged-name-stays-in-feed.md)
 - [A purged file's notices and keys stayed in `kept/`](purged-text-stays.md)
 - [A read of freed bytes waited for a worker that was cut off](read-waits-for-cut-off-fetch.md)
+- [A reader paid for a snapshot that he could not delete](reader-billed-for-what-he-cannot-free.md)
 - [A reader's snapshot filled the owner's quota](readers-snapshot-fills-quota.md)
 - [A recovery had to be ordered twice](second-recover-needed.md)
 - [A recovery that was cut short blocked a later full start](cut-recovery-is-a-rival.md)
@@ -164,6 +175,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A restore gave groups to stale copies, and destroyed newer files](restore-prefers-stale-copies.md)
 - [A restored backup let a withdrawn analyst back in](restore-undoes-withdrawals.md)
 - [A restored backup served revoked shares](backup-reopens-shares.md)
+- [A restored backup undid revocations, and refused their repeat](restore-undoes-revocations.md)
 - [A restored folder's trail showed nobody else](audit-hides-reads-after-restore.md)
 - [A retired worker held up `meta resume`](retired-worker-blocks-resume.md)
 - [A revocation left snapshots of a removed folder open](revocation-missed-removed-source.md)
@@ -182,6 +194,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A shared value carried a reference into kept output](shared-value-in-kept-work.md)
 - [A shipped program lost to the worker's](stream-shadowed-program.md)
 - [A shuffle still piled on a worker that came late](shuffle-piled-on-late-worker.md)
+- [A side file was read though `--exclude` named it](excluded-side-file-was-read.md)
 - [A site without a member in the draw gave a wrong Z](undrawn-site.md)
 - [A slow reboot undid a drain](drain-undone-by-reboot.md)
 - [A slow recovery exited 5, and took effect all the same](slow-recovery-exits-5.md)
@@ -196,6 +209,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A standby left on the strength of the holders' file lengths](standby-leaves-on-lengths.md)
 - [A start that a power cut ended counted as a rival history](cut-start-counts-as-history.md)
 - [A static field carried a reference into kept output](static-field-in-kept-work.md)
+- [A stop just after a failed entry never ended](stop-after-a-failed-entry-hangs.md)
 - [A stopped attempt made later jobs fail](failed-initialiser-spoils-runner.md)
 - [A stopped worker's sweeper could still write](sweeper-outlives-close.md)
 - [A stray full stop made a level, and full-width digits a contig](near-twin-names.md)
@@ -231,6 +245,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A write was refused for space that had come back](refused-on-old-figures.md)
 - [A write was refused while other workers had room](write-gives-up-on-heads.md)
 - [A writer's listing left out her own files](get-leaves-out-her-files.md)
+- [Absent calls made false hits in gene tests](absent-calls-make-gene-hits.md)
 - [After a failover no worker could attach](attach-too-large.md)
 - [After a recovery, a close and a job succeeded with bytes that were on no machine](recovered-work-without-bytes.md)
 - [After a recovery, one new write made `meta resume` free saved files](resume-frees-moved-files.md)
@@ -245,6 +260,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [After lost changes, workers freed the only bytes of the lost files](lost-changes-free-bytes.md)
 - [After the upgrade, a purge of a moved folder left the old release's removals](purge-missed-old-trash.md)
 - [An S3 listing of a very deep path took minutes](deep-s3-listing.md)
+- [An S3 put that raced a delete got 404](s3-put-gets-404.md)
 - [An abandoned S3 delete removed a newer file](abandoned-request-lands-late.md)
 - [An abandoned recovery wiped out a later one](abandoned-recovery-wins.md)
 - [An archive hid a batch behind its first MiB](archive-hid-a-batch.md)
@@ -258,11 +274,13 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [An import ran on after its owner had lost the right to write](import-outlasts-revocation.md)
 - [An indel got two rows, each with some of the samples](opposite-indels-two-rows.md)
 - [An indel with `PR` joined the wrong variant](indel-of-unknown-direction.md)
+- [An insertion was pooled with a deletion, and one indel was refused as two](insertion-pooled-with-deletion.md)
 - [An interrupted call hid that it may have taken effect](interrupt-hides-a-change.md)
 - [An owner was refused if her folder had many siblings](owner-among-many-siblings.md)
 - [An unmounted disk went unnoticed, and blocks landed on its mount point](leftover-identity-hides-unmount.md)
 - [An unrelated job kept purged bytes](purge-held-by-other-job.md)
 - [Another file system's "no space" purged the trash of well-filled disks](other-disk-empties-trash.md)
+- [Another fit's weights passed for a model's own](another-fits-weights-pass.md)
 - [Another history outgrew a loss](loss-outgrown.md)
 - [Any guest's share kept another's file open](guests-share-keeps-files-open.md)
 - [Any process's file on a hung disk stalled streamed commands](stream-hung-stranger.md)
@@ -305,6 +323,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Large reports hung a job, its cancel and `job list`](reports-outgrow-messages.md)
 - [Listing a deep tree ended the metadata nodes](deep-tree-kills-nodes.md)
 - [Long records ended every worker](large-pairs-kill-workers.md)
+- [Lost rows hid renamed levels from a model](lost-rows-hid-renamed-levels.md)
 - [METAL would not pool a SNP whose REF differed between cohorts](metal-marker-by-ref.md)
 - [Males' dosages on X counted half where there was no GT](dosage-of-unknown-ploidy.md)
 - [Many files under a long path couldn't be saved](long-paths-in-bulk.md)
@@ -333,6 +352,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [One legal commit ended every metadata node, at each start](one-commit-poisons-log.md)
 - [One machine's power loss hung other machines' writes for five minutes](lost-peers-hold-buffers.md)
 - [One metadata node with old keys stopped the service](outdated-node-stops-cluster.md)
+- [One metadata node's hung disk made reads fail](hung-follower-fails-reads.md)
 - [One missing block kept its group's other files at two copies](missing-block-stops-repair.md)
 - [One slow disk kept five metadata nodes from electing a leader](slow-disk-stops-restart.md)
 - [One variant got two rows of half the samples, or two variants one row](one-variant-two-rows.md)
@@ -369,12 +389,14 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Some spellings of ids and contigs undid a model](model-misreads-names.md)
 - [Symbolic alleles with other contents became one row](symbolic-content-pooled.md)
 - [Testing BMI too took it out of another phenotype's covariates](other-phenotype-drops-covariate.md)
+- [The archive's manual had dead links](archive-has-dead-links.md)
 - [The audit trail lacked drains, upgrades, recoveries and early purges](audit-misses-operators.md)
 - [The audit trail reported reads that had not happened](audit-claims-unread-files.md)
 - [The check of a model's table erred both ways](changed-table-misjudged.md)
 - [The fault `flip-blocks` reran up to all of a scan's maps](flip-blocks-reruns.md)
 - [The launcher's locale overrode a command's](stream-locale.md)
 - [The manual contradicted itself in 17 places](pages-that-disagreed.md)
+- [The newest removal was purged first](newest-removal-purged-first.md)
 - [The next import brought a purged file back](import-undoes-purge.md)
 - [The page named a snapshot's private source](page-names-private-source.md)
 - [The rack's cache waited for its owner's hung disk](cache-waits-for-hung-disk.md)
@@ -387,6 +409,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [The trash was purged with ample space, or when a clock leapt](trash-emptied-early.md)
 - [The writer who made a subfolder could read and purge others' files in it](first-writer-reads-the-others.md)
 - [Thousands of phenotypes ran a small worker out of heap](many-phenotypes-small-heap.md)
+- [Three copies stayed in one rack, beside trash that could have made room](repair-leaves-one-rack.md)
 - [Three limits were lower than the manual's](limits-at-their-edges.md)
 - [Three spellings of other tools were misread](other-tools-spellings.md)
 - [Three ways in which a job that fitted failed for space](jobs-that-fit-failed.md)
@@ -424,6 +447,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [`--whole-file` showed a file another's index](stream-stale-index.md)
 - [`/health` was 200 with no live worker](health-while-restarting.md)
 - [`can-stop` allowed a stop after which one failure ended all changes](can-stop-ignores-notaries.md)
+- [`can-stop` refused every worker while a group was shared out](can-stop-waits-for-shared-group.md)
 - [`cat` and `export` joined two jobs' parts](mixed-results.md)
 - [`drain` and `can-stop` let a machine go that was still needed](drain-under-writer.md)
 - [`drain`, `upgrade finish` and `can-stop` counted on workers that were not there](commands-count-on-dead-workers.md)

@@ -11,3 +11,5 @@
 **Tests.** `ChangedTableTest.refusesRenamedLevelsThoughRowsAreGone` and `acceptsAFewCorrectionsThatDoubleARareLevel`.
 
 **Limit.** A renamed level is missed if it is smaller than what the first level has lost.
+
+Another tester (a model) showed that limit: a level of 120 in 4,000 passed with 8% of the rows gone, and T moved by 0.05. It also had a sound model refused, when a level of eight withdrew and six other cells were corrected. Counting only what the first level has gained would narrow that. Neither has a test or a fix yet.

@@ -13,3 +13,5 @@
 **Left.** It doesn't wait for jobs of its own priority, or ask the trash. A task whose full disk is not the worker's says the same, and would never end on a busy cluster.
 
 **Cost.** Such a false word can make lower jobs start over.
+
+**Several small jobs.** An independent tester (a model) found that five low jobs kept their room, since each was judged alone. Their bytes on a worker are now summed, and all that hold any there give way. See `ReservationsTest.soDoSeveralThatHoldMuchOnlyTogether`.

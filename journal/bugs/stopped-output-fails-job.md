@@ -18,3 +18,5 @@ So refused tasks now pause until the workers have room for the estimate, or for 
 **Left.** A task that reads all its input before it writes, as `sort` does, gives no estimate. The scheduler hears the same from it as from the hopeless tasks of `job-too-big`, which must fail within a minute: `soDoesOneWhoseProgressSaysNothingOfItsOutput`.
 
 **Cost.** The estimate errs towards waiting. A job that is somewhat too large, and has lost an attempt, fails after 15 minutes and not at once.
+
+**Leads from an independent tester (a model), each seen once.** A job that fitted used up 8 of 10 removals in the trash, apparently while its killed attempt's output waited to be freed. One that was somewhat too large said that the disks were full through pauses of four minutes, with 96% free. Neither has a test or a fix yet.
