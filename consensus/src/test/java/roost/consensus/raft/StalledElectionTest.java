@@ -27,10 +27,11 @@ class StalledElectionTest extends LoneMember {
         var _ = call(server, "changeToCandidate", false);
       }
       var _ = catchThrowable(() -> call(server, "changeToLeader"));
-    }
 
-    assertThat(ratis.lastEntry()).isEqualTo(end);
-    assertThat(failure.getNow(null)).hasMessageContaining("has not won");
+      // A real node has halted by now, so it never lets go of the lock.
+      assertThat(ratis.lastEntry()).isEqualTo(end);
+      assertThat(failure.getNow(null)).hasMessageContaining("has not won");
+    }
   }
 
   @Test
