@@ -408,3 +408,26 @@ An independent reader (a model) read every change to an existing test or to `fau
 | `Disk.remount` | As strict. Unsynced data is dropped before the new wait, so as much is lost. Nodes may start about 10 s later for each disk. If the wait runs out, it mounts without a word, and the old false failure can return |
 | `SpaceTest`'s case of a small newer job | **Looser.** The hopeless job had to fail within 15 s, and the small one to keep its output. Now the small one must give way, and the other has 180 s. That follows [a fix that was undone](bugs/hopeless-job-beside-a-small-one.md), and it still rules out the wait of 15 minutes. It allows a minute more than the documented two, and would pass if the job got no try at all |
 | `CompressionTest`, `ChangedTableTest`, `UnsoundCohortsTest` | Stricter: each only gained a case. The first one's asks only for some lines, not for the right ones |
+
+## After `fbf2f2a1`
+
+An independent reader (a model) read the changes up to `6d781dfa`, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `RightsModelTest` | It follows the rule that a move out of a share closes a snapshot, and a closed one must now be refused, not only unseen. But **looser:** once one entry has left, nothing checks which of the snapshot's other files can be read, or that the moved one can't. Snapshots are no longer reached by a walk from the root. Both are left to fixed cases |
+| `ConfinementTest` | **Looser, as documented:** the limit on threads was at most 4,096, and is now exactly 36,864 for 64 slots, or the machine's own if that is lower. On such a machine it passes if Roost sets no limit. The new case of a neighbour runs only as root |
+| `PrivacyTest` | Both removed marks gave way to stricter cases. A moved file's snapshot must now be refused, not empty. The restore's case hands over the revocations itself, so only `AccessTest` shows that they arrive. The known bug of purges looks only at the backup, so it would not notice a fix of that kind |
+| `EntryWorkTest` | As strict again: two replacements share one entry at format 6 |
+| `PurgeMarksTest` | Stricter. The old cases stay, and now give the purged file's size. None of its cases shows that a file of another size stays out of the unchanged folder, which the old ones implied |
+| `PlinkBatchesTest` | Stricter. The two lost inputs are back, and format 5 must refuse them. Otherwise they need only match the whole scan, whether that joins or refuses |
+| `HadoopSession` | As strict again: "not found" from a create is a violation. No test forces that race |
+| `CheckerTest` | Stricter: it gained `ABORT`, `CREATE` and `CLOSE`. A close that succeeds after its folder's removal is **still not checked.** Its records are made up, so it would not notice `HadoopSession` excusing the error again |
+| The marks removed in `ConnectorTest`, `SpreadingTest` and `ImporterTest` | Each keeps its old case and limit. `SpreadingTest` also demands an objection in every second until the cluster is healthy. `ConnectorTest`'s new known bug would also take a failed S3 call for the bug, but the case beside it would then fail |
+| `SpaceTest`, the scheduler's `KeptShuffleTest` | Every case survived with its limits, there or in `StoppedOutputTest`, `KeptHomesTest` and `KeptMapsTest`. One known bug has a new name and the same body. The case of a small newer job is **still looser,** as above |
+| `KeyWalkTest`, `ChangedTableTest`, `MemoryJob`, `JobWaitTest`, the shuffle's `KeptShuffleTest`, and the test clusters | They follow a new rule or share their set-up, and are as strict or stricter |
+| `AccessTest`, `S3WritesTest` | Stricter, with two weak additions. The first never looks whether the file that it purges after a restore is gone. The second's race passes if every request gets a 503 |
+| `ReplaceTest`, `OperatorTest`, `ReplicationTest`, `AuditTest`, the archive's check, and the tests that only gained cases | Stricter |
+| `StarvationTest`, `KeptBesideFullDisksTest` (both new) | The first could fail only under heavy load: each newcomer has one try of 30 s against a spinning process. The second gives a sweep a fixed 2 s, so under load it can pass without testing the wait |
+
+Nobody else has read the later change to [`StalledElectionTest`](bugs/stalled-election-leads.md).

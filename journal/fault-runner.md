@@ -258,3 +258,5 @@ The record now has an upload's opening, completion and abort, and Hadoop's creat
 At `56b1e9c1`, the simulation caught 18 of its 19 planted defects. It missed `adopt-a-reduce-of-an-earlier-gatherer`, which now has a case in `GatherTest`. The fault runner's eight were not run.
 
 At `febec4c5`, each of the three public cohorts gave its expected rows when a worker and the leader were killed together as its scan began.
+
+At `bbd6ce75`, the fault runner caught all eight of its planted defects, on six busy cores. At `4916adf2`, `job-too-big` passed twice on seven busy cores. Its first job took 48 and 44 s of the 60 allowed.

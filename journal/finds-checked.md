@@ -56,3 +56,5 @@ Both failures are bash's own rules, but a user who only follows the refusal's ad
 ## At `fbf2f2a1`
 
 All 57 scripts of `jobs`, `limits`, `power`, `nights`, `clients`, `answers` and `calibration` ran as they stand, and 55 held. `failed-stage-unnoticed` and `head-drops-the-rest` gave no verdict, as before.
+
+The scan's five checks passed at `6d781dfa`, with the public cohorts, and with the new seeds 9301 to 9304.

@@ -75,3 +75,5 @@ It found [refused scans](bugs/older-command-scans-refused.md). On `06565e27` no 
 One of its checks still fails. After the finish, a released worker that starts while no metadata node serves does not exit within 30 s. That check asks too much. A released worker was started on a folder of format 6 while the metadata nodes were down. It waited, and exited 2 with `Run a newer Roost` once they served. Its files were unchanged.
 
 The same script ran again at `6f73c380`: an upgrade under load, the way back, a second upgrade and the finish. No call failed, and all 512 files were right. Only that check failed.
+
+At `6d781dfa` the outcome was the same, with 469 files.

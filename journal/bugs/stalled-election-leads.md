@@ -14,3 +14,5 @@ A second reading found another way: a thread that stalls before it opens a term 
 **Test.** `StalledElectionTest`.
 
 **Cost.** A lock for each entry, which was not timed, and a restart in that rare case.
+
+**The test was unsteady.** It looked at the log after letting go of Ratis's lock, and once found a new entry. Ratis logs a leader's first entry even as that steps down. With pauses around that step, the test failed again. A real node halts while it holds the lock, unless it is stopping already, so the test now looks there. It then passes with the same pauses.
