@@ -45,13 +45,16 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
   private static final int WAVE_FILES = 32 << 10;
   private static final int THREADS = 12;
   private static final long RUN_BYTES = 32 << 20;
-  private static final int RUN_FILES = 1024;
+
+  /** Each may take a request of its own, and a job's file has one from each of its pieces. */
+  private static final int RUN_EXTENTS = 1024;
+
   private static final long PROGRESS_BYTES = 4 << 20;
   private static final int LONGEST_LOCAL_NAME = 255;
   private static final int LONGEST_LOCAL_PATH = 4095;
   private static final String DRAFT_PREFIX = ".roost-";
 
-  private record Wanted(Path target, FileData data) {
+  record Wanted(Path target, FileData data) {
     Extent start() {
       return data.getExtentsCount() == 0 ? Extent.getDefaultInstance() : data.getExtents(0);
     }
@@ -186,6 +189,16 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
   }
 
   private void start(List<Wanted> wave, ReadScope scope, BoundedWork work) throws IOException {
+    List<List<Wanted>> runs = runsOf(wave);
+    // Neighbouring runs are on the same disks.
+    Collections.shuffle(runs);
+    for (List<Wanted> run : runs) {
+      work.start(() -> copy(run, scope));
+    }
+  }
+
+  /** Sorts a wave, and cuts it into what one thread copies at a time. */
+  static List<List<Wanted>> runsOf(List<Wanted> wave) {
     wave.sort(
         Comparator.comparing(
             Wanted::start,
@@ -193,17 +206,16 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
     List<List<Wanted>> runs = new ArrayList<>();
     for (int first = 0; first < wave.size(); ) {
       int end = first;
-      for (long bytes = 0; end < wave.size() && bytes < RUN_BYTES && end - first < RUN_FILES; ) {
-        bytes += wave.get(end++).data().getSize();
+      int extents = 0;
+      for (long bytes = 0; end < wave.size() && bytes < RUN_BYTES && extents < RUN_EXTENTS; ) {
+        FileData file = wave.get(end++).data();
+        bytes += file.getSize();
+        extents += Math.max(1, file.getExtentsCount());
       }
       runs.add(wave.subList(first, end));
       first = end;
     }
-    // Neighbouring runs are on the same disks.
-    Collections.shuffle(runs);
-    for (List<Wanted> run : runs) {
-      work.start(() -> copy(run, scope));
-    }
+    return runs;
   }
 
   private void copy(List<Wanted> run, ReadScope scope) throws IOException {
