@@ -21,7 +21,7 @@ To abort at every quiet close would lose files, since many programs close a fini
 
 ## A paused writer that can be seen
 
-`put` and `import` saved its half-written file, with exit 0. Now `OpenFiles` looks for the file in `/proc/*/fd`. A confined task sees no other process, so `roost import` looks on its own machine, and hands the names to the job. Only write-only descriptors count: programs hand over whole temporary files that they keep open both ways. The command's own log is exempt.
+`put` and `import` saved its half-written file, with exit 0. Now `UnfinishedFiles` looks for the file in `/proc/*/fd`. A confined task sees no other process, so `roost import` looks on its own machine, and hands the names to the job. Only write-only descriptors count: programs hand over whole temporary files that they keep open both ways. The command's own log is exempt.
 
 **Tests.** `ImporterTest.aFileThatIsStillOpenForWritingIsLeftForLater` and its neighbour; `FileCommandsTest.anImportLeavesOutWhatIsStillWrittenOnTheCommandsMachine`.
 

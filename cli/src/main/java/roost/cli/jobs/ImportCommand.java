@@ -16,7 +16,7 @@ import roost.client.RoostClient;
 import roost.client.cluster.Namespace;
 import roost.client.cluster.RoostPaths;
 import roost.client.cluster.Workers;
-import roost.client.tree.OpenFiles;
+import roost.client.tree.UnfinishedFiles;
 import roost.runner.imports.ImportJob;
 import roost.wire.proto.JobSpec;
 
@@ -80,7 +80,7 @@ public final class ImportCommand implements Callable<Integer> {
       }
       var order =
           new ImportJob.Order(
-              root, target, workers, exclusions, OpenFiles.unfinishedBelow(root), withPurged);
+              root, target, workers, exclusions, UnfinishedFiles.below(root), withPurged);
       // Refuses a file in the way. The workers make the folder, once they have seen the source.
       new Namespace(client.meta()).folderAt(target);
       JobSpec.Builder spec =

@@ -44,7 +44,7 @@ interface Source {
 
     @Override
     public void checkUnchanged() throws IOException {
-      OpenFiles.requireFinished(path, modified);
+      UnfinishedFiles.requireFinished(path, modified);
       if (hasChanged()) {
         throw new IOException(CHANGED);
       }

@@ -27,7 +27,7 @@ record SteadyFile(Source.OnDisk found) implements Source {
 
   @Override
   public void checkUnchanged() throws IOException {
-    OpenFiles.requireFinished(found.path(), found.modified());
+    UnfinishedFiles.requireFinished(found.path(), found.modified());
     if (found.hasChanged()) {
       throw changed();
     }

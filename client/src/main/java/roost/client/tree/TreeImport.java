@@ -110,7 +110,7 @@ public final class TreeImport {
     for (LocalFile file : files) {
       Path local = ((Source.OnDisk) file.source()).path();
       if (unfinished.contains(local)) {
-        skips.add(local, OpenFiles.UNFINISHED);
+        skips.add(local, UnfinishedFiles.REASON);
       } else {
         finished.add(file);
       }

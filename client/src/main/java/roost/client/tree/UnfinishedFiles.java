@@ -24,20 +24,20 @@ import org.jspecify.annotations.Nullable;
  * Finds files that are still being written, among the processes that Linux lets this one see. Only
  * write-only descriptors count, since whole temporary files are often open both ways.
  */
-public final class OpenFiles {
-  static final String UNFINISHED = "it is still open for writing";
+public final class UnfinishedFiles {
+  static final String REASON = "it is still open for writing";
 
   /** The clock that stamps files lags by less than this. */
   private static final long LAG_MILLIS = 50;
 
-  private static @Nullable OpenFiles latest;
+  private static @Nullable UnfinishedFiles latest;
 
   private final long seenMillis = System.currentTimeMillis();
 
   /** By the last name of their files. To look at any other file might hang on its mount. */
   private final Map<Path, List<Path>> descriptors = new HashMap<>();
 
-  private OpenFiles() {
+  private UnfinishedFiles() {
     for (Path process : numbersIn(Path.of("/proc"))) {
       for (Path descriptor : numbersIn(process.resolve("fd"))) {
         descriptors
@@ -48,10 +48,10 @@ public final class OpenFiles {
   }
 
   /** Relative to the folder, which need not exist here. */
-  public static List<Path> unfinishedBelow(Path folder) throws IOException {
+  public static List<Path> below(Path folder) throws IOException {
     Path top = Files.exists(folder) ? folder.toRealPath() : folder;
     Set<Path> found = new TreeSet<>();
-    for (List<Path> named : new OpenFiles().descriptors.values()) {
+    for (List<Path> named : new UnfinishedFiles().descriptors.values()) {
       for (Path descriptor : named) {
         Path file = targetOf(descriptor);
         if (file.startsWith(top) && writes(descriptor, file)) {
@@ -66,17 +66,17 @@ public final class OpenFiles {
     Path name = (Files.isSymbolicLink(file) ? file.toRealPath() : file).getFileName();
     for (Path descriptor : seenAfter(modified).descriptors.getOrDefault(name, List.of())) {
       if (writes(descriptor, file)) {
-        throw new IOException(UNFINISHED);
+        throw new IOException(REASON);
       }
     }
   }
 
   /** Whoever wrote a file's last byte had it open by then, so one look serves all older files. */
-  private static synchronized OpenFiles seenAfter(FileTime modified) {
+  private static synchronized UnfinishedFiles seenAfter(FileTime modified) {
     long written = modified.toMillis();
     if (latest == null
         || (written > latest.seenMillis - LAG_MILLIS && written <= System.currentTimeMillis())) {
-      latest = new OpenFiles();
+      latest = new UnfinishedFiles();
     }
     return latest;
   }
