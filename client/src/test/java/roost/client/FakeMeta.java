@@ -32,6 +32,7 @@ import roost.wire.proto.ListRequest;
 import roost.wire.proto.Locations;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Occupants;
+import roost.wire.proto.Paths;
 import roost.wire.proto.Reply;
 import roost.wire.proto.RoomReply;
 import roost.wire.proto.StatReply;
@@ -48,6 +49,9 @@ final class FakeMeta {
   final Set<Long> sealed = ConcurrentHashMap.newKeySet();
   final BlockingQueue<Long> kept = new LinkedBlockingQueue<>();
   final BlockingQueue<Long> dropped = new LinkedBlockingQueue<>();
+
+  /** The paths that a purge has marked. */
+  final Set<String> purged = ConcurrentHashMap.newKeySet();
 
   /** The groups that have a silent holder. */
   final Set<Integer> unsafeGroups = ConcurrentHashMap.newKeySet();
@@ -79,7 +83,7 @@ final class FakeMeta {
                 ? Reply.newBuilder().setOvertaken(true).build()
                 : create(command.getCreateFiles()));
     server.handle(MetaMethods.STAT, request -> stat(request.getPath()));
-    server.handle(MetaMethods.OCCUPANTS, paths -> occupants(paths.getPathsList()));
+    server.handle(MetaMethods.OCCUPANTS, this::occupants);
     server.stream(MetaMethods.LIST, this::list);
     server.handle(
         MetaMethods.MAKE_ROOM,
@@ -148,6 +152,9 @@ final class FakeMeta {
       if (entries.containsKey(file.getPath()) || !paths.add(file.getPath())) {
         failure.setCode(ErrorCode.ALREADY_EXISTS).setMessage(file.getPath() + " exists");
       }
+      if (!command.getPurgedBelow().isEmpty() && purged.contains(file.getPath())) {
+        failure.setCode(ErrorCode.ALREADY_EXISTS).setMessage(file.getPath() + " was purged");
+      }
       for (Extent extent : file.getData().getExtentsList()) {
         if (!hasReceipts(offered, extent)) {
           failure.setCode(ErrorCode.INVALID).setMessage("No receipt for " + extent);
@@ -174,10 +181,13 @@ final class FakeMeta {
     return Reply.getDefaultInstance();
   }
 
-  private Occupants occupants(List<String> paths) {
-    Occupants.Builder reply = Occupants.newBuilder();
-    for (int i = 0; i < paths.size(); i++) {
-      String path = paths.get(i);
+  private Occupants occupants(Paths paths) {
+    Occupants.Builder reply = Occupants.newBuilder().setMarksPurges(true);
+    for (int i = 0; i < paths.getPathsCount(); i++) {
+      String path = paths.getPaths(i);
+      if (!paths.getPurgedBelow().isEmpty() && purged.contains(path)) {
+        reply.addPurged(i);
+      }
       for (String at = path; !at.equals("/"); at = RoostPaths.parent(at)) {
         Entry entry = entries.get(at);
         if (entry != null && (at.equals(path) || !entry.getFolder())) {

@@ -22,8 +22,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.client.FakeWorker.Fault;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
+import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
 import roost.wire.proto.WriteRequest;
 
 class TreeTest extends ClusterTestBase {
@@ -188,6 +191,60 @@ class TreeTest extends ClusterTestBase {
     assertThat(Files.write(file, content).toFile().setLastModified(1_000_000)).isTrue();
     assertFails(
         ErrorCode.INTERNAL, "has changed", () -> client.resumePut(source, "/t", new Progress()));
+  }
+
+  @Test
+  @KnownBug("A file without a stored time is compared byte for byte on every run")
+  void oneComparisonIsEnough() throws IOException {
+    write(client, "/t/f", Files.readAllBytes(file("f", 1000)));
+    client.resumePut(source, "/t", new Progress());
+    int readsOfTheFirst = reads();
+
+    client.resumePut(source, "/t", new Progress());
+
+    assertThat(reads()).isEqualTo(readsOfTheFirst);
+  }
+
+  @Test
+  @KnownBug("get makes a request for each piece of each file")
+  void aGetReadsWhatOnePieceWroteTogether() throws IOException {
+    int phenotypes = 10;
+    Map<String, Entry.Builder> joined = new TreeMap<>();
+    for (int i = 0; i < 3 * phenotypes; i++) {
+      write(client, "/piece" + i, bytes(10));
+      FileData.Builder data =
+          joined
+              .computeIfAbsent("/t/" + i % phenotypes, path -> Entry.newBuilder().setPath(path))
+              .getDataBuilder();
+      data.setSize(data.getSize() + 10);
+      data.addAllExtents(cluster.meta.data("/piece" + i).getExtentsList());
+    }
+    cluster.meta.addFolder("/t");
+    joined.forEach((path, entry) -> cluster.meta.entries.put(path, entry.build()));
+
+    client.get("/t", target);
+
+    assertThat(reads()).isLessThanOrEqualTo(phenotypes);
+  }
+
+  private int reads() {
+    return cluster.workers.stream().mapToInt(each -> each.reads.size() + each.fetches.size()).sum();
+  }
+
+  @Test
+  void aResumeGoesOnWithoutAFileThatIsPurgedAfterItsLookUp() throws IOException {
+    file("withdrawn", 10);
+    file("sound", 20);
+    Files.createDirectory(source.resolve("hollow"));
+    cluster.meta.beforeCommit = () -> cluster.meta.purged.add("/t/withdrawn");
+    Progress progress = new Progress();
+
+    assertFails(
+        ErrorCode.INTERNAL, "--with-purged", () -> client.resumePut(source, "/t", progress));
+
+    assertThat(cluster.meta.entries).containsOnlyKeys("/", "/t", "/t/sound", "/t/hollow");
+    assertThat(read(client, "/t/sound")).isEqualTo(Files.readAllBytes(source.resolve("sound")));
+    assertThat(progress.filesSaved()).isEqualTo(1);
   }
 
   private static void touchBetweenTicks(Path file) {

@@ -17,19 +17,33 @@ import roost.wire.proto.FolderKind;
 record SameFolder(RoostClient client, String path, long madeMillis) implements Asker.Conditions {
   private static final int MOST_TRIES = 20;
 
+  interface LookUp<T> {
+    @Nullable T find() throws IOException;
+  }
+
+  interface Maker {
+    void make() throws IOException;
+  }
+
   /** Makes the folder if it is missing. One that S3 implied may come and go with its objects. */
   static Asker writerIn(RoostClient client, String path) throws IOException {
-    Entry folder = find(client, path);
+    Entry folder = findOrMake(path, () -> find(client, path), () -> client.makeFolder(path));
+    return folder.getKind() == FolderKind.IMPLIED
+        ? Asker.CALLER
+        : Asker.CALLER.onlyIf(new SameFolder(client, path, folder.getSavedMillis()));
+  }
+
+  /** Somebody may remove the folder between its making and its look-up. */
+  static <T> T findOrMake(String path, LookUp<T> lookUp, Maker maker) throws IOException {
+    T folder = lookUp.find();
     for (int tries = 0; folder == null; tries++) {
       if (tries == MOST_TRIES) {
         throw new RoostException(ErrorCode.NOT_FOUND, path + " is removed as soon as it is made");
       }
-      client.makeFolder(path);
-      folder = find(client, path);
+      maker.make();
+      folder = lookUp.find();
     }
-    return folder.getKind() == FolderKind.IMPLIED
-        ? Asker.CALLER
-        : Asker.CALLER.onlyIf(new SameFolder(client, path, folder.getSavedMillis()));
+    return folder;
   }
 
   @Override

@@ -25,7 +25,6 @@ import roost.store.read.ReadService;
 import roost.store.reconcile.Reconciler;
 import roost.store.write.WriteService;
 import roost.throttle.Throttle;
-import roost.wire.AwakeClock;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -48,7 +47,6 @@ import roost.wire.rpc.RpcServer;
 public final class BlockStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BlockStore.class);
   private static final Duration CHORE_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration LATE_TURN = CHORE_INTERVAL.multipliedBy(3);
   private static final Duration FIRST_SCRUB = Duration.ofSeconds(30);
   private static final Duration BETWEEN_SCRUBS = Duration.ofMinutes(10);
   private static final int REMEMBERS_REVOCATIONS_SINCE_FORMAT = 6;
@@ -64,6 +62,7 @@ public final class BlockStore implements AutoCloseable {
   private final long incarnation;
   private final IdMemory ids;
   private final HangCheck hangs;
+  private final ThreadTurns turns;
   private final Heartbeats heartbeats;
   private final Reconciler reconciler;
   private final WriteService writes;
@@ -87,9 +86,6 @@ public final class BlockStore implements AutoCloseable {
 
   private volatile long measuredAt;
   private volatile long capacityBytes;
-  private final AwakeClock awake =
-      new AwakeClock(CHORE_INTERVAL.multipliedBy(2), System.nanoTime());
-  private volatile long virtualThreadRanAt;
 
   private BlockStore(
       LocalWorker localWorker,
@@ -101,6 +97,7 @@ public final class BlockStore implements AutoCloseable {
     this.localWorker = localWorker;
     this.disks = disks;
     this.server = server;
+    turns = new ThreadTurns(CHORE_INTERVAL, server::hasReadWithin, System.nanoTime());
     clusterId = registration.getClusterId();
     incarnation = registration.getIncarnation();
     ids =
@@ -231,7 +228,7 @@ public final class BlockStore implements AutoCloseable {
     heartbeats.beat();
     reconciler.adoptFolders();
     heartbeatThread.start();
-    repeat(Duration.ZERO, CHORE_INTERVAL, () -> virtualThreadRanAt = awake.nanos());
+    repeat(Duration.ZERO, CHORE_INTERVAL, turns::take);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, this::measureFreeSpace);
     repeat(Duration.ZERO, CHORE_INTERVAL, ids::refresh);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, () -> writes.endSessionsOfLostMembers(CHORE_INTERVAL));
@@ -264,11 +261,11 @@ public final class BlockStore implements AutoCloseable {
 
   private Heartbeat report() {
     long now = System.nanoTime();
-    long waitForATurn = awake.advance(now) - virtualThreadRanAt;
+    turns.advance(now);
     String whyHung =
         hangs
             .evidence(now)
-            .orElse(isParalysed(waitForATurn) ? "its connections' threads get no turn" : "");
+            .orElse(turns.haveStopped() ? "its connections' threads get no turn" : "");
     boolean hung = !whyHung.isEmpty();
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
@@ -280,7 +277,7 @@ public final class BlockStore implements AutoCloseable {
             .setFreeBytes(hung ? 0 : freeBytes)
             .setHung(hung)
             .setWhyHung(whyHung)
-            .setOverloaded(waitForATurn > LATE_TURN.toNanos())
+            .setOverloaded(turns.areLate())
             .setRevokedIndex(guard.revocations().getIndex())
             .setMovedIndex(guard.revocations().getMoved())
             .setKeptInUseBytes(keptInUseBytes)
@@ -296,15 +293,6 @@ public final class BlockStore implements AutoCloseable {
       heartbeat.clearRemembered();
     }
     return heartbeat.build();
-  }
-
-  /**
-   * Connections run on virtual threads, and all of those stop if enough wait for a disk. But busy
-   * connections too can keep one thread from its turn for this long.
-   */
-  private boolean isParalysed(long waitForATurn) {
-    return waitForATurn > Disk.HUNG_NANOS
-        && !server.hasReadWithin(Duration.ofNanos(Disk.HUNG_NANOS));
   }
 
   private void obey(HeartbeatReply reply) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -136,6 +137,19 @@ class FullDiskTest {
     assertThat(Stream.of(1, 2, 3).filter(id -> outputs.get(id) != null)).hasSize(3);
     append(log, 100);
     assertThat(Stream.of(1, 2, 3).filter(id -> outputs.get(id) != null)).containsExactly(1);
+  }
+
+  @Test
+  void withRoomToSpareTheyGoAfterFourteenDaysWithoutAJob() {
+    for (KeptShuffle shuffle : kept.all()) {
+      Duration age = Duration.ofDays(14).plusHours(shuffle.layout.getId() == 3 ? -1 : 1);
+      shuffle.usedMillis = System.currentTimeMillis() - age.toMillis();
+    }
+
+    kept.trim();
+
+    assertThat(ids()).containsExactly(1L, 3L);
+    assertThat(outputs.get(2)).isNull();
   }
 
   @Test
