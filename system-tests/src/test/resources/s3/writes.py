@@ -141,11 +141,13 @@ def repeats_beside_deletes():
     def put_or_delete(turn):
         try:
             s3.put_object(Body=b"same", **key) if turn % 3 else s3.delete_object(**key)
+            return "put" if turn % 3 else "deleted"
         except s3.exceptions.ClientError as e:
-            assert e.response["Error"]["Code"] == "ServiceUnavailable", e
+            return e.response["Error"]["Code"]
 
     with concurrent.futures.ThreadPoolExecutor(8) as threads:
-        list(threads.map(put_or_delete, range(200)))
+        answers = set(threads.map(put_or_delete, range(200)))
+    assert answers - {"ServiceUnavailable"} == {"put", "deleted"}, answers
 
 
 def moved_times():

@@ -1,6 +1,8 @@
 package roost.meta;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static roost.meta.ManualEntry.A_HOST;
 import static roost.meta.ManualEntry.pathOf;
 import static roost.meta.TestLog.by;
@@ -13,7 +15,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ class RightsModelTest {
       String sourcePath,
       List<String> authors,
       List<ManualEntry> shown,
-      List<String> files) {}
+      Map<String, List<ManualEntry>> waysToFiles) {}
 
   private final TestLog log = TestLog.withBlock();
   private final Random random = new Random(0);
@@ -234,8 +235,11 @@ class RightsModelTest {
             source
                 .tree()
                 .filter(each -> !each.folder)
-                .map(each -> path + pathOf(each).substring(cut))
-                .toList());
+                .collect(
+                    toMap(
+                        each -> path + pathOf(each).substring(cut),
+                        each ->
+                            each.upwards().takeWhile(above -> !above.equals(source)).toList())));
     if (run(who, TestLog.snapshot(pathOf(source), path), isOpen(frozen, who))) {
       snapshots.add(frozen);
     }
@@ -248,13 +252,25 @@ class RightsModelTest {
   /**
    * What has left the source takes the right to where it is now, but not from the source's host.
    */
+  private boolean staysOpen(Frozen frozen, ManualEntry entry, String who) {
+    return frozen.source.isHostedBy(who)
+        || entry.upwards().anyMatch(frozen.source::equals)
+        || entry.tree().allMatch(each -> entry.shows(who, each.owner, withdrawn));
+  }
+
   private boolean isWhole(Frozen frozen, String who) {
-    Predicate<ManualEntry> open =
-        entry ->
-            frozen.source.isHostedBy(who)
-                || entry.upwards().anyMatch(frozen.source::equals)
-                || entry.tree().allMatch(each -> entry.shows(who, each.owner, withdrawn));
-    return frozen.shown.stream().allMatch(open);
+    return frozen.shown.stream().allMatch(entry -> staysOpen(frozen, entry, who));
+  }
+
+  private void checkEachFileOf(Frozen frozen, String who) throws RoostException {
+    Rights rights = Rights.of(log.store, who);
+    frozen.waysToFiles.forEach(
+        (path, way) ->
+            assertThat(catchThrowable(() -> rights.requireReadable(FilePath.parse(path))) == null)
+                .as(() -> history + who + " reads " + path)
+                .isEqualTo(
+                    isOpen(frozen, who)
+                        && way.stream().allMatch(entry -> staysOpen(frozen, entry, who))));
   }
 
   private void withdrawOrUndo(String who) {
@@ -293,8 +309,9 @@ class RightsModelTest {
         });
     List<String> frozen = new ArrayList<>();
     for (Frozen each : snapshots) {
+      checkEachFileOf(each, who);
       if (isOpen(each, who) && isWhole(each, who)) {
-        frozen.addAll(each.files);
+        frozen.addAll(each.waysToFiles.keySet());
         seen.addAll(log.seenBy(who, each.path));
       } else {
         Refusals.assertRefused(
