@@ -103,7 +103,10 @@ public final class Fit {
   }
 
   Model model(TaskContext context) throws IOException {
-    return new Model(table().covariates().names(), recipe, variants(), sorted(context).names());
+    List<String> samples = sorted(context).names();
+    return context.shared(
+        Model.class,
+        () -> Model.stamped(table().covariates().names(), recipe, variants(), samples));
   }
 
   /** Writes the files that belong to no one phenotype. */

@@ -6,7 +6,6 @@ import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
@@ -21,8 +20,10 @@ import roost.scan.text.SplitStream;
  *
  * @param covariates as the table heads them
  * @param samples each as FID_IID, in the order of the predictions
+ * @param stamp ends each file of weights, so that another fit's can be told
  */
-record Model(List<String> covariates, Recipe recipe, int variants, List<String> samples) {
+record Model(
+    List<String> covariates, Recipe recipe, int variants, List<String> samples, long stamp) {
   static final String FILE = "design.bin";
 
   /** Starts this file, and each file of weights. The last byte is the format's version. */
@@ -38,11 +39,12 @@ record Model(List<String> covariates, Recipe recipe, int variants, List<String> 
     }
   }
 
-  /** Ends each file of weights, so that another fit's can be told. */
-  byte[] stamp() throws IOException {
+  static Model stamped(List<String> covariates, Recipe recipe, int variants, List<String> samples)
+      throws IOException {
     CRC32 sum = new CRC32();
-    write(new CheckedOutputStream(OutputStream.nullOutputStream(), sum));
-    return ByteBuffer.allocate(Long.BYTES).putLong(sum.getValue()).array();
+    new Model(covariates, recipe, variants, samples, 0)
+        .write(new CheckedOutputStream(OutputStream.nullOutputStream(), sum));
+    return new Model(covariates, recipe, variants, samples, sum.getValue());
   }
 
   /** Read once on each machine. */
@@ -62,7 +64,7 @@ record Model(List<String> covariates, Recipe recipe, int variants, List<String> 
 
   private static Model read(Split file) throws IOException {
     try (DataInputStream in = open(file)) {
-      return new Model(Binary.readTexts(in), Recipe.read(in), in.readInt(), Binary.readTexts(in));
+      return stamped(Binary.readTexts(in), Recipe.read(in), in.readInt(), Binary.readTexts(in));
     } catch (EOFException _) {
       throw changed(file.path());
     }

@@ -9,7 +9,7 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import roost.api.Split;
 
 /**
@@ -65,7 +65,7 @@ final class Weights {
         Binary.writeFloats(ofVariants[fold], out);
         Binary.writeFloats(ofCovariates[fold], out);
       }
-      out.write(model.stamp());
+      out.writeLong(model.stamp());
     }
   }
 
@@ -82,7 +82,8 @@ final class Weights {
       }
       // Earlier releases wrote none.
       byte[] stamp = in.readNBytes(Long.BYTES);
-      if (stamp.length > 0 && !Arrays.equals(stamp, model.stamp())) {
+      if (stamp.length > 0
+          && (stamp.length < Long.BYTES || ByteBuffer.wrap(stamp).getLong() != model.stamp())) {
         throw Model.changed(file.path());
       }
     } catch (EOFException _) {
