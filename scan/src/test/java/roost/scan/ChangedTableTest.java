@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scan.MemoryJob.Plan;
 import roost.scan.fit.OldDesign;
@@ -258,5 +260,58 @@ class ChangedTableTest extends FitFixture {
     Arrays.setAll(site, i -> i % 8);
     PredictionList model = model();
     assertRefused(() -> scanWith(site, v -> v == 3 ? 9 : v, model), "SITE has another scale");
+  }
+
+  /** Site 2 has 12 of the model's samples, and the two others share the rest. */
+  private PredictionList modelWithASmallSite(boolean old) throws IOException {
+    Arrays.setAll(site, i -> i / 12 == 9 ? 2 : i % 2);
+    return storedModel(old);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 1", "false, 7", "true, 0", "true, 1"})
+  void acceptsAFewCorrectionsBesideAWithdrawnLevel(boolean old, int corrected) throws IOException {
+    PredictionList model = modelWithASmallSite(old);
+    inTable = i -> site[i] != 2;
+    IntStream.range(200, 300)
+        .filter(i -> site[i] != corrected)
+        .limit(7)
+        .forEach(i -> site[i] = corrected);
+
+    assertThatCode(() -> scanWith(site, v -> v, model)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesARenamedSmallLevelThoughManyRowsAreGone() throws IOException {
+    PredictionList model = modelWithASmallSite(false);
+    inTable = i -> i % 11 != 7;
+
+    assertRefused(() -> scanWith(site, v -> v == 2 ? 9 : v, model), "SITE has another scale");
+    // The first level has no column, so its name doesn't matter.
+    scanWith(site, v -> v == 0 ? 9 : v, model);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void refusesASmallLevelThatWasMergedIntoAnother(int lost) throws IOException {
+    PredictionList model = modelWithASmallSite(false);
+    inTable = i -> i < 200 || i >= 200 + lost;
+
+    assertRefused(() -> scanWith(site, v -> v == 2 ? 1 : v, model), "SITE has another scale");
+  }
+
+  @Test
+  @KnownBug("Lost rows hide that a small level was merged into another")
+  void refusesAMergedLevelThoughManyRowsAreGone() throws IOException {
+    refusesASmallLevelThatWasMergedIntoAnother(70);
+  }
+
+  @Test
+  void acceptsAWithdrawnLevelBesideOneThatAnotherCovariateImplies() throws IOException {
+    Arrays.setAll(sex, i -> i / 12 == 9 || i >= FITTED ? 0 : i % 2);
+    PredictionList model = modelWithASmallSite(false);
+    inTable = i -> site[i] != 2 && i % 11 != 7;
+
+    assertThatCode(() -> scanWith(site, v -> v, model)).doesNotThrowAnyException();
   }
 }

@@ -55,11 +55,16 @@ final class CovariateCheck {
         throw changed(name.covariate(), path);
       }
       if (!name.level().isEmpty()) {
-        levels.computeIfAbsent(name.covariate(), _ -> new LevelCounts()).add(spreads.get(i), now);
+        levels
+            .computeIfAbsent(name.covariate(), _ -> new LevelCounts(rows.length))
+            .add(spreads.get(i));
       }
     }
+    int[] listed = Arrays.stream(rows).filter(row -> row != Table.NO_ROW).toArray();
     for (Map.Entry<String, LevelCounts> covariate : levels.entrySet()) {
-      if (covariate.getValue().showAChange()) {
+      Map<Covariates.Name, Long> sizes =
+          table.covariates().sizesOfLevels(covariate.getKey(), listed);
+      if (covariate.getValue().showAChange(sizes)) {
         throw changed(covariate.getKey(), path);
       }
     }

@@ -1,5 +1,10 @@
 package roost.scan.fit;
 
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import roost.scan.table.Covariates;
+
 /**
  * Compares the sizes of one covariate's levels, among a model's own samples, with those at the fit.
  * Lost rows only shrink levels, so whatever one has gained was recoded.
@@ -8,29 +13,52 @@ final class LevelCounts {
   private static final int FEW_CORRECTIONS = 5;
   private static final double MOST_CORRECTED_SHARE = 0.02;
 
-  private int samples;
-  private long gained;
-  private long inEmptiedLevels;
+  private final int samples;
 
-  /** The level without a column, which also takes every name that the fit didn't know. */
-  private long changeOfBaseline;
+  /** Without the baseline, whose name the model lacks, and which takes every unknown name too. */
+  private final Map<Covariates.Name, Long> fitted = new HashMap<>();
 
-  /** Takes one level's {@link CovariateCheck#values}. */
-  void add(Recipe.Spread fitted, double[] values) {
-    if (samples == 0) {
-      samples = values.length;
-      changeOfBaseline = Extent.present(values).count() - samples;
-    }
-    long then = Math.round(fitted.mean() * samples);
-    long now = Extent.present(values).filter(value -> value > 0).count();
-    gained += Math.max(0, now - then);
-    inEmptiedLevels += now == 0 ? then : 0;
-    changeOfBaseline -= now - then;
+  LevelCounts(int samples) {
+    this.samples = samples;
   }
 
-  boolean showAChange() {
-    long recoded = gained + Math.max(0, changeOfBaseline);
+  void add(Recipe.Spread level) {
+    fitted.put(level.name(), Math.round(level.mean() * samples));
+  }
+
+  boolean showAChange(Map<Covariates.Name, Long> sizes) {
+    long gained = 0;
+    long emptied = 0;
+    for (Map.Entry<Covariates.Name, Long> then : fitted.entrySet()) {
+      long now = sizes.getOrDefault(then.getKey(), 0L);
+      gained += Math.max(0, now - then.getValue());
+      emptied += now == 0 ? then.getValue() : 0;
+    }
+    Map<Covariates.Name, Long> unknown = new HashMap<>(sizes);
+    unknown.keySet().removeAll(fitted.keySet());
+    long gainOfBaseline = sum(unknown) - (samples - sum(fitted));
+    long recoded = gained + Math.max(gainOfBaseline, renamed(unknown, emptied));
+
+    long otherwiseLost = samples - sum(sizes) - emptied;
+    boolean withdrew =
+        otherwiseLost >= 0
+            && otherwiseLost <= FEW_CORRECTIONS
+            && recoded <= FEW_CORRECTIONS + emptied / 2;
     return recoded > FEW_CORRECTIONS
-        && (inEmptiedLevels > FEW_CORRECTIONS || recoded > MOST_CORRECTED_SHARE * samples);
+        && ((emptied > FEW_CORRECTIONS && !withdrew) || recoded > MOST_CORRECTED_SHARE * samples);
+  }
+
+  /** The baseline had one name, so more show a gain that its lost rows would hide. */
+  private static long renamed(Map<Covariates.Name, Long> unknown, long emptied) {
+    return unknown.values().stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(1)
+        .mapToLong(Long::longValue)
+        .filter(size -> size <= emptied)
+        .sum();
+  }
+
+  private static long sum(Map<Covariates.Name, Long> sizes) {
+    return sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 }

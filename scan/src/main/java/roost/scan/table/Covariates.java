@@ -1,5 +1,8 @@
 package roost.scan.table;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -163,6 +166,15 @@ public final class Covariates {
     throw new BadInputException(
         "The model has covariate %s as %s, and this scan does not. Give --categorical as the fit had it."
             .formatted(name.covariate(), isNumber ? "a number" : "levels"));
+  }
+
+  /** How many of some rows each level of a categorical covariate has, if any. */
+  public Map<Name, Long> sizesOfLevels(String name, int[] chosenRows) {
+    Covariate covariate = named.get(names().indexOf(name));
+    return Arrays.stream(covariate.levelsOf(chosenRows))
+        .filter(level -> level != NO_LEVEL)
+        .mapToObj(covariate.keys()::get)
+        .collect(groupingBy(level -> new Name(name, level), counting()));
   }
 
   private static double[] column(Term term, int[] chosenRows) {
