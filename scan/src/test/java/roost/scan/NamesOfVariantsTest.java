@@ -318,4 +318,13 @@ class NamesOfVariantsTest extends ScanFixture {
     gene("1:100:C:CA");
     assertThat(variantsAndCarriers()).isEqualTo("1 2");
   }
+
+  /** The record may as well be a deletion that nearly all have. */
+  @Test
+  void thePlaceOfALoneIndelThatEveryBatchHasTurnedIsCountedAsNoMatch() throws IOException {
+    records("1 100 rs1 CA C . . PR" + RARE_REF, OTHER);
+    gene("1:100:C:CA", "rs900");
+    assertThat(variantsAndCarriers()).isEqualTo("1 3");
+    assertThat(counted("Names listed in sets that match no variant")).isEqualTo(1);
+  }
 }

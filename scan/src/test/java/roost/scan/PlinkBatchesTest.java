@@ -1,11 +1,10 @@
 package roost.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -209,6 +208,15 @@ class PlinkBatchesTest extends ScanFixture {
   }
 
   @Test
+  @KnownBug("Until the upgrade is finished, a region that shows no strand has sound arrays refused")
+  void anOlderCommandsRegionAcceptsArraysThatAgreeElsewhere() {
+    flags += " --region 1:3-3";
+    batch("A B", "3 . A T . . .", "900000 . A G . . .");
+    batch("C D", "3 . T A . . PR", "900000 . A G . . PR");
+    assertThatCode(this::runAsFormat5).doesNotThrowAnyException();
+  }
+
+  @Test
   void aFewNeighboursThatDisagreeAreJudgedAsAWholeScanWould() {
     batch("A B", 6, position -> position == 1 ? ". A T . . ." : ". A G . . .");
     batch(
@@ -233,11 +241,6 @@ class PlinkBatchesTest extends ScanFixture {
     List<String> whole = outcome(MemoryJob.Plan.SIMPLE, "", 0).lines().limit(2).toList();
     flags += " --region 1:%d-%d".formatted(position, position);
     assertThat(outcome(MemoryJob.Plan.SIMPLE, "", 0).lines()).containsExactlyElementsOf(whole);
-  }
-
-  private void runAsFormat5() throws IOException {
-    Path file = Files.writeString(folder.resolve("pheno.tsv"), table);
-    MemoryJob.run(new ScanJob(), Scans.options(flags).toArgs(), file, files, MemoryJob.Plan.SIMPLE);
   }
 
   @Test

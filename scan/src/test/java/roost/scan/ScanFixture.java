@@ -62,6 +62,11 @@ abstract class ScanFixture {
     return simple;
   }
 
+  void runAsFormat5() throws IOException {
+    Path file = Files.writeString(folder.resolve("pheno.tsv"), table);
+    MemoryJob.run(new ScanJob(), Scans.options(flags).toArgs(), file, files, Plan.SIMPLE);
+  }
+
   List<List<String>> rows() throws IOException {
     return Scans.rows(run().table(""));
   }

@@ -1,6 +1,7 @@
 package roost.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.Arrays;
@@ -244,6 +245,34 @@ class UnsoundCohortsTest extends ScanFixture {
     batch("A B C", 50, site);
     batch("D E F", 50, site);
     assertThat(run().mostKeysReduced()).isEqualTo(5);
+  }
+
+  @Test
+  @KnownBug("A region reads all that is kept if it doesn't show that the batches agree")
+  void aRegionThatOneBatchLacksReadsLittleElse() throws IOException {
+    flags += " --region 1:1-5";
+    batch("A B C", 50, i -> "1 %d rs%d A C".formatted(i <= 5 ? i : 90_000 * i, i));
+    batch("D E F", 45, i -> "1 %d rs%d A C".formatted(90_000 * (i + 5), i + 5));
+    assertThat(run().mostKeysReduced()).isLessThan(50);
+  }
+
+  @Test
+  void aRegionHasItsBuildJudgedByTheWholeGenome() {
+    aRegionOfTwoBuilds();
+    assertFails("build");
+  }
+
+  @Test
+  @KnownBug("Until the upgrade is finished, a region judges a build only by the SNPs nearby")
+  void anOlderCommandsRegionHasItsBuildJudgedByTheWholeGenome() {
+    aRegionOfTwoBuilds();
+    assertThatThrownBy(this::runAsFormat5).hasMessageContaining("build");
+  }
+
+  private void aRegionOfTwoBuilds() {
+    flags += " --region 1:3-3";
+    batch("A B C", 30, i -> "1 %d rs%d A C".formatted(i, i));
+    batch("D E F", 30, i -> "1 %d rs%d A C".formatted(800_000 + i, i));
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -17,9 +18,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import roost.api.BadInputException;
 import roost.scan.casecontrol.Disease;
+import roost.scan.casecontrol.DiseaseTester;
 import roost.scan.casecontrol.Diseases;
 import roost.scan.casecontrol.Samples;
 import roost.scan.stats.RawCovariates;
+import roost.scan.stats.Result;
 import roost.scan.stats.Result.Tier;
 import roost.scan.text.DoubleStore;
 import roost.testing.KnownBug;
@@ -170,6 +173,42 @@ class TiersTest {
     cohort.batches(cohort.samples);
     cohort.variant(i -> cohort.call(y[i] == 1 ? 0.08 : 0.01));
     assertThat(check(cohort, folder).tiers).doesNotContainKey(Tier.FULL);
+  }
+
+  @Test
+  @KnownBug("A hit is fitted in many passes over all samples")
+  void aHitTakesFewPassesOverAllSamples() throws IOException {
+    assertThat(passesForAVariantThatCasesHave(0.3)).isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void anOrdinaryRowTakesFewPassesOverAllSamples() throws IOException {
+    assertThat(passesForAVariantThatCasesHave(0.1)).isLessThanOrEqualTo(3);
+  }
+
+  /** The controls' frequency is 0.1. A fit reports progress at each pass. */
+  private int passesForAVariantThatCasesHave(double frequency) throws IOException {
+    Cohort cohort = new Cohort(SAMPLES, 1);
+    double[] age = cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
+    double[] y = cohort.phenotype("CASE", i -> cohort.isCase(0.3 * age[i] - 3));
+    cohort.batches(cohort.samples);
+    cohort.variant(i -> cohort.call(y[i] == 1 ? frequency : 0.1));
+    Reduction reduction = new Reduction(cohort, folder).run();
+    double[] outcomes = reduction.bySlot(y);
+    Diseases diseases =
+        Diseases.fit(
+            List.of(new Disease(0, "CASE", 2, () -> outcomes, _ -> 0)),
+            new Samples(reduction.study().covariates(), Integer::toString),
+            new DoubleStore(folder, 0),
+            () -> {});
+    AtomicInteger passes = new AtomicInteger();
+    new DiseaseTester(diseases, 1 << 28, 0, passes::incrementAndGet)
+        .test(
+            reduction.calls(),
+            (_, _, _, _, test) -> {
+              var _ = test.run(new Result());
+            });
+    return passes.get();
   }
 
   @Test
