@@ -295,11 +295,14 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
       return;
     }
     boolean provisional = true;
+    boolean turned = true;
     for (Listing listing : listings) {
       rows.add(listing.list(), locus.genotypes(listing), listing.flipped());
       provisional &= listing.layout().provisional();
+      turned &= listing.turned();
     }
     rows.setProvisional(provisional);
+    rows.setTurned(turned);
     rows.endVariant(site.view(), alleles.end(), LocusKey.isHaploid(key));
   }
 

@@ -22,7 +22,11 @@ final class CallDecoder {
   private static final byte MISSING = NONE | BOTH;
 
   /** How many samples have a call, and their copies of one allele. */
-  record AlleleCount(long samples, double copies) {}
+  record AlleleCount(long samples, double copies) {
+    double share() {
+      return copies / (2.0 * samples);
+    }
+  }
 
   private record Held(int list, ByteReader piece, boolean flipped) {}
 
@@ -86,6 +90,13 @@ final class CallDecoder {
     return new AlleleCount(samples, ofRef);
   }
 
+  /** A new array of the same calls, which counts the other allele. */
+  static long[] turnedRound(long[] planes) {
+    long[] turned = new long[planes.length];
+    Arrays.setAll(turned, word -> planes[(word + planes.length / 2) % planes.length]);
+    return turned;
+  }
+
   /** Copies the calls that are not missing. */
   static void overlay(long[] from, long[] onto) {
     int words = from.length / 2;
@@ -105,14 +116,9 @@ final class CallDecoder {
         .sum();
   }
 
-  /**
-   * Ends the variant, and returns all places' first bits and then their second.
-   *
-   * @param ofRef whether to count REF
-   */
-  long[] decode(boolean ofRef) {
+  /** Ends the variant, and returns all places' first bits and then their second. */
+  long[] decode() {
     BitSet present = new BitSet();
-    held.replaceAll(each -> new Held(each.list(), each.piece(), each.flipped() != ofRef));
     held.forEach(each -> present.set(2 * each.list() + (each.flipped() ? 1 : 0)));
     if (!present.equals(unlistedFor)) {
       unlistedFor = present;

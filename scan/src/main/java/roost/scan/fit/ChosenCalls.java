@@ -35,7 +35,7 @@ public final class ChosenCalls extends CallWriter {
       context.count(TOO_RARE, 1);
       return;
     }
-    long[] planes = calls.decode(false);
+    long[] planes = calls.decode();
     int called = calls.called();
     int minor = Math.min(calls.copies(), 2 * called - calls.copies());
     if (called == 0 || (double) (samples - called) / samples > filters.maxMissing()) {

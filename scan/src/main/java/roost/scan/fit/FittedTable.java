@@ -83,6 +83,11 @@ record FittedTable(
     }
   }
 
+  /** Whether a release without such sums fitted the model. */
+  boolean isOld() {
+    return phenotypes.values().stream().noneMatch(Summed.class::isInstance);
+  }
+
   static long digestOf(List<String> samples) {
     return samples.stream()
         .mapToLong(name -> Names.hash(PredictedSamples.asWord(name)))

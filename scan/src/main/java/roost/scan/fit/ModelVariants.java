@@ -126,7 +126,7 @@ public final class ModelVariants {
    */
   boolean resembles(int number, String id, CallDecoder.AlleleCount allele) {
     String own = idsOfIndels.getOrDefault(number, VariantId.NONE);
-    boolean namedAlike = !id.equals(VariantId.NONE) && VariantId.shareAName(id, own);
+    boolean namedAlike = isNamed(number, id);
     if (!namedAlike && VariantId.listsRsId(id) && VariantId.listsRsId(own)) {
       return false;
     }
@@ -134,7 +134,12 @@ public final class ModelVariants {
     double alleles = 2.0 * allele.samples();
     double error =
         Math.sqrt(expected * (1 - expected) * (1 / alleles + (namedAlike ? FAR_DRIFT : DRIFT)));
-    return Math.abs(allele.copies() / alleles - expected) <= MOST_ERRORS * error;
+    return Math.abs(allele.share() - expected) <= MOST_ERRORS * error;
+  }
+
+  boolean isNamed(int indel, String id) {
+    return !id.equals(VariantId.NONE)
+        && VariantId.shareAName(id, idsOfIndels.getOrDefault(indel, VariantId.NONE));
   }
 
   double mean(int number) {

@@ -7,36 +7,50 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import roost.api.TaskContext;
+import roost.scan.fit.SwappedIndels.Row;
 
 /**
  * Writes the {@link NewSamples}' calls at the model's variants.
  *
  * <p>A variant with REF and ALT swapped may stand in for one of those, if the cohort lacks that
  * one, or for batches that lack it and only guess their REF. But a swapped insertion is also a
- * sound deletion, so it must {@link ModelVariants#resembles resemble} the model's.
+ * sound deletion, so it must {@link ModelVariants#resembles resemble} the model's. Where the cohort
+ * has both indels, {@link SwappedIndels} chooses.
  */
 final class NewCalls extends CallWriter {
   /** The new samples' bits, and the sample lists of all files with the variant. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Calls(long[] planes, boolean anyCalled, BitSet lists) {}
+  private record Calls(Row row, boolean provisional, long[] planes, int called, BitSet lists) {
+    boolean isAnotherVariantThan(Calls opposite) {
+      return !provisional || lists.intersects(opposite.lists);
+    }
 
-  private record Opposite(Calls calls, boolean provisional, boolean resembles) {}
+    Calls ofRef() {
+      return new Calls(row, provisional, CallDecoder.turnedRound(planes), called, lists);
+    }
+  }
+
+  /** A SNP's alleles say which variant it is. */
+  private static final CallDecoder.AlleleCount UNCOUNTED = new CallDecoder.AlleleCount(0, 0);
 
   private final TaskContext context;
   private final ModelVariants variants;
+  private final SwappedIndels swapped;
 
   // Of the current position, by number in the model.
   private final Map<Integer, Calls> found = new TreeMap<>();
-  private final Map<Integer, Opposite> opposites = new TreeMap<>();
+  private final Map<Integer, Calls> opposites = new TreeMap<>();
   private final Set<Integer> repeated = new HashSet<>();
   private int heldContig;
   private String heldPosition = "";
   private boolean provisional;
+  private boolean turned;
 
-  NewCalls(TaskContext context, PlacedLists lists, ModelVariants variants) {
+  NewCalls(TaskContext context, PlacedLists lists, ModelVariants variants, SwappedIndels swapped) {
     super(context, lists);
     this.context = context;
     this.variants = variants;
+    this.swapped = swapped;
   }
 
   @Override
@@ -45,22 +59,28 @@ final class NewCalls extends CallWriter {
   }
 
   @Override
+  public void setTurned(boolean turned) {
+    this.turned = turned;
+  }
+
+  @Override
   void consider(ModelVariants.Site site, CallDecoder calls) throws IOException {
     moveTo(site);
     int number = variants.numberOf(site);
     int opposite = variants.numberOf(site.swapped());
-    if (number != ModelVariants.ABSENT) {
-      found.put(number, decode(calls, false));
-    } else if (opposite != ModelVariants.ABSENT) {
-      boolean resembles = site.isSnp() || variants.resembles(opposite, site.id(), calls.countRef());
-      opposites.put(opposite, new Opposite(decode(calls, true), provisional, resembles));
+    if (number == ModelVariants.ABSENT && opposite == ModelVariants.ABSENT) {
+      return;
     }
-  }
-
-  private static Calls decode(CallDecoder calls, boolean ofRef) {
+    Row row = new Row(site, turned, site.isSnp() ? UNCOUNTED : calls.countRef());
     BitSet lists = calls.lists();
-    long[] planes = calls.decode(ofRef).clone();
-    return new Calls(planes, calls.called() > 0, lists);
+    long[] planes = calls.decode().clone();
+    Calls decoded = new Calls(row, provisional, planes, calls.called(), lists);
+    if (number != ModelVariants.ABSENT) {
+      found.put(number, decoded);
+    }
+    if (opposite != ModelVariants.ABSENT) {
+      opposites.put(opposite, decoded.ofRef());
+    }
   }
 
   @Override
@@ -82,7 +102,7 @@ final class NewCalls extends CallWriter {
     opposites.keySet().removeAll(repeated);
     opposites.forEach(this::maybeStandIn);
     for (Map.Entry<Integer, Calls> each : found.entrySet()) {
-      if (each.getValue().anyCalled()) {
+      if (each.getValue().called() > 0) {
         write(heldContig, each.getKey(), variants.mean(each.getKey()), each.getValue().planes());
       }
     }
@@ -91,15 +111,19 @@ final class NewCalls extends CallWriter {
     repeated.clear();
   }
 
-  private void maybeStandIn(int number, Opposite opposite) {
+  private void maybeStandIn(int number, Calls other) {
     Calls own = found.get(number);
-    Calls other = opposite.calls();
-    boolean bothExist =
-        own != null && (!opposite.provisional() || own.lists().intersects(other.lists()));
-    if (bothExist || !other.anyCalled()) {
+    ModelVariants.Site site = other.row().site();
+    if (own != null && other.isAnotherVariantThan(own)) {
+      if (!site.isSnp() && swapped.meansOther(variants, own.row(), other.row(), own.called())) {
+        found.put(number, other);
+      }
       return;
     }
-    if (!opposite.resembles()) {
+    if (other.called() == 0 || variants.numberOf(site) != ModelVariants.ABSENT) {
+      return;
+    }
+    if (!site.isSnp() && !variants.resembles(number, site.id(), other.row().ref())) {
       context.count(NewSamples.DOUBTFUL_INDELS, 1);
       return;
     }

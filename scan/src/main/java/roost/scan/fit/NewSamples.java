@@ -27,6 +27,7 @@ public final class NewSamples {
   private final int[] modelsRows;
   private final int known;
   private final int withdrawn;
+  private final SwappedIndels swapped;
 
   /**
    * @param lists the table's row for each column of each sample list
@@ -47,6 +48,8 @@ public final class NewSamples {
     int all = rows.cardinality();
     rows.andNot(seen);
     known = all - rows.cardinality();
+    swapped =
+        new SwappedIndels(model.samples().size(), known, FittedTable.of(context, list).isOld());
     this.lists = new PlacedLists(Places.of(table, rows), table, lists);
   }
 
@@ -109,7 +112,7 @@ public final class NewSamples {
 
   /** Writes their calls at the model's variants, and drops all others. */
   public VariantSink writer(TaskContext context, ModelVariants variants) {
-    return new NewCalls(context, lists, variants);
+    return new NewCalls(context, lists, variants, swapped);
   }
 
   /** Leaves the next stage all that it needs to predict them. */

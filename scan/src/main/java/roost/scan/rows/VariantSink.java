@@ -15,6 +15,9 @@ public interface VariantSink {
   /** Says whether every file that has the next variant only guesses which allele is REF. */
   default void setProvisional(boolean provisional) {}
 
+  /** Says whether every file that has the next variant writes its alleles the other way round. */
+  default void setTurned(boolean turned) {}
+
   /** Says whether the next variant lies where men may have two copies of X. */
   default void setNearAnEndOfX(boolean near) {}
 

@@ -1,0 +1,32 @@
+# New samples gave a model the opposite indel
+
+**Found by** reading the fix that [gave a repeat's two indels their true alleles](insertion-pooled-with-deletion.md), and reproduced by a developer (a model).
+
+**How it showed.** Release `3ae707c4` fitted a model on PLINK's default BGEN, with 4,000 samples and 120 pairs of an insertion and its opposite deletion. Then 400 samples were added. The table has the largest error of T, against a model and scan of the same calls as VCF, on real processes.
+
+| The scan's files | The release | Before | After |
+|---|---|---|---|
+| Both batches as BGEN | 0.62 | 1.35 | 0 |
+| The new batch or both as VCF | not run | 1.35 | 0 |
+| Only the new BGEN | 0 | 1.61 | 0 |
+| Only the new VCF | not run | 1.61 | 0.73 |
+| Control: a model of the VCF, with either kind of new batch | not run | 0 | 0 |
+
+**Cause.** `NewCalls` took the row that is spelt like the model's variant. A swapped insertion is spelt like the deletion.
+
+**Fix.** Where the cohort has both, `SwappedIndels` chooses between that row's ALT and the other's REF.
+
+| The model has | It takes the other's REF if |
+|---|---|
+| Both | Their ALT frequencies add up to over 1 in the model, and to less in the cohort. This holds in any population |
+| One, whose ID only one row has | That is the other row, and its frequency is nearer |
+| One, in an old model, and spelt as all files spell the other | Its frequency is nearer |
+| One, otherwise | Its frequency is nearer by more than the samples that came or went can explain |
+
+**Tests.** `ModelIndelPairsTest.aModelThatHasThemSwappedGetsTheRightCalls` was seen failing in all six cases. `aSoundModelKeepsItsIndelsInAnotherPopulation` is the control.
+
+**What lost.** Always taking the nearer frequency would turn a sound model's indels in another population. The first version lacked the third rule, and left 0.73 with only the new BGEN.
+
+**Limits.** The last rule misses a common indel if few of the scan's samples are the model's. A sound model would show the same numbers in another population, so refusing is no better. That test class has it as a known bug. The third rule can turn a sound old model's indel in a BGEN of another population, which the release always did.
+
+**Cost.** The alleles of the model's indels are counted once more, which was not timed.

@@ -1,0 +1,130 @@
+package roost.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import roost.scan.MemoryJob.Plan;
+import roost.scan.table.PredictionList;
+import roost.testing.KnownBug;
+
+/**
+ * Which of an insertion and its opposite deletion new samples give to a model. Each test fits two
+ * SNPs, and wants the same rows once the model and the files spell them as those indels.
+ */
+class ModelIndelPairsTest extends FitFixture {
+  private static final String FLAGS = "--pheno-name Y --region 2" + COVARIATES;
+
+  @ParameterizedTest
+  @CsvSource({
+    "20, 10, ., ., PR, true",
+    "50, 45, rs1, rs1, PR, false",
+    "20, 10, rs1, rs2, ., true",
+    "20, 1, ., ., PR, false",
+    "1, 80, rs1, rs1, PR, true",
+    "80, 1, AX-1, AX-2, PR, false"
+  })
+  void aModelThatHasThemSwappedGetsTheRightCalls(
+      int inserted, int deleted, String id, String otherId, String info, boolean withFitted)
+      throws IOException {
+    draw(0, SAMPLES, inserted, deleted);
+    countOtherAlleles();
+    PredictionList model = model();
+    String wanted = rows(model, withFitted);
+    respellModel(id + " CA C", otherId + " C CA");
+    countOtherAlleles();
+    batch("b.vcf", WITHDRAWN, FITTED);
+    batch("new.vcf", FITTED, SAMPLES);
+    respellFiles(id, otherId, info);
+
+    assertThat(rows(model, withFitted)).isEqualTo(wanted);
+  }
+
+  @Test
+  void anOldModelGetsThemFromNewFilesThatHaveSwappedThemAlike() throws IOException {
+    draw(0, SAMPLES, 80, 1);
+    countOtherAlleles();
+    PredictionList model = model();
+    Files.delete(folder.resolve("table.bin"));
+    String wanted = rows(model, false);
+    respellModel(". CA C", ". C CA");
+    files.replaceAll((_, text) -> respelt(text, ". A C . . .", ". CA C . . PR", ". C CA . . PR"));
+
+    assertThat(rows(model, false)).isEqualTo(wanted);
+  }
+
+  @Test
+  @KnownBug("A model's swapped common insertion looks like the deletion in another population")
+  void aSwappedCommonInsertionIsFoundWithoutIdsOrTheModelsSamples() throws IOException {
+    aModelThatHasThemSwappedGetsTheRightCalls(80, 1, ".", ".", ".", false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "45, 40, 20, 55, false",
+    "80, 10, 10, 20, false",
+    "60, 1, 30, 40, false",
+    "90, 1, 50, 45, true"
+  })
+  void aSoundModelKeepsItsIndelsInAnotherPopulation(
+      int inserted, int deleted, int newlyInserted, int newlyDeleted, boolean withFitted)
+      throws IOException {
+    draw(0, FITTED, inserted, deleted);
+    draw(FITTED, SAMPLES, newlyInserted, newlyDeleted);
+    PredictionList model = model();
+    String wanted = rows(model, withFitted);
+    respellModel("rs1 C CA", "rs1 CA C");
+    respellFiles("rs1", "rs1", "PR");
+
+    assertThat(rows(model, withFitted)).isEqualTo(wanted);
+  }
+
+  /** Takes the two frequencies in percent. */
+  private void draw(int from, int to, int inserted, int deleted) {
+    for (int i = from; i < to; i++) {
+      int[] draws = random.ints(2, 0, 100).toArray();
+      contigs.getFirst().get(0)[i] = Arrays.stream(draws).map(d -> d < inserted ? 1 : 0).sum();
+      contigs.getFirst().get(1)[i] = Arrays.stream(draws).map(d -> 99 - d < deleted ? 1 : 0).sum();
+    }
+  }
+
+  private void countOtherAlleles() {
+    contigs.getFirst().subList(0, 2).forEach(calls -> Arrays.setAll(calls, i -> 2 - calls[i]));
+  }
+
+  private String rows(PredictionList model, boolean withFitted) throws IOException {
+    if (!withFitted) {
+      files.remove("b.vcf");
+    }
+    return scan(FLAGS, model, Plan.SIMPLE).table("");
+  }
+
+  private void respellModel(String first, String second) throws IOException {
+    Path variants = folder.resolve("variants.tsv");
+    Files.write(variants, respelt(Files.readAllBytes(variants), ". A C", first, second));
+  }
+
+  private void respellFiles(String id, String otherId, String info) {
+    files.replaceAll(
+        (_, text) ->
+            respelt(text, ". A C . . .", id + " C CA . . " + info, otherId + " CA C . . " + info));
+  }
+
+  /** Gives the first two variants one position, and other cells from the ID on. */
+  private static byte[] respelt(byte[] text, String from, String first, String second) {
+    return new String(text, UTF_8)
+        .replace(line(1, from), line(1, first))
+        .replace(line(2, from), line(1, second))
+        .getBytes(UTF_8);
+  }
+
+  private static String line(int position, String cells) {
+    return ("\n1 " + position + " " + cells).replace(' ', '\t');
+  }
+}
