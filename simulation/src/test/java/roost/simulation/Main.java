@@ -14,16 +14,17 @@ public final class Main {
   private static final int FAILURES_SHOWN = 20;
   private static final String USAGE =
       """
-      Usage: bin/simulate cluster|admission|loss FIRST_SEED COUNT   runs many seeds
-             bin/simulate cluster|admission|loss SEED               replays one, and prints its events
-             bin/simulate scale RACKS FILES                         measures a night, with 25 workers a rack
+      Usage: bin/simulate SCENARIO FIRST_SEED COUNT   runs many seeds
+             bin/simulate SCENARIO SEED               replays one, and prints its events
+             bin/simulate scale RACKS FILES           measures a night, with 25 workers a rack
+      The scenarios are cluster, stages, admission, loss and busy_loss.
       """;
 
   private Main() {}
 
   public static void main(String[] args) throws IOException {
     String line = String.join(" ", args);
-    if (line.matches("(cluster|admission|loss)( \\d{1,15}){1,2}")) {
+    if (line.matches("(cluster|stages|admission|loss|busy_loss)( \\d{1,15}){1,2}")) {
       runSeeds(args);
     } else if (line.matches("scale [1-9]\\d{0,2} [1-9]\\d{3,9}")) {
       runAtScale(Integer.parseInt(args[1]), Long.parseLong(args[2]));

@@ -20,7 +20,9 @@ import roost.simulation.world.World;
 enum Scenario {
   CLUSTER,
   ADMISSION,
-  LOSS;
+  LOSS,
+  STAGES,
+  BUSY_LOSS;
 
   /** The totals of the seeds that passed, and what went wrong in the others. */
   record Outcome(Totals totals, List<AssertionError> failures) {}
@@ -29,7 +31,8 @@ enum Scenario {
     return switch (this) {
       case CLUSTER -> RarePath.ofCluster();
       case ADMISSION -> RarePath.ofAdmission();
-      case LOSS -> RarePath.ofLoss();
+      case LOSS, BUSY_LOSS -> RarePath.ofLoss();
+      case STAGES -> RarePath.ofStages();
     };
   }
 
@@ -37,9 +40,11 @@ enum Scenario {
     World world = new World(seed, traced);
     try {
       switch (this) {
-        case CLUSTER -> ClusterRun.run(world);
+        case CLUSTER -> ClusterRun.run(world, 1);
+        case STAGES -> ClusterRun.run(world, 2 + world.random.nextInt(2));
         case ADMISSION -> AdmissionRun.run(world);
         case LOSS -> LossRun.run(world);
+        case BUSY_LOSS -> LossRun.runBesideRemovalsAndJobs(world);
       }
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(

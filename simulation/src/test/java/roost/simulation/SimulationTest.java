@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.simulation.scale.ScaleRun;
@@ -29,8 +30,18 @@ class SimulationTest {
   }
 
   @Test
+  void norDoesItBesideRemovalsAndJobs() {
+    assertThat(Scenario.BUSY_LOSS.run(0, 6).failures()).isEmpty();
+  }
+
+  @Test
+  void jobsInStagesKeepTheClustersPromises() {
+    assertThat(Scenario.STAGES.run(0, 8).failures()).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
-    for (Scenario scenario : Scenario.values()) {
+    for (Scenario scenario : List.of(Scenario.CLUSTER, Scenario.ADMISSION, Scenario.LOSS)) {
       Totals first = scenario.run(0, 8).totals();
       assertThat(scenario.run(0, 8).totals()).isEqualTo(first);
       assertThat(scenario.run(8, 8).totals().fingerprint()).isNotEqualTo(first.fingerprint());

@@ -27,7 +27,11 @@ final class Cluster {
   final Durability durability;
   final Oracle oracle;
 
-  Cluster(World world) {
+  /** Of every job. */
+  final int stages;
+
+  Cluster(World world, int stages) {
+    this.stages = stages;
     this.world = world;
     network = new Network(world);
     settings =

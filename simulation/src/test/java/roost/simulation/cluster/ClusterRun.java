@@ -39,14 +39,14 @@ public final class ClusterRun {
   private final Cluster cluster;
   private final Operator operator;
 
-  private ClusterRun(World world) {
+  private ClusterRun(World world, int stages) {
     this.world = world;
-    cluster = new Cluster(world);
+    cluster = new Cluster(world, stages);
     operator = new Operator(cluster);
   }
 
-  public static void run(World world) {
-    ClusterRun run = new ClusterRun(world);
+  public static void run(World world, int stages) {
+    ClusterRun run = new ClusterRun(world, stages);
     run.suffer();
     run.await("Drains that can't end are undone", run.operator::undoHopelessDrains);
     run.settle();

@@ -30,17 +30,34 @@ final class JobJudge {
   /** The frames that the job must be able to read until it ends. */
   final Set<Place> pinned;
 
+  final Set<Place> temporary = new HashSet<>();
+  final int stage;
+
   private final World world;
   private final JobSpec spec;
   private final List<Frame> records;
   private final Set<String> recordedParts = new HashSet<>();
   private Boundaries boundaries;
+  private long recordsOfEarlierStages;
 
-  JobJudge(World world, JobSpec spec, List<Frame> records, Set<Place> pinned) {
+  JobJudge(World world, JobSpec submitted, int stage, List<Frame> records, Set<Place> pinned) {
     this.world = world;
-    this.spec = spec;
+    this.stage = stage;
+    spec = submitted.getStagesCount() == 0 ? submitted : stageOf(submitted, stage);
     this.records = records;
     this.pinned = pinned;
+  }
+
+  private static JobSpec stageOf(JobSpec job, int stage) {
+    return job.getStages(stage).toBuilder().clearArgs().addAllArgs(job.getArgsList()).build();
+  }
+
+  /** The job must also be able to read {@code written} in that stage. */
+  JobJudge ofNextStage(JobSpec submitted, List<Frame> input, Set<Place> written) {
+    JobJudge next = new JobJudge(world, submitted, stage + 1, input, pinned);
+    next.recordsOfEarlierStages = recordsOfEarlierStages + records.size();
+    next.temporary.addAll(written);
+    return next;
   }
 
   void boundariesLogged(Boundaries logged) {
@@ -106,7 +123,8 @@ final class JobJudge {
           spec);
     }
     long counted = report.getCountersList().stream().mapToLong(Counter::getValue).sum();
-    require(counted == records.size(), "Counters count each task once", counted, records.size());
+    long read = recordsOfEarlierStages + records.size();
+    require(counted == read, "Counters count each task once", counted, read);
     List<Long> notes =
         Stream.concat(written.stream().map(part -> part.content + part.size), Stream.of(counted))
             .toList();
@@ -114,7 +132,6 @@ final class JobJudge {
         !spec.getHasFinisher() || output.get(Sums.SUMMARY).equals(Frame.of(Sums.hash(notes), 1)),
         "The finisher saw these very parts",
         spec);
-    world.reach(RarePath.JOB_SUCCEEDED);
   }
 
   private List<Output> piecesOf(List<Frame> file, boolean joined) {

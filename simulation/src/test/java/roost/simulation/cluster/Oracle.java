@@ -21,16 +21,20 @@ import roost.meta.namespace.ChangeFeed;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Series;
+import roost.scheduler.plan.FileSink;
 import roost.simulation.meta.MetaService;
 import roost.simulation.store.Frame;
 import roost.simulation.store.Place;
 import roost.simulation.world.RarePath;
 import roost.simulation.world.World;
+import roost.wire.Runs;
 import roost.wire.proto.Command;
+import roost.wire.proto.Counter;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
@@ -109,7 +113,7 @@ final class Oracle implements MetaService.Witness {
             });
   }
 
-  private void follow(Command command, Reply reply) {
+  private void follow(Command command, Reply reply) throws IOException {
     if (reply.getFailure().getCode() == ErrorCode.BLOCK_SEALED) {
       world.reach(
           command.hasCreateFiles()
@@ -144,24 +148,66 @@ final class Oracle implements MetaService.Witness {
     }
     List<Frame> records = input.values().stream().flatMap(item -> item.frames().stream()).toList();
     Stream<FileData> data = input.keySet().stream().filter(files::containsKey).map(files::get);
-    running.put(job, new JobJudge(world, spec, records, placesOf(data)));
+    running.put(job, new JobJudge(world, spec, 0, records, placesOf(data)));
     submissionTerms.put(job, meta.term());
     return true;
   }
 
-  private void followJobs(Command command, Reply reply) {
-    if (command.hasSetBoundaries() && running.containsKey(command.getSetBoundaries().getJob())) {
-      running
-          .get(reply.getJob().getId())
-          .boundariesLogged(command.getSetBoundaries().getBoundaries());
+  private JobJudge judgeOf(long run) {
+    return running.get(Runs.jobOf(run));
+  }
+
+  private void followJobs(Command command, Reply reply) throws IOException {
+    if (command.hasSetBoundaries() && judgeOf(command.getSetBoundaries().getJob()) != null) {
+      judgeOf(reply.getJob().getId()).boundariesLogged(command.getSetBoundaries().getBoundaries());
     } else if (command.getLogGeneration().getAbandonBase()) {
       world.reach(RarePath.BASE_ABANDONED);
     } else if (command.hasRecordResults()) {
       RecordResults results = command.getRecordResults();
-      results.getResultsList().forEach(running.get(results.getJob())::recorded);
-    } else if (command.hasEndJob() && running.containsKey(command.getEndJob().getJob())) {
-      end(running.remove(reply.getJob().getId()), reply.getJob());
+      results.getResultsList().forEach(judgeOf(results.getJob())::recorded);
+    } else if (command.hasEndJob() && judgeOf(command.getEndJob().getJob()) != null) {
+      JobRecord job = new JobRecords(meta.view()).get(Runs.jobOf(command.getEndJob().getJob()));
+      if (job.getStage() > judgeOf(job.getId()).stage) {
+        endStage(command.getEndJob().getReport(), job);
+      } else if (job.getState() != JobState.RUNNING || job.getStage() == 0) {
+        end(running.remove(job.getId()), reply.getJob());
+      }
     }
+  }
+
+  /** The job is in its next stage already. */
+  private void endStage(JobReport report, JobRecord job) throws IOException {
+    List<NamedFile> written = new ArrayList<>();
+    new JobRecords(meta.view()).walkInput(Runs.current(job), Runnable::run, sinkOf(written));
+    List<Frame> input =
+        written.stream().flatMap(file -> durability.framesOf(file.getData()).stream()).toList();
+    Stream<NamedFile> held = Stream.concat(written.stream(), job.getHandedOnList().stream());
+    Set<Place> places = placesOf(held.map(NamedFile::getData));
+    JobJudge judge = judgeOf(job.getId());
+    if (job.getSpec().getStages(judge.stage).getHasFinisher()) {
+      written.addAll(job.getHandedOnList());
+    }
+    Map<String, List<Frame>> contents = new TreeMap<>();
+    for (NamedFile file : written) {
+      contents.put(file.getPath().replace("/", ""), durability.framesOf(file.getData()));
+    }
+    List<Counter> soFar = job.getEarlierStages().getCountersList();
+    judge.succeeded(report.toBuilder().clearCounters().addAllCounters(soFar).build(), contents);
+    running.put(job.getId(), judge.ofNextStage(job.getSpec(), input, places));
+  }
+
+  private static FileSink sinkOf(List<NamedFile> found) {
+    return new FileSink() {
+      @Override
+      public void accept(NamedFile file) {
+        found.add(file);
+      }
+
+      @Override
+      public Collector beginStretch() {
+        throw new UnsupportedOperationException("Temporary files come one by one");
+      }
+    };
   }
 
   private void end(JobJudge judge, JobRecord job) {
@@ -182,6 +228,7 @@ final class Oracle implements MetaService.Witness {
                 names.create(path, new Names.Item(false, frames));
               });
       judge.succeeded(job.getReport(), contents);
+      world.reach(RarePath.JOB_SUCCEEDED);
       if (submissionTerms.get(job.getId()) != meta.term()) {
         world.reach(RarePath.JOB_OUTLIVED_ITS_SCHEDULER);
       }
@@ -211,7 +258,10 @@ final class Oracle implements MetaService.Witness {
     Stream<FileData> recorded =
         results.stream().flatMap(result -> result.getFilesList().stream()).map(NamedFile::getData);
     Set<Place> places = placesOf(Stream.concat(files.values().stream(), recorded));
-    running.values().forEach(judge -> places.addAll(judge.pinned));
+    for (JobJudge judge : running.values()) {
+      places.addAll(judge.pinned);
+      places.addAll(judge.temporary);
+    }
     return places;
   }
 

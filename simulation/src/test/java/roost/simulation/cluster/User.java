@@ -27,6 +27,7 @@ import roost.wire.proto.Move;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Remove;
 import roost.wire.proto.Reply;
+import roost.wire.proto.StageInput;
 import roost.wire.proto.SubmitJob;
 
 /** A client that does one random thing after another, among few enough paths to collide. */
@@ -66,7 +67,7 @@ final class User {
     } else if (choice < 32 && !oracle.files.isEmpty()) {
       read(world.pick(List.copyOf(oracle.files.keySet())));
     } else if (choice < 50 && oracle.running.size() < MOST_JOBS) {
-      send(Command.newBuilder().setSubmitJob(SubmitJob.newBuilder().setSpec(nextJob())));
+      send(Command.newBuilder().setSubmitJob(SubmitJob.newBuilder().setSpec(inStages(nextJob()))));
     } else if (choice == 50 && !oracle.running.isEmpty()) {
       long job = world.pick(List.copyOf(oracle.running.keySet()));
       send(
@@ -132,6 +133,25 @@ final class User {
       return lastKept.setOutput(job.getOutput());
     }
     lastKept = job.getKeptForm().isEmpty() || job.getReduces() == 0 ? lastKept : job;
+    return job;
+  }
+
+  /** Each later stage sums what the one before wrote. */
+  private JobSpec.Builder inStages(JobSpec.Builder first) {
+    if (cluster.stages == 1) {
+      return first;
+    }
+    JobSpec.Builder job =
+        JobSpec.newBuilder()
+            .setJobCode(first.getJobCode())
+            .setInput(first.getInput())
+            .setOutput(first.getOutput())
+            .addAllArgs(first.getArgsList())
+            .addStages(first);
+    while (job.getStagesCount() < cluster.stages) {
+      JobSpec.Builder later = anyJob().clearKeptForm().clearInPieces().clearKeyRanges();
+      job.addStages(later.setReads(StageInput.TEMPORARY_FILES));
+    }
     return job;
   }
 

@@ -211,7 +211,9 @@ final class Run {
       return;
     }
     page.getNotesList().forEach(note -> given.add(Long.parseLong(note.toStringUtf8())));
-    given.add(launch.getCountersList().stream().mapToLong(Counter::getValue).sum());
+    List<Counter> counters = new ArrayList<>(launch.getCountersList());
+    counters.addAll(job.setup.getJob().getEarlierStages().getCountersList());
+    given.add(counters.stream().mapToLong(Counter::getValue).sum());
     write(Sums.SUMMARY, Sums.hash(given), 1);
   }
 

@@ -15,6 +15,7 @@ import roost.meta.Trust;
 import roost.meta.blocks.CopyRanking;
 import roost.meta.leader.Controller;
 import roost.scheduler.plan.Planner;
+import roost.simulation.jobs.Agents;
 import roost.simulation.meta.MetaCaller;
 import roost.simulation.meta.MetaService;
 import roost.simulation.meta.Meter;
@@ -52,7 +53,7 @@ public final class LossRun {
   private final MetaCaller admin;
   private final MetaCaller user;
 
-  private LossRun(World world) {
+  private LossRun(World world, Machines.Tenant tenant) {
     this.world = world;
     var settings =
         new Controller.Settings(
@@ -63,7 +64,7 @@ public final class LossRun {
             world,
             new Network(world),
             new MetaService.Parts(settings, planner, Runnable::run, Meter.NONE));
-    machines = new Machines(meta, (_, _, _) -> {});
+    machines = new Machines(meta, tenant);
     saved = new SavedBytes(machines);
     meta.witnessBy(this::witness);
     for (int worker = 4 + world.random.nextInt(5); worker > 0; worker--) {
@@ -74,22 +75,42 @@ public final class LossRun {
   }
 
   public static void run(World world) {
-    LossRun run = new LossRun(world);
-    run.await(
-        "The workers register", () -> run.machines.all().stream().allMatch(Machine::isRegistered));
-    int founded = run.meta.logLength();
-    run.user.node.every(2 * SECOND, run::save);
+    LossRun run = new LossRun(world, (_, _, _) -> {});
+    run.suffer();
+    run.awaitTidiness();
+  }
+
+  /** A loss can bring back a file whose bytes are gone, so the admin repeats the removals. */
+  public static void runBesideRemovalsAndJobs(World world) {
+    Agents agents = new Agents(2, 0.5, 2 * SECOND);
+    LossRun run = new LossRun(world, agents);
+    agents.runOn(run.machines);
+    Analyst analyst = new Analyst(run.user, run.saved);
+    run.suffer();
+    world.runFor(30 * SECOND);
+    analyst.repeatRemovals(run.admin);
+    run.await("Jobs end", analyst::hasNoJob);
+    run.awaitTidiness();
+  }
+
+  private void suffer() {
+    await("The workers register", () -> machines.all().stream().allMatch(Machine::isRegistered));
+    int founded = meta.logLength();
+    user.node.every(2 * SECOND, this::save);
     for (int losses = 1 + world.random.nextInt(3); losses > 0; losses--) {
-      run.work();
-      run.lose(founded);
+      work();
+      lose(founded);
       if (losses == 1 || world.chance(0.5)) {
-        run.resume();
+        resume();
         // A resume gives bytes up for good.
-        founded = run.meta.logLength();
+        founded = meta.logLength();
       }
     }
-    run.user.node.kill();
-    run.await("The files that are left have three copies, and all else goes", run::isTidy);
+    user.node.kill();
+  }
+
+  private void awaitTidiness() {
+    await("The files that are left have three copies, and all else goes", this::isTidy);
   }
 
   private void witness(String worker, AppliedIndex applied) {

@@ -2,17 +2,23 @@ package roost.simulation.loss;
 
 import static roost.simulation.world.Violation.require;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Tree;
 import roost.simulation.store.Disk;
 import roost.simulation.store.Frame;
 import roost.simulation.store.Machines;
 import roost.simulation.store.Place;
 import roost.wire.proto.Command;
 import roost.wire.proto.FileData;
+import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
 
@@ -26,6 +32,8 @@ final class SavedBytes implements Disk.Watcher {
 
   private final Set<Place> acknowledged = new HashSet<>();
 
+  private final Map<String, FileData> files = new TreeMap<>();
+
   SavedBytes(Machines machines) {
     this.machines = machines;
     machines.meta.addWitness(this::committed);
@@ -33,6 +41,13 @@ final class SavedBytes implements Disk.Watcher {
 
   Set<Place> named() {
     return named.keySet();
+  }
+
+  /** Those that are named and were never removed. */
+  List<String> paths() {
+    return files.keySet().stream()
+        .filter(path -> named.keySet().containsAll(Place.of(files.get(path))))
+        .toList();
   }
 
   void acknowledged(FileData file) {
@@ -50,13 +65,36 @@ final class SavedBytes implements Disk.Watcher {
       return;
     }
     for (NamedFile file : command.getCreateFiles().getFilesList()) {
-      for (Place place : Place.of(file.getData())) {
-        require(isKept(place), "A save names no freed bytes", place);
-        named.putIfAbsent(place, machines.meta.logLength());
+      name(file.getPath(), file.getData());
+    }
+    if (command.hasEndJob() && reply.getJob().getState() == JobState.SUCCEEDED) {
+      nameAllBelow(reply.getJob().getSpec().getOutput());
+    }
+    if (command.hasRemove() && files.containsKey(command.getRemove().getPath())) {
+      for (Place place : Place.of(files.remove(command.getRemove().getPath()))) {
+        named.remove(place);
+        acknowledged.remove(place);
       }
     }
     if (command.getRelocate().getResume()) {
       acknowledged.retainAll(named.keySet());
+    }
+  }
+
+  private void name(String path, FileData file) {
+    files.put(path, file);
+    for (Place place : Place.of(file)) {
+      require(isKept(place), "A save names no freed bytes", place);
+      named.putIfAbsent(place, machines.meta.logLength());
+    }
+  }
+
+  private void nameAllBelow(String output) {
+    try {
+      Tree.current(machines.meta.view())
+          .walk(FilePath.parse(output), true, (path, link) -> name(path, link.getFile()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -79,6 +79,10 @@ public enum RarePath {
     return EnumSet.complementOf(EnumSet.range(ORDINARY_ELECTION, CLUSTER_FROZEN));
   }
 
+  public static Set<RarePath> ofStages() {
+    return EnumSet.of(PIECES_JOINED, JOB_OUTLIVED_ITS_SCHEDULER, JOB_CANCELLED, JOB_SUCCEEDED);
+  }
+
   public static Set<RarePath> ofLoss() {
     return EnumSet.range(SAVED_FILE_LOST, CLUSTER_FROZEN);
   }
