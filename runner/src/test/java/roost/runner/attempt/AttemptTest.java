@@ -3,7 +3,6 @@ package roost.runner.attempt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -171,7 +170,6 @@ class AttemptTest {
 
   @Test
   void anotherDisksWordsProveNothingThoughTheWorkFolderIsInUse() {
-    assumeTrue(scratch.toFile().getUsableSpace() > scratch.toFile().getTotalSpace() / 6);
     Attempt.Work fill =
         (a, _) -> {
           Files.write(a.context().workFolder().resolve("copy"), new byte[1000]);
