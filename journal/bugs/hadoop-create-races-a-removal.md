@@ -6,4 +6,6 @@
 
 **Fix.** It makes the folder again.
 
-**Test.** The runner's `--all-clients` counts that error as a violation again, which `CheckerTest.hadoopMissesAFolderOnlyAtACloseAfterItsRemoval` checks. No test forces the race.
+**Test.** The runner's `--all-clients` counts that error as a violation again, which `CheckerTest.hadoopMissesAFolderOnlyAtACloseAfterItsRemoval` checks. `SameFolderTest` puts removals between the making and the look-up, and fails if the folder is made only once.
+
+**Cost.** None without such a removal.

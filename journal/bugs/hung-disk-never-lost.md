@@ -8,6 +8,6 @@ Found by an independent model tester (`core1`).
 
 **Fix.** Staging, its checks, the worker's chores and the restart run on platform threads, and closing the agent waits for its stagings. In case another such call remains, a worker whose virtual threads haven't run for 20 s reports that it hangs.
 
-**Test.** `StagingCacheTest.noVirtualThreadWaitsForTheDisk`. No test covers the report.
+**Test.** `StagingCacheTest.noVirtualThreadWaitsForTheDisk`. `ThreadTurnsTest` has the rule for the report, on a made-up clock. No test stops a real worker's virtual threads.
 
 **Cost.** A thread for each chunk of a reference, and for each attempt's end.

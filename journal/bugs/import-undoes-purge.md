@@ -18,6 +18,6 @@ Marks now outlive their folders, so they must let new files through: the next de
 
 **Rejected.** A mark for each file's content would need no folders. But a purge of a scratch copy would then block everybody's import of the original, and a purged tree would leave millions of marks.
 
-**Test.** `PurgeMarksTest`, `ImportTest.whatWasPurgedComesBackOnlyOnRequest`.
+**Test.** `PurgeMarksTest`, `ImportTest.whatWasPurgedComesBackOnlyOnRequest`, `TreeTest.aResumeGoesOnWithoutAFileThatIsPurgedAfterItsLookUp`.
 
 **Cost and limits.** About 50 bytes for each purge and each of up to 16 folders above it, from format 6. Saving a file takes a digest and a look-up for each marked folder above it. That was not timed. Whoever has the metadata can test a guess of the name against the digest, and sees the size. Earlier purges have no marks, an older `roost put` ignores them, and so do plain `put` and S3 clients. If a purged folder was made again, an old file that is new to it needs `--with-purged` once, and a purged file passes if its source has got a new time.

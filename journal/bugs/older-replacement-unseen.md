@@ -13,4 +13,4 @@ A file without a stored time, from a pipe or an earlier release's `put`, is comp
 
 **Tests.** `TreeTest.aResumeSeesAReplacementWithAnEarlierTime` and `aFileThatWasStoredWithoutItsTimeIsComparedByItsBytes`; `ImportTest.anOlderReplacementIsReportedWhetherOrNotATimeWasStored`.
 
-**Cost.** Files without a time are read by every import that covers them. Storing the time after one comparison would end that, and needs a new kind of log entry.
+**Cost.** Files without a time are read by every import that covers them. Storing the time after one comparison would end that, and needs a new kind of log entry, which would change a saved file that snapshots and running jobs may show. Comparing with the stored checksum would still read the source. `TreeTest.oneComparisonIsEnough` shows this known bug.
