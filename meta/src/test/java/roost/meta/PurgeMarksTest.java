@@ -9,13 +9,14 @@ import static roost.meta.TestLog.restore;
 import static roost.meta.TestLog.toTrash;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.PurgeMarks;
 import roost.meta.tables.Table;
-import roost.testing.KnownBug;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.FileData;
@@ -152,12 +153,92 @@ class PurgeMarksTest {
   }
 
   @Test
-  @KnownBug("A purge doesn't know the paths that a file had before a move")
   void aFileThatWasMovedBeforeItsPurgeIsMarkedWhereItWas() throws IOException {
     log.run(move("/c/batch", "/c/done"));
     log.run(by("admin", purge("/c/done/a")));
 
     assertThat(covered("/c/batch/a", "/c")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/out/sub/x", "/out"})
+  void soItIsAfterSeveralMovesAndARemoval(String purged) throws IOException {
+    log.run(move("/c", "/d"));
+    log.run(move("/d/batch/a", "/out/sub/x"));
+    log.run(move("/d", "/e"));
+    log.run(toTrash("/out"));
+    log.run(by("admin", purge(purged)));
+
+    for (String top : List.of("/c", "/d", "/e")) {
+      assertThat(covered(top + "/batch/a", top)).isTrue();
+      assertThat(covered(top + "/batch/b", top)).isFalse();
+    }
+  }
+
+  @Test
+  void soItIsAfterARestoreElsewhereAndManyMoves() throws IOException {
+    log.run(toTrash("/c/batch"));
+    log.run(restore(log.trash("/c/batch/a").getFirst(), "/0"));
+    for (int i = 0; i < 20; i++) {
+      log.run(move("/" + i, "/" + (i + 1)));
+    }
+    assertThat(log.link("/20").getPastPathsList()).hasSize(8);
+    log.run(by("admin", purge("/20")));
+
+    assertThat(covered("/c/batch/a", "/c")).isTrue();
+  }
+
+  @Test
+  void soItIsOnceALargeTreeHasBeenFreed() throws IOException {
+    purgeInALargeTree();
+    log.reap(10_000);
+
+    assertThat(covered("/c/batch/a", "/c")).isTrue();
+    assertThat(log.rows(Table.UNMARKED_FOLDERS)).isZero();
+  }
+
+  private void purgeInALargeTree() throws RoostException {
+    log.put(IntStream.range(0, 20_001).mapToObj(i -> "/out/" + i).toArray(String[]::new));
+    log.run(move("/c/batch/a", "/out/sub/a"));
+    log.run(by("admin", purge("/out")));
+  }
+
+  @Test
+  void aFileHasNoPathThatItsFolderLeftBeforeItCame() throws IOException {
+    log.run(move("/c/batch", "/c/done"));
+    log.put("/c/done/later");
+    log.run(by("admin", purge("/c/done/later")));
+
+    assertThat(covered("/c/batch/later", "/c")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/c/batch/a", "/c/batch"})
+  void theNextDeliveryTakesThePathThatPurgedOnesWereMovedFrom(String moved) throws IOException {
+    log.run(move(moved, "/done/1"));
+    load(log.file("/c/batch/a", 7), false);
+    log.run(move(moved, "/done/2"));
+    NamedFile.Builder next = log.file("/c/batch/a", 8).toBuilder();
+    next.getDataBuilder().setSourceModifiedNanos((log.timeMillis + 1000) * 1_000_000);
+    log.timeMillis += 2000;
+    log.run(by("admin", purge("/done")));
+
+    assertThat(covered("/c/batch/a", 100, "/c")).isTrue();
+    assertThat(covered("/c/batch/a", 7, "/c")).isTrue();
+    load(next.build(), false);
+  }
+
+  @Test
+  void neitherASuccessorsPathNorAnExpiredFilesIsMarked() throws IOException {
+    log.run(move("/c/batch", "/old"));
+    log.put("/c/batch/a");
+    log.run(by("admin", purge("/old/a")));
+    log.run(toTrash("/old"));
+    log.run(purge(log.trash("/").getFirst()));
+    log.reap(100);
+
+    assertThat(covered("/c/batch/a", "/c")).isFalse();
+    assertThat(covered("/c/batch/b", "/c")).isFalse();
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ import roost.meta.namespace.ChangeFeed;
 import roost.meta.namespace.Erasures;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
+import roost.meta.namespace.PastMarks;
 import roost.meta.namespace.PurgeMarks;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Touches;
@@ -191,6 +192,7 @@ public final class Removals {
   private void markAndErase(FilePath path) throws RoostException {
     if (actor.format() >= PurgeMarks.SINCE_FORMAT) {
       PurgeMarks.add(store, actor, path, names.get(path));
+      new PastMarks(store, path).addLive();
     }
     names.erase(path, Pins.readers(jobs, path, Long.MAX_VALUE));
   }
@@ -242,9 +244,11 @@ public final class Removals {
       purged.setRefusal(refusal.failure().getMessage().replace(" Nothing was changed.", ""));
     }
     if (purged.getRefusal().isEmpty()) {
+      PastMarks pastMarks = new PastMarks(store, path);
       for (RemovedPart part : found.parts()) {
         if (actor.format() >= PurgeMarks.SINCE_FORMAT) {
           PurgeMarks.add(store, actor, path, part);
+          pastMarks.addRemoved(part);
         }
         trash.purge(part, Pins.readers(jobs, part));
       }

@@ -244,9 +244,18 @@ public final class Namespace {
 
   /** Takes an entry's name away, so that it can be given another. */
   Link.Builder take(FilePath path) throws RoostException {
+    List<Link> way = tree.way(path);
     Place place = links.detach(path);
     links.keepInHistory(place, false);
-    return place.link().toBuilder();
+    Link.Builder link = place.link().toBuilder();
+    if (actor.format() >= PurgeMarks.SINCE_FORMAT) {
+      link.clearPastPaths()
+          .addAllPastPaths(
+              root == Tree.ROOT
+                  ? PastPaths.onLeaving(way, path, index, actor.millis())
+                  : PastPaths.of(way, path));
+    }
+    return link;
   }
 
   /** Gives a moved or restored entry its new name. */

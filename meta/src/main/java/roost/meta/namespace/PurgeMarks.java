@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.stored.Link;
+import roost.meta.stored.PastPath;
+import roost.meta.stored.PurgeMark;
 import roost.meta.stored.Removal;
 import roost.meta.tables.Digests;
 import roost.meta.tables.Table;
@@ -34,17 +36,13 @@ public final class PurgeMarks {
   public static final int SINCE_FORMAT = 6;
 
   /** Bounds a look-up. A folder that lies further above gets no mark. */
-  private static final int MOST_NAMES = 16;
+  static final int MOST_NAMES = 16;
 
   /** Any others stay, and do no harm, since no folder gets that id again. */
   private static final int MOST_DROPPED = 10_000;
 
-  /** For a path that had files of several sizes. */
-  private static final FileData ANY_FILE =
-      FileData.newBuilder().setSourceModifiedNanos(Long.MAX_VALUE).build();
-
   /** Lets one file pass the mark of a folder. It holds that mark, so a later purge ends it. */
-  private record Pass(ByteString key, FileData mark, boolean needed) {}
+  private record Pass(ByteString key, PurgeMark mark, boolean needed) {}
 
   private final View view;
   private final Map<Long, Boolean> markedFolders = new HashMap<>();
@@ -73,10 +71,9 @@ public final class PurgeMarks {
       add(store, actor, named, Link.getDefaultInstance());
       return;
     }
-    Tree removed = Tree.current(store, Trash.folderOf(part.getId()));
-    Removal removal = removed.get(new FilePath(List.of(Trash.name(part.getId())))).getRemoval();
     List<Link> links =
-        removed.way(Trash.place(part.getId(), FilePath.parse(removal.getPath()), was));
+        Tree.current(store, Trash.folderOf(part.getId())).way(Trash.placeOf(store, part));
+    Removal removal = links.getFirst().getRemoval();
     add(store, actor, named, links.getLast());
     if (Tree.current(store).find(was) == null) {
       add(store, actor, was, links.getLast());
@@ -92,15 +89,60 @@ public final class PurgeMarks {
     }
   }
 
-  private static void put(Transaction store, Actor actor, byte[] key, Link purged) {
-    FileData size = FileData.newBuilder().setSize(purged.getFile().getSize()).build();
-    FileData time =
-        FileData.newBuilder()
-            .setSourceModifiedNanos(TimeUnit.MILLISECONDS.toNanos(actor.millis()))
+  /** For a path that an entry had before a move. Returns the number of look-ups. */
+  static int addPast(Transaction store, PastPath past, Link purged) {
+    PurgeMark mark =
+        markOf(purged, past.getLeftMillis())
+            .setLeftNanos(TimeUnit.MILLISECONDS.toNanos(past.getLeftMillis()))
             .build();
-    FileData before = Values.find(store, key, FileData.parser());
-    FileData ofFile = before == null || before.equals(size) ? size : ANY_FILE;
-    store.put(key, (purged.hasFile() ? ofFile : time).toByteArray());
+    int work = 0;
+    for (int depth = 0; depth < past.getNamesCount(); depth++) {
+      long folder = past.getFolders(depth);
+      List<String> below = past.getNamesList().subList(depth, past.getNamesCount());
+      boolean exists = folder == Tree.ROOT || FolderTotals.read(store, folder).hasParent();
+      Link successor = Tree.current(store, folder).find(new FilePath(below));
+      if (exists && (successor == null || !successor.hasFile())) {
+        merge(store, key(folder, below), mark);
+      }
+      work += 2 + below.size();
+    }
+    return work;
+  }
+
+  private static void put(Transaction store, Actor actor, byte[] key, Link purged) {
+    PurgeMark mark = markOf(purged, actor.millis()).build();
+    if (purged.hasFile()) {
+      merge(store, key, mark);
+    } else {
+      store.put(key, mark.toByteArray());
+    }
+  }
+
+  private static PurgeMark.Builder markOf(Link purged, long millis) {
+    return purged.hasFile()
+        ? PurgeMark.newBuilder().setSize(purged.getFile().getSize())
+        : PurgeMark.newBuilder().setUntilNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
+  /** A path that had files of several sizes goes by time instead. */
+  private static void merge(Transaction store, byte[] key, PurgeMark mark) {
+    PurgeMark before = Values.find(store, key, PurgeMark.parser());
+    PurgeMark.Builder both = mark.toBuilder();
+    if (before != null) {
+      boolean bothLeft = before.getLeftNanos() != 0 && mark.getLeftNanos() != 0;
+      both.setLeftNanos(bothLeft ? Math.max(before.getLeftNanos(), mark.getLeftNanos()) : 0);
+      if (before.hasUntilNanos() || mark.hasUntilNanos() || before.getSize() != mark.getSize()) {
+        both.clearSize().setUntilNanos(Math.max(latestSource(before), latestSource(mark)));
+      }
+    }
+    store.put(key, both.build().toByteArray());
+  }
+
+  private static long latestSource(PurgeMark mark) {
+    if (mark.hasUntilNanos()) {
+      return mark.getUntilNanos();
+    }
+    return mark.getLeftNanos() == 0 ? Long.MAX_VALUE : mark.getLeftNanos();
   }
 
   /** Holds a commit to what its look-up would say now, or notes that its files may pass. */
@@ -145,19 +187,20 @@ public final class PurgeMarks {
     int last = Math.min(path.names().size(), way.size() + MOST_NAMES);
     for (int depth = top.names().size() + 1; depth <= last; depth++) {
       for (byte[] key : keysOf(way, path.prefix(depth))) {
-        FileData mark = Values.orEmpty(view, key, FileData.parser());
+        PurgeMark mark = Values.orEmpty(view, key, PurgeMark.parser());
         // Nothing may fill the very gap that the purge left. Elsewhere, new files pass.
-        boolean inTheGap = depth == way.size() && Table.number(key) == way.getLast();
+        boolean inTheGap =
+            mark.getLeftNanos() == 0 && depth == way.size() && Table.number(key) == way.getLast();
         boolean isNew =
-            mark.hasSourceModifiedNanos()
-                ? source.getSourceModifiedNanos() > mark.getSourceModifiedNanos()
+            mark.hasUntilNanos()
+                ? source.getSourceModifiedNanos() > mark.getUntilNanos()
                 : source.getSize() != mark.getSize() || depth < path.names().size();
         if (inTheGap || !isNew) {
           String below = String.join("/", path.names().subList(depth, path.names().size()));
           ByteString pass =
               ByteString.copyFrom(key)
                   .concat(ByteString.copyFrom(Digests.of(below.getBytes(UTF_8))));
-          if (!mark.equals(Values.find(view, pass.toByteArray(), FileData.parser()))) {
+          if (!mark.equals(Values.find(view, pass.toByteArray(), PurgeMark.parser()))) {
             covering.add(new Pass(pass, mark, !below.isEmpty()));
           }
         }

@@ -109,17 +109,23 @@ public final class Reaper {
   }
 
   private void drain(Orphan orphan) {
+    boolean unmarked = PastMarks.areDueIn(store, orphan.getFolder());
     Child rest;
     try (Children children =
         Tree.current(store).children(orphan.getFolder(), orphan.getResume().toByteArray())) {
       for (rest = children.next(); rest != null && budget > 0; rest = children.next()) {
         store.delete(Table.LINKS.key(orphan.getFolder(), rest.name));
-        release(rest.link.parse());
+        Link link = rest.link.parse();
+        budget -= unmarked ? PastMarks.addLate(store, link) : 0;
+        release(link);
       }
     }
     if (rest == null) {
       ORPHANS.removeFirst(store);
       FolderTotals.forget(store, orphan.getFolder());
+      if (unmarked) {
+        PastMarks.forget(store, orphan.getFolder());
+      }
     } else {
       ORPHANS.replaceFirst(
           store, orphan.toBuilder().setResume(ByteString.copyFrom(rest.name)).build());

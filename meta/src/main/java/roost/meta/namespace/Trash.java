@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
+import roost.consensus.View;
 import roost.meta.stored.FolderRecord;
 import roost.meta.stored.Link;
 import roost.meta.stored.Removal;
@@ -67,6 +68,13 @@ public final class Trash {
     List<String> place = new ArrayList<>(List.of(name(id)));
     place.addAll(path.names().subList(removal.names().size(), path.names().size()));
     return new FilePath(place);
+  }
+
+  /** The same for a part that is known to be there. */
+  static FilePath placeOf(View view, RemovedPart part) throws RoostException {
+    long id = part.getId();
+    Link top = Tree.current(view, folderOf(id)).get(new FilePath(List.of(name(id))));
+    return place(id, FilePath.parse(top.getRemoval().getPath()), FilePath.parse(part.getPath()));
   }
 
   public void add(FilePath path, boolean unlistedIfNoFiles) throws RoostException {

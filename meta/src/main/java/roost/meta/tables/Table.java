@@ -86,8 +86,10 @@ public enum Table {
   OWNER_QUOTAS('o'),
   /** An owner's name to the Totals by which payers change her use. */
   ATTIC_BILLS('$'),
-  /** Folder id and the digest of a purged path below it, to a FileData with a size or a time. */
+  /** Folder id and the digest of a purged path below it, to PurgeMark. */
   PURGE_MARKS('!'),
+  /** The id of a purged folder whose entries' past paths have no marks yet, to nothing. */
+  UNMARKED_FOLDERS('?'),
   /** The one Revocations. */
   REVOCATIONS('w'),
   /** A Revocations with only its ended rights, which no check of a right has to parse. */
