@@ -246,7 +246,7 @@ public final class Removals {
     if (purged.getRefusal().isEmpty()) {
       PastMarks pastMarks = new PastMarks(store, path);
       for (RemovedPart part : found.parts()) {
-        if (actor.format() >= PurgeMarks.SINCE_FORMAT) {
+        if (actor.format() >= PurgeMarks.SINCE_FORMAT && trash.holds(part)) {
           PurgeMarks.add(store, actor, path, part);
           pastMarks.addRemoved(part);
         }

@@ -167,6 +167,10 @@ public final class Trash {
     }
   }
 
+  public boolean holds(RemovedPart part) throws RoostException {
+    return find(part) != null;
+  }
+
   public void requirePurgeable(RemovedPart part, boolean recursive) throws RoostException {
     FilePath place = find(part);
     if (place != null) {
