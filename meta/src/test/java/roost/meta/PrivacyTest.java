@@ -304,6 +304,17 @@ class PrivacyTest {
     assertThat(keptFormOf("roost.scan.ScanJob")).isEqualTo(scans);
   }
 
+  @Test
+  void norWhatItKeptBeforeARestore() throws IOException {
+    String jars = keptFormOf("Mine");
+    Restoration.freeze(log.index, log.store);
+    run("admin", TestLog.chown("ann", "/bob/in"));
+    Relocate.Builder resume = Relocate.newBuilder().setResume(true).setBlockHorizon(9);
+    run("admin", Command.newBuilder().setRelocate(resume));
+
+    assertThat(keptFormOf("Mine")).isNotEqualTo(jars).isEqualTo(keptFormOf("Mine"));
+  }
+
   private String keptFormOf(String jobClass) throws RoostException {
     Command.Builder job = job("/bob", "");
     job.getSubmitJobBuilder().getSpecBuilder().setJobClass(jobClass).setKeptForm("form");

@@ -1,5 +1,6 @@
 package roost.meta.access;
 
+import roost.meta.stored.ClusterRecord;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,6 +27,15 @@ public final class Withdrawals {
 
   public static boolean has(View view, String analyst) {
     return read(view).getWithdrawnList().contains(analyst);
+  }
+
+  /**
+   * The log index after which no right was taken away. A resume counts, since lost changes may have
+   * given or taken any, and their repeats leave the index as it is.
+   */
+  public static long latestPossible(View view) {
+    ClusterRecord cluster = Values.orEmpty(view, Table.CLUSTER.key(), ClusterRecord.parser());
+    return Math.max(read(view).getIndex(), cluster.getResumedIndex());
   }
 
   public static void apply(Transaction store, Withdraw request) throws RoostException {

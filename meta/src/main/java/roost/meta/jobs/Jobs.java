@@ -114,7 +114,7 @@ public final class Jobs {
             .addAllStaged(staged)
             .setRevokedIndex(
                 actor.format() >= Rights.GUESTS_SINCE_FORMAT && !actor.admin()
-                    ? Withdrawals.read(store).getIndex()
+                    ? Withdrawals.latestPossible(store)
                     : 0)
             .addAllPinnedOwners(JobRights.ownersToPin(store, actor, spec))
             .setSubmittedMillis(timeMillis);
