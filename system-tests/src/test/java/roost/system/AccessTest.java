@@ -323,6 +323,14 @@ class AccessTest extends Institutions {
   }
 
   @Test
+  void aRefusedResumeIsInTheTrail() throws Exception {
+    assertThat(cluster.roost("meta", "resume", "--conf", scratch.resolve("ann.conf")).err())
+        .contains("admin");
+
+    await(() -> cluster.ok("audit", "--who=ann", "--json").out().contains("\"action\":\"resume\""));
+  }
+
+  @Test
   @Order(Order.DEFAULT + 2)
   void rightsAndTheTrailOutlastAFailoverAndARestore() throws Exception {
     client("admin").access().withdraw("eve");
@@ -358,6 +366,7 @@ class AccessTest extends Institutions {
     client("ann").access().revoke("/ann/revoked", List.of("bob"));
     cluster.ok("rm", "--purge", "/ann/lasting/purged");
     cluster.ok("meta", "resume");
+    assertThat(client("ann").exists("/ann/lasting/purged")).isFalse();
     assertDenied(() -> client("bob").open("/ann/forgotten/f"));
     assertDenied(() -> client("bob").open("/ann/revoked/f"));
     assertStillHolds();

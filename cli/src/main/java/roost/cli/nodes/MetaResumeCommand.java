@@ -14,6 +14,7 @@ import roost.client.RoostClient;
 import roost.meta.blocks.CopyRanking;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
+import roost.wire.methods.AccessMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Empty;
@@ -50,6 +51,7 @@ public final class MetaResumeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (RoostClient client = RoostClient.connect(conf.config(), null)) {
+      requireAdmin(client.meta());
       List<String> absent = new ArrayList<>();
       Relocate.Builder relocate = inventories(client.meta(), absent);
       log(client.meta(), relocate);
@@ -85,6 +87,18 @@ public final class MetaResumeCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** The workers would refuse others too, but they keep no audit trail. */
+  private static void requireAdmin(MetaClient meta) throws IOException {
+    try {
+      meta.call(AccessMethods.MAY_RESUME, Empty.getDefaultInstance());
+    } catch (RoostException e) {
+      boolean olderNode = e.code() == ErrorCode.INVALID;
+      if (!olderNode) {
+        throw e;
+      }
+    }
   }
 
   private static Relocate.Builder inventories(MetaClient meta, List<String> absent)

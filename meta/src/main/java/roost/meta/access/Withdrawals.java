@@ -1,11 +1,11 @@
 package roost.meta.access;
 
-import roost.meta.stored.ClusterRecord;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import roost.consensus.Transaction;
 import roost.consensus.View;
+import roost.meta.stored.ClusterRecord;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;

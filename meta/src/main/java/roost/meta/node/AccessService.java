@@ -65,6 +65,7 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
     server.handleWithCaller(AccessMethods.SNAPSHOTS, (_, caller) -> snapshots(caller));
     server.handle(AccessMethods.CHECK_RIGHT, this::check);
     server.handleWithCaller(AccessMethods.AUDIT, this::audit);
+    server.handle(AccessMethods.MAY_RESUME, nothing -> nothing);
     server.screen(SchedulerMethods.FIND_INPUT_FILE, this::screenInputFile);
     server.onDenial(
         SchedulerMethods.FIND_INPUT_FILE,
@@ -77,6 +78,8 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
             MemberMethods.REPLACE,
             "backup",
             MemberMethods.BACKUP,
+            "resume",
+            AccessMethods.MAY_RESUME,
             "upgrade",
             UpgradeMethods.FINISH)
         .forEach(

@@ -36,5 +36,9 @@ public final class AccessMethods {
   public static final Method<Empty, SnapshotList> SNAPSHOTS =
       new Method<>(145, Role.ANALYST, Empty::parser, SnapshotList::parser);
 
+  /** Does nothing, but its refusal goes into the audit trail. */
+  public static final Method<Empty, Empty> MAY_RESUME =
+      new Method<>(146, Role.ADMIN, Empty::parser, Empty::parser);
+
   private AccessMethods() {}
 }
