@@ -14,7 +14,7 @@ Marks now outlive their folders, so they must let new files through: the next de
 
 **The second had three bugs,** which another tester (a model) found. `--with-purged` for one file ended its folder's mark. A path with versions of two sizes let a touched source through, and now lets none. A purge during `put --resume` ended the whole put.
 
-**Still open.** A live file keeps no record of its earlier paths, so after a move, a purge marks only the new one. `PurgeMarksTest` shows it.
+**The third** missed [the paths that a file had before a move](import-undoes-purge-after-move.md).
 
 **Rejected.** A mark for each file's content would need no folders. But a purge of a scratch copy would then block everybody's import of the original, and a purged tree would leave millions of marks.
 

@@ -15,5 +15,3 @@ A list of the purged files themselves has no bound. Their bytes are normally fre
 `PrivacyTest.aPurgeOutlastsTheRestoreOfAnEarlierBackup` shows what is left.
 
 **Cost and limits.** Each revocation sends every worker up to about 4 kB, which it saves. A right that was revoked and then given again stays revoked. Revocations by a removed folder's path are not remembered, nor those of the last seconds.
-
-**A lead, from reading only.** A repeated revocation, or a `chown` before the resume, doesn't make analysts' jars map their input again, as other revocations do.

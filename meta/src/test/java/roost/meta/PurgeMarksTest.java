@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.PurgeMarks;
 import roost.meta.tables.Table;
+import roost.testing.KnownBug;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.FileData;
@@ -195,6 +196,14 @@ class PurgeMarksTest {
 
     assertThat(covered("/c/batch/a", "/c")).isTrue();
     assertThat(log.rows(Table.UNMARKED_FOLDERS)).isZero();
+  }
+
+  @Test
+  @KnownBug("In a purged tree of over 20,000 entries, past paths are marked only as it is freed")
+  void soItIsAtOnceInALargeTree() throws IOException {
+    purgeInALargeTree();
+
+    assertThat(covered("/c/batch/a", "/c")).isTrue();
   }
 
   private void purgeInALargeTree() throws RoostException {
