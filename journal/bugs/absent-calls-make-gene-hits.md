@@ -23,4 +23,4 @@ These are 12 phenotypes and 120 genes, of which 8 have an effect, in 80,000 samp
 
 **Tests.** `UnevenCallsTest.aPanelMakesNoHit` was seen failing. `aRealHitHasNoBias` shows what is left, as a known bug.
 
-**Cost.** Each checked row takes a pass over up to 65,536 samples for each column. With a quarter of all rows checked, one scan took 53 s for 34, on a busy machine. That was not repeated. A variant with over 10 copies and missing calls holds up to 8 KB more. A weak real hit that the batches could explain is NA too.
+**Cost.** Each checked row takes a pass over up to 65,536 samples for each column. With a quarter of all rows checked, one scan took 53 s for 34, on a busy machine. That was not repeated. A variant with over 10 copies and missing calls holds up to 8 KB more. A real hit that the batches could explain is NA too, [however strong](doubtful-gene-looks-null.md).

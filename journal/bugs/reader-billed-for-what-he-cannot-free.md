@@ -13,3 +13,5 @@
 **Limit.** The payer is chosen when the removal leaves the trash, and again whenever a snapshot goes. A `chown` or move of the snapshot in between doesn't shift the bill.
 
 **Left as it is.** Another tester (a model) put the snapshot in the folder of a third analyst, who then revoked Bob. He still pays. So he does for any file that he has left there, and its host or an admin can remove either.
+
+**Cost.** Not measured. The choice adds checks of rights when a removal leaves the trash or a snapshot goes.

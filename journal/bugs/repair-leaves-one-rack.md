@@ -13,3 +13,5 @@
 **Limit.** Such a group is not shared among several workers, so one must have room for all of it.
 
 **The first form purged for nothing.** Another tester (a model) found that a group smaller than a block still stayed. The purge made room for the group, but the move waited for a worker that takes new files, which needs more. Both now ask `SecondRacks`. See `RepairPurgesTest.aSmallGroupGoesToASecondRackThatIsTooFullForNewFiles`.
+
+**Cost.** On full disks, the trash can go early for a group that has all three copies.

@@ -9,3 +9,5 @@
 **Fix.** It gets 503, which clients retry, as for any other change in that moment.
 
 **Test.** `repeats_beside_deletes` in `S3WritesTest`.
+
+**Cost.** One retry in that race.

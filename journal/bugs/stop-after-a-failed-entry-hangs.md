@@ -9,3 +9,5 @@
 **Fix.** After such a failure, `Ratis.close` lets Ratis begin its own close first.
 
 **Test.** `ReplicationTest.aFailureToApplyIsReportedAndHoldsUpNoStop` holds the report for two seconds.
+
+**Cost.** None for a real node.

@@ -2,6 +2,7 @@ package roost.scan;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
@@ -121,6 +122,36 @@ class UnevenCallsTest extends ScanFixture {
     writeBatchesOf(8);
 
     assertThat(scan("").summary()).doesNotContain("make the batch");
+  }
+
+  @Test
+  void theOtherMasksDoNotPassADoubtfulGeneOffAsNull() throws IOException {
+    makeCohort(-2, 2, true);
+    save(
+        "anno.txt",
+        copies.length,
+        v -> "v%d G%d %s".formatted(v, v / VARIANTS, v % 4 == 0 ? "synonymous" : "LoF"));
+    save("masks.txt", 2, List.of("M LoF", "S synonymous")::get);
+    writeBatchesOf(CLINIC);
+
+    assertThat(Scans.rows(scan("").table("Y/")))
+        .filteredOn(row -> row.get(2).equals("G3"))
+        .extracting(row -> row.get(3), row -> row.get(P).equals("NA"), List::getLast)
+        .contains(tuple("S", false, "."), tuple("ALL", true, "UNEVEN_CALLS"));
+  }
+
+  @Test
+  @KnownBug("A true gene looks like a wider panel if the batch of cases lists only what it carries")
+  void aTrueGeneIsFoundThoughCasesHaveTheirOwnBatch() throws IOException {
+    makeCohort(-30, 60, false);
+    for (int variant = 0; variant < VARIANTS; variant++) {
+      Arrays.fill(copies[variant], 0);
+      copies[variant][variant % 5 == 0 ? variant : CLINIC + variant] = 1;
+    }
+    writeBatchesOf(CLINIC);
+    flags = "--pheno-name CASE --sets sets.txt --aaf-bins 0.01";
+
+    assertThat(Scans.rows(run(Plan.SIMPLE).table("")).get(1).get(P)).matches(".*e-\\d\\d");
   }
 
   @Test

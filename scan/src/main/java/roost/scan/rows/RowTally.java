@@ -161,7 +161,8 @@ public final class RowTally {
       case NO_CASE_OR_CONTROL -> "no called case, or no called control";
       case MONOMORPHIC -> "monomorphic";
       case PERFECT_FIT -> "the phenotype is fully predicted";
-      case UNEVEN_CALLS -> "absent calls explain the hit, so make the batch a covariate";
+      case UNEVEN_CALLS ->
+          "absent calls may explain the hit, so make the batch a covariate, or list the same sites in all batches";
     };
   }
 }
