@@ -12,6 +12,8 @@
 | Only the new VCF | not run | 1.61 | 0.73 |
 | Control: a model of the VCF, with either kind of new batch | not run | 0 | 0 |
 
+An independent tester (a model) showed it with a new model too: the fit's BGEN had only the insertion, and the next batch had both. T was off by 0.87, and is now exact.
+
 **Cause.** `NewCalls` took the row that is spelt like the model's variant. A swapped insertion is spelt like the deletion.
 
 **Fix.** Where the cohort has both, `SwappedIndels` chooses between that row's ALT and the other's REF.
@@ -20,13 +22,13 @@
 |---|---|
 | Both | Their ALT frequencies add up to over 1 in the model, and to less in the cohort. This holds in any population |
 | One, whose ID only one row has | That is the other row, and its frequency is nearer |
-| One, in an old model, and spelt as all files spell the other | Its frequency is nearer |
+| One, and its samples' batches are in neither row. Or it is old, and spells it as all files spell the other | Its frequency is nearer |
 | One, otherwise | Its frequency is nearer by more than the samples that came or went can explain |
 
-**Tests.** `ModelIndelPairsTest.aModelThatHasThemSwappedGetsTheRightCalls` was seen failing in all six cases. `aSoundModelKeepsItsIndelsInAnotherPopulation` is the control.
+**Tests.** `ModelIndelPairsTest.aModelThatHasThemSwappedGetsTheRightCalls` was seen failing in all six cases, and so was `aLoneIndelIsFoundInANewBatchThatHasBoth`. `aSoundModelKeepsItsIndelsInAnotherPopulation` is the control.
 
 **What lost.** Always taking the nearer frequency would turn a sound model's indels in another population. The first version lacked the third rule, and left 0.73 with only the new BGEN.
 
-**Limits.** The last rule misses a common indel if few of the scan's samples are the model's. A sound model would show the same numbers in another population, so refusing is no better. That test class has it as a known bug. The third rule can turn a sound old model's indel in a BGEN of another population, which the release always did.
+**Limits.** The last rule misses a common indel if few of the scan's samples are the model's. A sound model would show the same numbers in another population, so refusing is no better. That test class has it as a known bug. The third rule can turn a sound model's common indel if the new batch is tiny or of another population.
 
 **Cost.** The alleles of the model's indels are counted once more, which was not timed.

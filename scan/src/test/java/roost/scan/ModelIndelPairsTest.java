@@ -1,6 +1,7 @@
 package roost.scan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.scan.MemoryJob.Plan;
 import roost.scan.table.PredictionList;
 import roost.testing.KnownBug;
@@ -57,6 +59,27 @@ class ModelIndelPairsTest extends FitFixture {
     files.replaceAll((_, text) -> respelt(text, ". A C . . .", ". CA C . . PR", ". C CA . . PR"));
 
     assertThat(rows(model, false)).isEqualTo(wanted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneIndelIsFoundInANewBatchThatHasBoth(boolean swapped) throws IOException {
+    draw(0, SAMPLES, 60, 1);
+    Arrays.fill(contigs.getFirst().get(1), 0, FITTED, Double.NaN);
+    batch("new.vcf", FITTED, SAMPLES);
+    respellFiles(".", ".", ".");
+    byte[] both = requireNonNull(files.remove("new.vcf"));
+    if (swapped) {
+      countOtherAlleles();
+    }
+    PredictionList model = model();
+    String wanted = rows(model, true);
+    String lone = swapped ? ". CA C" : ". C CA";
+    respellModel(lone, "");
+    files.replaceAll((_, text) -> respelt(text, ". A C . . .", lone + " . . PR", ""));
+    files.put("new.vcf", both);
+
+    assertThat(rows(model, true)).isEqualTo(wanted);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package roost.scan.fit;
 
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -20,13 +19,13 @@ import roost.scan.fit.SwappedIndels.Row;
 final class NewCalls extends CallWriter {
   /** The new samples' bits, and the sample lists of all files with the variant. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Calls(Row row, boolean provisional, long[] planes, int called, BitSet lists) {
+  private record Calls(Row row, boolean provisional, long[] planes, int called) {
     boolean isAnotherVariantThan(Calls opposite) {
-      return !provisional || lists.intersects(opposite.lists);
+      return !provisional || row.lists().intersects(opposite.row.lists());
     }
 
     Calls ofRef() {
-      return new Calls(row, provisional, CallDecoder.turnedRound(planes), called, lists);
+      return new Calls(row, provisional, CallDecoder.turnedRound(planes), called);
     }
   }
 
@@ -71,10 +70,9 @@ final class NewCalls extends CallWriter {
     if (number == ModelVariants.ABSENT && opposite == ModelVariants.ABSENT) {
       return;
     }
-    Row row = new Row(site, turned, site.isSnp() ? UNCOUNTED : calls.countRef());
-    BitSet lists = calls.lists();
+    Row row = new Row(site, turned, site.isSnp() ? UNCOUNTED : calls.countRef(), calls.lists());
     long[] planes = calls.decode().clone();
-    Calls decoded = new Calls(row, provisional, planes, calls.called(), lists);
+    Calls decoded = new Calls(row, provisional, planes, calls.called());
     if (number != ModelVariants.ABSENT) {
       found.put(number, decoded);
     }

@@ -48,8 +48,13 @@ public final class NewSamples {
     int all = rows.cardinality();
     rows.andNot(seen);
     known = all - rows.cardinality();
+    BitSet listsOfKnown = new BitSet();
+    IntStream.range(0, lists.size())
+        .filter(i -> Arrays.stream(lists.get(i)).anyMatch(row -> row >= 0 && seen.get(row)))
+        .forEach(listsOfKnown::set);
     swapped =
-        new SwappedIndels(model.samples().size(), known, FittedTable.of(context, list).isOld());
+        new SwappedIndels(
+            model.samples().size(), known, listsOfKnown, FittedTable.of(context, list).isOld());
     this.lists = new PlacedLists(Places.of(table, rows), table, lists);
   }
 

@@ -1,5 +1,6 @@
 package roost.scan.fit;
 
+import java.util.BitSet;
 import roost.scan.fit.CallDecoder.AlleleCount;
 import roost.scan.fit.ModelVariants.Site;
 
@@ -10,17 +11,20 @@ import roost.scan.fit.ModelVariants.Site;
  *
  * @param fitted how many samples the model has
  * @param known how many of those the scan has
+ * @param listsOfKnown the sample lists that have any of them
  * @param old whether an earlier release fitted it, which kept the files' order of a pair's alleles
  */
-record SwappedIndels(int fitted, int known, boolean old) {
+record SwappedIndels(int fitted, int known, BitSet listsOfKnown, boolean old) {
   /** By so much may a frequency differ in another population. */
   private static final double FAR = 0.5;
 
   /** The same for dosages, and the whole calls that the fit made of them. */
   private static final double ROUNDING = 0.02;
 
-  /** One of the two, whether all files have it turned round, and the copies of its REF. */
-  record Row(Site site, boolean turned, AlleleCount ref) {}
+  /**
+   * One of the two, whether all files have it turned round, its copies of REF and its sample lists.
+   */
+  record Row(Site site, boolean turned, AlleleCount ref, BitSet lists) {}
 
   /**
    * Whether the model's ALT is the other row's REF, and not the ALT of the row that is spelt alike.
@@ -42,7 +46,16 @@ record SwappedIndels(int fitted, int known, boolean old) {
     if (namesOther != variants.isNamed(number, alike.site().id())) {
       return namesOther && nearerBy > 0;
     }
-    return nearerBy > (old && other.turned() ? 0 : mostDrift(alike.ref().samples(), fresh));
+    return nearerBy > (mayBeEither(alike, other) ? 0 : mostDrift(alike.ref().samples(), fresh));
+  }
+
+  /** The join leaves out the model's own records if they could be either indel. */
+  private boolean mayBeEither(Row alike, Row other) {
+    boolean leftOut =
+        known > 0
+            && !alike.lists().intersects(listsOfKnown)
+            && !other.lists().intersects(listsOfKnown);
+    return leftOut || (old && other.turned());
   }
 
   /** Only the samples that came or went can have moved a frequency. */
