@@ -248,7 +248,9 @@ final class Oracle implements MetaService.Witness {
 
   private Set<Place> neededPlaces() {
     List<TaskResult> results = new ArrayList<>();
-    running.keySet().forEach(job -> new JobRecords(meta.view()).readResults(job, results::add));
+    running.forEach(
+        (job, judge) ->
+            new JobRecords(meta.view()).readResults(Runs.id(job, judge.stage, 0), results::add));
     for (Series series : ChangeFeed.index(meta.view()).getSeriesList()) {
       series
           .getMembersList()
