@@ -61,6 +61,20 @@ class PurgeTest {
   }
 
   @Test
+  void aRemovalMayMatchBothByItsOldPathAndByItsFoldersNewOne() throws IOException {
+    log.put("/c/old/1", "/c/2");
+    discard("/c/old");
+    log.run(move("/c", "/aside"));
+    log.run(move("/aside", "/c/old"));
+
+    log.run(purge("/c/old"));
+
+    log.reap(100);
+    assertThat(log.trash("/")).isEmpty();
+    assertThat(log.liveBytes()).isZero();
+  }
+
+  @Test
   void whatIsRestoredDuringThePurgeOfALongTrashGoesToo() throws IOException {
     for (int i = 0; i < 7000; i++) {
       log.put("/c/" + i);
