@@ -6,7 +6,7 @@ That room was coming was a flag, which any early purge raised for minutes. So [s
 
 ## The rule
 
-A `Shortage` says how much is wanted, the least that could help, and whether the garbage that workers report will end it. `TrashGain` says what a removal would free, without what snapshots show.
+A `Shortage` says how much is wanted, the least that could help, and whether the garbage that workers report, or [soon will](bugs/stopped-output-costs-trash.md), ends it. `TrashGain` says what a removal would free, without what snapshots show.
 
 1. If all the trash would not free that least amount, nothing is purged, and nobody waits.
 2. Otherwise the keeper gives the workers 8 s to report earlier purges. If their garbage ends the shortage, it waits for that. It doesn't do so twice in a row.

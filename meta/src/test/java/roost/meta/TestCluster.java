@@ -16,6 +16,7 @@ import java.util.function.BiPredicate;
 import roost.meta.blocks.Catalog;
 import roost.meta.blocks.Topology;
 import roost.meta.leader.Controller;
+import roost.meta.leader.Shortage;
 import roost.meta.liveness.CopyCounts;
 import roost.meta.liveness.LogFacts;
 import roost.meta.repair.Deal;
@@ -335,6 +336,14 @@ final class TestCluster {
 
   List<GroupRecord> groupsOf(String worker) {
     return log.state.topology().groupsOf(worker);
+  }
+
+  Shortage shortage() {
+    return leader.shortage(new Catalog(log.store)::hasLiveBytes);
+  }
+
+  Shortage shortageOfJob(long heldBytes) {
+    return leader.shortageOfJob(heldBytes, new Catalog(log.store)::hasLiveBytes);
   }
 
   Health health() {

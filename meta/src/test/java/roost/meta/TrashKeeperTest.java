@@ -161,13 +161,40 @@ class TrashKeeperTest {
     TestCluster cluster = new TestCluster(2, 3, 1);
     cluster.workers.values().forEach(worker -> worker.freeBytes = 1000);
     cluster.run(2);
-    assertThat(cluster.leader.shortage().leastBytes())
-        .isEqualTo(2L * TestCluster.BLOCK_BYTES - 1000);
-    assertThat(cluster.leader.shortage().isEnding()).isFalse();
+    assertThat(cluster.shortage().leastBytes()).isEqualTo(2L * TestCluster.BLOCK_BYTES - 1000);
+    assertThat(cluster.shortage().isEnding()).isFalse();
     cluster.workers.values().forEach(worker -> worker.garbageBytes = 1L << 40);
     cluster.run(2);
-    assertThat(cluster.leader.shortage().isEnding()).isTrue();
-    assertThat(cluster.leader.shortageOfJob(1).isEnding()).isTrue();
+    assertThat(cluster.shortage().isEnding()).isTrue();
+    assertThat(cluster.shortageOfJob(1).isEnding()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stopped", "saved", "still writing"})
+  void whatAStoppedWriterLeftIsComingBeforeTheWorkersKnow(String writer) throws IOException {
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    cluster.run(2);
+    for (int i = 0; i < 8; i++) {
+      long block =
+          cluster.log.openBlock(
+              cluster.leader.place(cluster.request("r1w1").build()).orElseThrow());
+      if (writer.equals("saved")) {
+        cluster.log.put("/" + i);
+      } else if (writer.equals("still writing")) {
+        cluster.workers.get("r1w1").open.add(block);
+      }
+    }
+    cluster.workers.values().forEach(worker -> worker.freeBytes = 1000);
+    cluster.run(6);
+
+    // The blocks are released after 20 s.
+    for (int second = 7; second < 28; second++) {
+      cluster.run(1);
+      assertThat(List.of(cluster.shortage(), cluster.shortageOfJob(TestCluster.BLOCK_BYTES)))
+          .allMatch(shortage -> shortage.isEnding() == writer.equals("stopped"));
+    }
+    cluster.run(3);
+    assertThat(cluster.shortage().isEnding()).isFalse();
   }
 
   @Test
@@ -258,10 +285,10 @@ class TrashKeeperTest {
     TestCluster cluster = new TestCluster(2, 3, 1);
     cluster.writeEverywhere(1);
     cluster.setDraining(true, "r1w1");
-    assertThat(cluster.leader.shortage().movesNeedRoom()).isTrue();
+    assertThat(cluster.shortage().movesNeedRoom()).isTrue();
     cluster.run(600);
     assertThat(cluster.blocksOn("r1w1")).isZero();
-    assertThat(cluster.leader.shortage().movesNeedRoom()).isFalse();
+    assertThat(cluster.shortage().movesNeedRoom()).isFalse();
   }
 
   @Test
@@ -293,9 +320,9 @@ class TrashKeeperTest {
     cluster.failOver();
 
     cluster.run(10);
-    assertThat(cluster.leader.shortage().bytes()).isZero();
+    assertThat(cluster.shortage().bytes()).isZero();
     cluster.run(3 * TestCluster.REPAIR_SECONDS);
-    assertThat(cluster.leader.shortage().movesNeedRoom()).isFalse();
+    assertThat(cluster.shortage().movesNeedRoom()).isFalse();
   }
 
   @Test
@@ -321,11 +348,11 @@ class TrashKeeperTest {
       worker.keptInUseBytes = 1L << 30;
     }
     cluster.run(2);
-    assertThat(cluster.leader.shortage().bytes()).isZero();
+    assertThat(cluster.shortage().bytes()).isZero();
 
     cluster.workers.values().forEach(worker -> worker.freeBytes = 0);
     cluster.run(2);
-    assertThat(cluster.leader.shortage().bytes()).isPositive();
+    assertThat(cluster.shortage().bytes()).isPositive();
   }
 
   @Test
@@ -336,13 +363,13 @@ class TrashKeeperTest {
       worker.freeBytes = worker.capacityBytes / 16;
     }
     cluster.run(2);
-    assertThat(cluster.leader.shortage().bytes()).isZero();
-    assertThat(cluster.leader.shortageOfJob(1).bytes()).isEqualTo((96L << 30) / 10 / 3);
-    assertThat(cluster.leader.shortageOfJob(30L << 30).bytes()).isEqualTo(10L << 30);
+    assertThat(cluster.shortage().bytes()).isZero();
+    assertThat(cluster.shortageOfJob(1).bytes()).isEqualTo((96L << 30) / 10 / 3);
+    assertThat(cluster.shortageOfJob(30L << 30).bytes()).isEqualTo(10L << 30);
 
     cluster.stop("r1w1");
     cluster.run(5);
-    assertThat(cluster.leader.shortageOfJob(1).bytes()).isZero();
+    assertThat(cluster.shortageOfJob(1).bytes()).isZero();
   }
 
   @Test
@@ -402,7 +429,7 @@ class TrashKeeperTest {
       worker.hung = hung;
     }
     cluster.run(2);
-    return cluster.leader.shortage().bytes();
+    return cluster.shortage().bytes();
   }
 
   private void discard(String... paths) throws RoostException {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -79,6 +80,7 @@ public final class Controller {
   private final Copies copies;
   private final WitnessPanel panel;
   private final Leases leases;
+  private final AbandonedBlocks abandoned;
   private final OpenWrites writes;
   private final CommitCheck commits;
   private final Placement placement;
@@ -97,6 +99,7 @@ public final class Controller {
     copies = new Copies(topology, roster);
     panel = new WitnessPanel(topology, roster, random);
     leases = new Leases(topology, settings.deleteDelay);
+    abandoned = new AbandonedBlocks(leases, settings.blockSize);
     writes = new OpenWrites(topology, roster, leases.length());
     commits = new CommitCheck(topology, roster);
     placement = new Placement(topology, roster, random);
@@ -238,15 +241,23 @@ public final class Controller {
     return Optional.of(upkeep.build()).filter(work -> work.getSerializedSize() > 0);
   }
 
-  public Shortage shortage() {
+  public Shortage shortage(LongPredicate hasLiveBytes) {
     readClock();
     Duration timeToFree = leases.timeToSettle().plus(settings.deleteDelay).plus(TIME_TO_RECONCILE);
-    return Shortage.of(topology, roster, placement.obstacle().isPresent(), timeToFree);
+    return Shortage.of(
+        topology, roster, comingBytes(hasLiveBytes), placement.obstacle().isPresent(), timeToFree);
   }
 
   /** The same while a job that holds so much is stuck for lack of space. */
-  public Shortage shortageOfJob(long heldBytes) {
-    return shortage().withStuckJob(topology, roster, heldBytes);
+  public Shortage shortageOfJob(long heldBytes, LongPredicate hasLiveBytes) {
+    return shortage(hasLiveBytes)
+        .withStuckJob(topology, roster, comingBytes(hasLiveBytes), heldBytes);
+  }
+
+  private ToLongFunction<String> comingBytes(LongPredicate hasLiveBytes) {
+    return name ->
+        roster.garbageBytes(name).orElse(0)
+            + abandoned.bytesOn(name, hasLiveBytes, roster.nowMillis());
   }
 
   /** What stuck repairs lack. Empty if none does, or if it is too early to tell. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
+import roost.meta.liveness.Leases;
 import roost.meta.liveness.Roster;
 import roost.wire.Frames;
 import roost.wire.health.Status;
@@ -29,17 +30,21 @@ public record Shortage(
     boolean movesNeedRoom,
     Duration timeToReport,
     Duration timeToFree) {
-  /** A heartbeat's answer, a manifest, a measurement and another heartbeat, with slack. */
-  private static final Duration TIME_TO_REPORT = Duration.ofSeconds(8);
-
   /** What a busy worker writes while purged files are being freed. */
   private static final long LOW_BYTES = 16L << 30;
 
   /**
    * A few full workers only sit out, unless writes are {@code refused} without them. A worker that
    * is away may have room, so it never adds to a shortage.
+   *
+   * @param comingBytes what each worker will free without a purge
    */
-  static Shortage of(Topology topology, Roster roster, boolean refused, Duration timeToFree) {
+  static Shortage of(
+      Topology topology,
+      Roster roster,
+      ToLongFunction<String> comingBytes,
+      boolean refused,
+      Duration timeToFree) {
     List<String> all = topology.workers().stream().map(WorkerInfo::getName).toList();
     List<String> staying = staying(topology);
     List<String> working = staying.stream().filter(roster::isWorking).toList();
@@ -59,15 +64,14 @@ public record Shortage(
                     topology.draining().contains(name)
                         || (mostAreLow && roster.status(name) == Status.SILENT))
             .anyMatch(roster::holdsData);
-    int lowAfterwards =
-        lacking(roster, working, name -> roster.garbageBytes(name).orElse(0)).size();
+    int lowAfterwards = lacking.isEmpty() ? 0 : lacking(roster, working, comingBytes).size();
     long bytes = lacking.stream().mapToLong(Long::longValue).sum() / Frames.COPIES;
     return new Shortage(
         roster.awaitsAny(Vitals.FIRST_CONTACT_MILLIS) ? 0 : bytes,
         onlySpaceHelps ? leastForABlock(roster, working) : blockBytes(roster),
         lowAfterwards < lacking.size() && 2 * lowAfterwards <= staying.size(),
         moves,
-        TIME_TO_REPORT,
+        Leases.TIME_TO_REPORT,
         timeToFree);
   }
 
@@ -95,7 +99,8 @@ public record Shortage(
    * disk is low, and a failed task's files are gone at once. Nobody knows how much more it needs,
    * so it gets as much again as it holds, and a tenth of the disks at least.
    */
-  Shortage withStuckJob(Topology topology, Roster roster, long heldBytes) {
+  Shortage withStuckJob(
+      Topology topology, Roster roster, ToLongFunction<String> comingBytes, long heldBytes) {
     List<String> staying = staying(topology);
     if (staying.stream().anyMatch(roster::mayBeBackSoon)) {
       return this;
@@ -103,16 +108,12 @@ public record Shortage(
     long tenth =
         staying.stream().filter(roster::isWorking).mapToLong(roster::capacityBytes).sum() / 10;
     long wanted = Math.max(heldBytes, tenth) / Frames.COPIES;
-    long garbage =
-        staying.stream()
-            .filter(roster::isWorking)
-            .mapToLong(name -> roster.garbageBytes(name).orElse(0))
-            .sum();
+    long coming = staying.stream().filter(roster::isWorking).mapToLong(comingBytes).sum();
     // A job asks only once it has been stuck for a while, so the reports are in.
     return new Shortage(
         Math.max(bytes, wanted),
         leastBytes,
-        garbage / Frames.COPIES >= wanted,
+        coming / Frames.COPIES >= wanted,
         movesNeedRoom,
         Duration.ZERO,
         timeToFree);

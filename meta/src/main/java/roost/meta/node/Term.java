@@ -13,6 +13,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,7 @@ import roost.meta.LossWatch;
 import roost.meta.MetaState;
 import roost.meta.Trust;
 import roost.meta.blocks.Blocks;
+import roost.meta.blocks.Catalog;
 import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
 import roost.meta.leader.RepairPurges;
@@ -344,16 +346,24 @@ final class Term implements AutoCloseable {
 
   private boolean collectTrash() throws RoostException, InterruptedException {
     UploadService.abortAbandoned(proposer, losses);
-    OptionalLong held = stuckJobBytes.getAndSet(OptionalLong.empty());
-    Shortage shortage =
-        call(
-            leader ->
-                held.isPresent() ? leader.shortageOfJob(held.getAsLong()) : leader.shortage());
+    Shortage shortage = shortage();
     long now = call(Controller::nowMillis);
     boolean more = trash.collect(shortage, now);
     Outlook.Trash outlook = trash.outlook(now);
     room = call(leader -> leader.room(outlook));
     return more;
+  }
+
+  private Shortage shortage() throws RoostException {
+    OptionalLong held = stuckJobBytes.getAndSet(OptionalLong.empty());
+    try (View.Snapshot snapshot = proposer.log().readLocal()) {
+      LongPredicate live = new Catalog(snapshot)::hasLiveBytes;
+      return call(
+          leader ->
+              held.isPresent()
+                  ? leader.shortageOfJob(held.getAsLong(), live)
+                  : leader.shortage(live));
+    }
   }
 
   /** A look reads the whole trash, so this has a thread of its own. */
