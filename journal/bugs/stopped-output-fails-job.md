@@ -19,4 +19,4 @@ So refused tasks now pause until the workers have room for the estimate, or for 
 
 **Cost.** The estimate errs towards waiting. A job that is somewhat too large, and has lost an attempt, fails after 15 minutes and not at once.
 
-**Leads from an independent tester (a model), each seen once.** A job that fitted used up 8 of 10 removals in the trash, apparently while its killed attempt's output waited to be freed. One that was somewhat too large said that the disks were full through pauses of four minutes, with 96% free. Neither has a test or a fix yet.
+**Later.** That output also [cost the trash](stopped-output-costs-trash.md), and a paused job [said that empty disks were full](paused-job-says-disks-are-full.md).

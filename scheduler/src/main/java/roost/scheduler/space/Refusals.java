@@ -148,6 +148,14 @@ public final class Refusals {
     return paused && stuckTasks.containsKey(EVERY_TASK);
   }
 
+  /** Whether an attempt that has written so much has room to get further than the refused ones. */
+  public boolean roomHasReturned(String worker, long outputBytes) {
+    return stuckHomes.isEmpty()
+        && ledgers.couldStore(Math.max(1, refusedOutputBytes - outputBytes))
+        && stuckTasks.keySet().stream()
+            .allMatch(task -> roomOn(worker) > ROOMIER * outgrownByTask.getOrDefault(task, 0L));
+  }
+
   public long refusedOutputBytes() {
     return refusedOutputBytes;
   }

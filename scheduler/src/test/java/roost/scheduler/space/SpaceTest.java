@@ -236,20 +236,53 @@ class SpaceTest extends SpaceScenario {
     script.submit(spec().setMaps(1).setReduces(0));
     submitSecondJob();
 
-    eachSecond(
-        180,
-        () ->
-            script
-                .running(MAP)
-                .forEach(
-                    run ->
-                        script.failForSpace(
-                            run, DISK_BYTES / (run.id().getJob() == JOB ? 2 : 30))));
-
+    bothFillTheDisks(30, 120);
+    assertThat(script.proposed).hasSize(1);
+    bothFillTheDisks(30, 30);
     assertThat(script.proposed)
         .extracting(Command::getEndJob)
         .extracting(EndJob::getJob, EndJob::getYieldsTo)
         .containsExactly(tuple(2L, JOB), tuple(JOB, 0L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 4})
+  @KnownBug("A hopeless job is spared for as long as another's files may take to go")
+  void itFailsWithinAMinuteAsItDoesAlone(int othersPartOfADisk) {
+    script.submit(spec().setMaps(1).setReduces(0));
+    submitSecondJob();
+    bothFillTheDisks(othersPartOfADisk, 60);
+    assertThat(script.proposed).anyMatch(command -> command.getEndJob().getJob() == JOB);
+  }
+
+  private void bothFillTheDisks(int othersPartOfADisk, int seconds) {
+    eachSecond(
+        seconds,
+        () -> {
+          for (Run run : script.running(MAP)) {
+            script.failForSpace(
+                run, DISK_BYTES / (run.id().getJob() == JOB ? 2 : othersPartOfADisk));
+          }
+        });
+  }
+
+  @Test
+  void aWaitForRoomIsNoReasonForABackupButALaterStallIs() {
+    script.submit(spec().setMaps(2).setReduces(0));
+    measure(Trash.GIVING, 0, 0, 0);
+    Run waiting = script.running(MAP).getLast();
+    script.running(MAP).forEach(run -> writes(run, 0.1f, 1, 0));
+    script.pass(Duration.ofSeconds(1));
+    script.finish(script.running(MAP).getFirst());
+    script.commitResults();
+
+    eachSecond(120, () -> writes(waiting, 0.5f, DISK_BYTES / 4, 1000));
+    writes(waiting, 0.6f, DISK_BYTES / 3, 0);
+    script.pass(Duration.ofSeconds(1));
+    assertThat(script.running(MAP)).containsExactly(waiting);
+
+    script.pass(Duration.ofSeconds(10));
+    assertThat(script.running(MAP)).hasSize(2);
   }
 
   @Test

@@ -39,12 +39,30 @@ class StoppedOutputTest extends SpaceScenario {
     measure(Trash.NOTHING, DISK_BYTES / 4, DISK_BYTES / 4, DISK_BYTES / 4);
     script.pass(Duration.ofMinutes(1));
     assertThat(script.runs).isEmpty();
-    assertThat(script.core.report(JOB).getWaiting(0)).startsWith("The disks are full");
+    assertThat(script.core.report(JOB).getWaiting(0))
+        .startsWith("The output is expected to need more room");
 
     HOLDERS.forEach(worker -> hasRoom(worker, DISK_BYTES / partOfADisk));
     script.pass(Duration.ofSeconds(seconds));
     assertThat(script.runs).as(until).hasSize(2);
     assertThat(script.proposed).isEmpty();
+  }
+
+  @Test
+  void aJobThatHasRoomAgainDoesNotSayThatTheDisksAreFull() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.GIVING, 0, 0, 0);
+    script.outgrow(script.only(MAP), 0);
+    script.pass(Duration.ofSeconds(1));
+    refuseBlocks(script.only(MAP), DISK_BYTES / 2);
+    script.pass(Duration.ofSeconds(10));
+    assertThat(script.core.report(JOB).getWaiting(0)).startsWith("The disks are full");
+
+    HOLDERS.forEach(worker -> hasRoom(worker, DISK_BYTES / 3));
+    writes(script.only(MAP), DISK_BYTES / 3, 0);
+    assertThat(script.core.report(JOB).getWaitingList()).isEmpty();
+    writes(script.only(MAP), DISK_BYTES / 3, 1000);
+    assertThat(script.core.report(JOB).getWaiting(0)).startsWith("The disks are full");
   }
 
   @Test

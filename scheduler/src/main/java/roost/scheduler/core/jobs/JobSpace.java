@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -148,9 +149,24 @@ final class JobSpace implements Tenant {
     return workers.stream().map(Worker::name).toList();
   }
 
-  /** The latest refusal. */
-  String complaint() {
-    return complaint;
+  /** What the job's status says of space. */
+  Optional<String> reasonToWait() {
+    if (refusals.pausesWriters()) {
+      return Optional.of(
+          "The output is expected to need more room than the disks have free. Tasks pause for up to"
+              + " four minutes, in case stopped attempts still hold it");
+    }
+    boolean writersWait = waitingOutputBytes().isPresent();
+    boolean getsOn =
+        !writersWait
+            && running()
+                .anyMatch(each -> refusals.roomHasReturned(each.worker.name(), each.outputBytes()));
+    if (refusals.isStuck() && !getsOn) {
+      return Optional.of("The disks are full. Remove files or add workers. " + complaint);
+    }
+    return writersWait
+        ? Optional.of("The disks are full. Tasks wait for room that is being freed")
+        : Optional.empty();
   }
 
   /** Without the copies. */

@@ -49,12 +49,7 @@ final class Reports {
       return List.of("Workers are attaching to a new scheduler");
     }
     List<String> reasons = new ArrayList<>();
-    if (job.space.refusals().isStuck()) {
-      reasons.add(
-          line("The disks are full. Remove files or add workers. " + job.space.complaint()));
-    } else if (job.space.waitingOutputBytes().isPresent()) {
-      reasons.add("The disks are full. Tasks wait for room that is being freed");
-    }
+    job.space.reasonToWait().map(Reports::line).ifPresent(reasons::add);
     for (TaskSet taskSet : job.tasks.sets) {
       int forSlots = 0;
       for (HolderQueue queue : taskSet.backlog.queues()) {

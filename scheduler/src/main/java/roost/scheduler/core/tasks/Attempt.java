@@ -21,6 +21,7 @@ public final class Attempt implements Occupant {
 
   private long startedAt;
   private long advancedAt;
+  private long nanosWithoutRoom;
   private double startFraction;
   private double fraction;
   private String status = "";
@@ -68,18 +69,28 @@ public final class Attempt implements Occupant {
   public void restartClock(long now) {
     startedAt = now;
     advancedAt = now;
+    nanosWithoutRoom = 0;
     startFraction = fraction;
   }
 
   public void progress(AttemptProgress progress, long now) {
     status = progress.getStatus();
     noteOutput(progress);
-    roomWait = Duration.ofMillis(progress.getRoomWaitMillis());
+    noteRoomWait(Duration.ofMillis(progress.getRoomWaitMillis()), now);
     if (progress.hasReadShare()) {
       readShare = OptionalDouble.of(progress.getReadShare());
     }
     if (progress.getFraction() > fraction) {
       fraction = Math.min(1, progress.getFraction());
+      advancedAt = now;
+    }
+  }
+
+  /** That wait is no slowness: a backup would wait too, and then need the room a second time. */
+  private void noteRoomWait(Duration latest, long now) {
+    roomWait = latest;
+    if (roomWait.isPositive()) {
+      nanosWithoutRoom += stalled(now);
       advancedAt = now;
     }
   }
@@ -146,8 +157,8 @@ public final class Attempt implements Occupant {
    * Nanoseconds to go at its speed so far. A stalled attempt is expected to stall as long again.
    */
   public double remaining(long now) {
-    double atItsSpeed =
-        timedProgress() > 0 ? (advancedAt - startedAt) * (1 - fraction) / timedProgress() : 0;
+    long worked = advancedAt - startedAt - nanosWithoutRoom;
+    double atItsSpeed = timedProgress() > 0 ? worked * (1 - fraction) / timedProgress() : 0;
     return Math.max(atItsSpeed, (double) stalled(now));
   }
 }
