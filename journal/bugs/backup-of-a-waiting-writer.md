@@ -11,3 +11,6 @@
 **Test.** `SpaceTest.aWaitForRoomIsNoReasonForABackupButALaterStallIs`.
 
 **Cost.** None known. A backup that began before the disks filled still runs on, and needs its own room. That case was not tried.
+
+**`job-too-big` failed in both runs on four cores** of a busy machine: the job without reduces had not ended in 60 s. In one, no attempt had yet been refused or was waiting. In the other, the first was refused after 56 s, and none was running 3 s later.
+Neither run purged anything. That looks like the [known time to fill the disks](job-too-big-fails-late.md), but the earlier build was not run on those cores.
