@@ -327,4 +327,17 @@ class NamesOfVariantsTest extends ScanFixture {
     assertThat(variantsAndCarriers()).isEqualTo("1 3");
     assertThat(counted("Names listed in sets that match no variant")).isEqualTo(1);
   }
+
+  @Test
+  void aTurnedDeletionsIdSettlesWhichOfTwoListedIndelsItIs() throws IOException {
+    records("1 100 chr1:100:CA:C C CA . . PR" + RARE_REF, OTHER);
+    gene("chr1:100:CA:C", "chr1:100:C:CA");
+    save("anno.txt", "chr1:100:CA:C G LoF\nchr1:100:C:CA G splice\n");
+    assertThat(variantsAndCarriers()).isEqualTo("1 1");
+    assertThat(counted("Names listed in sets that match no variant")).isEqualTo(1);
+
+    // An ID with sorted alleles may be either's.
+    records("1 100 chr1:100:C:CA CA C . . PR" + RARE_ALT, OTHER);
+    assertFails("two categories");
+  }
 }

@@ -179,6 +179,32 @@ public final class Definitions {
 
   /** The sets that list or annotate a variant by any of its names. */
   SortedMap<Integer, Membership> setsOf(List<Name> variant) throws BadInputException {
+    SortedMap<Integer, Membership> found = lookUp(variant);
+    for (Map.Entry<Integer, Membership> part : found.entrySet()) {
+      if (part.getValue().disputed) {
+        List<Name> sure =
+            variant.stream()
+                .filter(name -> variant.stream().noneMatch(id -> id.overrules(name)))
+                .toList();
+        part.setValue(lookUp(sure).getOrDefault(part.getKey(), part.getValue()));
+      }
+      if (part.getValue().disputed && !part.getValue().listedAs.isEmpty()) {
+        throw new BadInputException(
+            "%s gives one variant two categories in set %s, as %s. Keep one of those lines."
+                .formatted(
+                    options.annotations(),
+                    Names.shown(sets.get(part.getKey()).name()),
+                    Names.shown(
+                        part.getValue().annotatedAs.stream()
+                            .map(Name::text)
+                            .sorted()
+                            .collect(joining(" and ")))));
+      }
+    }
+    return found;
+  }
+
+  private SortedMap<Integer, Membership> lookUp(List<Name> variant) {
     SortedMap<Integer, Membership> found = new TreeMap<>();
     for (Name name : variant) {
       long hash = Names.hash(name.text());
@@ -196,20 +222,6 @@ public final class Definitions {
               part.annotatedAs.add(name);
             }
           });
-    }
-    for (Map.Entry<Integer, Membership> part : found.entrySet()) {
-      if (part.getValue().disputed && !part.getValue().listedAs.isEmpty()) {
-        throw new BadInputException(
-            "%s gives one variant two categories in set %s, as %s. Keep one of those lines."
-                .formatted(
-                    options.annotations(),
-                    Names.shown(sets.get(part.getKey()).name()),
-                    Names.shown(
-                        part.getValue().annotatedAs.stream()
-                            .map(Name::text)
-                            .sorted()
-                            .collect(joining(" and ")))));
-      }
     }
     return found;
   }

@@ -1,5 +1,7 @@
 package roost.scan.selection;
 
+import roost.scan.shuffle.SpeltPlace;
+
 /**
  * One name of a variant, and the allele that it means.
  *
@@ -11,5 +13,14 @@ public record Name(String text, Allele allele) {
     ALT,
     REF,
     RARER
+  }
+
+  /** Whether this is an ID that spells a deletion, and the other the turned record's own place. */
+  public boolean overrules(Name other) {
+    SpeltPlace spelt = SpeltPlace.in(text);
+    return allele == Allele.REF
+        && spelt != null
+        && spelt.ref().startsWith(spelt.alt())
+        && spelt.turnedRound().toString().equals(other.text);
   }
 }
