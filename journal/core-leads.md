@@ -8,7 +8,7 @@ Models that read or tested Roost left these. Those that proved to be bugs are in
 |---|---|
 | `Relocation` can choose two holders on one machine | It can. The copy on a third machine stands by, and repair spreads the group before that is let go. `fsck` counts machines. `RelocationTest.aStandbyOnAThirdMachineStaysUntilTheHoldersAreOnThree` passed with no change |
 | `can-stop` ignores racks | Each group has a holder that is alone in its rack, so hardly a worker could ever stop. The manual now says that the next failure is a machine's |
-| The leader's records of forgotten workers have no bound | There is one for each name that a worker ever had, and only a node's secret can add one. Drains and mount points must outlast the forgetting. Read only. No queue was tested under overload for this |
+| The leader's records of forgotten workers have no bound | There is one for each name that a worker ever had, and only a node's secret can add one. Drains and mount points must outlast the forgetting. Read only. Queues [were tried under overload](overload-and-unexplained.md) later |
 | `Overtaking` may starve a task | Results and ends of jobs have no names, so they are never held back. A save is held back only if its path or a folder above it changes within each round trip. An import of 3,000 files took 9 s beside a loop of `share` on its parent, which got only four through |
 | Raft's election time-out ignores pings | A ping shows that a process lives, not that it can replicate. An election costs only time. Read only |
 

@@ -20,7 +20,7 @@ Both ran on three cores of a machine whose load was over 100.
 | A worker started anew in `job-too-big` | One run on `22047840` | Each worker started once. The run failed, since its job without reduces had not ended in 60 s |
 
 That run's logs gave a lead: 43 of its 76 failed attempts were kept maps that found no inventory.
-Not tried: the job with 20 million files, the client's call that failed on 600 workers, and the reads from disk in some first nights.
+Not tried here: the job with 20 million files. The client's failed call and the reads from disk [were tried later](../overload-and-unexplained.md).
 
 ## Tries with a small shuffle buffer
 
