@@ -25,6 +25,7 @@ import roost.consensus.storage.BufferedTransaction;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.OpenFiles;
+import roost.meta.namespace.RevocationLog;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Sight;
 import roost.meta.namespace.Snapshots;
@@ -36,6 +37,7 @@ import roost.wire.JobTrust;
 import roost.wire.RoostException;
 import roost.wire.proto.ChangeGroup;
 import roost.wire.proto.Command;
+import roost.wire.proto.EndedRight;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Priority;
 import roost.wire.proto.Purged;
@@ -422,6 +424,62 @@ class PrivacyTest {
 
     assertThat(log.seenBy("carl", "/")).isEmpty();
     assertThat(log.seenBy("erin", "/ann/export")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/ann/old", "/ann/old/export", "after the removal"})
+  void soDoesOneByARemovedSourcesPath(String shared) throws IOException {
+    PrivacyTest later = new PrivacyTest();
+    for (PrivacyTest both : List.of(this, later)) {
+      both.put("ann", "/ann/old/export/f");
+      both.run("ann", snapshot("/ann/old/export", "/ann/paper"));
+      both.run("ann", share("/ann/paper", it -> it.addRead("carl").addRead("erin")));
+      if (!shared.startsWith("/")) {
+        both.run("ann", toTrash("/ann/old"));
+      }
+      String path = shared.startsWith("/") ? shared : "/ann/old/export";
+      both.run("ann", share(path, it -> it.addRead("carl").addRead("erin")));
+    }
+    if (shared.startsWith("/")) {
+      later.run("ann", toTrash("/ann/old"));
+    }
+    later.run("ann", share("/ann/old/export", it -> it.addRevoke("carl")));
+
+    Restoration.freeze(log.index, log.store);
+    log.upkeep(Upkeep.newBuilder().addAllEndAgain(later.log.state.revocations().getEndedList()));
+    run("admin", Command.newBuilder().setRelocate(Relocate.newBuilder().setResume(true)));
+
+    assertRefused(DENIED, "lack", () -> log.seenBy("carl", "/ann/paper/f"));
+    assertThat(log.seenBy("erin", "/ann/paper")).hasSize(1);
+  }
+
+  @Test
+  void aBackupFromBeforeTheUpgradeLosesThemByOrdinaryCommands() throws IOException {
+    TestLog backup = TestLog.withBlock(5);
+    TestLog later = TestLog.withBlock(5);
+    ChangeGroup lab = ChangeGroup.newBuilder().setName("lab").build();
+    for (TestLog both : List.of(backup, later)) {
+      both.countAll();
+      both.put("/data/a/f", "/data/b/f");
+      both.run(by("admin", Command.newBuilder().setChangeGroup(lab.toBuilder().addAdd("carl"))));
+      both.run(by("admin", share("/data/a", it -> it.addRead("carl").addRead("erin"))));
+      both.run(by("admin", share("/data/b", it -> it.addRead("@lab"))));
+    }
+    later.format = 6;
+    later.run(by("admin", move("/data", "/renamed")));
+    later.run(by("admin", share("/renamed", it -> it.addRevoke("carl"))));
+    later.run(by("admin", Command.newBuilder().setChangeGroup(lab.toBuilder().addRemove("carl"))));
+    List<EndedRight> remembered = later.state.revocations().getEndedList();
+
+    Restoration.freeze(backup.index, backup.store);
+    for (Command.Builder again : RevocationLog.asCommands(backup.store, remembered)) {
+      backup.run(again);
+    }
+    backup.run(Command.newBuilder().setRelocate(Relocate.newBuilder().setResume(true)));
+
+    assertThat(backup.seenBy("carl", "/")).isEmpty();
+    assertThat(backup.seenBy("erin", "/data/a")).hasSize(1);
+    assertThat(RevocationLog.asCommands(backup.store, remembered)).isEmpty();
   }
 
   @Test

@@ -83,8 +83,13 @@ public final class FolderShares {
           "Cannot share %s: only an owner or an admin can, and you are %s. Nothing was changed"
               .formatted(path, actor.owner()));
     }
-    boolean ofSnapshots = knowsGuests && new RemovedSources(store, rights).share(path, request);
-    boolean ofRemoved = revokeRemoved(store, rights, path, request.getRevokeList());
+    boolean ofSnapshots =
+        knowsGuests && new RemovedSources(store, index, rights).share(path, request);
+    Map<Long, Shares> inTheTrash = revokeRemoved(store, rights, path, request.getRevokeList());
+    if (knowsGuests) {
+      RevocationLog.noteBelow(store, index, inTheTrash, request.getRevokeList());
+    }
+    boolean ofRemoved = !inTheTrash.isEmpty();
     boolean done = request.getReadCount() == 0 ? ofRemoved || ofSnapshots : ofSnapshots;
     if (done && request.getWriteCount() == 0 && !reach.whole()) {
       return;
@@ -255,6 +260,7 @@ public final class FolderShares {
     save(store, folder, change(of(store, folder), Share.newBuilder().addRevoke(who).build()));
     if (folder != Tree.ROOT) {
       var _ = revokeBelow(store, folder, all(store), List.of(who));
+      RemovedSources.revokeAtOrBelow(store, folder, who);
     }
   }
 
@@ -276,12 +282,12 @@ public final class FolderShares {
 
   /**
    * Ends shares of her folders that were removed from the path, since snapshots of them are read by
-   * those. Returns whether there were any.
+   * those. Returns their former shares.
    */
-  private static boolean revokeRemoved(
+  private static Map<Long, Shares> revokeRemoved(
       Transaction store, Rights rights, FilePath path, List<String> revoked) throws RoostException {
     if (revoked.isEmpty() || path.isRoot()) {
-      return false;
+      return Map.of();
     }
     Share revocation = Share.newBuilder().addAllRevoke(revoked).build();
     Lineage lineage = new Lineage(store, path);
@@ -293,11 +299,15 @@ public final class FolderShares {
           && lineage.covers(folder)
           && isRemoved(store, folder)
           && rights.ofFolder(folder, "").owns()) {
-        changed.put(folder, left);
+        changed.put(folder, shared.getValue());
       }
     }
-    changed.forEach((folder, left) -> save(store, folder, left));
-    return !changed.isEmpty();
+    changed.forEach((folder, former) -> save(store, folder, change(former, revocation)));
+    return changed;
+  }
+
+  static boolean isAtOrBelow(View view, long folder, long top) {
+    return folder == top || above(view, folder).contains(top);
   }
 
   static boolean isRemoved(View view, long folder) {

@@ -2,19 +2,22 @@ package roost.meta.namespace;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import roost.consensus.Transaction;
 import roost.meta.stored.Link;
 import roost.meta.stored.SnapshotRecord;
 import roost.wire.RoostException;
 import roost.wire.proto.Share;
+import roost.wire.proto.Shares;
 
 /**
  * Lets {@code share} reach the snapshots whose sources have been removed. No path leads to such a
  * source, so it goes by the one that it had when the snapshot was taken, and by its last.
  */
-record RemovedSources(Transaction store, Rights rights) {
+record RemovedSources(Transaction store, long index, Rights rights) {
   /**
    * Returns whether the path named such a source of hers. A new reader gets only the snapshots, and
    * only if they are what the path names: a newer folder there is another matter.
@@ -25,6 +28,7 @@ record RemovedSources(Transaction store, Rights rights) {
     }
     Link present = Tree.current(store).find(path);
     Lineage lineage = new Lineage(store, path);
+    Map<Long, Shares> formerReaders = new TreeMap<>();
     List<SnapshotRecord> bySource = new ArrayList<>();
     for (SnapshotRecord each : new Snapshots(store).all()) {
       boolean itself = present != null && present.getSnapshot() == each.getInfo().getId();
@@ -41,13 +45,29 @@ record RemovedSources(Transaction store, Rights rights) {
             FolderShares.change(each.getReadersList(), request.getRevokeList(), added);
         FolderShares.requireFewEnough(readers.size());
         Snapshots.save(store, each.toBuilder().clearReaders().addAllReaders(readers));
+        formerReaders.merge(
+            each.getSource(),
+            Shares.newBuilder().addAllReaders(each.getReadersList()).build(),
+            (one, other) -> one.toBuilder().mergeFrom(other).build());
         if (removed && !itself) {
           bySource.add(each);
         }
       }
     }
+    RevocationLog.noteBelow(store, index, formerReaders, request.getRevokeList());
     revokeAbove(bySource, Share.newBuilder().addAllRevoke(request.getRevokeList()).build());
     return !bySource.isEmpty();
+  }
+
+  /** Takes a reader off the snapshots whose sources lie, or lay, at or below a folder. */
+  static void revokeAtOrBelow(Transaction store, long folder, String who) {
+    for (SnapshotRecord each : new Snapshots(store).all()) {
+      if (each.getReadersList().contains(who)
+          && FolderShares.isAtOrBelow(store, each.getSource(), folder)) {
+        Set<String> readers = FolderShares.change(each.getReadersList(), List.of(who), List.of());
+        Snapshots.save(store, each.toBuilder().clearReaders().addAllReaders(readers));
+      }
+    }
   }
 
   /** The share that opens a source may be that of a folder which was removed along with it. */
@@ -60,10 +80,12 @@ record RemovedSources(Transaction store, Rights rights) {
       }
     }
     folders.removeIf(folder -> !FolderShares.isShared(store, folder) || !isHerRemoved(folder));
-    for (long folder : folders) {
-      FolderShares.save(
-          store, folder, FolderShares.change(FolderShares.of(store, folder), revocation));
-    }
+    Map<Long, Shares> former = new TreeMap<>();
+    folders.forEach(folder -> former.put(folder, FolderShares.of(store, folder)));
+    former.forEach(
+        (folder, shares) ->
+            FolderShares.save(store, folder, FolderShares.change(shares, revocation)));
+    RevocationLog.noteBelow(store, index, former, revocation.getRevokeList());
   }
 
   private boolean isHerRemoved(long folder) {

@@ -245,7 +245,7 @@ public record Snapshots(View view) {
     return pathOf(record.getFolder());
   }
 
-  private @Nullable FilePath pathOf(long folderId) {
+  @Nullable FilePath pathOf(long folderId) {
     List<String> names = new ArrayList<>();
     for (long id = folderId; id != Tree.ROOT; ) {
       FolderRecord folder = FolderTotals.read(view, id);

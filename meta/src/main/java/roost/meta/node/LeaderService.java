@@ -245,7 +245,7 @@ final class LeaderService {
         current.call(leader -> leader.heartbeat(beat)).toBuilder().mergeFrom(ids);
     reply.setWantsWitness(current.hearWitness(beat, ids));
     Revocations revocations = state.revocations();
-    if (beat.getRemembered().getIndex() > revocations.getIndex()) {
+    if (beat.getRemembered().getIndex() > revocations.getIndex() || repeatsAsNew()) {
       repeatWithdrawals(beat, revocations, current);
     }
     if (state.isFrozen()) {
@@ -273,14 +273,26 @@ final class LeaderService {
     }
   }
 
-  private void repeatRevocations(Heartbeat beat, Revocations logged, Term current) {
+  private void repeatRevocations(Heartbeat beat, Revocations logged, Term current)
+      throws RoostException {
     List<EndedRight> lost =
         RevocationLog.lost(beat.getRemembered().getEndedList(), logged.getEndedList());
-    Command.Builder again =
-        Command.newBuilder().setUpkeep(Upkeep.newBuilder().addAllEndAgain(lost));
-    if (!lost.isEmpty() && state.activeFormat() >= Withdrawals.REMEMBERED_SINCE_FORMAT) {
-      repeat(again, beat, current);
+    if (lost.isEmpty()) {
+      return;
     }
+    if (repeatsAsNew()) {
+      try (View.Snapshot snapshot = log.readLocal()) {
+        RevocationLog.asCommands(snapshot, lost).forEach(again -> repeat(again, beat, current));
+      }
+    } else {
+      repeat(
+          Command.newBuilder().setUpkeep(Upkeep.newBuilder().addAllEndAgain(lost)), beat, current);
+    }
+  }
+
+  /** In a backup from before the upgrade, a repeat raises the index above every worker's list. */
+  private boolean repeatsAsNew() {
+    return state.isFrozen() && state.activeFormat() < Withdrawals.REMEMBERED_SINCE_FORMAT;
   }
 
   private void repeat(Command.Builder again, Heartbeat beat, Term current) {
