@@ -206,6 +206,53 @@ class PurgeMarksTest {
     assertThat(covered("/c/batch/a", "/c")).isTrue();
   }
 
+  @Test
+  void aLargeTreeMayBeLoadedAfreshThoughFilesWereMovedWithinIt() throws IOException {
+    log.put(IntStream.range(0, 20_001).mapToObj(i -> "/c/" + i).toArray(String[]::new));
+    log.run(move("/c/batch", "/c/sub/done"));
+    log.run(by("admin", purge("/c")));
+    log.reap(10_000);
+
+    assertThat(covered("/c/batch/a", "/c")).isFalse();
+  }
+
+  @Test
+  void theNextDeliveryTakesThePathOfARemovedFileAndAMovedOne() throws IOException {
+    log.run(toTrash("/c/batch/a"));
+    load(log.file("/c/batch/a", 7), false);
+    log.run(move("/c/batch", "/c/done"));
+    log.run(by("admin", purge("/c/done/a")));
+    NamedFile.Builder next = log.file("/c/batch/a", 8).toBuilder();
+    next.getDataBuilder().setSourceModifiedNanos((log.timeMillis + 1000) * 1_000_000);
+
+    assertThat(covered("/c/batch/a", 100, "/c")).isTrue();
+    assertThat(covered("/c/batch/a", 7, "/c")).isTrue();
+    load(next.build(), false);
+  }
+
+  @Test
+  void theMarksOfManyRemovalsWithLongPastsTakeSeveralEntries() throws IOException {
+    String deep = "/d".repeat(14) + "/";
+    log.put(IntStream.range(0, 100).mapToObj(i -> deep + "0/f" + i).toArray(String[]::new));
+    for (int i = 0; i < 7; i++) {
+      log.run(move(deep + i, i == 6 ? "/old" : deep + (i + 1)));
+    }
+    for (int i = 0; i < 100; i++) {
+      log.run(toTrash("/old/f" + i));
+    }
+    Command.Builder round = by("admin", purge("/old"));
+
+    long next = log.run(round).getPurged().getNextId();
+    assertThat(log.trash("/")).hasSizeBetween(40, 99);
+
+    while (next != 0) {
+      round.getPurgeBuilder().setFromId(next);
+      next = log.run(round).getPurged().getNextId();
+    }
+    assertThat(IntStream.range(0, 100))
+        .allSatisfy(i -> assertThat(covered(deep + "0/f" + i, "/d")).isTrue());
+  }
+
   private void purgeInALargeTree() throws RoostException {
     log.put(IntStream.range(0, 20_001).mapToObj(i -> "/out/" + i).toArray(String[]::new));
     log.run(move("/c/batch/a", "/out/sub/a"));

@@ -1,5 +1,7 @@
 package roost.meta.namespace;
 
+import roost.meta.tables.Values;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -39,10 +41,20 @@ public final class PastMarks {
     add(Tree.current(store, Trash.folderOf(part.getId())).way(place), place);
   }
 
+  /** The look-ups that the last link on the way to a place takes, whatever is below it. */
+  static int workFor(List<Link> way, FilePath place) {
+    return PastPaths.of(way, place).stream().mapToInt(PastMarks::workFor).sum();
+  }
+
+  /** Each folder on it takes two, and a walk from there. */
+  private static int workFor(PastPath past) {
+    return past.getNamesCount() * (past.getNamesCount() + 5) / 2;
+  }
+
   private void add(List<Link> way, FilePath place) {
     mark(PastPaths.of(way, place), way.getLast());
     if (way.getLast().hasFolder() && !markAllBelow(way.getLast().getFolder())) {
-      leaveToReaper(store, way.getLast().getFolder());
+      leaveToReaper(way.getLast().getFolder());
     }
   }
 
@@ -69,28 +81,32 @@ public final class PastMarks {
     for (PastPath past : paths) {
       if (past.getFolders(0) != Tree.ROOT
           || !new FilePath(past.getNamesList()).isAtOrBelow(named)) {
-        work += PurgeMarks.addPast(store, past, purged);
+        PurgeMarks.addPast(store, past, purged);
+ work += workFor(past);
       }
     }
   }
 
-  private static void leaveToReaper(Transaction store, long folder) {
-    store.put(Table.UNMARKED_FOLDERS.key(folder), new byte[0]);
+  private void leaveToReaper(long folder) {
+    store.put(
+        Table.UNMARKED_FOLDERS.key(folder),
+        PastPath.newBuilder().addAllNames(named.names()).build().toByteArray());
   }
 
-  /** Whether the entries of a folder need {@link #addLate}. */
-  static boolean areDueIn(Transaction store, long folder) {
-    return store.get(Table.UNMARKED_FOLDERS.key(folder)) != null;
+  /** Null unless the entries of a folder need {@link #addLate}. */
+  static @Nullable PastMarks dueIn(Transaction store, long folder) {
+    PastPath named = Values.find(store, Table.UNMARKED_FOLDERS.key(folder), PastPath.parser());
+    return named == null ? null : new PastMarks(store, new FilePath(named.getNamesList()));
   }
 
   /** For an entry that is being freed. Returns the work. */
-  static int addLate(Transaction store, Link purged) {
+  int addLate(Link purged) {
     if (purged.hasFolder()) {
-      leaveToReaper(store, purged.getFolder());
+      leaveToReaper(purged.getFolder());
     }
-    return purged.getPastPathsList().stream()
-        .mapToInt(past -> PurgeMarks.addPast(store, past, purged))
-        .sum();
+    int before = work;
+    mark(purged.getPastPathsList(), purged);
+    return work - before;
   }
 
   /** For such a folder, once it is empty. */

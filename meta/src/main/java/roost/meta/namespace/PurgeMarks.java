@@ -89,13 +89,12 @@ public final class PurgeMarks {
     }
   }
 
-  /** For a path that an entry had before a move. Returns the number of look-ups. */
-  static int addPast(Transaction store, PastPath past, Link purged) {
+  /** For a path that an entry had before a move. */
+  static void addPast(Transaction store, PastPath past, Link purged) {
     PurgeMark mark =
         markOf(purged, past.getLeftMillis())
             .setLeftNanos(TimeUnit.MILLISECONDS.toNanos(past.getLeftMillis()))
             .build();
-    int work = 0;
     for (int depth = 0; depth < past.getNamesCount(); depth++) {
       long folder = past.getFolders(depth);
       List<String> below = past.getNamesList().subList(depth, past.getNamesCount());
@@ -104,9 +103,7 @@ public final class PurgeMarks {
       if (exists && (successor == null || !successor.hasFile())) {
         merge(store, key(folder, below), mark);
       }
-      work += 2 + below.size();
     }
-    return work;
   }
 
   private static void put(Transaction store, Actor actor, byte[] key, Link purged) {
@@ -124,24 +121,28 @@ public final class PurgeMarks {
         : PurgeMark.newBuilder().setUntilNanos(TimeUnit.MILLISECONDS.toNanos(millis));
   }
 
-  /** A path that had files of several sizes goes by time instead. */
   private static void merge(Transaction store, byte[] key, PurgeMark mark) {
-    PurgeMark before = Values.find(store, key, PurgeMark.parser());
-    PurgeMark.Builder both = mark.toBuilder();
-    if (before != null) {
-      boolean bothLeft = before.getLeftNanos() != 0 && mark.getLeftNanos() != 0;
-      both.setLeftNanos(bothLeft ? Math.max(before.getLeftNanos(), mark.getLeftNanos()) : 0);
-      if (before.hasUntilNanos() || mark.hasUntilNanos() || before.getSize() != mark.getSize()) {
-        both.clearSize().setUntilNanos(Math.max(latestSource(before), latestSource(mark)));
-      }
+    PurgeMark other = Values.find(store, key, PurgeMark.parser());
+    if (other == null) {
+      store.put(key, mark.toByteArray());
+    } else {
+      PurgeMark both = endOf(other) <= endOf(mark) ? union(other, mark) : union(mark, other);
+      store.put(key, both.toByteArray());
     }
-    store.put(key, both.build().toByteArray());
   }
 
-  private static long latestSource(PurgeMark mark) {
-    if (mark.hasUntilNanos()) {
-      return mark.getUntilNanos();
+  /** A mark has room for one size, so an earlier file of another goes by time. */
+  private static PurgeMark union(PurgeMark earlier, PurgeMark later) {
+    boolean otherSize =
+        earlier.hasSize() && !(later.hasSize() && later.getSize() == earlier.getSize());
+    if (!otherSize && !earlier.hasUntilNanos()) {
+      return later;
     }
+    long until = otherSize ? endOf(earlier) : earlier.getUntilNanos();
+    return later.toBuilder().setUntilNanos(Math.max(until, later.getUntilNanos())).build();
+  }
+
+  private static long endOf(PurgeMark mark) {
     return mark.getLeftNanos() == 0 ? Long.MAX_VALUE : mark.getLeftNanos();
   }
 
@@ -191,11 +192,11 @@ public final class PurgeMarks {
         // Nothing may fill the very gap that the purge left. Elsewhere, new files pass.
         boolean inTheGap =
             mark.getLeftNanos() == 0 && depth == way.size() && Table.number(key) == way.getLast();
-        boolean isNew =
-            mark.hasUntilNanos()
-                ? source.getSourceModifiedNanos() > mark.getUntilNanos()
-                : source.getSize() != mark.getSize() || depth < path.names().size();
-        if (inTheGap || !isNew) {
+        boolean oldEnough =
+            mark.hasUntilNanos() && source.getSourceModifiedNanos() <= mark.getUntilNanos();
+        boolean sameSize =
+            mark.hasSize() && source.getSize() == mark.getSize() && depth == path.names().size();
+        if (inTheGap || oldEnough || sameSize) {
           String below = String.join("/", path.names().subList(depth, path.names().size()));
           ByteString pass =
               ByteString.copyFrom(key)

@@ -109,21 +109,21 @@ public final class Reaper {
   }
 
   private void drain(Orphan orphan) {
-    boolean unmarked = PastMarks.areDueIn(store, orphan.getFolder());
+    PastMarks marks = PastMarks.dueIn(store, orphan.getFolder());
     Child rest;
     try (Children children =
         Tree.current(store).children(orphan.getFolder(), orphan.getResume().toByteArray())) {
       for (rest = children.next(); rest != null && budget > 0; rest = children.next()) {
         store.delete(Table.LINKS.key(orphan.getFolder(), rest.name));
         Link link = rest.link.parse();
-        budget -= unmarked ? PastMarks.addLate(store, link) : 0;
+        budget -= marks == null ? 0 : marks.addLate(link);
         release(link);
       }
     }
     if (rest == null) {
       ORPHANS.removeFirst(store);
       FolderTotals.forget(store, orphan.getFolder());
-      if (unmarked) {
+      if (marks != null) {
         PastMarks.forget(store, orphan.getFolder());
       }
     } else {
