@@ -75,6 +75,30 @@ class PurgeTest {
   }
 
   @Test
+  void aPurgeInRoundsTracesASnapshotsFileThroughARemovedFolder() throws IOException {
+    log.put("/in/p/calls", "/in/other", "/old/batch/x");
+    log.run(TestLog.snapshot("/in", "/freeze"));
+    log.run(move("/in/p", "/old/batch/p"));
+    discard("/old/batch/p");
+    log.run(purge(log.trash("/old/batch/p").getFirst()));
+    log.run(move("/old", "/study"));
+    discard("/study/batch");
+    for (int i = 0; i < 300; i++) {
+      String path = "/study" + "/d".repeat(50) + "/" + i;
+      log.put(path);
+      discard(path);
+    }
+    Command.Builder purge = purge("/study");
+    Purged first = log.run(purge).getPurged();
+    purge.getPurgeBuilder().setFromId(first.getNextId());
+
+    assertThat(first.getNextId()).isPositive();
+    assertThat(log.run(purge).getPurged().getNextId()).isZero();
+    log.reap(10_000);
+    assertThat(log.liveBytes()).isEqualTo(FILE_BYTES);
+  }
+
+  @Test
   void whatIsRestoredDuringThePurgeOfALongTrashGoesToo() throws IOException {
     for (int i = 0; i < 7000; i++) {
       log.put("/c/" + i);

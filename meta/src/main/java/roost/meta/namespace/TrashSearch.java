@@ -1,10 +1,7 @@
 package roost.meta.namespace;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.stored.Link;
 import roost.meta.stored.Removal;
@@ -33,19 +30,17 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
       throws RoostException {
     boolean recursive = request.getRecursive();
     long fromId = request.getFromId();
-    byte[] from = Trash.name(fromId).getBytes(UTF_8);
     Lineage lineage = new Lineage(view, path);
     List<RemovedPart> parts = new ArrayList<>();
     String doubtful = "";
     OldFolders stray = null;
     List<Link> relatedFolders = new ArrayList<>();
     long work = 0;
-    try (Children trash = Tree.current(view).children(Trash.FOLDER, from);
-        Children attic = Tree.current(view).children(Attic.FOLDER, from)) {
-      for (Children.Child child = next(trash, attic); child != null; child = next(trash, attic)) {
+    try (RemovalWalk removals = new RemovalWalk(view, actor, fromId)) {
+      for (Children.Child child = removals.next(); child != null; child = removals.next()) {
         long id = Trash.id(child.name);
         if (work + lineage.foldersSeen() > MOST_WORK) {
-          return new TrashSearch(parts, doubtful, id);
+          return new TrashSearch(parts, doubtful, removals.resumingAt(id));
         }
         Link link = child.link.parse();
         Removal removal = link.getRemoval();
@@ -87,11 +82,6 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
     }
     boolean cleared = stray == null || (fromId == 0 && !stray.mayHaveComeTo(path, relatedFolders));
     return new TrashSearch(parts, cleared ? "" : doubtful, 0);
-  }
-
-  private static Children.@Nullable Child next(Children first, Children then) {
-    Children.Child child = first.next();
-    return child == null ? then.next() : child;
   }
 
   /** Whether a part needs the folder at this path to follow the moves of the folders above. */
