@@ -28,3 +28,17 @@ To abort at every quiet close would lose files, since many programs close a fini
 **Cost.** One pass over the visible descriptors, repeated only for a file that is newer than it, and one more `lstat` for each file. That was not timed. A worker of the earlier release fails an import that names such a file.
 
 I first tried Linux's read lease, which is refused while a file is open for writing. It told the two apart for the file's owner, but any other user got `EACCES` in both cases, and workers don't own their sources.
+
+## Behind links, and from `scp`
+
+An independent tester (a model) found three gaps.
+
+| Gap | Cause | Outcome |
+|---|---|---|
+| `import` saved a cut file that its source named through a link | The command kept only descriptors whose real path lay below the source | It also walks the source's first 10,000 names, shallowest first. **Links beyond those are still missed.** Handing the job every open file's path would tell others unrelated names, and would fail most imports on older workers |
+| `put` saved one through a hard link with another name | It looked only at descriptors with the same last name | A file with several links is also sought by its inode, which Linux shows since 5.14 |
+| `put` saved a stalled `scp` upload | The server makes itself undumpable, which hides its descriptors from all but root | **Not fixed.** The read lease would serve a file's owner, but needs a native call, which the client's Java 17 lacks |
+
+**Tests.** `ImporterTest.theCommandFindsAWriterBehindSymbolicLinks` and `andOneBehindAHardLink`.
+
+**Cost.** That walk before each import, and one more `stat` for each file. Neither was timed.

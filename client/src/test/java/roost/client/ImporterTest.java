@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.client.tree.ImportEntry;
 import roost.client.tree.TreeImport;
+import roost.client.tree.UnfinishedFiles;
 import roost.testing.KnownBug;
 
 class ImporterTest extends ClusterTestBase {
@@ -132,6 +133,32 @@ class ImporterTest extends ClusterTestBase {
     client.put(source.resolve("cut"), "/closed");
 
     assertThat(cluster.meta.entries).containsOnlyKeys("/", "/t", "/t/whole", "/closed");
+  }
+
+  @Test
+  void theCommandFindsAWriterBehindSymbolicLinks() throws IOException {
+    Path work = Files.createDirectory(folder.resolve("work"));
+    Files.createSymbolicLink(work.resolve("loop"), work);
+    link("file", work.resolve("cut"));
+    link("excluded", work.resolve("cut"));
+    link("broken", work.resolve("none"));
+    link("folder", work);
+    try (OutputStream paused = Files.newOutputStream(work.resolve("cut"))) {
+      paused.write(1);
+      assertThat(UnfinishedFiles.below(source, List.of(Path.of("excluded"))))
+          .containsExactly(Path.of("file"), Path.of("folder/cut"));
+    }
+    assertThat(UnfinishedFiles.below(source, List.of())).isEmpty();
+    assertThat(UnfinishedFiles.below(source.resolve("absent"), List.of())).isEmpty();
+  }
+
+  @Test
+  void andOneBehindAHardLink() throws IOException {
+    try (OutputStream paused = Files.newOutputStream(folder.resolve("cut"))) {
+      paused.write(1);
+      Files.createLink(source.resolve("f"), folder.resolve("cut"));
+      assertThat(UnfinishedFiles.below(source, List.of())).containsExactly(Path.of("f"));
+    }
   }
 
   @Test

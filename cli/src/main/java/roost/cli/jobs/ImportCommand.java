@@ -80,7 +80,12 @@ public final class ImportCommand implements Callable<Integer> {
       }
       var order =
           new ImportJob.Order(
-              root, target, workers, exclusions, UnfinishedFiles.below(root), withPurged);
+              root,
+              target,
+              workers,
+              exclusions,
+              UnfinishedFiles.below(root, exclusions),
+              withPurged);
       // Refuses a file in the way. The workers make the folder, once they have seen the source.
       new Namespace(client.meta()).folderAt(target);
       JobSpec.Builder spec =

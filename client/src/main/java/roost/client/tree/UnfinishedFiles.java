@@ -5,19 +5,26 @@ import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +37,16 @@ public final class UnfinishedFiles {
   /** The clock that stamps files lags by less than this. */
   private static final long LAG_MILLIS = 50;
 
+  private static final int MOST_NAMES_WALKED = 10_000;
+
   private static @Nullable UnfinishedFiles latest;
 
   private final long seenMillis = System.currentTimeMillis();
 
   /** By the last name of their files. To look at any other file might hang on its mount. */
   private final Map<Path, List<Path>> descriptors = new HashMap<>();
+
+  private @Nullable Map<String, List<Path>> byInode;
 
   private UnfinishedFiles() {
     for (Path process : numbersIn(Path.of("/proc"))) {
@@ -48,10 +59,12 @@ public final class UnfinishedFiles {
   }
 
   /** Relative to the folder, which need not exist here. */
-  public static List<Path> below(Path folder) throws IOException {
+  public static List<Path> below(Path folder, List<Path> excluded) throws IOException {
     Path top = Files.exists(folder) ? folder.toRealPath() : folder;
-    Set<Path> found = new TreeSet<>();
-    for (List<Path> named : new UnfinishedFiles().descriptors.values()) {
+    UnfinishedFiles now = new UnfinishedFiles();
+    Set<Path> found =
+        new TreeSet<>(Files.isDirectory(top) ? now.amongFirstFiles(top, excluded) : List.of());
+    for (List<Path> named : now.descriptors.values()) {
       for (Path descriptor : named) {
         Path file = targetOf(descriptor);
         if (file.startsWith(top) && writes(descriptor, file)) {
@@ -62,12 +75,74 @@ public final class UnfinishedFiles {
     return List.copyOf(found);
   }
 
-  static void requireFinished(Path file, FileTime modified) throws IOException {
-    Path name = (Files.isSymbolicLink(file) ? file.toRealPath() : file).getFileName();
-    for (Path descriptor : seenAfter(modified).descriptors.getOrDefault(name, List.of())) {
-      if (writes(descriptor, file)) {
-        throw new IOException(REASON);
+  /** Only a walk finds those that links lead to. A whole one could take hours. */
+  private List<Path> amongFirstFiles(Path top, List<Path> excluded) {
+    Set<Path> passedOver = new HashSet<>(excluded);
+    Set<Object> entered = new HashSet<>();
+    List<Path> found = new ArrayList<>();
+    Deque<Path> folders = new ArrayDeque<>(List.of(top));
+    for (int left = MOST_NAMES_WALKED; left > 0 && !folders.isEmpty(); ) {
+      for (Path entry : namesIn(folders.remove(), "*", left)) {
+        left--;
+        if (passedOver.contains(top.relativize(entry))) {
+          continue;
+        }
+        try {
+          BasicFileAttributes attributes = LocalWalk.attributes(entry);
+          if (attributes.isDirectory() && entered.add(attributes.fileKey())) {
+            folders.add(entry);
+          } else if (attributes.isRegularFile() && has(entry)) {
+            found.add(top.relativize(entry));
+          }
+        } catch (IOException ignored) {
+          // The import reports what it can't read.
+        }
       }
+    }
+    return found;
+  }
+
+  static void requireFinished(Path file, FileTime modified) throws IOException {
+    if (seenAfter(modified).has(file)) {
+      throw new IOException(REASON);
+    }
+  }
+
+  private boolean has(Path file) throws IOException {
+    Path name = (Files.isSymbolicLink(file) ? file.toRealPath() : file).getFileName();
+    return Stream.concat(
+            descriptors.getOrDefault(name, List.of()).stream(), underOtherNames(file).stream())
+        .anyMatch(descriptor -> writes(descriptor, file));
+  }
+
+  /** The descriptors that may have come to a file by another of its hard links. */
+  private List<Path> underOtherNames(Path file) throws IOException {
+    if (!file.getFileSystem().supportedFileAttributeViews().contains("unix")) {
+      return List.of();
+    }
+    Map<String, Object> inode = Files.readAttributes(file, "unix:nlink,ino");
+    return Integer.valueOf(1).equals(inode.get("nlink"))
+        ? List.of()
+        : byInode().getOrDefault("ino:\t" + inode.get("ino"), List.of());
+  }
+
+  private synchronized Map<String, List<Path>> byInode() {
+    if (byInode == null) {
+      byInode =
+          descriptors.values().stream()
+              .flatMap(List::stream)
+              .collect(Collectors.groupingBy(UnfinishedFiles::inodeLineOf));
+    }
+    return byInode;
+  }
+
+  /** Linux has it since 5.14, and asks no mount for it. */
+  private static String inodeLineOf(Path descriptor) {
+    Path info = Path.of(descriptor.toString().replace("/fd/", "/fdinfo/"));
+    try (Stream<String> lines = Files.lines(info)) {
+      return lines.filter(line -> line.startsWith("ino:")).findFirst().orElse("");
+    } catch (IOException | UncheckedIOException closedOrHidden) {
+      return "";
     }
   }
 
@@ -108,10 +183,12 @@ public final class UnfinishedFiles {
   }
 
   private static List<Path> numbersIn(Path folder) {
-    try (DirectoryStream<Path> names = Files.newDirectoryStream(folder, "[0-9]*")) {
-      List<Path> found = new ArrayList<>();
-      names.forEach(found::add);
-      return found;
+    return namesIn(folder, "[0-9]*", Integer.MAX_VALUE);
+  }
+
+  private static List<Path> namesIn(Path folder, String glob, int most) {
+    try (DirectoryStream<Path> names = Files.newDirectoryStream(folder, glob)) {
+      return StreamSupport.stream(names.spliterator(), false).limit(most).toList();
     } catch (IOException | DirectoryIteratorException endedOrHidden) {
       return List.of();
     }
