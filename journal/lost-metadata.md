@@ -27,7 +27,7 @@ The `loss` scenario cuts the log up to three times, as old folders, a recovery o
 
 1,500 seeds found no bug in the product. Two planted defects fail 48 and 8 of 60 seeds.
 The `cluster` scenario did show that an epoch can rise in the middle of a term without any loss, which the model had not allowed for.
-It has no jobs, removals or clashing eras, and no worker stays away through a resume. `IdsTest`, `RelocationTest`, `IdMemoryTest` and `LostChangesTest` cover those.
+Jobs and removals [came later](gaps-in-tests.md). It has no clashing eras, and no worker stays away through a resume. `IdsTest`, `RelocationTest`, `IdMemoryTest` and `LostChangesTest` cover those.
 
 ## A leader that dies early
 

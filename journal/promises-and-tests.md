@@ -116,7 +116,7 @@ Each of these was reported against another system. Ids resolve at `https://issue
 - The runner's clusters have six to nine workers and run for minutes, so the metadata log is seldom trimmed under faults.
   `LogAndSnapshotTest` and `UntrustedFolderTest` cover snapshots, and `OperatorTest` covers `roost meta replace`.
 - Withdrawal is tested where sweeps come every few seconds. No test waits out the real pauses, so the 13 hours are a sum of constants. Nor does
-  one reach the hour after which a silent source is dropped, or the 14 days after which unused output goes. `later-nights` looks only in `kept/`.
+  one reach the hour after which a silent source is dropped. The shuffle's `FullDiskTest` sets a kept shuffle's age past the 14 days. `later-nights` looks only in `kept/`.
 - Kept shuffles give way on a full disk only in a test whose free space is made up. No fault checks that.
 - The runner's long writes may fail, since they outlast outages. `LongWriteTest` demands that they succeed.
 - The runner's imports are small, and their source never changes. It makes no backup and sets no quota, and its clients are admins but for one [guest who reads](independent-check.md#in-the-fault-runner). Only the later nights restore from the trash,

@@ -34,4 +34,3 @@ After lost metadata changes, a job begins with its first stage again. The lost h
 
 - `shared` values end with their stage, so each stage parses the table again. Keeping them needs the runner to know that a forgotten run has a successor.
 - Temporary files have three copies. One would do if a lost file ran its task again, but the stage's shuffle is gone by then.
-- The whole-cluster simulation runs no staged job. Its oracle would need to follow runs: judge each run's hidden folder with `JobJudge`, and give its frames to the next as input.
