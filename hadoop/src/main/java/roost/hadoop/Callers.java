@@ -35,6 +35,11 @@ final class Callers {
     return methods().contains("org.apache.hadoop.tools.mapred.CopyMapper.canSkip");
   }
 
+  static boolean dropWhatTheyCannotList() {
+    return methods()
+        .contains("org.apache.hadoop.tools.SimpleCopyListing$FileStatusProcessor.processItem");
+  }
+
   private static List<String> methods() {
     return StackWalker.getInstance()
         .walk(

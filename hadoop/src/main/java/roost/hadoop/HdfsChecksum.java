@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.FileSystem;
@@ -85,9 +86,14 @@ final class HdfsChecksum extends FileChecksum {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return (other instanceof HdfsChecksum own && storedCrc != null && own.storedCrc != null)
-        ? storedCrc.equals(own.storedCrc)
-        : super.equals(other);
+    if (!(other instanceof HdfsChecksum own)) {
+      return super.equals(other);
+    }
+    if (storedCrc != null && own.storedCrc != null) {
+      return storedCrc.equals(own.storedCrc);
+    }
+    byte[] bytes = getBytes();
+    return bytes.length > 0 && Arrays.equals(bytes, own.getBytes());
   }
 
   @Override

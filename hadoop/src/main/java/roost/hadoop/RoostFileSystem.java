@@ -247,7 +247,14 @@ public final class RoostFileSystem extends FileSystem {
 
   @Override
   public FileStatus[] listStatus(Path folder) throws IOException {
-    return call(folder, statuses()::list).toArray(FileStatus[]::new);
+    try {
+      return call(folder, statuses()::list).toArray(FileStatus[]::new);
+    } catch (IOException e) {
+      if (e instanceof FileNotFoundException || !Callers.dropWhatTheyCannotList()) {
+        throw e;
+      }
+      return new FileStatus[] {new FailedListing(folder, e)};
+    }
   }
 
   @Override

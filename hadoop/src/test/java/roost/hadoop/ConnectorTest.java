@@ -36,6 +36,7 @@ import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.io.IOUtils;
 import org.apache.hadoop.io.MD5Hash;
 import org.apache.hadoop.security.AccessControlException;
+import org.apache.hadoop.tools.CopyFilter;
 import org.apache.hadoop.tools.DistCp;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -317,6 +318,50 @@ class ConnectorTest {
         .run(new String[] {"-update", path("from").toString(), path("to").toString()});
 
     assertHolds(path("to/file"), SMALL);
+  }
+
+  @Test
+  void checksumsThatTakeAReadAreEqualOnlyIfItSucceeds() throws IOException {
+    FileChecksum one = new HdfsChecksum(fs, file, SMALL.length, null);
+    FileChecksum other = new HdfsChecksum(fs, file, SMALL.length, null);
+
+    assertThat(one).isNotEqualTo(other);
+    write(fs, file, SMALL);
+    assertThat(one).isEqualTo(other);
+  }
+
+  @Test
+  void distCpFailsAndDeletesNothingIfAFolderCannotBeListed(@TempDir File local) throws Exception {
+    write(fs, path("from/sub/deep/file"), SMALL);
+    write(fs, path("to/sub/deep/file"), SMALL);
+    Configuration conf = forDistCp(local);
+    conf.setClass("distcp.filters.class", ClosingFilter.class, CopyFilter.class);
+    conf.setBoolean("distcp.simplelisting.randomize.files", false);
+    conf.set("fs.roost.other.conf", Cluster.clientFile("analyst").toString());
+    String[] line = {
+      "-update", "-delete", "roost://other" + folder + "/from", path("to").toString()
+    };
+
+    assertThat(new DistCp(conf, null).run(line)).isNotZero();
+
+    assertHolds(path("to/sub/deep/file"), SMALL);
+  }
+
+  /** Cuts DistCp off from its source between two of its listings. */
+  public static final class ClosingFilter extends CopyFilter {
+    private final FileSystem source;
+
+    public ClosingFilter(Configuration conf) throws IOException {
+      source = new Path("roost://other/").getFileSystem(conf);
+    }
+
+    @Override
+    public boolean shouldCopy(Path path) {
+      if (path.getName().equals("deep")) {
+        IOUtils.closeStream(source);
+      }
+      return true;
+    }
   }
 
   @Test
