@@ -12,7 +12,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.api.BadInputException;
+import roost.testing.KnownBug;
 
 /**
  * Holds every row of random designs to its accuracy. Try others with -Dseed, -Ddesigns, -Dsamples.
@@ -52,6 +54,13 @@ class RandomDesignsTest {
   void strongEffectsInASmallStudy() throws IOException {
     assertRowsMatch(603_181, 400);
     assertRowsMatch(604_329, 400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_146, 100_261})
+  @KnownBug("With about 100 samples, a rare case/control row differs from an independent fit")
+  void tinyStudies(long seed) throws IOException {
+    assertRowsMatch(seed, 100);
   }
 
   /** Each Z is from Newton's method with 60 digits. The oracle once stopped short here. */
