@@ -1,14 +1,14 @@
 package roost.meta.namespace;
 
-import roost.meta.tables.Values;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.meta.stored.Link;
 import roost.meta.stored.PastPath;
 import roost.meta.tables.Table;
+import roost.meta.tables.Values;
 import roost.wire.RoostException;
 import roost.wire.proto.RemovedPart;
 
@@ -42,8 +42,8 @@ public final class PastMarks {
   }
 
   /** The look-ups that the last link on the way to a place takes, whatever is below it. */
-  static int workFor(List<Link> way, FilePath place) {
-    return PastPaths.of(way, place).stream().mapToInt(PastMarks::workFor).sum();
+  static int workFor(FilePath named, List<Link> way, FilePath place) {
+    return outside(named, PastPaths.of(way, place)).stream().mapToInt(PastMarks::workFor).sum();
   }
 
   /** Each folder on it takes two, and a walk from there. */
@@ -78,13 +78,19 @@ public final class PastMarks {
   }
 
   private void mark(List<PastPath> paths, Link purged) {
-    for (PastPath past : paths) {
-      if (past.getFolders(0) != Tree.ROOT
-          || !new FilePath(past.getNamesList()).isAtOrBelow(named)) {
-        PurgeMarks.addPast(store, past, purged);
- work += workFor(past);
-      }
+    for (PastPath past : outside(named, paths)) {
+      PurgeMarks.addPast(store, past, purged);
+      work += workFor(past);
     }
+  }
+
+  private static List<PastPath> outside(FilePath named, List<PastPath> paths) {
+    return paths.stream()
+        .filter(
+            past ->
+                past.getFolders(0) != Tree.ROOT
+                    || !new FilePath(past.getNamesList()).isAtOrBelow(named))
+        .toList();
   }
 
   private void leaveToReaper(long folder) {

@@ -74,7 +74,10 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
         }
         for (FilePath part : meant) {
           work += (long) WORK_PER_NAME * part.names().size();
-          if (Tree.current(view, Trash.folderOf(id)).find(Trash.place(id, was, part)) != null) {
+          FilePath place = Trash.place(id, was, part);
+          List<Link> way = Tree.current(view, Trash.folderOf(id)).way(place);
+          if (way.size() == place.names().size()) {
+            work += PastMarks.workFor(path, way, place);
             parts.add(RemovedPart.newBuilder().setId(id).setPath(part.toString()).build());
           }
         }

@@ -88,7 +88,10 @@ public enum Table {
   ATTIC_BILLS('$'),
   /** Folder id and the digest of a purged path below it, to PurgeMark. */
   PURGE_MARKS('!'),
-  /** The id of a purged folder whose entries' past paths have no marks yet, to a PastPath with the names that the purge gave. */
+  /**
+   * The id of a purged folder whose entries' past paths have no marks yet, to a PastPath with the
+   * names that the purge gave.
+   */
   UNMARKED_FOLDERS('?'),
   /** The one Revocations. */
   REVOCATIONS('w'),
