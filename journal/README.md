@@ -6,6 +6,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 [bugs/](bugs/README.md) has one file for each bug.
 
 - [Backup and restore](backup-and-restore.md)
+- [Gaps in the tests of `3ae707c4`](gaps-in-tests.md)
 - [bzip2, xz and zstd](other-compression.md)
 - [The baseline](baseline.md)
 - [Tests that were changed](changed-tests.md)
@@ -17,6 +18,8 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [Design review: the storage side](design-review-storage.md)
 - [One queue for each disk](disk-queue.md)
 - [Several disks in one worker](disks.md)
+- [Tries at overload, and at two unexplained events](overload-and-unexplained.md)
+- [Repeating purges after a restore](repeating-purges.md)
 - [What became of the review of release `0058348`](review-follow-up.md)
 - [The fault runner](fault-runner.md)
 - [Following the manual on separate machines](following-the-manual.md)

@@ -58,3 +58,16 @@ Both failures are bash's own rules, but a user who only follows the refusal's ad
 All 57 scripts of `jobs`, `limits`, `power`, `nights`, `clients`, `answers` and `calibration` ran as they stand, and 55 held. `failed-stage-unnoticed` and `head-drops-the-rest` gave no verdict, as before.
 
 The scan's five checks passed at `6d781dfa`, with the public cohorts, and with the new seeds 9301 to 9304.
+
+## At `4d2771e8` and `69c3f1ee`
+
+At the first, 108 of 113 scripts held and none showed a bug. They were those of all folders but `rights`, `guards` and the seven above. These gave no verdict, as before: `cold-start-trusts-dismissed-notaries`, `one-outdated-node-stops-cluster`, `health-while-restarting`, `replaced-disk-unused` and `vote-during-append`.
+
+At the second, the 42 faults outside CI's main run were split into four batches, and three of them passed, with 32 faults. The fourth ran only at `4d2771e8`, on five cores, and was stopped before its check. There `flip-shuffle` reported no progress, with its job still reducing. Too few cores are the likely cause, but that was not shown.
+
+**Testers' leads that nobody has followed.**
+
+- After a start on five old folders, one metadata node took 135 s to catch up, on overloaded cores.
+- A late job submission could make a purged output again. `get` of a folder above a closed snapshot once exited 0 without a word.
+- A model's lone swapped insertion may take a new batch's opposite deletion. `SwappedIndels` may turn a poorly imputed common indel of a sound model.
+- PLINK's `.missing.hap` was refused as genotypes, and a table was refused after ages with little spread had all risen by a year.

@@ -10,6 +10,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A VCF in a wrapping that the scan couldn't open was skipped](wrapped-vcf-skipped.md)
 - [A VCF under another name was only counted as skipped](vcf-under-other-name.md)
 - [A background process in its own session hung the task](stream-background-process.md)
+- [A backup attempt took the room that its original waited for](backup-of-a-waiting-writer.md)
 - [A bare mount point passed beside a disk that had never seen it in use](mount-point-unknown-to-the-other-disk.md)
 - [A batch in a text format was skipped like an index](text-genotypes-skipped.md)
 - [A batch whose calls were all in LGT was taken as missing](batch-without-gt.md)
@@ -59,6 +60,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A full temporary folder emptied the trash, and a full data disk cost tries](full-tmp-empties-trash.md)
 - [A gene test fitted rounding as a covariate](gene-fit-on-rounding.md)
 - [A gene test took an ALT that no set listed](gene-takes-the-other-alt.md)
+- [A gene whose hit was withheld looked like a null gene](doubtful-gene-looks-null.md)
 - [A group whose only live copy was a standby's was never repaired](standby-alone-not-repaired.md)
 - [A guest got others' files from a folder's past](new-host-gets-others-past.md)
 - [A guest kept her subfolder after she left the group](guest-outlasts-her-group.md)
@@ -79,6 +81,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A job kept high priority after its owner left the group](high-priority-outlasts-group.md)
 - [A job met what an earlier one had left in its runner](next-job-met-leftovers.md)
 - [A job reported more reused bytes than its input has](reused-bytes-of-stages.md)
+- [A job said that empty disks were full](paused-job-says-disks-are-full.md)
 - [A job succeeded on a failed attempt's kept output, or on a mix of two attempts](failed-attempt-kept.md)
 - [A job that can never fit failed late](job-too-big-fails-late.md)
 - [A job that fitted failed for its stopped attempt's output](stopped-output-fails-job.md)
@@ -140,6 +143,8 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A part's trailer went to another file](trailer-gets-the-wrong-files.md)
 - [A plotted scan's output depended on its submitter](points-depend-on-submitter.md)
 - [A power cut left an empty export](export-power-cut.md)
+- [A purge failed if it found one removal twice](purge-finds-removal-twice.md)
+- [A purge in several rounds left a file in a snapshot](long-purge-misses-snapshot.md)
 - [A purge left unfinished uploads to its path](purge-leaves-uploads.md)
 - [A purge named the snapshots that another had changed](purge-names-others-snapshots.md)
 - [A purge of a moved folder missed what had been removed from a purged one inside it](purge-loses-lineage.md)
@@ -190,6 +195,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A second column of ids was fitted as a covariate](second-id-column.md)
 - [A set list with tabs between its variants was refused](regenies-set-list-refused.md)
 - [A set lost a covariate whose outliers lay outside it](set-lost-a-covariate.md)
+- [A set that listed both of a repeat's indels was refused](set-with-both-indels-refused.md)
 - [A set that many samples lack could have a wrong Z](gene-step-error-too-small.md)
 - [A shared value carried a reference into kept output](shared-value-in-kept-work.md)
 - [A shipped program lost to the worker's](stream-shadowed-program.md)
@@ -211,6 +217,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A static field carried a reference into kept output](static-field-in-kept-work.md)
 - [A stop just after a failed entry never ended](stop-after-a-failed-entry-hangs.md)
 - [A stopped attempt made later jobs fail](failed-initialiser-spoils-runner.md)
+- [A stopped attempt's output cost the trash](stopped-output-costs-trash.md)
 - [A stopped worker's sweeper could still write](sweeper-outlives-close.md)
 - [A stray full stop made a level, and full-width digits a contig](near-twin-names.md)
 - [A streamed job succeeded with half of its output, or with other output than bash gives](stream-traps.md)
@@ -253,6 +260,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [After a restart, a shuffle that needed every worker failed for space](restart-fails-large-shuffle.md)
 - [After a restore, `fsck` named sound files and passed lost ones](fsck-wrong-after-restore.md)
 - [After a restore, `fsck` passed a small file that had been freed](fsck-passes-small-freed-file.md)
+- [After a restore, a jar could find what it kept of files that were closed to it](kept-output-outlasts-restore.md)
 - [After an upgrade from format 1, the metadata nodes disagreed and saved files vanished](upgrade-splits-members.md)
 - [After an upgrade, any analyst could purge the whole cohort](purge-without-owner.md)
 - [After an upgrade, the first writer of a common folder could read all of it](first-writer-reads-a-common-folder.md)
@@ -263,12 +271,14 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [An S3 put that raced a delete got 404](s3-put-gets-404.md)
 - [An abandoned S3 delete removed a newer file](abandoned-request-lands-late.md)
 - [An abandoned recovery wiped out a later one](abandoned-recovery-wins.md)
+- [An analyst's `meta resume` left no entry in the audit trail](refused-resume-unrecorded.md)
 - [An archive hid a batch behind its first MiB](archive-hid-a-batch.md)
 - [An argument that was left out of `keep`'s text gave stale output](argument-left-out-of-keep.md)
 - [An encrypted archive was skipped](encrypted-archive-skipped.md)
 - [An encrypted batch inside an archive was skipped](encrypted-member-skipped.md)
 - [An excluded file came in through a second mount of its folder](excluded-file-in-second-mount.md)
 - [An idle metadata node with a hung disk counted as ready](idle-metadata-disk-hung.md)
+- [An import brought a purged file back at the path that it was moved from](import-undoes-purge-after-move.md)
 - [An import exited 5 after it had saved files](import-exits-5-after-saving.md)
 - [An import ran for ever on a name that was listed twice](import-never-ends.md)
 - [An import ran on after its owner had lost the right to write](import-outlasts-revocation.md)
@@ -299,6 +309,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Copies that nobody could reach counted as healthy](cut-off-copies-counted.md)
 - [Covariates were dropped that weren't redundant](covariates-dropped.md)
 - [Damage that was met during another repair was not repaired](damage-report-ignored.md)
+- [DistCp exited 0 without a folder that it could not list](distcp-drops-a-folder.md)
 - [Eight workers without runners failed a job that others could run](many-workers-without-runners.md)
 - [Empty splits of a gzip file started mappers](stream-gzip-splits.md)
 - [Exit 5, "nothing changed", after a change](exit-5-after-a-change.md)
@@ -329,6 +340,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Many files under a long path couldn't be saved](long-paths-in-bulk.md)
 - [Names that were not UTF-8 became other names](latin1-arguments.md)
 - [Names took the wrong variant, or none](names-take-the-wrong-variant.md)
+- [New samples gave a model the opposite indel](old-models-swapped-indels.md)
 - [New samples still took the mean at some indels that were turned round](model-indel-needed-too-much-proof.md)
 - [New samples took the mean at an indel that their batch had turned round](model-indel-turned-round.md)
 - [No backup overtook a slow machine's maps](slow-machine-holds-a-later-night.md)
@@ -396,6 +408,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [The fault `flip-blocks` reran up to all of a scan's maps](flip-blocks-reruns.md)
 - [The launcher's locale overrode a command's](stream-locale.md)
 - [The manual contradicted itself in 17 places](pages-that-disagreed.md)
+- [The marks of past paths stalled the log, and held back files that were never purged](past-marks-stall-the-log.md)
 - [The newest removal was purged first](newest-removal-purged-first.md)
 - [The next import brought a purged file back](import-undoes-purge.md)
 - [The page named a snapshot's private source](page-names-private-source.md)
@@ -419,6 +432,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Two histories shared a term, and a node answered from the lost one](same-term-two-histories.md)
 - [Two hung disks stopped every write](hung-rack-stops-writes.md)
 - [Two kinds of S3 write ignored their conditions](s3-conditions-ignored.md)
+- [Two kinds of revocation still did not outlast a restore](restore-reopens-more-shares.md)
 - [Two loads of a cohort give the same rows in other Parquet bytes](parquet-bytes-by-load.md)
 - [Two overlapping Spark appends lost rows](two-appends-lose-rows.md)
 - [Two replacements of an empty file stopped all metadata nodes](two-markers-stop-metadata.md)
@@ -455,6 +469,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [`get` blamed a sound file](get-names-a-sound-file.md)
 - [`get` could replace a new file](get-overwrites.md)
 - [`get` failed midway, or said that nothing had changed](get-long-name.md)
+- [`get` took longer over a small output than over a large one](get-crawls-over-small-output.md)
 - [`hadoop fs -ls FILE` was audited as a read](hadoop-status-audited-as-read.md)
 - [`import` never stored a file dated after 2262](import-time-after-2262.md)
 - [`import` stored a new mount as an empty folder](import-misses-new-mount.md)
