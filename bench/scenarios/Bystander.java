@@ -2,8 +2,6 @@ import module java.base;
 
 import roost.client.ClientConfig;
 import roost.client.Listing;
-import roost.client.MemoryFile;
-import roost.client.Progress;
 import roost.client.RoostClient;
 import roost.client.jobs.JobClient;
 import roost.wire.RoostException;
@@ -67,16 +65,15 @@ final class Bystander {
     return RoostClient.connect(ClientConfig.load(Path.of(conf)), null);
   }
 
-  private void storeFiles(RoostClient admin) throws IOException {
-    Stream<MemoryFile> files =
-        IntStream.range(0, FOLDERS * FILES_PER_FOLDER)
-            .mapToObj(
-                number -> {
-                  String name = number % FOLDERS + "/" + number;
-                  byte[] content = storedContent(top + "/stored/" + name);
-                  return new MemoryFile(name, ByteBuffer.wrap(content));
-                });
-    admin.put(files.iterator(), top + "/stored", new Progress());
+  private void storeFiles(RoostClient admin) throws Exception {
+    List<Future<String>> stored = new ArrayList<>();
+    for (int number = 0; number < FOLDERS * FILES_PER_FOLDER; number++) {
+      String path = top + "/stored/" + number % FOLDERS + "/" + number;
+      stored.add(calls.submit(() -> write(admin, path, storedContent(path))));
+    }
+    for (Future<String> file : stored) {
+      file.get();
+    }
   }
 
   private void finish(RoostClient admin) throws InterruptedException {
@@ -152,10 +149,14 @@ final class Bystander {
 
   private void closeNew(RoostClient analyst) throws IOException {
     String path = top + "/" + analysts.indexOf(analyst) + "/" + names.incrementAndGet();
-    try (OutputStream out = analyst.create(path)) {
-      out.write(content(path, CLOSED_BYTES));
+    closed.add(write(analyst, path, content(path, CLOSED_BYTES)));
+  }
+
+  private static String write(RoostClient client, String path, byte[] content) throws IOException {
+    try (OutputStream out = client.create(path)) {
+      out.write(content);
     }
-    closed.add(path);
+    return path;
   }
 
   private static void read(RoostClient client, String path, byte[] content) throws IOException {

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.folders.Trees;
-import roost.wire.Census;
+import roost.wire.members.Census;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.ReplaceRequest;
 import roost.wire.rpc.Rpc;

@@ -23,7 +23,7 @@ class ModuleStructureTest {
   private static final Set<String> MAY_USE_ANYTHING = Set.of("cli", "system");
 
   /** Their packages still form cycles, and no module may join them. */
-  private static final Set<String> STILL_TANGLED = Set.of("cli", "client", "wire");
+  private static final Set<String> STILL_TANGLED = Set.of("cli");
 
   private static final Map<String, Set<String>> MAY_USE =
       Map.ofEntries(

@@ -8,8 +8,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import roost.cli.Connection;
 import roost.cli.Terminal;
+import roost.client.LostFiles;
 import roost.client.RoostClient;
-import roost.client.tree.LostFiles;
 import roost.wire.proto.Health;
 
 /** {@code roost fsck}. */

@@ -2,7 +2,7 @@ package roost.cli.files;
 
 import roost.cli.ProgressLine;
 import roost.cli.Terminal;
-import roost.client.Progress;
+import roost.client.io.Progress;
 
 /** Shows a put or a get on stderr. */
 public final class TransferProgress extends Progress implements AutoCloseable {

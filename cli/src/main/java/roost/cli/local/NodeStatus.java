@@ -2,7 +2,7 @@ package roost.cli.local;
 
 import java.util.ArrayList;
 import java.util.List;
-import roost.wire.Census;
+import roost.wire.members.Census;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.WorkerState;
 

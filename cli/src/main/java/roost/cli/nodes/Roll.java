@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import roost.cli.Terminal;
 import roost.cli.nodes.Machines.Machine;
-import roost.wire.Census;
+import roost.wire.members.Census;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.WorkerState;
 

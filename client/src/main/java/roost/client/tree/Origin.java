@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
-import roost.client.Progress;
+import roost.client.io.Progress;
 
 /** What an import copies. Its files are known by their paths in Roost. Thread-safe. */
 interface Origin {

@@ -10,7 +10,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Pause;
-import roost.wire.Delivery;
 import roost.wire.RackBudget;
 import roost.wire.RoostException;
 import roost.wire.Threads;
@@ -20,6 +19,7 @@ import roost.wire.proto.WriteAck;
 import roost.wire.proto.WriteGrant;
 import roost.wire.proto.WriteReceipt;
 import roost.wire.proto.WriteStep;
+import roost.wire.rpc.Delivery;
 import roost.wire.rpc.Exchange;
 
 /**

@@ -4,13 +4,13 @@ import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import roost.wire.Delivery;
 import roost.wire.RoostException;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.ReplicateRequest;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WriteAck;
 import roost.wire.proto.WriteStep;
+import roost.wire.rpc.Delivery;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.Rpc;
 

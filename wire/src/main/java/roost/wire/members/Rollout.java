@@ -1,4 +1,4 @@
-package roost.wire;
+package roost.wire.members;
 
 import java.util.ArrayList;
 import java.util.List;

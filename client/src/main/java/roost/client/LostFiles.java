@@ -1,4 +1,4 @@
-package roost.client.tree;
+package roost.client;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import roost.client.RoostClient;
 import roost.client.cluster.EntryStream;
 import roost.wire.Frames;
 import roost.wire.RoostException;

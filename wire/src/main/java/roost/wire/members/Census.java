@@ -1,4 +1,4 @@
-package roost.wire;
+package roost.wire.members;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
+import roost.wire.Threads;
 import roost.wire.methods.MemberMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Empty;

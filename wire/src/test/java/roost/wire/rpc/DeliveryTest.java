@@ -1,4 +1,4 @@
-package roost.wire;
+package roost.wire.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package roost.client;
+package roost.client.io;
 
 import java.util.List;
 import roost.wire.proto.WorkerInfo;

@@ -1,9 +1,9 @@
-package roost.wire;
+package roost.wire.rpc;
 
 import java.time.Duration;
+import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.WriteAck;
-import roost.wire.rpc.Exchange;
 
 /**
  * Tells from a member's signs of life whether the link to it delivers: one that loses only large

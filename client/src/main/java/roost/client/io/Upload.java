@@ -1,4 +1,4 @@
-package roost.client;
+package roost.client.io;
 
 import java.io.IOException;
 import java.time.Duration;

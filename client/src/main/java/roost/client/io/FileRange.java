@@ -1,4 +1,4 @@
-package roost.client;
+package roost.client.io;
 
 import roost.wire.proto.FileData;
 

@@ -1,10 +1,12 @@
-package roost.wire;
+package roost.wire.members;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import roost.wire.RoostException;
+import roost.wire.Threads;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.Empty;
 import roost.wire.rpc.Rpc;
