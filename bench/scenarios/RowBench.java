@@ -45,8 +45,8 @@ final class RowBench {
   static final int SAMPLES = Integer.getInteger("samples", 500_000);
   static final int BATCH = 1000;
 
-  /** With -Dmerged=true one file has all batches, and no calls for those that lack a variant. */
-  static final int FILE = Boolean.getBoolean("merged") ? SAMPLES : BATCH;
+  /** With -Dmerged=true one file has all batches, and no calls for those that lack a variant. -Dfile=5000 gives each file five. */
+  static final int FILE = Boolean.getBoolean("merged") ? SAMPLES : Integer.getInteger("file", BATCH);
 
   /** With -Dcases=0.1, each disease has a tenth of its usual cases. The first has 3% of samples. */
   static final double CASES = Double.parseDouble(System.getProperty("cases", "1"));
@@ -98,7 +98,10 @@ final class RowBench {
     COMMON,
     NIGHT,
     /** Dosages of rare alleles, of which a fifth are not 0. */
-    VAGUE;
+    VAGUE,
+    /** The imputed night's 8-bit dosages: the rare ones, of which 2% are not 0, and its mix. */
+    SPARSE,
+    IMPUTED;
 
     boolean isJoint() {
       return compareTo(RARE) >= 0;
@@ -126,7 +129,8 @@ final class RowBench {
             .toList();
     TaskContext context = context(folder);
     double start = cpuSeconds();
-    Study study = Study.build(table, lists, new Budget(2L << 30, 4L << 30), context);
+    // With -Dmachine=16, in GiB, a real worker's models stay on the heap.
+    Study study = Study.build(table, lists, new Budget(2L << 30, Long.getLong("machine", 4) << 30), context);
     System.out.printf("Study: %.1f core-seconds%n", cpuSeconds() - start);
     for (String run : Arrays.asList(args).subList(4, args.length)) {
       String[] parts = run.toUpperCase(Locale.ROOT).split(":");
@@ -139,7 +143,7 @@ final class RowBench {
   void time(Study study, Table table, TaskContext context, Calling calling, int count)
       throws IOException {
     List<List<Piece>> variants =
-        IntStream.range(0, count).mapToObj(number -> variant(calling, number)).toList();
+        IntStream.range(0, count).parallel().mapToObj(number -> variant(calling, number)).toList();
     int phenotypes = table.phenotypes().size();
     ByteWriter note = new ByteWriter();
     System.out.printf("%s, us a row:", calling);
@@ -249,6 +253,8 @@ final class RowBench {
       case UNCOMMON, VAGUE -> 0.001 * Math.pow(10, even);
       case COMMON -> 0.01 * Math.pow(50, even);
       case NIGHT -> frequency(even < 0.89 ? Calling.RARE : even < 0.94 ? Calling.UNCOMMON : Calling.COMMON, 7919 * number);
+      case SPARSE -> (104 + 896 * even * even * even) / (2 * SAMPLES);
+      case IMPUTED -> frequency(even < 0.74 ? Calling.SPARSE : even < 0.86 ? Calling.UNCOMMON : Calling.COMMON, 7919 * number);
       default -> ofGenomes(calling, number);
     };
   }
@@ -294,7 +300,11 @@ final class RowBench {
         boolean typed = from >= 0 && from < copies.length;
         byte[] calls = typed ? Arrays.copyOfRange(copies, from, from + BATCH) : new byte[BATCH];
         if (typed && (clinic || (calling.isJoint() && !OWN_SITES) || from / BATCH % 2 == 0 || !Arrays.equals(calls, new byte[BATCH]))) {
-          fill(genotypes, calling, start + column, calls, ofCases, own);
+          if (calling == Calling.SPARSE || calling == Calling.IMPUTED) {
+            blur(genotypes.useDosages(), column, calls, frequency, own);
+          } else {
+            fill(genotypes, calling, start + column, calls, ofCases, own);
+          }
           listed = true;
         } else {
           IntStream.range(column, column + BATCH).forEach(genotypes::setMissing);
@@ -307,6 +317,17 @@ final class RowBench {
       }
     }
     return pieces;
+  }
+
+  /** As the generator's imputation does. */
+  static void blur(char[] units, int column, byte[] calls, double frequency, SplittableRandom own) {
+    double inDoubt = frequency < 0.001 ? 0.02 : frequency < 0.01 ? 0.2 : frequency < 0.1 ? 0.95 : 0.15;
+    for (int i = 0; i < BATCH; i++) {
+      double tail = own.nextDouble() < inDoubt ? own.nextExponential() : -1;
+      int doubt = tail < 0 ? 0 : (int) Math.min(120, 1 + (inDoubt > 0.5 ? 3.5 : 1) * tail * tail);
+      doubt = calls[i] > 0 && frequency < 0.01 ? own.nextInt(120) : doubt;
+      units[column + i] = Units.of(Math.abs(calls[i] - doubt / 255.0));
+    }
   }
 
   void fill(
