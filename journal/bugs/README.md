@@ -96,6 +96,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Firth's fit could stop short of its peak](firth-stops-early.md)
 - [Haploid alleles got too small a P](haploid-half-step.md)
 - [Null variants with 11 to 20 carriers were not calibrated](eleven-carriers.md)
+- [P was too large where few cases were expected among the carriers](few-expected-cases.md)
 - [P depended on where a fit without an end had stopped](certain-samples-in-tails.md)
 - [Skewed traits gave false hits](skewed-traits-gave-false-hits.md)
 - [Two tests of the scan's statistics had become weaker](weakened-statistics-tests.md)

@@ -137,7 +137,7 @@ public final class CarrierTails implements Saddlepoint.Cumulants {
           terms.copies[i] == 0
               || few.add(terms.copies[i], terms.outcomes[i] > 0, Exponential.of(terms.logOdds[i]));
     }
-    if (!areFew) {
+    if (!areFew || !few.giveP(row.variance())) {
       return new Saddlepoint(this, row.variance()).tails(row.score());
     }
     // A far tail that starts at an outcome gains or loses it with the least change.

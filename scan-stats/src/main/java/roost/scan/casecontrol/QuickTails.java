@@ -11,8 +11,10 @@ record QuickTails(RowSums sums, RowDraw draw, Estimate estimate, Genotype genoty
 
   Tails of(double score) {
     FewCarriers few = new FewCarriers();
-    if (sums.copies() > 2 * FewCarriers.MOST
-        || draw.sumOverListed((terms, i) -> add(terms, i, few) ? 0 : 1) > 0) {
+    if (!draw.listsAllCarriers()
+        || sums.copies() > 2 * FewCarriers.MOST_WITH_FEW_CASES
+        || draw.sumOverListed((terms, i) -> add(terms, i, few) ? 0 : 1) > 0
+        || !few.giveP(estimate.variance)) {
       return new Saddlepoint(
               new DrawnCumulants(draw, estimate, sums.filler, genotype.isWhole()),
               estimate.variance)

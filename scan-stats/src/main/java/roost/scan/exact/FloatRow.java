@@ -134,7 +134,7 @@ final class FloatRow {
     if (!Reporting.isNormal(result.statistic())) {
       RowCumulants cumulants = new RowCumulants(fit, isWhole, tilts);
       result.setLog10P(
-          exactLog10P()
+          exactLog10P(fit.variance)
               .orElseGet(() -> new Saddlepoint(cumulants, fit.variance).tails(score).log10P()));
       if (Double.isNaN(result.log10P())) {
         return;
@@ -175,7 +175,7 @@ final class FloatRow {
   }
 
   /** Empty for dosages, or many carriers. */
-  private OptionalDouble exactLog10P() {
+  private OptionalDouble exactLog10P(double variance) {
     FewCarriers few = new FewCarriers();
     float[] marks = samples.marks;
     for (int slot = 0; slot < marks.length; slot++) {
@@ -185,7 +185,7 @@ final class FloatRow {
         return OptionalDouble.empty();
       }
     }
-    return OptionalDouble.of(few.log10P(0));
+    return few.giveP(variance) ? OptionalDouble.of(few.log10P(0)) : OptionalDouble.empty();
   }
 
   private void startFirth(Climb fit, double effect, Sweeper sweeper) {

@@ -1,54 +1,65 @@
 package roost.scan.stats;
 
-import java.util.Arrays;
 import java.util.OptionalDouble;
 
-/** The exact P of a variant with so few carriers that their outcomes can be enumerated. */
+/**
+ * The exact P of a variant whose carriers' outcomes are enumerated: where they are few, or so few
+ * cases are expected among them that the score's steps are too uneven for a saddlepoint.
+ */
 public final class FewCarriers {
+  /** So many are always enumerated. */
   public static final int MOST = 10;
+
+  /** So many are if their Σw is small, and the covariates leave nearly all of their Σwg². */
+  public static final int MOST_WITH_FEW_CASES = 256;
+
+  private static final double MOST_WEIGHT = 1;
+  private static final double LEAST_SHARE = 0.95;
 
   /** Outcomes that are as far out but for the fit's last digits count as ties. */
   private static final double TIE = 1e-5;
 
-  /** Of each number of copies among the carriers who are cases. */
-  private double[] chances = new double[2 * MOST + 1];
-
+  private final int[] steps = new int[MOST_WITH_FEW_CASES];
+  private final double[] odds = new double[MOST_WITH_FEW_CASES];
   private int count;
   private int most;
   private int observed;
   private double score;
-
-  public FewCarriers() {
-    chances[0] = 1;
-  }
+  private double weight;
+  private double squares;
 
   /** Empty for dosages, or many carriers. */
-  static OptionalDouble log10P(double[] copies, LogisticModel model) {
+  static OptionalDouble log10P(double[] copies, LogisticModel model, double variance) {
     FewCarriers few = new FewCarriers();
     for (int i = 0; i < copies.length; i++) {
       if (copies[i] != 0 && !few.add(copies[i], model.cases[i], Exponential.of(model.logOdds[i]))) {
         return OptionalDouble.empty();
       }
     }
-    return OptionalDouble.of(few.log10P(0));
+    return few.giveP(variance) ? OptionalDouble.of(few.log10P(0)) : OptionalDouble.empty();
   }
 
   /** Takes a carrier's odds of being a case. Returns false for a dosage, or one too many. */
-  public boolean add(double copies, boolean isCase, double odds) {
+  public boolean add(double copies, boolean isCase, double ownOdds) {
     int step = (int) copies;
-    if (++count > MOST || step != copies) {
+    if (count == MOST_WITH_FEW_CASES || step != copies) {
       return false;
     }
-    observed += isCase ? step : 0;
-    score += step * (isCase ? 1 : -odds) / (1 + odds);
+    steps[count] = step;
+    odds[count++] = ownOdds;
+    double inverse = 1 / (1 + ownOdds);
+    double ownWeight = ownOdds * inverse * inverse;
     most += step;
-    if (most >= chances.length) {
-      chances = Arrays.copyOf(chances, 2 * most); // A sum over a gene may pass two copies.
-    }
-    for (int sum = most; sum >= 0; sum--) {
-      chances[sum] = (chances[sum] + (sum < step ? 0 : chances[sum - step] * odds)) / (1 + odds);
-    }
-    return true;
+    observed += isCase ? step : 0;
+    score += step * (isCase ? 1 : -ownOdds) * inverse;
+    weight += ownWeight;
+    squares += ownWeight * step * step;
+    return count <= MOST || weight <= MOST_WEIGHT;
+  }
+
+  /** Whether a row with this V gets its P here, once all of its carriers have been taken. */
+  public boolean giveP(double variance) {
+    return count <= MOST || variance >= LEAST_SHARE * squares;
   }
 
   /** Their Σg(y − μ). */
@@ -58,12 +69,28 @@ public final class FewCarriers {
 
   /** The chance that it is as far from 0 or further, were it larger by a shift. */
   public double log10P(double shift) {
+    double mean = observed - score - shift;
+    double distance = Math.abs(score + shift);
+    double[] chances = chancesUpTo((int) Math.clamp(Math.ceil(mean + distance), 0, most));
     double p = 0;
-    for (int sum = 0; sum <= most; sum++) {
-      if (Math.abs(sum - observed + score + shift) >= Math.abs(score + shift) - TIE) {
-        p += chances[sum];
-      }
+    for (int sum = 0; sum < chances.length; sum++) {
+      p += Math.abs(sum - mean) >= distance - TIE ? chances[sum] : 0;
     }
     return StrictMath.log10(Math.clamp(p, Double.MIN_NORMAL, 1));
+  }
+
+  /** Of each number of copies among the carriers who are cases. The last stands for all beyond. */
+  private double[] chancesUpTo(int last) {
+    double[] chances = new double[last + 1];
+    chances[0] = 1;
+    for (int i = 0; i < count; i++) {
+      double ofControl = 1 / (1 + odds[i]);
+      double ofCase = odds[i] * ofControl;
+      for (int sum = last - 1; sum >= 0; sum--) {
+        chances[Math.min(last, sum + steps[i])] += chances[sum] * ofCase;
+        chances[sum] *= ofControl;
+      }
+    }
+    return chances;
   }
 }

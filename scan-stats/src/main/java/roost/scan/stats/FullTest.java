@@ -104,7 +104,7 @@ final class FullTest {
       return Outcome.TESTED;
     }
     result.log10P =
-        FewCarriers.log10P(called.copies, model)
+        FewCarriers.log10P(called.copies, model, variance)
             .orElseGet(
                 () ->
                     new Saddlepoint(

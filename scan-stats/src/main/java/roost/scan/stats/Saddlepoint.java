@@ -53,16 +53,16 @@ public final class Saddlepoint {
    */
   public Tails tails(double score) {
     double sign = Math.signum(score);
-    Tail near = tail(sign, start(score, stride), Double.NEGATIVE_INFINITY);
+    Tail near = tail(sign, score, stride, Double.NEGATIVE_INFINITY);
     Lattice.Step step =
         near.t() * stride / 2 > SLIGHT && !Double.isNaN(near.log())
             ? cumulants.stepAt(sign * near.t())
             : new Lattice.Step(stride, 0);
     double distance = start(score, step.size());
     if (step.size() < stride) {
-      near = tail(sign, distance, Double.NEGATIVE_INFINITY);
+      near = tail(sign, score, step.size(), Double.NEGATIVE_INFINITY);
     }
-    Tail far = tail(-sign, distance, near.log() - NEGLIGIBLE);
+    Tail far = tail(-sign, score, step.size(), near.log() - NEGLIGIBLE);
     double both = log10Sum(near.log(), far.log());
     double nearOdd = cumulants.oddErrorAt(sign * near.t());
     double farOdd = cumulants.oddErrorAt(-sign * far.t());
@@ -85,12 +85,21 @@ public final class Saddlepoint {
     return Math.max(Math.abs(score) - step / 2, Math.abs(score) / 2);
   }
 
+  /**
+   * A tail that falls steeply from step to step is x / sinh x of the smooth one that starts half a
+   * step nearer, where x is the tilt times half a step.
+   */
+  private static double logOfSteps(double x) {
+    return x > 0 ? -x - StrictMath.log(-StrictMath.expm1(-2 * x) / (2 * x)) : 0;
+  }
+
   private static double log10Sum(double a, double b) {
     return (Math.max(a, b) + StrictMath.log1p(StrictMath.exp(-Math.abs(a - b)))) / PValues.LN_10;
   }
 
   /** Solves K′(t) = u by Newton's method, within the bounds that earlier steps found. */
-  private Tail tail(double sign, double u, double floor) {
+  private Tail tail(double sign, double score, double step, double floor) {
+    double u = start(score, step);
     double low = 0;
     double high = Double.POSITIVE_INFINITY;
     double t = StrictMath.log1p(stride * u / variance) / stride;
@@ -114,7 +123,11 @@ public final class Saddlepoint {
             z > 0
                 ? PValues.logNormalTail(z)
                 : StrictMath.log1p(-StrictMath.exp(PValues.logNormalTail(-z)));
-        return new Tail(Math.min(bound, tail), cumulants.errorAt(sign * t), t);
+        double half = Math.abs(score) - u;
+        // The steps' factor follows the tilt, and so shares its errors.
+        double growth = 1 + Math.min(1, t * half / 3) * half / u;
+        return new Tail(
+            Math.min(bound, tail + logOfSteps(t * half)), growth * cumulants.errorAt(sign * t), t);
       }
       if (gap > 0) {
         low = t;

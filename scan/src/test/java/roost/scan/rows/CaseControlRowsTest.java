@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.scan.rows.Reduction.Row;
-import roost.testing.KnownBug;
 
 /** Holds each row to the tolerances of docs/statistics.md, against fits on its called samples. */
 class CaseControlRowsTest {
@@ -304,16 +303,35 @@ class CaseControlRowsTest {
         .allMatch(row -> chances.get(row.variant()) <= 2 * Math.pow(10, row.log10P()));
   }
 
-  @Test
-  @KnownBug("The saddlepoint's P is too large where few cases are expected among the carriers")
-  void oneCaseAmongFifteenCarriersGetsAboutItsChance() throws IOException {
-    cohort = new Cohort(6000, SEED);
-    cohort.phenotype("Y", i -> i < 10 ? 1 : 0);
-    cohort.batches(6000);
-    cohort.variant(i -> i >= 9 && i < 24 ? 2 : 0);
-    double exact = Math.log10(1 - Math.pow(1 - 10.0 / 6000, 15));
+  /** With 300 carriers P is the saddlepoint's, and with 15 it is enumerated. */
+  @ParameterizedTest
+  @CsvSource({
+    "15, 15, 1",
+    "15, 0, 2",
+    "15, 7, 1",
+    "15, 7, 2",
+    "40, 2, 2",
+    "300, 0, 2",
+    "300, 0, 3"
+  })
+  void fewCasesAmongCarriersGetAboutTheirChance(int carriers, int homozygous, int ill)
+      throws IOException {
+    cohort = new Cohort(30_000, SEED);
+    cohort.phenotype("Y", i -> i < 6 ? 1 : 0);
+    cohort.batches(30_000);
+    int end = 6 - ill + carriers;
+    cohort.variant(i -> i < 6 - ill || i >= end ? 0 : i >= end - homozygous ? 2 : 1);
+    int seen = homozygous == carriers ? 2 * ill : ill;
+    BinomialDistribution ones = new BinomialDistribution(null, carriers - homozygous, 0.0002);
+    BinomialDistribution twos = new BinomialDistribution(null, homozygous, 0.0002);
+    double exact =
+        Math.log10(
+            IntStream.rangeClosed(0, homozygous)
+                .mapToDouble(
+                    k -> twos.probability(k) * (1 - ones.cumulativeProbability(seen - 2 * k - 1)))
+                .sum());
     assertThat(new Reduction(cohort, folder).run().rows("Y").getFirst().log10P())
-        .isCloseTo(exact, within(0.15 - 0.03 * exact));
+        .isCloseTo(exact, within(0.1));
   }
 
   private void assertRowsMatch() throws IOException {

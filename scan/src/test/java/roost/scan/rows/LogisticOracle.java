@@ -5,12 +5,15 @@ import static roost.scan.rows.Regression.residual;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.DoublePredicate;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.math3.analysis.UnivariateFunction;
@@ -192,10 +195,28 @@ final class LogisticOracle {
     double[] minor = each(i -> turned ? 2 - data.g[i] : data.g[i]);
     int[] carriers = IntStream.range(0, minor.length).filter(i -> minor[i] > 0).toArray();
     boolean whole = Arrays.stream(minor).allMatch(copies -> copies == (int) copies);
-    if (whole && carriers.length <= 10) {
+    double[] weights = weights(logOdds);
+    double weight = Arrays.stream(carriers).mapToDouble(i -> weights[i]).sum();
+    double share = variance / dot(weights, each(i -> minor[i] * minor[i]));
+    // A row at the edge of the rule may fall on either side of it.
+    DoublePredicate isEnumerated =
+        slack ->
+            whole
+                && (carriers.length <= 10
+                    || (carriers.length <= 256 && weight <= 1 + slack && share >= 0.95 - slack));
+    DoubleStream.Builder methods = DoubleStream.builder();
+    if (isEnumerated.test(0.02)) {
       // The far tail may start at an outcome, and then a slightly different fit loses or gains it.
-      return new double[] {enumerate(minor, carriers, 1.03), enumerate(minor, carriers, 0.97)};
+      methods.add(enumerate(minor, carriers, 1.03)).add(enumerate(minor, carriers, 0.97));
     }
+    if (!isEnumerated.test(-0.02)) {
+      methods.add(saddlepoint(whole));
+    }
+    DoubleSummaryStatistics range = methods.build().summaryStatistics();
+    return new double[] {range.getMin(), range.getMax()};
+  }
+
+  private double saddlepoint(boolean whole) {
     double u = Math.abs(score);
     double[] a = withoutTheCertain();
     double[] weighted = each(i -> chances[i] * (1 - chances[i]) * a[i] * a[i]);
@@ -212,8 +233,10 @@ final class LogisticOracle {
       step =
           Double.isNaN(t) ? step : blurred(step, weights(each(i -> logOdds[i] + t * towards[i])));
     }
-    double log10P = saddlepoint(a, Math.max(u - step / 2, u / 2));
-    return new double[] {log10P, log10P};
+    double from = Math.max(u - step / 2, u / 2);
+    double up = log10Tail(a, from, u - from);
+    double down = log10Tail(each(i -> -a[i]), from, u - from);
+    return Math.max(up, down) + Math.log10(1 + Math.pow(10, -Math.abs(up - down)));
   }
 
   /** What dosages with these weights leave of a step. DosageTailsTest holds the rule to account. */
@@ -265,24 +288,22 @@ final class LogisticOracle {
   private double enumerate(double[] minor, int[] carriers, double farTail) {
     double seen =
         Arrays.stream(carriers).mapToDouble(i -> minor[i] * (data.y[i] - chances[i])).sum();
-    double p = 0;
-    for (int cases = 0; cases < 1 << carriers.length; cases++) {
-      double chance = 1;
-      double sum = 0;
-      for (int j = 0; j < carriers.length; j++) {
-        int y = (cases >> j) & 1;
-        chance *= y == 1 ? chances[carriers[j]] : 1 - chances[carriers[j]];
-        sum += minor[carriers[j]] * (y - chances[carriers[j]]);
+    double[] ofCopies = {1};
+    for (int i : carriers) {
+      double[] next = new double[ofCopies.length + (int) minor[i]];
+      for (int copies = 0; copies < ofCopies.length; copies++) {
+        next[copies] += ofCopies[copies] * (1 - chances[i]);
+        next[copies + (int) minor[i]] += ofCopies[copies] * chances[i];
       }
-      p += sum / seen >= 1 - 1e-7 || sum / seen <= -farTail ? chance : 0;
+      ofCopies = next;
+    }
+    double mean = dot(minor, chances);
+    double p = 0;
+    for (int copies = 0; copies < ofCopies.length; copies++) {
+      double ratio = (copies - mean) / seen;
+      p += ratio >= 1 - 1e-7 || ratio <= -farTail ? ofCopies[copies] : 0;
     }
     return Math.log10(p);
-  }
-
-  private double saddlepoint(double[] a, double u) {
-    double up = log10Tail(a, u);
-    double down = log10Tail(each(i -> -a[i]), u);
-    return Math.max(up, down) + Math.log10(1 + Math.pow(10, -Math.abs(up - down)));
   }
 
   /** The saddlepoint, or NaN beyond the score's range. */
@@ -298,7 +319,7 @@ final class LogisticOracle {
     return new BrentSolver(1e-8).solve(1000, slope, 0, end);
   }
 
-  private double log10Tail(double[] a, double u) {
+  private double log10Tail(double[] a, double u, double halfStep) {
     double t = tilt(a, u);
     if (Double.isNaN(t)) {
       return Double.NEGATIVE_INFINITY;
@@ -313,6 +334,7 @@ final class LogisticOracle {
       curvature += a[i] * a[i] * expit(tilted) * expit(-tilted);
     }
     double w = Math.sqrt(2 * (t * (u + mean) - cumulant));
-    return log10Normal(w + Math.log(t * Math.sqrt(curvature) / w) / w) - Math.log10(2);
+    double ofSteps = halfStep > 0 ? Math.log10(t * halfStep / Math.sinh(t * halfStep)) : 0;
+    return log10Normal(w + Math.log(t * Math.sqrt(curvature) / w) / w) - Math.log10(2) + ofSteps;
   }
 }
