@@ -62,7 +62,7 @@ public final class PhenomeResult {
   private static byte[] piece(int part, int group) throws IOException {
     boolean full = part == WANTED_PART && group == WANTED_GROUP;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    ResultWriter writer = new ResultWriter(bytes);
+    ResultWriter writer = new ResultWriter(bytes, PHENOTYPES);
     for (int variant = 0; variant < (full ? VARIANTS : 1); variant++) {
       long position = start(part, group) + variant;
       Site site = new Site(Bytes.of("1\t%d\trs%d\tA\tC\tC".formatted(position, position)), OptionalLong.empty(), Site.Ref.KNOWN);

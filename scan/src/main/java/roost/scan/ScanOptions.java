@@ -11,6 +11,7 @@ import roost.scan.fit.NewSamples;
 import roost.scan.genes.GeneOptions;
 import roost.scan.output.Format;
 import roost.scan.rows.Budget;
+import roost.scan.rows.RowContent;
 import roost.scan.rows.RowFilters;
 import roost.scan.selection.ListedVariants;
 import roost.scan.selection.Regions;
@@ -40,7 +41,8 @@ public record ScanOptions(
     @Nullable String extract,
     Format format,
     List<String> condition,
-    @Nullable GeneOptions genes) {
+    @Nullable GeneOptions genes,
+    RowContent content) {
   private static final String MARK = "scan";
 
   /** Beyond this share of a machine's heap, the table's values lie in a mapped file. */
@@ -55,6 +57,13 @@ public record ScanOptions(
         genes != null && (filters.minMac() > 0 || filters.minMaf() > 0 || filters.maxMissing() < 1),
         "Gene tests choose variants by --masks and --aaf-bins, so leave out --min-mac, --min-maf and --max-missing.");
     refuseIf(
+        content.info() && !decoding.useDosages(),
+        "--info is that of dosages, so give --dosage DS too.");
+    refuseIf(
+        genes != null && !content.equals(RowContent.USUAL),
+        "--test and --info are for single variants, so leave them out of gene tests.");
+    decoding = decoding.fitFor(content.coding());
+    refuseIf(
         genes != null && format != Format.TSV,
         "Gene tests are written only as text, so leave out --format.");
   }
@@ -68,7 +77,17 @@ public record ScanOptions(
       List<String> regions,
       @Nullable String extract,
       Format format) {
-    this(table, decoding, filters, excluded, regions, extract, format, List.of(), null);
+    this(
+        table,
+        decoding,
+        filters,
+        excluded,
+        regions,
+        extract,
+        format,
+        List.of(),
+        null,
+        RowContent.USUAL);
   }
 
   private static void refuseIf(boolean wrong, String message) {
@@ -96,7 +115,7 @@ public record ScanOptions(
 
   ScanOptions in(List<String> others) {
     return new ScanOptions(
-        table, decoding, filters, excluded, others, extract, format, condition, genes);
+        table, decoding, filters, excluded, others, extract, format, condition, genes, content);
   }
 
   /** Null without --extract. */
@@ -140,7 +159,7 @@ public record ScanOptions(
                     excluded,
                     regions,
                     Stream.ofNullable(extract).toList(),
-                    List.of(format.name()),
+                    Stream.concat(Stream.of(format.name()), content.toArgs().stream()).toList(),
                     condition,
                     genes == null ? List.of() : genes.toArgs()))
                 .stream())
@@ -152,15 +171,23 @@ public record ScanOptions(
       throw new IllegalArgumentException("Start a scan with roost scan.");
     }
     ArgLists lists = new ArgLists(args.subList(1, args.size()));
+    TableOptions table = TableOptions.fromArgs(lists.next());
+    DecodeOptions decoding = DecodeOptions.fromArgs(lists.next());
+    RowFilters filters = RowFilters.fromArgs(lists.next());
+    List<String> excluded = lists.next();
+    List<String> regions = lists.next();
+    String extract = lists.nextOrNull();
+    List<String> output = lists.next();
     return new ScanOptions(
-        TableOptions.fromArgs(lists.next()),
-        DecodeOptions.fromArgs(lists.next()),
-        RowFilters.fromArgs(lists.next()),
+        table,
+        decoding,
+        filters,
+        excluded,
+        regions,
+        extract,
+        Format.named(output.getFirst()),
         lists.next(),
-        lists.next(),
-        lists.nextOrNull(),
-        Format.named(lists.next().getFirst()),
-        lists.next(),
-        GeneOptions.fromArgs(lists.next()));
+        GeneOptions.fromArgs(lists.next()),
+        RowContent.fromArgs(output.subList(1, output.size())));
   }
 }

@@ -107,7 +107,8 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
         context.shared(SampleClasses.class, () -> new SampleClasses(lists, usableRows(table)));
     Study study =
         context.shared(Study.class, () -> Study.build(table, lists, Budget.of(context), context));
-    RowWriter rows = new RowWriter(study, options.filters(), options.format(), context);
+    RowWriter rows =
+        new RowWriter(study, options.filters(), options.content(), options.format(), context);
     return new ScanReducer(context, options, matched, classes, rows);
   }
 

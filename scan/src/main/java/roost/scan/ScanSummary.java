@@ -5,6 +5,7 @@ import java.util.Optional;
 import roost.api.BadInputException;
 import roost.api.Finisher;
 import roost.api.TaskContext;
+import roost.scan.genotype.Coding;
 import roost.scan.join.VariantCount;
 import roost.scan.rows.RowTally;
 import roost.scan.table.Phenotype;
@@ -35,6 +36,9 @@ final class ScanSummary {
     phenotypes.refuseUntested();
     SummaryText text = new SummaryText(context);
     summary.input.describe(text);
+    if (options.content().coding() != Coding.ADDITIVE) {
+      text.note(SummaryFile.lineOf(options.content().coding()));
+    }
     phenotypes.describe(text);
     return text.save(results);
   }

@@ -2,6 +2,7 @@ package roost.scan;
 
 import java.util.Optional;
 import java.util.regex.Pattern;
+import roost.scan.genotype.Coding;
 import roost.scan.rows.RowTally;
 
 /** The summary as it is saved in a scan's output. */
@@ -18,7 +19,23 @@ public final class SummaryFile {
   private static final Pattern CUT =
       Pattern.compile("(?m)^ *" + RowTally.LEFT_OUT_BY_MAX_P + " +[1-9]");
 
+  private static final Pattern TEST = Pattern.compile("(?m)^Test: (recessive|dominant)\\. BETA ");
+
   private SummaryFile() {}
+
+  /** The line that names a test other than the additive one. */
+  static String lineOf(Coding coding) {
+    return "Test: %s. BETA is the effect of having %s of ALT, and MAC counts the smaller class of samples"
+        .formatted(coding.word(), coding == Coding.RECESSIVE ? "only copies" : "any copy");
+  }
+
+  public static Coding coding(String summary) {
+    return TEST.matcher(summary)
+        .results()
+        .findFirst()
+        .map(line -> Coding.named(line.group(1)))
+        .orElse(Coding.ADDITIVE);
+  }
 
   /** Whether the result lacks rows because of their P. */
   public static boolean showsCutByP(String summary) {

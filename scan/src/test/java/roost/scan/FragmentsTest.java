@@ -3,13 +3,15 @@ package roost.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.scan.MemoryJob.Plan;
 
 class FragmentsTest extends ScanFixture {
-  @Test
-  void aMendedPieceHasTheParquetOfAWholeOne() throws IOException {
-    flags = "--pheno-name Y,Z --format parquet";
+  @ParameterizedTest
+  @ValueSource(strings = {"", "--dosage DS --info --test recessive"})
+  void aMendedPieceHasTheParquetOfAWholeOne(String more) throws IOException {
+    flags = "--pheno-name Y,Z --format parquet " + more;
     table = "IID Y Z\nA 1.5 1\nB 2.25 0\nC 4 1\nD 3 0\nE 7.5 1\nF 5 0\n";
     records(
         record(1, "GT 0/1 ./. 1/1 0/0 0/1 0/0"),

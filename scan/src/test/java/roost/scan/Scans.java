@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 import roost.api.FileId;
 import roost.scan.genes.GeneOptions;
 import roost.scan.genome.Fasta;
+import roost.scan.genotype.Coding;
 import roost.scan.output.Format;
 import roost.scan.rows.CaseControlJudge;
 import roost.scan.rows.CaseControlJudge.Effect;
 import roost.scan.rows.QualityFilters;
+import roost.scan.rows.RowContent;
 import roost.scan.rows.RowFilters;
 import roost.scan.table.MissingCodes;
 import roost.scan.table.PredictionList;
@@ -103,7 +105,10 @@ final class Scans {
                 "/masks.txt",
                 names(words, "--aaf-bins").stream().map(Double::valueOf).toList(),
                 words.contains("sum"))
-            : null);
+            : null,
+        new RowContent(
+            Coding.named(values(words, "--test").stream().findAny().orElse("additive")),
+            words.contains("--info")));
   }
 
   private static List<String> values(List<String> words, String flag) {

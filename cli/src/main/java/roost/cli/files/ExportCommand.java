@@ -31,6 +31,7 @@ import roost.scan.SummaryFile;
 import roost.scan.export.Receiver;
 import roost.scan.export.TableExport;
 import roost.scan.export.TableExport.Tally;
+import roost.scan.genotype.Coding;
 import roost.scan.results.ScanResult;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -98,6 +99,7 @@ public final class ExportCommand implements Callable<Integer> {
       ScanResult result = stored.rows();
       List<String> phenotypes = source.phenotypes(result);
       checkWhole(stored.summary());
+      stored.summary().map(SummaryFile::coding).ifPresent(this::warnUnlessAdditive);
       List<Tally> tallies =
           phenotypes.size() == 1
               ? write(result, phenotypes, List.of(draft))
@@ -122,6 +124,14 @@ public final class ExportCommand implements Callable<Integer> {
       System.err.printf(
           "Warning: without its %s, nothing shows whether --max-p has cut this result.%n",
           SummaryFile.NAME);
+    }
+  }
+
+  private void warnUnlessAdditive(Coding coding) {
+    if (coding != Coding.ADDITIVE && receiver() != null) {
+      System.err.printf(
+          "Warning: these are %s tests of ALT, which that format doesn't record. Pool them only with the same test of the same allele.%n",
+          coding.word());
     }
   }
 

@@ -5,7 +5,9 @@ import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import roost.scan.ScanOptions;
+import roost.scan.genotype.Coding;
 import roost.scan.output.Format;
+import roost.scan.rows.RowContent;
 import roost.scan.rows.RowFilters;
 import roost.scan.table.TableOptions;
 
@@ -34,6 +36,15 @@ final class ScanChoices {
       description = "tsv (the default), or parquet: one table for all phenotypes.")
   String format = "tsv";
 
+  @Option(
+      names = "--test",
+      paramLabel = "TEST",
+      description = "additive (the default), or whether ALT is recessive or dominant.")
+  String test = Coding.ADDITIVE.word();
+
+  @Option(names = "--info", description = "Add the dosages' imputation quality, as a column INFO.")
+  boolean info;
+
   @Mixin GeneChoices genes = new GeneChoices();
 
   ScanOptions with(TableOptions table, CallChoices calls, boolean plotted) {
@@ -46,6 +57,7 @@ final class ScanChoices {
         variants.extract,
         Format.named(format),
         condition,
-        genes.options());
+        genes.options(),
+        new RowContent(Coding.named(test), info));
   }
 }

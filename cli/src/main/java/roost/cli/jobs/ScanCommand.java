@@ -15,6 +15,7 @@ import roost.client.RoostClient;
 import roost.scan.RegionScanJob;
 import roost.scan.ScanJob;
 import roost.scan.ScanOptions;
+import roost.scan.rows.RowContent;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableRoom;
 
@@ -49,6 +50,9 @@ public final class ScanCommand implements Callable<Integer> {
       Files.createDirectories(plotFolder); // A bad folder should not cost a night's scan.
     }
     try (RoostClient client = job.connection.open()) {
+      if (!options.content().equals(RowContent.USUAL)) {
+        RefChoices.requireFormat(client, "--test and --info work");
+      }
       new ScanInputs(client, job.inputs).check(options.excluded());
       calls.refs.pin(client, job);
       Optional<List<String>> scanned = table.phenotypes(client);

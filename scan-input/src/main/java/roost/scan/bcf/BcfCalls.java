@@ -11,6 +11,7 @@ import roost.scan.genotype.Genotypes;
 import roost.scan.genotype.Piece;
 import roost.scan.genotype.Units;
 import roost.scan.vcf.Call;
+import roost.scan.vcf.DecodeOptions;
 import roost.scan.vcf.DosageCheck;
 import roost.scan.vcf.HardCalls;
 import roost.scan.vcf.MalformedLine;
@@ -69,6 +70,7 @@ final class BcfCalls implements RecordCalls {
     }
     boolean diploid = gt == null ? !site.mayBeHaploid() && !otherDosages : allDiploid;
     if (!diploid
+        || (otherDosages && rules.options().source() == DecodeOptions.Source.PROBABILITIES)
         || site.alts() > 1
         || site.hasNoAlt()
         || !listsBothCopies(fields.get("HDS"), 2)

@@ -1,5 +1,6 @@
 package roost.scan.bgen;
 
+import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -7,6 +8,7 @@ import roost.api.Bytes;
 import roost.formats.LittleEndian;
 import roost.scan.genotype.Genotypes;
 import roost.scan.genotype.Units;
+import roost.scan.vcf.Chances;
 import roost.scan.vcf.MalformedLine;
 import roost.scan.vcf.RecordCalls;
 
@@ -23,6 +25,9 @@ final class Probabilities implements RecordCalls {
 
   /** By ploidy: how many probabilities a sample has. */
   private final long[] valuesOf = new long[PLOIDY + 1];
+
+  /** One diploid sample's probabilities, by the copies of one allele. */
+  private final long[] byCopies = new long[3];
 
   private byte[] bytes = {};
   private int samples;
@@ -137,17 +142,45 @@ final class Probabilities implements RecordCalls {
     if (phased) {
       return inHaplotype(from, allele) + inHaplotype(from + alleles - 1, allele);
     }
-    long copies = 0;
+    sumGenotypes(from, allele);
+    return byCopies[1] + 2 * byCopies[2];
+  }
+
+  private void sumGenotypes(long from, int allele) throws MalformedLine {
+    Arrays.fill(byCopies, 0);
     long left = one;
     long next = from;
     for (int second = 0; second < alleles; second++) {
       for (int first = 0; first <= second; first++) {
         long chance = first == alleles - 1 ? rest(left) : value(next++);
         left -= chance;
-        copies += chance * ((first == allele ? 1 : 0) + (second == allele ? 1 : 0));
+        byCopies[(first == allele ? 1 : 0) + (second == allele ? 1 : 0)] += chance;
       }
     }
-    return copies;
+  }
+
+  @Override
+  public void giveChances(int ofRecord, Genotypes dosages, Chances into) throws MalformedLine {
+    int allele = firstIsAlt ? 1 - ofRecord : ofRecord;
+    long next = 0;
+    for (int sample = 0; sample < samples; sample++) {
+      if (Chances.areWanted(dosages, sample)) {
+        giveChances(sample, next, allele, into);
+      }
+      next += valuesOf[bytes[ploidiesAt + sample] & PLOIDY];
+    }
+  }
+
+  private void giveChances(int sample, long from, int allele, Chances into) throws MalformedLine {
+    if (phased) {
+      into.setHaplotypes(
+          sample,
+          (double) inHaplotype(from, allele) / one,
+          (double) inHaplotype(from + alleles - 1, allele) / one);
+    } else {
+      sumGenotypes(from, allele);
+      into.setGenotypes(sample, (double) byCopies[0], (double) byCopies[1], (double) byCopies[2]);
+    }
   }
 
   private long inHaplotype(long from, int allele) throws MalformedLine {

@@ -18,9 +18,9 @@ import roost.scan.text.ByteWriter;
  * from {@link DosageCoder}; but dense carriers have no set, and every sample has a dosage. Then
  * comes the set of haploid samples, if any.
  *
- * <p>The rest serves only --hwe, and only dosages have it. After a byte that says whether the file
- * has calls too, it is the samples without a call, and those whose call and dosage lie on different
- * sides of 0.5, and of 1.5.
+ * <p>Only dosages have the rest, after a byte that says which of its two parts follow. For --hwe,
+ * if the file has calls too, it is the samples without a call, and those whose call and dosage lie
+ * on different sides of 0.5, and of 1.5. For --test, it is the chances of one copy, as a piece.
  */
 public final class GenotypeEncoder {
   /** With no more carriers in a word, they are quicker to take one by one. */
@@ -53,16 +53,23 @@ public final class GenotypeEncoder {
       writeSet(haploids, genotypes.samples(), out);
     }
     if (genotypes.hasDosages()) {
-      encodeKeptCalls(genotypes, out);
+      encodeRest(genotypes, out);
     }
   }
 
-  private void encodeKeptCalls(Genotypes genotypes, ByteWriter out) {
+  private void encodeRest(Genotypes genotypes, ByteWriter out) {
     long[] without = genotypes.withoutCall();
-    out.put(without == null ? 0 : 1);
-    if (without == null) {
-      return;
+    Genotypes chances = genotypes.chancesOfOneCopy();
+    out.put((without == null ? 0 : Piece.KEPT_CALLS) | (chances == null ? 0 : Piece.CHANCES));
+    if (without != null) {
+      encodeKeptCalls(genotypes, without, out);
     }
+    if (chances != null) {
+      encode(chances, out);
+    }
+  }
+
+  private void encodeKeptCalls(Genotypes genotypes, long[] without, ByteWriter out) {
     long[] set = exceptions.reserve(genotypes.samples());
     for (int word = 0; word < genotypes.words(); word++) {
       set[word] = without[word] & genotypes.called(word);

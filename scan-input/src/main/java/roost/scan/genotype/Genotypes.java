@@ -25,6 +25,8 @@ public final class Genotypes {
   private boolean keepsCalls;
   private char[] units = {};
   private boolean hasDosages;
+  private @Nullable Genotypes oneCopy;
+  private boolean hasChances;
 
   /** Makes every sample called, with no copy of the allele. */
   public void reset(int samples) {
@@ -38,6 +40,7 @@ public final class Genotypes {
   public void resize(int samples) {
     this.samples = samples;
     hasDosages = false;
+    hasChances = false;
     hasHaploids = false;
     pseudoautosomal = false;
     keepsCalls = false;
@@ -93,7 +96,7 @@ public final class Genotypes {
     pseudoautosomal = true;
   }
 
-  boolean isPseudoautosomal() {
+  public boolean isPseudoautosomal() {
     return pseudoautosomal;
   }
 
@@ -192,6 +195,35 @@ public final class Genotypes {
     return units;
   }
 
+  /**
+   * Puts beside the dosages each sample's chance of having just one copy, which is the same for the
+   * other allele. Returns those chances in {@link Units}, for the caller to set.
+   */
+  public char[] useChancesOfOneCopy() {
+    oneCopy = oneCopy == null ? new Genotypes() : oneCopy;
+    oneCopy.reset(samples);
+    hasChances = true;
+    return oneCopy.useDosages();
+  }
+
+  void forgetChances() {
+    hasChances = false;
+  }
+
+  /** As dosages, or null if these are whole calls or bare dosages. */
+  @Nullable Genotypes chancesOfOneCopy() {
+    return hasChances ? oneCopy : null;
+  }
+
+  /** In units, of a column that is not missing. Without chances, a dosage counts as a call. */
+  public int chanceOfOneCopy(int column) {
+    Genotypes chances = chancesOfOneCopy();
+    if (chances != null) {
+      return chances.units[column];
+    }
+    return units(column) == Piece.UNITS_PER_COPY ? Piece.UNITS_PER_COPY : 0;
+  }
+
   /** Whether these are dosages, and most of the first few hundred are two whole copies. */
   public boolean startsWithFullDosages() {
     int looked = hasDosages ? Math.min(words(), 4) : 0;
@@ -211,6 +243,10 @@ public final class Genotypes {
       for (int column = 0; column < samples; column++) {
         into[column] = (char) (Units.BOTH_COPIES - from[column]);
       }
+    }
+    Genotypes chances = other.chancesOfOneCopy();
+    if (chances != null) {
+      System.arraycopy(chances.units, 0, useChancesOfOneCopy(), 0, samples);
     }
     if (other.keepsCalls) {
       keepCalls(other);

@@ -17,6 +17,10 @@ public final class Piece {
   static final int PSEUDOAUTOSOMAL = 4;
   static final int FLAG_BITS = 3;
 
+  // What follows dosages.
+  static final int KEPT_CALLS = 1;
+  static final int CHANCES = 2;
+
   private final SetReader sets = new SetReader();
   private final SetReader twoCopies = new SetReader();
   private final IndexList homozygous = new IndexList();

@@ -28,7 +28,7 @@ public final class PieceCalls {
     if (piece.hasHaploids()) {
       var _ = nextSet(in);
     }
-    rounded = piece.hasDosages() && in.get() == 0;
+    rounded = piece.hasDosages() && (in.get() & Piece.KEPT_CALLS) == 0;
     if (piece.hasDosages() && !rounded) {
       System.arraycopy(nextSet(in), 0, unknown, 0, calls.words());
       flip(calls.carriers(), nextSet(in));

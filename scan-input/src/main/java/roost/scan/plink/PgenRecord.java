@@ -39,7 +39,7 @@ final class PgenRecord implements RecordCalls {
   private long[] withDosage = {};
 
   PgenRecord(DecodeOptions options) {
-    source = options.source();
+    source = options.useDosages() ? Source.DOSAGES : options.source();
     calls = new HardCalls(options.halfCall());
   }
 

@@ -2,6 +2,7 @@ package roost.scan.vcf;
 
 import java.util.List;
 import java.util.stream.Stream;
+import roost.scan.genotype.Coding;
 
 /**
  * The options that change what a file decodes to. Scans that differ in one keep their genotypes
@@ -28,7 +29,9 @@ public record DecodeOptions(
     /** Calls, even then. */
     HARD_CALLS("hard"),
     /** DS, HDS or GP stands in for GT where there is one. */
-    DOSAGES("true");
+    DOSAGES("true"),
+    /** The same, with the chances of heterozygotes, which DS alone doesn't give. */
+    PROBABILITIES("probabilities");
 
     private final String arg;
 
@@ -41,6 +44,10 @@ public record DecodeOptions(
         throw new IllegalArgumentException("Give --dosage or --hard-calls, not both.");
       }
       return dosages ? DOSAGES : hardCalls ? HARD_CALLS : CALLS;
+    }
+
+    private static Source ofArg(String arg) {
+      return Stream.of(values()).filter(source -> source.arg.equals(arg)).findAny().orElseThrow();
     }
   }
 
@@ -76,7 +83,14 @@ public record DecodeOptions(
   }
 
   public boolean useDosages() {
-    return source == Source.DOSAGES;
+    return source == Source.DOSAGES || source == Source.PROBABILITIES;
+  }
+
+  /** With what a test needs. Calls serve every test, so all keep the same genotypes of those. */
+  public DecodeOptions fitFor(Coding coding) {
+    return coding != Coding.ADDITIVE && useDosages()
+        ? new DecodeOptions(Source.PROBABILITIES, passOnly, minDepth, minQuality, halfCall, refs)
+        : this;
   }
 
   /** Whether the values of this key of FORMAT bear on the result. */
@@ -104,8 +118,7 @@ public record DecodeOptions(
 
   public static DecodeOptions fromArgs(List<String> args) {
     return new DecodeOptions(
-        Source.of(
-            args.get(0).equals(Source.DOSAGES.arg), args.get(0).equals(Source.HARD_CALLS.arg)),
+        Source.ofArg(args.get(0)),
         Boolean.parseBoolean(args.get(1)),
         Integer.parseInt(args.get(2)),
         Integer.parseInt(args.get(3)),

@@ -60,7 +60,9 @@ final class Dosages implements RecordCalls {
       long left = CallParser.columnsIn(word, samples);
       if (simple) {
         left &=
-            parseShortNumbers(word, samples) | calls.uncommon(word) | mayBeSingle(word, samples);
+            parseShortNumbers(word, samples, firstKey())
+                | calls.uncommon(word)
+                | mayBeSingle(word, samples);
       }
       for (; left != 0; left &= left - 1) {
         parseColumn(word << 6 | Long.numberOfTrailingZeros(left), alt, hard);
@@ -74,12 +76,42 @@ final class Dosages implements RecordCalls {
     return result;
   }
 
+  private int firstKey() {
+    return keys.ds != FormatKeys.ABSENT
+        ? keys.ds
+        : keys.hds != FormatKeys.ABSENT ? keys.hds : keys.gp;
+  }
+
+  @Override
+  public void giveChances(int allele, Genotypes dosages, Chances into) throws MalformedLine {
+    int key = keys.gp != FormatKeys.ABSENT ? keys.gp : keys.hds;
+    for (int word = 0; key != FormatKeys.ABSENT && word < dosages.words(); word++) {
+      long unusual =
+          alts == 1 && allele == 1
+              ? parseShortNumbers(word, dosages.samples(), key) | calls.uncommon(word)
+              : -1;
+      for (long left = dosages.called(word); left != 0; left &= left - 1) {
+        int lane = Long.numberOfTrailingZeros(left);
+        int column = word << 6 | lane;
+        if (!Chances.areWanted(dosages, column)) {
+          continue;
+        }
+        double first = shortNumbers.value(0, lane);
+        double second = shortNumbers.value(1, lane);
+        if ((unusual >>> lane & 1) != 0) {
+          general.giveChances(column, allele, into);
+        } else if (key == keys.gp) {
+          into.setGenotypes(column, first, second, shortNumbers.value(2, lane));
+        } else {
+          into.setHaplotypes(column, first, second);
+        }
+      }
+    }
+  }
+
   /** The fast path for 64 columns, taken as diploid. Returns those that it can't read. */
-  private long parseShortNumbers(int word, int samples) {
+  private long parseShortNumbers(int word, int samples, int key) {
     byte[] text = fields.text();
-    boolean isDs = keys.ds != FormatKeys.ABSENT;
-    boolean isHds = !isDs && keys.hds != FormatKeys.ABSENT;
-    int key = isDs ? keys.ds : isHds ? keys.hds : keys.gp;
     boolean followsGt = keys.gt == 0 && key == 1;
     int first = word << 6;
     int count = Math.min(Long.SIZE, samples - first);
@@ -94,9 +126,11 @@ final class Dosages implements RecordCalls {
       }
     }
     Arrays.fill(starts, count, Long.SIZE, 0);
-    return isDs
+    return key == keys.ds
         ? shortNumbers.ds(text, values, first)
-        : isHds ? shortNumbers.hds(text, values, first) : shortNumbers.gp(text, values, first);
+        : key == keys.hds
+            ? shortNumbers.hds(text, values, first)
+            : shortNumbers.gp(text, values, first);
   }
 
   /**

@@ -21,6 +21,7 @@ public final class RecordRules {
   private final RuledOutCalls ruledOut = new RuledOutCalls();
   private final Site site = new Site();
   private final Genotypes formerRef = new Genotypes();
+  private final Chances chances = new Chances();
   private @Nullable RefCheck refCheck;
   private VcfHeader header = VcfHeader.EMPTY;
 
@@ -105,6 +106,8 @@ public final class RecordRules {
       ruledOut.apply(genotypes);
       if (variant.hasNoAlt()) {
         dropCarriers(genotypes);
+      } else if (needsChances(genotypes)) {
+        chances.addTo(genotypes, alt == site.refAllele() ? 0 : alt, false, calls, header);
       }
       sink.accept(header, variant, genotypes, allAlts);
       if (alt == site.alts()) {
@@ -135,7 +138,9 @@ public final class RecordRules {
 
   private Genotypes sumOfAllAlts(RecordCalls calls) throws MalformedLine {
     Genotypes all = new Genotypes();
-    all.resetLike(calls.of(1));
+    Genotypes first = calls.of(1);
+    boolean withChances = needsChances(first);
+    all.resetLike(first);
     char[] sums = all.useDosages();
     for (int alt = 1; alt <= site.alts(); alt++) {
       Genotypes genotypes = copiesOf(alt, calls);
@@ -147,7 +152,14 @@ public final class RecordRules {
       }
     }
     ruledOut.apply(all);
+    if (withChances) {
+      chances.addTo(all, site.refAllele(), true, calls, header);
+    }
     return all;
+  }
+
+  private boolean needsChances(Genotypes genotypes) {
+    return options.source() == DecodeOptions.Source.PROBABILITIES && genotypes.hasDosages();
   }
 
   private void dropCarriers(Genotypes genotypes) {

@@ -1,5 +1,6 @@
 package roost.scan.vcf;
 
+import java.util.Arrays;
 import roost.scan.text.Decimals;
 import roost.scan.text.Names;
 
@@ -19,6 +20,10 @@ final class SampleDosage {
   private final SampleFields fields;
   private final FormatKeys keys;
   private final Call call = new Call();
+
+  /** The last GP, by the copies of one allele. */
+  private final double[] byCopies = new double[3];
+
   private byte[] text = {};
   private int column;
   private boolean haploid;
@@ -172,15 +177,37 @@ final class SampleDosage {
   private double fromGp(int alt, int ploidy) throws MalformedLine {
     double copies = 0;
     double total = 0;
+    Arrays.fill(byCopies, 0);
     for (int second = 0; second <= alts; second++) {
       for (int first = 0; first <= (ploidy == 2 ? second : 0); first++) {
         double chance = Math.max(0, next("GP", 1));
-        copies += chance * ((first == alt ? 1 : 0) + (second == alt ? 1 : 0));
+        int own = (first == alt ? 1 : 0) + (second == alt ? 1 : 0);
+        byCopies[own] += chance;
+        copies += chance * own;
         total += chance;
       }
     }
     // Files made from Oxford's formats give a missing call as zeros.
     return total == 0 ? UNCALLED : Math.min(copies / total, ploidy);
+  }
+
+  /** Of a diploid sample: from GP, or else from HDS, if it has either. */
+  void giveChances(int column, int allele, Chances into) throws MalformedLine {
+    this.column = column;
+    if (locate(keys.gp) == genotypes(alts, 2) && fromGp(allele, 2) >= 0) {
+      into.setGenotypes(column, byCopies[0], byCopies[1], byCopies[2]);
+    } else if (alts == 1 && locate(keys.hds) == 2) {
+      double first = nextHaplotype(allele);
+      into.setHaplotypes(column, first, nextHaplotype(allele));
+    } else if (alts == 1 && locate(keys.hds) == 1) {
+      double only = nextHaplotype(allele); // A man whom PLINK 2 has called heterozygous.
+      into.setGenotypes(column, 1 - only, 0, only);
+    }
+  }
+
+  private double nextHaplotype(int allele) throws MalformedLine {
+    double ofAlt = Math.clamp(next("HDS", 1), 0, 1);
+    return allele == 1 ? ofAlt : 1 - ofAlt;
   }
 
   /** Takes the list's next value, which is NaN for a dot. */

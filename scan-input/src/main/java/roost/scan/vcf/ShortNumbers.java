@@ -84,6 +84,11 @@ final class ShortNumbers {
     return unusual;
   }
 
+  /** One lane's value at a place in the lists that were last read. */
+  double value(int place, int lane) {
+    return (place == 0 ? first : place == 1 ? second : third)[lane] * (1.0 / ONE);
+  }
+
   private long[] fetch(byte[] text, long[] lanes) {
     for (int i = 0; i < Long.SIZE; i++) {
       lanes[i] = Fields.word(text, starts[i]);

@@ -21,7 +21,8 @@ public final class RowText {
 
   /** For rows whose REF is {@link Site.Ref#UNRECORDED}. */
   public static String headerWithoutRef(Tested phenotype) {
-    return phenotype.linear() ? LINEAR_HEADER : CASE_CONTROL_HEADER;
+    return (phenotype.linear() ? LINEAR_HEADER : CASE_CONTROL_HEADER)
+        + (phenotype.hasInfo() ? "\t" + Site.INFO_COLUMN : "");
   }
 
   /** CHROM, POS and P. */
@@ -57,6 +58,9 @@ public final class RowText {
     if (!row.phenotype().linear()) {
       putCount(row.cases());
       putCount(row.caseCopies());
+    }
+    if (row.phenotype().hasInfo()) {
+      putNumber(row.site().info());
     }
     if (row.site().ref() != Site.Ref.UNRECORDED) {
       text.put('\t').put(row.site().ref().cell().charAt(0));

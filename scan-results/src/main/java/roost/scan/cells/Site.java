@@ -8,10 +8,18 @@ import roost.api.Bytes;
  *
  * @param cells CHROM, POS, ID, REF, ALT and A1, with tabs between them
  * @param end where a symbolic allele ends
+ * @param info the imputation quality, or NaN
  */
-public record Site(Bytes cells, OptionalLong end, Ref ref) {
+public record Site(Bytes cells, OptionalLong end, Ref ref, double info) {
+  /** Where a table has it, it is the last column but one. */
+  public static final String INFO_COLUMN = "INFO";
+
   /** The last column, which holds a {@link Ref#cell}. */
   public static final String REF_COLUMN = "PROVISIONAL_REF";
+
+  public Site(Bytes cells, OptionalLong end, Ref ref) {
+    this(cells, end, ref, Double.NaN);
+  }
 
   /** Whether REF is the reference genome's allele. */
   public enum Ref {

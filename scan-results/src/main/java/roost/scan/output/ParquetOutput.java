@@ -30,7 +30,7 @@ final class ParquetOutput implements RowOutput {
       writer = raw::add;
       end = raw::finish;
     } else {
-      ResultWriter parquet = new ResultWriter(context.output());
+      ResultWriter parquet = new ResultWriter(context.output(), phenotypes);
       writer = parquet::add;
       end = () -> parquet.finish(listed(phenotypes, context));
     }

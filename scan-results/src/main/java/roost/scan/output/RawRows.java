@@ -38,6 +38,7 @@ public final class RawRows {
       numbers.put(phenotypes.get(i), i);
       out.writeUTF(phenotypes.get(i).name());
       out.writeBoolean(phenotypes.get(i).linear());
+      out.writeBoolean(phenotypes.get(i).hasInfo());
     }
   }
 
@@ -50,6 +51,7 @@ public final class RawRows {
     out.writeBoolean(site.end().isPresent());
     out.writeLong(site.end().orElse(0));
     out.writeUTF(site.ref().cell());
+    out.writeDouble(site.info());
     for (Row row : variant) {
       out.writeInt(Objects.requireNonNull(numbers.get(row.phenotype())));
       out.writeInt(row.samples());
@@ -72,18 +74,25 @@ public final class RawRows {
   /** Writes a piece's Parquet from its fragments' rows, which lie end to end. */
   public static void encode(InputStream fragments, TaskContext context) throws IOException {
     DataInputStream in = new DataInputStream(new BufferedInputStream(fragments, BUFFER_BYTES));
-    ResultWriter writer = new ResultWriter(context.output());
-    List<Tested> phenotypes = new ArrayList<>();
+    List<Tested> phenotypes = readPhenotypes(in);
+    ResultWriter writer = new ResultWriter(context.output(), phenotypes);
     while (hasMore(in)) {
-      phenotypes.clear();
-      for (int left = in.readInt(); left > 0; left--) {
-        phenotypes.add(new Tested(in.readUTF(), in.readBoolean()));
-      }
-      for (int rows = in.readInt(); rows > 0; rows = in.readInt()) {
+      int rows = in.readInt();
+      if (rows > 0) {
         writer.add(readVariant(in, rows, phenotypes));
+      } else if (hasMore(in)) {
+        phenotypes = readPhenotypes(in);
       }
     }
     writer.finish(ParquetOutput.listed(phenotypes, context));
+  }
+
+  private static List<Tested> readPhenotypes(DataInputStream in) throws IOException {
+    List<Tested> phenotypes = new ArrayList<>();
+    for (int left = hasMore(in) ? in.readInt() : 0; left > 0; left--) {
+      phenotypes.add(new Tested(in.readUTF(), in.readBoolean(), in.readBoolean()));
+    }
+    return phenotypes;
   }
 
   private static boolean hasMore(InputStream in) throws IOException {
@@ -100,7 +109,10 @@ public final class RawRows {
     long end = in.readLong();
     Site site =
         new Site(
-            cells, hasEnd ? OptionalLong.of(end) : OptionalLong.empty(), Site.Ref.of(in.readUTF()));
+            cells,
+            hasEnd ? OptionalLong.of(end) : OptionalLong.empty(),
+            Site.Ref.of(in.readUTF()),
+            in.readDouble());
     List<Row> rows = new ArrayList<>();
     while (rows.size() < count) {
       rows.add(

@@ -37,10 +37,10 @@ enum Column {
   END(OPTIONAL, INT64),
   CASE_CT(OPTIONAL, INT32),
   A1_CASE_CT(OPTIONAL, DOUBLE),
-  PROVISIONAL_REF(REQUIRED, BINARY);
+  PROVISIONAL_REF(REQUIRED, BINARY),
+  INFO(OPTIONAL, DOUBLE);
 
-  static final MessageType SCHEMA =
-      new MessageType("scan", Stream.of(values()).map(Column::field).toList());
+  static final MessageType SCHEMA = schema(true);
 
   private final Type.Repetition repetition;
   private final PrimitiveTypeName type;
@@ -50,13 +50,22 @@ enum Column {
     this.type = type;
   }
 
+  static MessageType schema(boolean withInfo) {
+    return new MessageType(
+        "scan",
+        Stream.of(values())
+            .filter(column -> withInfo || column != INFO)
+            .map(Column::field)
+            .toList());
+  }
+
   private Type field() {
     return Types.primitive(type, repetition)
         .as(type == BINARY ? LogicalTypeAnnotation.stringType() : null)
         .named(name());
   }
 
-  /** Earlier releases wrote fewer. */
+  /** Earlier releases wrote fewer, and INFO is written only if asked for. */
   boolean isIn(FileMetaData footer) {
     return footer.schema.stream().anyMatch(element -> element.name.equals(name()));
   }

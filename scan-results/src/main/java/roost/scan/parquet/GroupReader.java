@@ -94,13 +94,13 @@ final class GroupReader {
       if (!early && (leastScore <= 0 || number(Column.LOG10P) >= leastScore)) {
         Tested phenotype = wanted.get(at(Column.PHENO).reader.getBinary());
         if (phenotype != null) {
-          rows.accept(row(site(place), phenotype));
+          rows.accept(row(site(place, phenotype.hasInfo()), phenotype));
         }
       }
     }
   }
 
-  private Site site(Place place) {
+  private Site site(Place place, boolean hasInfo) {
     cells.clear().put(Bytes.of(text(Column.CHROM))).put('\t').putDecimal(place.position());
     for (Column column : EnumSet.range(Column.ID, Column.A1)) {
       cells.put('\t').put(Bytes.of(text(column)));
@@ -111,7 +111,8 @@ final class GroupReader {
         end.hasValue() ? OptionalLong.of(end.reader.getLong()) : OptionalLong.empty(),
         recordsRef
             ? Site.Ref.of(new String(text(Column.PROVISIONAL_REF), UTF_8))
-            : Site.Ref.UNRECORDED);
+            : Site.Ref.UNRECORDED,
+        hasInfo ? number(Column.INFO) : Double.NaN);
   }
 
   private Row row(Site site, Tested phenotype) {

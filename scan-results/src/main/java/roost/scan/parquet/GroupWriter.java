@@ -16,6 +16,7 @@ import org.apache.parquet.column.values.factory.DefaultV1ValuesWriterFactory;
 import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.MessageType;
 import roost.scan.cells.Row;
 
 /** Gathers one row group in memory, as compressed pages. */
@@ -26,16 +27,21 @@ final class GroupWriter {
   private static final List<Column> SITE =
       List.of(Column.CHROM, Column.POS, Column.ID, Column.REF, Column.ALT, Column.A1);
 
-  private final ColumnChunkPageWriteStore pages =
-      ColumnChunkPageWriteStore.builder()
-          .withCompressorProvider(_ -> new ZstdPages())
-          .withSchema(Column.SCHEMA)
-          .withAllocator(PROPERTIES.getAllocator())
-          .build();
-  private final ColumnWriteStore store = PROPERTIES.newColumnWriteStore(Column.SCHEMA, pages);
+  private final ColumnChunkPageWriteStore pages;
+  private final ColumnWriteStore store;
   private final Map<Column, ColumnWriter> writers = new EnumMap<>(Column.class);
   private final Map<String, Binary> words = new HashMap<>();
   private int rows;
+
+  GroupWriter(MessageType schema) {
+    pages =
+        ColumnChunkPageWriteStore.builder()
+            .withCompressorProvider(_ -> new ZstdPages())
+            .withSchema(schema)
+            .withAllocator(PROPERTIES.getAllocator())
+            .build();
+    store = PROPERTIES.newColumnWriteStore(schema, pages);
+  }
 
   private static ParquetProperties properties() {
     ParquetProperties.Builder properties =
@@ -81,6 +87,9 @@ final class GroupWriter {
     writer(Column.MAC).write(ShortDoubles.count(row.minorCount()), 0, 0);
     putWord(Column.NOTE, row.note());
     putWord(Column.PROVISIONAL_REF, row.site().ref().cell());
+    if (row.phenotype().hasInfo()) {
+      putOrNull(Column.INFO, ShortDoubles.number(row.site().info()));
+    }
     row.site()
         .end()
         .ifPresentOrElse(end -> writer(Column.END).write(end, 0, 1), () -> putNull(Column.END));

@@ -27,10 +27,12 @@ final class PhenotypeList {
         .collect(Collectors.joining("\n"));
   }
 
-  static List<Tested> parse(String list) {
+  static List<Tested> parse(String list, boolean hasInfo) {
     return list.lines()
         .map(line -> line.split(" ", 2))
-        .map(words -> new Tested(URLDecoder.decode(words[1], UTF_8), words[0].equals(LINEAR)))
+        .map(
+            words ->
+                new Tested(URLDecoder.decode(words[1], UTF_8), words[0].equals(LINEAR), hasInfo))
         .toList();
   }
 }

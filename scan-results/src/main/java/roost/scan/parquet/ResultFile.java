@@ -34,7 +34,8 @@ public final class ResultFile {
   public static Contents contents(StoredFile file) throws IOException {
     FileMetaData footer = Footers.readWithoutGroups(file);
     return new Contents(
-        PhenotypeList.parse(phenotypesIn(footer, file)), Column.PROVISIONAL_REF.isIn(footer));
+        PhenotypeList.parse(phenotypesIn(footer, file), Column.INFO.isIn(footer)),
+        Column.PROVISIONAL_REF.isIn(footer));
   }
 
   public static boolean isParquet(StoredFile file) throws IOException {

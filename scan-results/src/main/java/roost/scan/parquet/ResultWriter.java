@@ -8,6 +8,7 @@ import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
+import org.apache.parquet.schema.MessageType;
 import roost.api.Bytes;
 import roost.scan.cells.Row;
 import roost.scan.cells.Tested;
@@ -24,16 +25,19 @@ public final class ResultWriter {
   private final OutputStream out;
   private final Groups groups;
   private final ParquetFileWriter file;
-  private GroupWriter group = new GroupWriter();
+  private final MessageType schema;
+  private GroupWriter group;
   private int contig;
 
-  public ResultWriter(OutputStream out) throws IOException {
+  public ResultWriter(OutputStream out, List<Tested> phenotypes) throws IOException {
+    schema = Column.schema(phenotypes.stream().anyMatch(Tested::hasInfo));
+    group = new GroupWriter(schema);
     this.out = out;
     groups = new Groups(out);
     file =
         new ParquetFileWriter(
             groups,
-            Column.SCHEMA,
+            schema,
             ParquetFileWriter.Mode.CREATE,
             GROUP_BYTES,
             0,
@@ -59,7 +63,7 @@ public final class ResultWriter {
   private void endGroup() throws IOException {
     if (group.rows() > 0) {
       group.writeTo(file);
-      group = new GroupWriter();
+      group = new GroupWriter(schema);
     }
   }
 

@@ -18,18 +18,26 @@ import roost.scan.cells.Site;
 public final class JointTable {
   private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
   private static final String REF = "\t" + Site.REF_COLUMN;
+  private static final String INFO = "\t" + Site.INFO_COLUMN;
+  private static final String NA = "\tNA";
 
   private final String columns;
+  private final boolean hasInfo;
   private final boolean endsWithRef;
 
   /** Takes the headers of all tables whose rows it will get. */
   JointTable(List<String> headers) {
     // Case/control's columns are those of a linear phenotype, with Z for T, and some more within.
-    List<String> bare = headers.stream().map(header -> header.replace(REF, "")).toList();
+    List<String> bare = headers.stream().map(JointTable::bare).toList();
     String widest = Collections.max(bare, Comparator.comparingInt(JointTable::columns));
     boolean mixed = !bare.stream().allMatch(widest::equals);
     columns = mixed ? widest.replaceFirst("\t[TZ]_STAT\t", "\tT_OR_Z_STAT\t") : widest;
-    endsWithRef = !bare.equals(headers);
+    hasInfo = headers.stream().anyMatch(header -> header.contains(INFO));
+    endsWithRef = headers.stream().anyMatch(header -> header.endsWith(REF));
+  }
+
+  private static String bare(String header) {
+    return header.replace(REF, "").replace(INFO, "");
   }
 
   public static void print(
@@ -61,17 +69,21 @@ public final class JointTable {
   }
 
   String header() {
-    return "PHENO\t" + columns.substring(1) + (endsWithRef ? REF : "");
+    return "PHENO\t" + columns.substring(1) + (hasInfo ? INFO : "") + (endsWithRef ? REF : "");
   }
 
   /** Turns the rows of a phenotype's own table into lines of this one. */
   UnaryOperator<String> layoutOf(String phenotype, String header) {
     String start = firstCell(phenotype);
-    boolean hasRef = header.endsWith(REF);
-    String filler = "\tNA".repeat(columns(header()) - 1 - columns(header));
+    boolean ownInfo = header.contains(INFO);
+    boolean ownRef = header.endsWith(REF);
+    String filler =
+        NA.repeat(columns(columns) - columns(bare(header)) + (hasInfo && !ownInfo ? 1 : 0));
+    String end = endsWithRef && !ownRef ? NA : "";
     return row -> {
-      int at = hasRef ? row.lastIndexOf('\t') : row.length();
-      return start + row.substring(0, at) + filler + row.substring(at);
+      int at = ownRef ? row.lastIndexOf('\t') : row.length();
+      at = ownInfo ? row.lastIndexOf('\t', at - 1) : at;
+      return start + row.substring(0, at) + filler + row.substring(at) + end;
     };
   }
 

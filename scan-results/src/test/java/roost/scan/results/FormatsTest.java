@@ -254,7 +254,7 @@ class FormatsTest {
     List<StoredFile> pieces = new ArrayList<>();
     for (List<List<Row>> share : cut(variants, 3)) {
       ByteArrayOutputStream piece = new ByteArrayOutputStream();
-      ResultWriter writer = new ResultWriter(piece);
+      ResultWriter writer = new ResultWriter(piece, THREE);
       for (List<Row> variant : share) {
         writer.add(variant);
       }

@@ -2,7 +2,9 @@ package roost.scan.join;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import roost.scan.genotype.Genotypes;
 import roost.scan.genotype.Piece;
+import roost.scan.genotype.WholePiece;
 import roost.scan.table.Table;
 import roost.scan.text.ByteReader;
 
@@ -11,6 +13,7 @@ final class CallsByRow {
   private static final int BOTH_COPIES = 2 * Piece.UNITS_PER_COPY;
   static final int MISSING = BOTH_COPIES + 1;
   static final int HAPLOID = 1 << Character.SIZE;
+  static final int CHANCE_SHIFT = Character.SIZE + 1;
 
   private CallsByRow() {}
 
@@ -20,31 +23,29 @@ final class CallsByRow {
    * @param rows the table's row of each column
    */
   static long[] of(ByteReader coded, boolean flipped, int[] rows) {
-    int[] calls = byColumn(new Piece(), coded, flipped, rows.length);
+    int[] calls = byColumn(new WholePiece().read(coded, rows.length), flipped);
     return IntStream.range(0, rows.length)
         .filter(column -> rows[column] != Table.NO_ROW)
-        .mapToLong(column -> (long) rows[column] << Integer.SIZE | calls[column])
+        .mapToLong(
+            column -> (long) rows[column] << Integer.SIZE | Integer.toUnsignedLong(calls[column]))
         .sorted()
         .toArray();
   }
 
-  /** Each column's units, perhaps with the bit {@link #HAPLOID}, or else {@link #MISSING}. */
-  static int[] byColumn(Piece piece, ByteReader coded, boolean flipped, int samples) {
-    int[] missing = new int[piece.open(coded, samples)];
-    int[] carriers = new int[piece.listMissing(coded, 0, missing, 0)];
-    char[] units = new char[carriers.length];
-    piece.listCarriers(coded, 0, carriers, units, 0);
-    int[] calls = new int[samples];
-    for (int i = 0; i < carriers.length; i++) {
-      calls[carriers[i]] = units[i];
-    }
-    long[] haploids = piece.hasHaploids() ? piece.haploidBits(coded) : null;
-    for (int column = 0; column < calls.length; column++) {
-      boolean haploid = haploids != null && (haploids[column >>> 6] >>> column & 1) != 0;
-      calls[column] =
-          (flipped ? BOTH_COPIES - calls[column] : calls[column]) | (haploid ? HAPLOID : 0);
-    }
-    Arrays.stream(missing).forEach(column -> calls[column] = MISSING);
+  /**
+   * Each column's units, perhaps with the bit {@link #HAPLOID}, and above that its chance of one
+   * copy; or else {@link #MISSING}.
+   */
+  static int[] byColumn(Genotypes genotypes, boolean flipped) {
+    int[] calls = new int[genotypes.samples()];
+    Arrays.setAll(
+        calls,
+        column ->
+            genotypes.isMissing(column)
+                ? MISSING
+                : (flipped ? BOTH_COPIES - genotypes.units(column) : genotypes.units(column))
+                    | (genotypes.isHaploid(column) ? HAPLOID : 0)
+                    | genotypes.chanceOfOneCopy(column) << CHANCE_SHIFT);
     return calls;
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import roost.scan.genotype.Genotypes;
 import roost.scan.genotype.Piece;
+import roost.scan.genotype.WholePiece;
 import roost.scan.join.Locus.Listing;
 import roost.scan.vcf.Unaligned;
 
@@ -54,12 +55,13 @@ public final class Spellings {
     int samples = locus.samplesOf(own.getFirst());
     Genotypes united = new Genotypes();
     united.reset(samples);
-    Piece piece = new Piece();
+    WholePiece whole = new WholePiece();
     List<int[]> spellings = new ArrayList<>();
     boolean dosages = false;
     for (Listing record :
         own.stream().sorted(Comparator.comparingLong(Spellings::shiftOf)).toList()) {
-      spellings.add(CallsByRow.byColumn(piece, locus.genotypes(record), false, samples));
+      Genotypes piece = whole.read(locus.genotypes(record), samples);
+      spellings.add(CallsByRow.byColumn(piece, false));
       dosages |= piece.hasDosages();
       if (piece.isPseudoautosomal()) {
         united.markPseudoautosomal();
@@ -87,9 +89,11 @@ public final class Spellings {
   }
 
   private static void write(int[] calls, boolean dosages, Genotypes into) {
+    char[] chances = dosages ? into.useChancesOfOneCopy() : new char[0];
     for (int column = 0; column < calls.length; column++) {
       if (dosages) {
         into.useDosages()[column] = (char) unitsOf(calls[column]);
+        chances[column] = (char) (calls[column] >>> CallsByRow.CHANCE_SHIFT);
       } else {
         into.setCopies(column, unitsOf(calls[column]) / Piece.UNITS_PER_COPY);
       }
@@ -106,6 +110,6 @@ public final class Spellings {
   }
 
   private static int unitsOf(int call) {
-    return call == MISSING ? 0 : call & ~HAPLOID;
+    return call == MISSING ? 0 : call & (HAPLOID - 1);
   }
 }

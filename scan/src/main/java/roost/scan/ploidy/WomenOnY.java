@@ -1,10 +1,9 @@
 package roost.scan.ploidy;
 
-import java.util.Arrays;
 import roost.scan.genotype.GenotypeEncoder;
 import roost.scan.genotype.Genotypes;
 import roost.scan.genotype.Piece;
-import roost.scan.genotype.Units;
+import roost.scan.genotype.WholePiece;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 
@@ -14,7 +13,7 @@ import roost.scan.text.ByteWriter;
  */
 public final class WomenOnY {
   private final Piece piece = new Piece();
-  private final Genotypes calls = new Genotypes();
+  private final WholePiece whole = new WholePiece();
   private final GenotypeEncoder encoder = new GenotypeEncoder();
   private int removed;
 
@@ -30,35 +29,23 @@ public final class WomenOnY {
     }
     long[] women = ploidy.sexes().of(list).women();
     ByteReader in = coded.copy();
-    calls.reset(samples);
     piece.open(in, samples);
     long[] missing = piece.missingBits(in);
-    for (int word = 0; word < calls.words(); word++) {
+    for (int word = 0; word < Genotypes.wordsFor(samples); word++) {
       removed += Long.bitCount(women[word] & ~missing[word]);
-      calls.missing()[word] = missing[word] | women[word];
     }
     if (removed == 0) {
       return coded;
     }
-    readCarriers(in);
+    Genotypes calls = whole.read(coded, samples);
+    for (int word = 0; word < calls.words(); word++) {
+      calls.missing()[word] |= women[word];
+      calls.carriers()[word] &= ~women[word];
+      calls.homozygous()[word] &= ~women[word];
+    }
     ByteWriter out = new ByteWriter();
     encoder.encode(calls, out);
     return new ByteReader().open(out.view());
-  }
-
-  private void readCarriers(ByteReader in) {
-    int[] columns = new int[piece.carriers()];
-    char[] units = new char[columns.length];
-    piece.listCarriers(in, 0, columns, units, 0);
-    char[] dosages = piece.hasDosages() ? calls.useDosages() : new char[0];
-    Arrays.fill(dosages, (char) 0);
-    for (int i = 0; i < columns.length; i++) {
-      if (piece.hasDosages()) {
-        dosages[columns[i]] = units[i];
-      } else if (!calls.isMissing(columns[i])) {
-        calls.setCopies(columns[i], Units.nearestCopies(units[i]));
-      }
-    }
   }
 
   /** How many calls the last piece lost. */

@@ -11,6 +11,7 @@ import static roost.scan.genotype.Piece.UNITS_PER_COPY;
  * @param halved whether a sample has one allele and not two
  * @param haploids how many of the calls are haploid
  * @param inHaploids their share of {@code counted}, in which each counts twice
+ * @param ofAlt the units of ALT itself, also where the sums count a class of genotypes
  */
 record Alleles(
     int expected,
@@ -19,27 +20,52 @@ record Alleles(
     boolean countsRef,
     boolean halved,
     int haploids,
-    long inHaploids) {
+    long inHaploids,
+    long ofAlt) {
   static final Alleles NONE = new Alleles(0, 0, 0, false, false);
 
   Alleles(int expected, int samples, long counted, boolean countsRef, boolean halved) {
-    this(expected, samples, counted, countsRef, halved, halved ? samples : 0, halved ? counted : 0);
+    this(
+        expected,
+        samples,
+        counted,
+        countsRef,
+        halved,
+        halved ? samples : 0,
+        halved ? counted : 0,
+        ofAlt(samples, counted, countsRef));
   }
 
   Alleles withHaploids(int count, long units) {
-    return new Alleles(expected, samples, counted, countsRef, halved, count, units);
+    return new Alleles(expected, samples, counted, countsRef, halved, count, units, ofAlt);
+  }
+
+  Alleles withAlleleUnits(long units, boolean ofRef) {
+    return new Alleles(
+        expected,
+        samples,
+        counted,
+        countsRef,
+        halved,
+        haploids,
+        inHaploids,
+        ofAlt(samples, units, ofRef));
+  }
+
+  private static long ofAlt(int samples, long units, boolean ofRef) {
+    return ofRef ? 2L * UNITS_PER_COPY * samples - units : units;
   }
 
   private long all() {
     return 2L * UNITS_PER_COPY * samples;
   }
 
-  private long minor() {
-    return Math.min(counted, all() - counted);
+  private double smallerShare(long units) {
+    return samples == 0 ? 0 : (double) Math.min(units, all() - units) / all();
   }
 
   double altFrequency() {
-    return (double) (countsRef ? all() - counted : counted) / all();
+    return (double) ofAlt / all();
   }
 
   /** A haploid call counts once. */
@@ -54,6 +80,11 @@ record Alleles(
   }
 
   double minorFrequency() {
-    return samples == 0 ? 0 : (double) minor() / all();
+    return smallerShare(ofAlt);
+  }
+
+  /** That of the minor allele, or of the smaller class. */
+  double testedFrequency() {
+    return smallerShare(counted);
   }
 }

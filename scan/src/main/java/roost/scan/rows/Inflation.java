@@ -30,7 +30,7 @@ public record Inflation(double lambda, long rows) {
   private static final double STANDARD_ERROR = 2.33;
 
   static boolean isCommon(Alleles alleles) {
-    return alleles.minorFrequency() >= LEAST_FREQUENCY && alleles.minorCount() >= LEAST_COPIES;
+    return alleles.testedFrequency() >= LEAST_FREQUENCY && alleles.minorCount() >= LEAST_COPIES;
   }
 
   static int binOf(double statistic) {

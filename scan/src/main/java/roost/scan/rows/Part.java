@@ -29,6 +29,7 @@ final class Part {
 
   Part(
       Trait trait,
+      Tested shown,
       RowFilters filters,
       RowTally tally,
       RowText text,
@@ -40,7 +41,7 @@ final class Part {
     this.text = text;
     this.out = out;
     this.points = points;
-    shown = shown(trait);
+    this.shown = shown;
     maxLog10P = filters.maxLog10P();
   }
 
@@ -51,10 +52,6 @@ final class Part {
   /** For the rows that follow. */
   void scaleEffectsBy(double scale) {
     effectScale = scale;
-  }
-
-  static Tested shown(Trait trait) {
-    return new Tested(trait.name(), trait.linear());
   }
 
   /** Whether a variant is to be tested. Call it once for each. */

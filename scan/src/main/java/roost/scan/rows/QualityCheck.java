@@ -17,9 +17,15 @@ final class QualityCheck {
   private final CarrierLister lister = new CarrierLister();
   private final SampleLists lists;
   private final @Nullable Zygosities zygosities;
+  private final boolean needsInfo;
   private long units;
+  private double info = Double.NaN;
 
-  QualityCheck(QualityFilters filters, SampleLists lists, TaskContext context) {
+  /**
+   * @param showsInfo whether {@link #info} will be asked for
+   */
+  QualityCheck(QualityFilters filters, boolean showsInfo, SampleLists lists, TaskContext context) {
+    needsInfo = showsInfo || filters.minInfo() > 0;
     this.filters = filters;
     this.lists = lists;
     this.context = context;
@@ -36,12 +42,12 @@ final class QualityCheck {
    * most such variants are never decoded.
    */
   Verdict judge(Calls calls, @Nullable Haploids haploids, boolean halved, double leastCopies) {
-    if (filters.hwe() == 0 && filters.minInfo() == 0) {
+    if (filters.hwe() == 0 && !needsInfo) {
       return Verdict.SOUND;
     }
     Listed carriers = lister.of(calls.carriers());
     // The variant's own count has a sample twice if two batches do.
-    int called = filters.minInfo() > 0 ? calls.calledSlots(lists).cardinality() : calls.called();
+    int called = needsInfo ? calls.calledSlots(lists).cardinality() : calls.called();
     VariantCount fault = null;
     int single = halved ? called : haploids == null ? 0 : haploids.count();
     if (lacksInformation(carriers, called, single)) {
@@ -64,6 +70,11 @@ final class QualityCheck {
     return fault == VariantCount.HARDY_WEINBERG_UNKNOWN ? Verdict.SOUND : Verdict.LEFT_OUT;
   }
 
+  /** What --min-info compares, of the last variant. It is NaN if there is only one allele. */
+  double info() {
+    return info;
+  }
+
   enum Verdict {
     SOUND,
     TOO_RARE,
@@ -82,6 +93,7 @@ final class QualityCheck {
     double mean = (double) units / UNITS_PER_COPY / called;
     double variance = (double) squares / UNITS_PER_COPY / UNITS_PER_COPY / called - mean * mean;
     double whole = mean * (1 - mean / 2) * (1 + (double) haploids / called);
+    info = whole > 0 ? Math.max(0, variance) / whole : Double.NaN;
     return filters.minInfo() > 0 && variance < filters.minInfo() * whole;
   }
 }

@@ -17,6 +17,8 @@ import roost.api.Bytes;
 import roost.api.TaskContext;
 import roost.scan.cells.RowText;
 import roost.scan.cells.Site;
+import roost.scan.cells.Tested;
+import roost.scan.genotype.Coding;
 import roost.scan.output.RowOutput;
 import roost.scan.ploidy.Ploidy;
 import roost.scan.stats.Trait;
@@ -57,6 +59,7 @@ public final class RowWriter implements VariantSink {
   private final List<Part> parts = new ArrayList<>();
   private final CallsBuilder calls;
   private final HeldPieces pieces;
+  private final @Nullable RecodedCalls recoded;
   private final RowFilters filters;
   private final QualityCheck quality;
   private final List<Variant> block = new ArrayList<>();
@@ -75,19 +78,35 @@ public final class RowWriter implements VariantSink {
   private long tested;
   private long tooRare;
 
-  /** Opens the parts. */
+  /** For the additive test. */
   public RowWriter(Study study, RowFilters filters, RowOutput.Opener format, TaskContext context)
+      throws IOException {
+    this(study, filters, RowContent.USUAL, format, context);
+  }
+
+  /** Opens the parts. */
+  public RowWriter(
+      Study study,
+      RowFilters filters,
+      RowContent content,
+      RowOutput.Opener format,
+      TaskContext context)
       throws IOException {
     this.context = context;
     this.study = study;
     Budget budget = study.budget();
     List<Trait> traits = study.traits();
     tally = new RowTally(traits.size());
-    output =
-        format.open(traits.stream().map(Part::shown).toList(), study.table().hasFolders(), context);
-    quality = new QualityCheck(filters.quality(), study.lists(), context);
+    List<Tested> shown =
+        traits.stream()
+            .map(trait -> new Tested(trait.name(), trait.linear(), content.info()))
+            .toList();
+    output = format.open(shown, study.table().hasFolders(), context);
+    quality = new QualityCheck(filters.quality(), content.info(), study.lists(), context);
     calls = new CallsBuilder(study, quality.zygosities());
     pieces = new HeldPieces(study.lists(), calls);
+    recoded =
+        content.coding() == Coding.ADDITIVE ? null : new RecodedCalls(content.coding(), study);
     this.filters = filters;
 
     long bytesEach =
@@ -101,7 +120,7 @@ public final class RowWriter implements VariantSink {
     for (Trait trait : traits) {
       OutputStream points =
           filters.writesPoints() ? context.output(pointsFolder(trait.name())) : null;
-      parts.add(new Part(trait, filters, tally, text, output, points));
+      parts.add(new Part(trait, shown.get(trait.index()), filters, tally, text, output, points));
     }
   }
 
@@ -140,6 +159,9 @@ public final class RowWriter implements VariantSink {
 
   @Override
   public void add(int list, ByteReader piece, boolean flipped) {
+    if (recoded != null) {
+      recoded.add(list, piece, flipped);
+    }
     pieces.add(list, piece, flipped);
   }
 
@@ -148,17 +170,34 @@ public final class RowWriter implements VariantSink {
     Calls built = pieces.endVariant();
     if (built == null) {
       tooRare++;
-      return;
+    } else {
+      judge(built, site, end, halved);
     }
+    if (recoded != null) {
+      recoded.clear();
+    }
+  }
 
+  private void judge(Calls built, Bytes site, long end, boolean halved) throws IOException {
     Haploids haploids = calls.takeHaploids();
     QualityCheck.Verdict verdict = quality.judge(built, haploids, halved, filters.minMac());
     if (verdict == QualityCheck.Verdict.SOUND) {
-      hold(
-          new Variant(site(site, end), halved, false, built, haploids, calls.ploidies().lacking()));
-      return;
+      Variant additive =
+          new Variant(
+              site(site, end, quality.info()),
+              halved,
+              false,
+              built,
+              haploids,
+              calls.ploidies().lacking(),
+              null);
+      Variant tested = recoded == null ? additive : recoded.recode(additive);
+      if (tested != null) {
+        hold(tested);
+        return;
+      }
     }
-    tooRare += verdict == QualityCheck.Verdict.TOO_RARE ? 1 : 0;
+    tooRare += verdict == QualityCheck.Verdict.LEFT_OUT ? 0 : 1;
     blockBytes += built.bytes(); // Its room comes back only with the block's.
     if (block.isEmpty()) {
       calls.release();
@@ -170,7 +209,9 @@ public final class RowWriter implements VariantSink {
 
   @Override
   public void repeatedVariant(Bytes site, long end) throws IOException {
-    hold(new Variant(site(site, end), false, true, calls.build(false), null, null));
+    hold(
+        new Variant(
+            site(site, end, Double.NaN), false, true, calls.build(false), null, null, null));
   }
 
   @Override
@@ -178,9 +219,12 @@ public final class RowWriter implements VariantSink {
     ref = known ? Site.Ref.KNOWN : Site.Ref.GUESSED;
   }
 
-  private Site site(Bytes cells, long end) {
+  private Site site(Bytes cells, long end, double info) {
     return new Site(
-        Bytes.of(cells.copy()), end == NO_END ? OptionalLong.empty() : OptionalLong.of(end), ref);
+        Bytes.of(cells.copy()),
+        end == NO_END ? OptionalLong.empty() : OptionalLong.of(end),
+        ref,
+        info);
   }
 
   private Models models() throws IOException {
@@ -230,6 +274,9 @@ public final class RowWriter implements VariantSink {
   private void demandCopiesOnceAllAreCalled() {
     if (uncalled().findAny().isEmpty()) {
       pieces.demand(filters.minMac());
+      if (recoded != null) {
+        recoded.demand(filters.minMac());
+      }
     }
   }
 
@@ -249,6 +296,9 @@ public final class RowWriter implements VariantSink {
     block.clear();
     spanned = 0;
     calls.release();
+    if (recoded != null) {
+      recoded.release();
+    }
     blockBytes = 0;
     demandCopiesOnceAllAreCalled();
   }

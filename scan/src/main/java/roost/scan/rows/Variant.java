@@ -11,6 +11,7 @@ import roost.scan.sums.Calls;
  * @param halved whether g counts half, as on Y and MT
  * @param repeated whether a file has it twice, so that it has no calls
  * @param lacking the slots of people who lack its contig, as women lack Y
+ * @param copies if {@code calls} are recoded, those that count copies
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Variant(
@@ -19,13 +20,24 @@ record Variant(
     boolean repeated,
     Calls calls,
     @Nullable Haploids haploids,
-    long @Nullable [] lacking) {
+    long @Nullable [] lacking,
+    @Nullable Copies copies) {
+  /**
+   * @param everyone all slots, which sum a phenotype's units as haploid ones do
+   */
+  record Copies(Calls calls, Haploids everyone) {}
+
   /** Takes a phenotype's called samples, and their units of the counted allele. */
   Alleles alleles(Study study, Trait trait, int called, long units) {
     int expected =
         trait.usable()
             - (lacking == null ? 0 : Haploids.countInBoth(lacking, study.usableSlots(trait)));
     Alleles alleles = new Alleles(expected, called, units, calls.countsRef(), halved);
+    if (copies != null) {
+      return alleles.withAlleleUnits(
+          copies.everyone().unitsAmong(study.usableSlots(trait), copies.calls().carriers()),
+          copies.calls().countsRef());
+    }
     if (haploids == null || halved) {
       return alleles;
     }
@@ -36,6 +48,9 @@ record Variant(
 
   /** The heap that it takes in a block. */
   long bytes() {
-    return site.cells().length() + calls.bytes() + (haploids == null ? 0 : haploids.bytes());
+    return site.cells().length()
+        + calls.bytes()
+        + (copies == null ? 0 : copies.calls().bytes())
+        + (haploids == null ? 0 : haploids.bytes());
   }
 }

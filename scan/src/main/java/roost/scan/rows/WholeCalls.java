@@ -37,7 +37,7 @@ public final class WholeCalls {
 
   public WholeCalls(SampleLists lists, QualityFilters filters, TaskContext context) {
     this.lists = lists;
-    quality = new QualityCheck(filters, lists, context);
+    quality = new QualityCheck(filters, false, lists, context);
     builder = new CallsBuilder(lists, quality.zygosities());
   }
 

@@ -1,0 +1,91 @@
+package roost.scan.vcf;
+
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
+
+import java.util.Arrays;
+import roost.scan.genotype.Genotypes;
+import roost.scan.genotype.Units;
+
+/**
+ * Adds to an allele's dosages each sample's chance of one copy, which --test needs. The chances of
+ * none and of two are rounded, and the dosage is set from them, so that a chance of 0 stays exactly
+ * 0 whichever allele is tested. It is reused.
+ */
+public final class Chances {
+  private static final char UNKNOWN = Character.MAX_VALUE;
+
+  /** Far more than a DS and a GP of one or two decimals can differ by. */
+  private static final int MOST_APART = UNITS_PER_COPY / 5;
+
+  private char[] dosages = {};
+  private char[] oneCopy = {};
+  private VcfHeader header = VcfHeader.EMPTY;
+  private boolean opposite;
+
+  /**
+   * @param allele as the record numbers them, from 0
+   * @param opposite whether the dosages count all other alleles instead
+   */
+  void addTo(Genotypes genotypes, int allele, boolean opposite, RecordCalls calls, VcfHeader header)
+      throws MalformedLine {
+    this.header = header;
+    this.opposite = opposite;
+    dosages = genotypes.useDosages();
+    oneCopy = genotypes.useChancesOfOneCopy();
+    Arrays.fill(oneCopy, 0, genotypes.samples(), UNKNOWN);
+    calls.giveChances(allele, genotypes, this);
+    for (int column = 0; column < genotypes.samples(); column++) {
+      if (oneCopy[column] == UNKNOWN) {
+        oneCopy[column] = fromDosage(genotypes, column, calls);
+      }
+    }
+  }
+
+  private char fromDosage(Genotypes genotypes, int column, RecordCalls calls) throws MalformedLine {
+    if (!areWanted(genotypes, column) || dosages[column] % Units.BOTH_COPIES == 0) {
+      return 0;
+    }
+    if (dosages[column] == UNITS_PER_COPY
+        && (calls.withoutDosage(column >>> 6) >>> column & 1) != 0) {
+      return UNITS_PER_COPY;
+    }
+    throw header.inColumn(
+        column,
+        new MalformedLine(
+            "there is a dosage, but no GP or HDS, which a recessive or dominant test needs; scan without --dosage to test the calls"));
+  }
+
+  /** A haploid sample is never heterozygous. */
+  public static boolean areWanted(Genotypes genotypes, int column) {
+    return !genotypes.isMissing(column) && !genotypes.isHaploid(column);
+  }
+
+  /** Takes a sample's weights of no, one and two copies. They say nothing if all are 0, or NaN. */
+  public void setGenotypes(int column, double none, double one, double two) throws MalformedLine {
+    double total = none + one + two;
+    if (!(total > 0)) {
+      return;
+    }
+    double each = 1 / total;
+    int ofNone = Units.of((opposite ? two : none) * each);
+    int ofTwo = Math.min(Units.of((opposite ? none : two) * each), UNITS_PER_COPY - ofNone);
+    int dosage = UNITS_PER_COPY + ofTwo - ofNone;
+    if (Math.abs(dosage - dosages[column]) > MOST_APART) {
+      throw header.inColumn(
+          column,
+          new MalformedLine(
+              "DS, HDS and GP disagree, as when a tool has split or turned the alleles and left one of them as it was; correct them, or scan without --dosage"));
+    }
+    dosages[column] = (char) dosage;
+    oneCopy[column] = (char) (UNITS_PER_COPY - ofNone - ofTwo);
+  }
+
+  /** Takes the chance of the allele on each haplotype, which count as independent. */
+  public void setHaplotypes(int column, double first, double second) throws MalformedLine {
+    setGenotypes(
+        column,
+        (1 - first) * (1 - second),
+        first * (1 - second) + second * (1 - first),
+        first * second);
+  }
+}
