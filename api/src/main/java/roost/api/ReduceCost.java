@@ -10,8 +10,15 @@ import java.time.Duration;
  * @param start a core's time for a reducer that gets few keys
  * @param nanosPerByte a core's time for each byte of map output
  * @param files how many files each reducer writes
+ * @param inKeyOrder whether a machine should take its pieces by their keys and not the longest
+ *     first, because it can stay {@link TaskContext#settingUp set up} for only a few ranges at once
  */
-public record ReduceCost(Duration start, double nanosPerByte, int files) {
+public record ReduceCost(Duration start, double nanosPerByte, int files, boolean inKeyOrder) {
+  /** For pieces in any order. */
+  public ReduceCost(Duration start, double nanosPerByte, int files) {
+    this(start, nanosPerByte, files, false);
+  }
+
   public ReduceCost {
     if (start.isNegative() || !Double.isFinite(nanosPerByte) || nanosPerByte <= 0 || files < 1) {
       throw new IllegalArgumentException(

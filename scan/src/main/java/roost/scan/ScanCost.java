@@ -2,6 +2,8 @@ package roost.scan;
 
 import java.time.Duration;
 import roost.api.ReduceCost;
+import roost.scan.rows.Budget;
+import roost.scan.rows.Limits;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Table;
 
@@ -34,7 +36,7 @@ final class ScanCost {
 
   private ScanCost() {}
 
-  static ReduceCost of(Table table, ScanOptions options) {
+  static ReduceCost of(Table table, ScanOptions options, Budget budget) {
     int samples = table.rows();
     int phenotypes = table.phenotypes().size();
     double nanos = NANOS_PER_VARIANT.at(samples);
@@ -48,6 +50,7 @@ final class ScanCost {
                 (Math.min(START_NANOS.at(samples), MOST_START_NANOS)
                     + phenotypes * START_NANOS_PER_PHENOTYPE.at(samples))),
         nanos / BYTES_PER_VARIANT.at(samples),
-        options.filesPerPart(phenotypes));
+        options.filesPerPart(phenotypes),
+        !Limits.holdsAllContigs(table, budget));
   }
 }

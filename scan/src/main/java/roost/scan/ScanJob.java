@@ -53,7 +53,8 @@ public final class ScanJob implements Job {
     Pipeline<Split, Bytes, Bytes> scan =
         kept(options)
             .reduce(context -> ScanReducer.testing(context, options))
-            .inPieces(context -> ScanCost.of(options.readTable(context), options))
+            .inPieces(
+                context -> ScanCost.of(options.readTable(context), options, Budget.of(context)))
             .divisible(new ScanMender(options))
             .finish((context, results) -> ScanSummary.write(context, options, results));
     return options.format() == Format.PARQUET

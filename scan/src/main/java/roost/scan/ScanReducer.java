@@ -52,7 +52,7 @@ import roost.scan.text.Place;
 import roost.scan.vcf.Variant;
 
 /** Joins each position's records into variants, checks them, and hands them on. */
-final class ScanReducer implements Reducer<Bytes, Bytes> {
+final class ScanReducer implements Reducer<Bytes, Bytes>, AutoCloseable {
   private final TaskContext context;
   private final Table table;
   private final SampleClasses classes;
@@ -377,5 +377,10 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     }
     rows.finish(note);
     context.note(note.view().copy());
+  }
+
+  @Override
+  public void close() {
+    rows.close();
   }
 }

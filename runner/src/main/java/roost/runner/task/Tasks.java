@@ -100,6 +100,7 @@ public final class Tasks {
           .setStartNanos(cost.start().toNanos())
           .setNanosPerByte(cost.nanosPerByte())
           .setFiles(cost.files())
+          .setInKeyOrder(cost.inKeyOrder())
           .setDivisible(pipeline.mender() != null);
     }
   }

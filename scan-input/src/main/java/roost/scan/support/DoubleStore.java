@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import roost.scan.text.CheckedBytes;
 
@@ -38,6 +39,13 @@ public final class DoubleStore {
   @FunctionalInterface
   public interface StoredLongs {
     long[] fetch(Buffer buffer);
+  }
+
+  /** An array of bytes. */
+  @FunctionalInterface
+  public interface StoredBytes {
+    /** A new array with a range. */
+    byte[] read(int from, int count);
   }
 
   /** One thread's room for an array from a file. */
@@ -106,16 +114,19 @@ public final class DoubleStore {
   }
 
   private final Path folder;
+  private final long heapBytes;
   private final AtomicLong heapLeft;
 
   /** The files outlive the folder. */
   public DoubleStore(Path folder, long heapBytes) {
     this.folder = folder;
+    this.heapBytes = heapBytes;
     heapLeft = new AtomicLong(heapBytes);
   }
 
-  public long heapLeft() {
-    return Math.max(0, heapLeft.get());
+  /** On the heap and in files. */
+  public long bytes() {
+    return heapBytes - heapLeft.get();
   }
 
   /** Takes the array over. */
@@ -145,6 +156,18 @@ public final class DoubleStore {
       }
       copy(file, Long.BYTES, 0, length, MemorySegment.ofArray(buffer.longs), 0);
       return buffer.longs;
+    };
+  }
+
+  public StoredBytes add(byte[] values) throws IOException {
+    if (heapLeft.addAndGet(-values.length) >= 0) {
+      return (from, count) -> Arrays.copyOfRange(values, from, from + count);
+    }
+    CheckedBytes file = write(MemorySegment.ofArray(values));
+    return (from, count) -> {
+      byte[] some = new byte[count];
+      copy(file, Byte.BYTES, from, count, MemorySegment.ofArray(some), 0);
+      return some;
     };
   }
 

@@ -22,6 +22,15 @@ public final class Indexes {
     return Arrays.copyOf(found, count);
   }
 
+  /** A new array with the values at some of them. */
+  public static double[] pick(double[] values, int[] indexes) {
+    double[] picked = new double[indexes.length];
+    for (int i = 0; i < indexes.length; i++) {
+      picked[i] = values[indexes[i]];
+    }
+    return picked;
+  }
+
   public static int[] of(BitSet set) {
     int[] found = new int[set.cardinality()];
     long[] words = set.toLongArray();

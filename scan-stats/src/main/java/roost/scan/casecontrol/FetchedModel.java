@@ -28,13 +28,13 @@ record FetchedModel(NullModel model, float[] odds) implements DiseaseFit {
   @Override
   public double logOdds(int slot) {
     return Odds.varies(odds[slot]) && model.excess(slot) == 0
-        ? -Math.signum(odds[slot]) * StrictMath.log(Math.abs(odds[slot]))
+        ? Odds.logOdds(odds[slot])
         : Double.NaN;
   }
 
   @Override
   public IntToDoubleFunction offsets() {
-    return model.disease().offsets().get();
+    return model.offsets().given(odds);
   }
 
   @Override

@@ -1,11 +1,9 @@
 package roost.scan.casecontrol;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 import roost.scan.exact.WholeFit;
 import roost.scan.support.DoubleStore;
-import roost.scan.support.DoubleStore.StoredFloats;
 
 /**
  * How far single samples can sway a null model, from which the first tier bounds its errors.
@@ -20,7 +18,7 @@ import roost.scan.support.DoubleStore.StoredFloats;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Leverages(
-    StoredFloats spreads,
+    CoarseSpreads spreads,
     Information whole,
     boolean[] kept,
     int rank,
@@ -44,7 +42,8 @@ record Leverages(
       float[] weights,
       Information whole,
       Overall overall,
-      DoubleStore store) {
+      DoubleStore store)
+      throws IOException {
     if (fit.hasCertain() || !fit.deep().isEmpty()) {
       return null;
     }
@@ -74,12 +73,8 @@ record Leverages(
       farthest = spreads[slot] > farthest ? spreads[slot] : farthest;
       pearson += Math.abs(odds[slot]);
     }
-    try {
-      double quartic = quartic(weights, spreads);
-      return new Leverages(store.add(spreads), whole, kept, rank, farthest, quartic, pearson);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    CoarseSpreads coarse = new CoarseSpreads(spreads, store);
+    return new Leverages(coarse, whole, kept, rank, farthest, quartic(weights, spreads), pearson);
   }
 
   /** No (x·v)² passes its spread s, so for any cut c the sum is at most c + Σws·max(0, s − c). */

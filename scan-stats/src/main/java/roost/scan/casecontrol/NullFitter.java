@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
 import roost.scan.exact.DiseaseFitter;
 import roost.scan.exact.Odds;
 import roost.scan.exact.SoftFit;
@@ -29,6 +28,14 @@ final class NullFitter {
 
   /** Raises {@link UncheckedIOException} if it can't be stored. */
   NullModel fit(Disease disease) {
+    try {
+      return fitAndStore(disease);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private NullModel fitAndStore(Disease disease) throws IOException {
     IntToDoubleFunction offsets = disease.offsets().get();
     WholeFit fit =
         new DiseaseFitter(
@@ -41,12 +48,11 @@ final class NullFitter {
     Information whole = ListTotals.wholeOf(samples, listSums);
     overall.finish(whole, fit, weights);
     Draws draws = Draws.of(overall.usable, weights, fit.spreads(), samples);
+    Offsets kept = Offsets.of(offsets, fit, samples.design, store);
     return new NullModel(
-        disease,
+        kept,
         Trait.ofDisease(disease.index(), disease.name(), overall.usable, disease.rank()),
-        disease.rank() == 1
-            && IntStream.range(0, odds.length)
-                .allMatch(slot -> odds[slot] == 0 || offsets.applyAsDouble(slot) == 0),
+        disease.rank() == 1 && kept.equals(Offsets.NONE),
         store(odds, listSums.kept(), draws.members()),
         draws.ends(),
         draws.sound(samples, weights, whole),
@@ -67,12 +73,9 @@ final class NullFitter {
     return Arrays.stream(certain).filter(slot -> samples.luck[slot] < chance).toArray();
   }
 
-  private NullModel.Stored store(float[] odds, float[] listSums, float[] members) {
+  private NullModel.Stored store(float[] odds, float[] listSums, float[] members)
+      throws IOException {
     long bytes = Float.BYTES * ((long) odds.length + listSums.length + members.length);
-    try {
-      return new NullModel.Stored(store.add(odds), store.add(listSums), store.add(members), bytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return new NullModel.Stored(store.add(odds), store.add(listSums), store.add(members), bytes);
   }
 }

@@ -18,7 +18,7 @@ import roost.scan.support.DoubleStore.StoredFloats;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record NullModel(
-    Disease disease,
+    Offsets offsets,
     Trait trait,
     boolean hasOneChance,
     Stored stored,

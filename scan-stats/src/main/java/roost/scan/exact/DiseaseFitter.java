@@ -64,7 +64,8 @@ public final class DiseaseFitter {
     WholeFit.Deep deep = WholeFit.Deep.among(samples.deepSlots(), slot -> samples.logOdds[slot]);
     census.silenced.reversed().forEach(groups -> share(groups, climb.coefficients, odds));
     int slopes = hasCertain && kept < most ? slopesWithCertain(samples, sweeper, most) : kept;
-    return Optional.of(new WholeFit(odds, spreads, deep, hasCertain, slopes, kept));
+    return Optional.of(
+        new WholeFit(odds, spreads, deep, hasCertain, slopes, kept, climb.coefficients));
   }
 
   /** Gives each member of some groups its share of the weight that they lose without end. */
@@ -124,6 +125,7 @@ public final class DiseaseFitter {
         WholeFit.Deep.among(slots, slot -> logOdds[slot]),
         hasCertain,
         slopes,
-        hasCertain ? slopesAmong(slot -> Odds.varies(odds[slot])) : slopes);
+        hasCertain ? slopesAmong(slot -> Odds.varies(odds[slot])) : slopes,
+        null);
   }
 }

@@ -35,6 +35,11 @@ public final class Odds {
     return Math.abs(odds) / CERTAIN;
   }
 
+  /** Of being a case, within {@link #DEPTH}, for one that {@link #varies}. */
+  public static double logOdds(float odds) {
+    return -Math.signum(odds) * StrictMath.log(Math.abs(odds));
+  }
+
   /** y − μ. */
   public static double residual(float odds) {
     return varies(odds) ? odds / (1.0 + Math.abs(odds)) : 0;

@@ -2,6 +2,7 @@ package roost.scan.exact;
 
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disease's fit on all of its samples.
@@ -10,10 +11,17 @@ import java.util.function.IntToDoubleFunction;
  * @param spreads by slot, xᵀH⁻¹x to within 4%
  * @param slopes the covariates that aren't redundant among its samples
  * @param varyingSlopes the same among those whose outcome is not certain
+ * @param coefficients of the slopes and levels, if the fit was made on the design's own columns
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record WholeFit(
-    float[] odds, float[] spreads, Deep deep, boolean hasCertain, int slopes, int varyingSlopes) {
+    float[] odds,
+    float[] spreads,
+    Deep deep,
+    boolean hasCertain,
+    int slopes,
+    int varyingSlopes,
+    double @Nullable [] coefficients) {
 
   /** The slots whose log odds pass {@link Odds#DEPTH}, and by how much. */
   public record Deep(int[] slots, double[] excesses) {

@@ -1,19 +1,20 @@
 package roost.scan.table;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import roost.api.BadInputException;
 import roost.api.TaskContext;
+import roost.scan.support.Indexes;
 import roost.scan.text.Contigs;
 
 /**
@@ -37,6 +38,30 @@ public final class Predictions {
     /** The same, read one at a time. */
     public IntToDoubleFunction byPlaceIn(int[] rows) {
       return place -> values.get(rows[place]);
+    }
+  }
+
+  /** Holds lines: on the heap while there is room, and then in a mapped file. Thread-safe. */
+  public static final class Lines implements Closeable {
+    private final ValueStore store;
+
+    public Lines(Path folder, long heapBytes) {
+      store = new ValueStore(folder, heapBytes);
+    }
+
+    /** Raises {@link UncheckedIOException} if the file fails. */
+    public Line add(double[] byRow) {
+      return new Line(Values.of(store, byRow));
+    }
+
+    public long bytes() {
+      return store.bytes();
+    }
+
+    /** They stay readable. */
+    @Override
+    public void close() throws IOException {
+      store.close();
     }
   }
 
@@ -158,42 +183,34 @@ public final class Predictions {
     }
   }
 
-  /**
-   * Fetches one line of each phenotype that has predictions, by its index.
-   *
-   * @param heapBytes beyond this they lie in a mapped file
-   */
-  public static Map<Integer, Line> lines(
-      List<Phenotype> phenotypes, int number, long heapBytes, TaskContext context)
-      throws IOException {
-    Map<Integer, Line> lines = new ConcurrentHashMap<>();
+  /** Refuses the first phenotype whose predictions lack a line. */
+  public static void requireLine(List<Phenotype> phenotypes, int number) throws BadInputException {
     for (Phenotype phenotype : phenotypes) {
       Predictions own = phenotype.predictions();
-      if (own != null && !own.parts.getFirst().file.hasLine(number)) {
-        throw new BadInputException(
-            "%s: it has no line %d, which the scan's variants need. Add it, or give --region."
-                .formatted(own.path, number));
+      if (own != null) {
+        own.require(number);
       }
     }
-    try (ValueStore store = new ValueStore(context.workFolder(), heapBytes)) {
-      IntStream.range(0, phenotypes.size())
-          .parallel()
-          .forEach(
-              index -> {
-                Predictions own = phenotypes.get(index).predictions();
-                if (own != null) {
-                  lines.put(index, own.line(number, store, context));
-                }
-              });
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
-    return lines;
   }
 
-  private Line line(int number, ValueStore store, TaskContext context) {
+  private void require(int number) throws BadInputException {
+    if (!parts.getFirst().file.hasLine(number)) {
+      throw new BadInputException(
+          "%s: it has no line %d, which the scan's variants need. Add it, or give --region."
+              .formatted(path, number));
+    }
+  }
+
+  /** Fetches a line for some rows of the table. Fails as {@link #line} does. */
+  public double[] of(int[] chosen, int number, TaskContext context) {
+    return Indexes.pick(line(number, context), chosen);
+  }
+
+  /** Fetches a line, by row of the table. A failure to read is unchecked. */
+  public double[] line(int number, TaskContext context) {
     double[] all = new double[rows];
     try {
+      require(number);
       for (Part part : parts) {
         double[] values = part.file.line(number, context);
         int[] rowOfColumn = part.samples.rowOfColumn;
@@ -207,7 +224,7 @@ public final class Predictions {
       throw new UncheckedIOException(e);
     }
     context.progress();
-    return new Line(Values.of(store, all));
+    return all;
   }
 
   EffectScales scales() {

@@ -104,6 +104,11 @@ final class ValueStore implements Closeable {
     slabs.get((int) (place >> Integer.SIZE)).read((int) place, length, into, block);
   }
 
+  /** On the heap and in the file. */
+  long bytes() {
+    return (long) SLAB_BYTES * slabs.size();
+  }
+
   synchronized long heapLeft() {
     return heapLeft;
   }

@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import roost.scan.support.Indexes;
 
 /**
  * A column of doubles, NaN for missing, which is filled, finished and then read. Thousands may be
@@ -159,12 +160,7 @@ final class Values {
     if (rows.length < size / COST_ALONE) {
       return Arrays.stream(rows).mapToDouble(this::get).toArray();
     }
-    double[] all = toArray();
-    double[] some = new double[rows.length];
-    for (int i = 0; i < rows.length; i++) {
-      some[i] = all[rows[i]];
-    }
-    return some;
+    return Indexes.pick(toArray(), rows);
   }
 
   /** The first distinct values of some rows, without NaN. */

@@ -176,10 +176,9 @@ public final class ModelFitter {
       unpredicted = boundToBatch ? without : with;
     }
 
-    private Fitted plainFit(Predictions.@Nullable Line predictions) {
+    private Fitted plainFit(double @Nullable [] offsets) {
       int lostRank = phenotype.rank() - plain.equations.rank();
-      return Fitted.of(
-          linear, unit, phenotype.rank(), lostRank, regressions, valuesWith(predictions));
+      return Fitted.of(linear, unit, phenotype.rank(), lostRank, regressions, valuesWith(offsets));
     }
 
     private Fitted adjusted(Fitted without) {
@@ -203,18 +202,13 @@ public final class ModelFitter {
     }
 
     Fitted fit(int line, TaskContext context) {
-      try {
-
-        Predictions.Line predictions =
-            Predictions.lines(List.of(phenotype), line, context.memory() / 8, context).get(0);
-        context.progress();
-        if (predictions == null) {
-          return withStrata(unpredicted);
-        }
-        return withStrata(boundToBatch ? plainFit(predictions) : adjusted(plainFit(predictions)));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+      Predictions predictions = phenotype.predictions();
+      context.progress();
+      if (predictions == null) {
+        return withStrata(unpredicted);
       }
+      Fitted plainFit = plainFit(predictions.of(rows, line, context));
+      return withStrata(boundToBatch ? plainFit : adjusted(plainFit));
     }
 
     private Fitted withStrata(Fitted model) {
@@ -230,10 +224,9 @@ public final class ModelFitter {
           StrataFinder.find(frame.features(), model.values().length, own, residuals, means));
     }
 
-    private double[] valuesWith(Predictions.@Nullable Line predictions) {
+    private double[] valuesWith(double @Nullable [] offsets) {
       double[] values = fitted.clone();
-      if (predictions != null) {
-        double[] offsets = predictions.of(rows);
+      if (offsets != null) {
         if (linear) {
           Arrays.setAll(values, i -> fitted[i] - offsets[i]);
           regressions.subtractFit(values, phenotype.rank());

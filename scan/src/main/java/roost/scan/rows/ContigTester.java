@@ -46,8 +46,12 @@ final class ContigTester {
         + (diseases == null ? 0 : diseases.bytesForSpans());
   }
 
-  boolean isFor(Models models, RowFilters filters) {
-    return this.models.equals(models) && this.filters.equals(filters);
+  boolean isFor(Models models) {
+    return this.models.equals(models);
+  }
+
+  boolean has(RowFilters filters) {
+    return this.filters.equals(filters);
   }
 
   /** Hands each row to its phenotype's part. */

@@ -3,6 +3,7 @@ package roost.scan.rows;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import roost.scan.exact.ExactRow;
 import roost.scan.exact.ExactTester;
@@ -18,7 +19,7 @@ final class Core {
       Runnable progress) {}
 
   private final Study study;
-  private @Nullable ContigTester kept;
+  private final AtomicReference<@Nullable ContigTester> kept = new AtomicReference<>();
 
   /** Its arrays give way when the heap is short. */
   private SoftReference<@Nullable ExactTester> exact = new SoftReference<>(null);
@@ -30,14 +31,19 @@ final class Core {
   }
 
   void test(Task task, Share share) throws IOException {
+    ContigTester last = kept.getAndSet(null); // One that is stopped halfway may hold anything.
     ContigTester tester =
-        kept != null && kept.isFor(task.models(), task.filters())
-            ? kept
+        last != null && last.isFor(task.models()) && last.has(task.filters())
+            ? last
             : new ContigTester(study, task.models(), task.filters(), () -> progress.run());
-    kept = null; // One that is stopped halfway may hold anything.
     progress = task.progress();
     tester.test(task, share, this);
-    kept = tester;
+    kept.set(tester);
+  }
+
+  /** Any thread may call it, for models that no task has. */
+  void forget(Models models) {
+    kept.updateAndGet(tester -> tester != null && tester.isFor(models) ? null : tester);
   }
 
   /** They may be another core's rows. */

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import roost.scan.results.InOrder;
@@ -36,12 +37,19 @@ final class Cores<T> {
     void run(T core) throws IOException;
   }
 
-  private final Deque<T> free = new ArrayDeque<>();
+  private final List<T> cores;
+  private final Deque<T> free;
   private final NavigableSet<Long> waiting = new TreeSet<>();
   private long turns;
 
   Cores(int count, Supplier<T> newCore) {
-    Stream.generate(newCore).limit(count).forEach(free::add);
+    cores = Stream.generate(newCore).limit(count).toList();
+    free = new ArrayDeque<>(cores);
+  }
+
+  /** Also those that are in use. */
+  void forEach(Consumer<T> action) {
+    cores.forEach(action);
   }
 
   /** A place after all that were given before, for one thread to use. */

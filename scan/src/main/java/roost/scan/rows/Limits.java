@@ -7,13 +7,24 @@ import roost.scan.table.Covariates;
 import roost.scan.table.Phenotype.Kind;
 import roost.scan.table.Table;
 import roost.scan.table.TableRoom;
+import roost.scan.text.Contigs;
 
 /** What a study's covariates need of the heap, and the refusal of those that might not fit. */
 public final class Limits {
   /** What a reducer needs for a fit on all samples, which takes the most. */
   private static final int TASK_BYTES_PER_SAMPLE = 128;
 
+  /** About the most that a phenotype's model takes for each sample. */
+  private static final int MODEL_BYTES_PER_SAMPLE = 16;
+
   private Limits() {}
+
+  /** Whether a machine surely has room for the models of every contig. */
+  public static boolean holdsAllContigs(Table table, Budget budget) {
+    long each = (long) MODEL_BYTES_PER_SAMPLE * table.rows() * table.phenotypes().size();
+    return table.phenotypes().getFirst().predictions() == null
+        || Contigs.X * each <= budget.phenotypes();
+  }
 
   public static void check(Table table, Budget budget) throws BadInputException {
     Covariates covariates = table.covariates();
@@ -43,10 +54,11 @@ public final class Limits {
     }
   }
 
-  /** What the phenotypes' share of the heap leaves for their models, beyond which they spill. */
+  /** What the covariates and the phenotypes leave of their shares of the heap, for the models. */
   static long modelBytes(Table table, Layout layout, Budget budget) {
+    long spare = budget.design() - designBytes(layout, table.covariates().complete().cardinality());
     long rowSets = table.phenotypes().size() * TableRoom.bytesPerPhenotype(table.rows());
-    return budget.phenotypes() - rowSets - floatBytes(table, layout);
+    return budget.phenotypes() + Math.max(0, spare) - rowSets - floatBytes(table, layout);
   }
 
   /** Diseases have the covariates as floats too, and once more while they are fitted. */

@@ -1,10 +1,10 @@
 package roost.scan.rows;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToDoubleFunction;
@@ -24,27 +24,27 @@ import roost.scan.table.Predictions;
 import roost.scan.tails.Shape;
 
 /** A study's null models. With --loco, each contig has its own. Any thread may use them. */
-final class Models {
+final class Models implements Residents.Sized {
   /** A panel is narrowed until the sums of so many variants fit. */
   static final int LEAST_BLOCK = 8;
 
   /** Fewer phenotypes are quicker one by one than in a panel that is mostly empty. */
   private static final int LEAST_IN_PANEL = 3;
 
-  /** A contig's predictions may take this share of its models' room. */
+  /** The linear phenotypes' predictions may take this share of the models' room. */
   private static final int PREDICTIONS_SHARE = 8;
 
   private final Study study;
   private final Design design;
   private final List<Phenotype> phenotypes;
-  private final Map<Integer, Predictions.Line> predictions;
+  private final int line;
   private final List<TraitGroup> groups = new ArrayList<>();
   private final @Nullable Diseases diseases;
   private final DoubleStore store;
   private final DoubleStore shapeStore;
   private final AtomicLong listSumsRoom;
   private final long listBytesEach;
-  private final long mostHeapBytes;
+  private final long bytes;
 
   /**
    * Fits them, on all cores.
@@ -55,15 +55,17 @@ final class Models {
     this.study = study;
     design = study.design();
     phenotypes = study.table().phenotypes();
+    this.line = line;
+    Predictions.requireLine(phenotypes, line);
+    int[] linear = indexesOf(Phenotype.Kind.LINEAR).toArray();
     long predictionBytes =
         line == 0
             ? 0
             : Math.min(
                 roomBytes / PREDICTIONS_SHARE,
-                (long) Integer.BYTES * study.table().rows() * phenotypes.size());
+                (long) Integer.BYTES * study.table().rows() * linear.length);
     long heapBytes = roomBytes - predictionBytes;
-    predictions = Predictions.lines(phenotypes, line, predictionBytes, context);
-    int[] linear = indexesOf(Phenotype.Kind.LINEAR).toArray();
+    Predictions.Lines predictions = new Predictions.Lines(context.workFolder(), predictionBytes);
     long shapeBytes = Math.min(heapBytes / 4, Shape.mostBytes(design.slots()) * linear.length);
     shapeStore = new DoubleStore(context.workFolder(), shapeBytes);
     long listBytes =
@@ -78,19 +80,25 @@ final class Models {
     int width = width(panelBytes < heapBytes / 2 ? heapBytes : study.budget().panel());
     // Each kind has steps on one thread, which the other's work fills.
     InOrder<List<TraitGroup>> beside = new InOrder<>(groups::addAll);
-    beside.add(() -> fitLinear(linear, width, context));
+    beside.add(() -> fitLinear(linear, width, predictions, context));
     long others = shapeBytes + listBytes + panelBytes;
     DoubleStore diseaseStore = new DoubleStore(context.workFolder(), heapBytes - others);
-    try {
-      diseases = fitDiseases(diseaseStore, context);
-    } finally {
-      beside.drain();
+    try (predictions) {
+      try {
+        diseases = fitDiseases(diseaseStore, context);
+      } finally {
+        beside.drain();
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
-    mostHeapBytes = roomBytes - diseaseStore.heapLeft();
+    bytes =
+        predictions.bytes() + shapeStore.bytes() + listBytes + store.bytes() + diseaseStore.bytes();
   }
 
-  long mostHeapBytes() {
-    return mostHeapBytes;
+  @Override
+  public long bytes() {
+    return bytes;
   }
 
   private IntStream indexesOf(Phenotype.Kind kind) {
@@ -108,19 +116,16 @@ final class Models {
         1, (int) Math.min(fitting, Panel.MAX_WIDTH) / Panel.WIDTH_STEP * Panel.WIDTH_STEP);
   }
 
-  private List<TraitGroup> fitLinear(int[] indexes, int width, TaskContext context)
+  private List<TraitGroup> fitLinear(
+      int[] indexes, int width, Predictions.Lines predictions, TaskContext context)
       throws IOException {
     List<TraitGroup> fitted = new ArrayList<>();
-    if (indexes.length >= LEAST_IN_PANEL) {
-      // Vector code is very slow until it is compiled, and one thread is enough to get it there.
-      var _ = nullModel(indexes[0], context);
-    }
     for (int from = 0; from < indexes.length; from += width) {
       context.status("Fitting the model of " + phenotypes.get(indexes[from]).name());
       List<NullModel> models =
           Arrays.stream(indexes, from, Math.min(from + width, indexes.length))
               .parallel()
-              .mapToObj(index -> nullModel(index, context))
+              .mapToObj(index -> nullModel(index, predictions, context))
               .toList();
       int size = models.size() >= LEAST_IN_PANEL ? models.size() : 1;
       for (int first = 0; first < models.size(); first += size) {
@@ -130,11 +135,11 @@ final class Models {
     return fitted;
   }
 
-  private NullModel nullModel(int index, TaskContext context) {
-    Predictions.Line line = predictions.get(index);
-    return line == null
+  private NullModel nullModel(int index, Predictions.Lines kept, TaskContext context) {
+    Predictions own = phenotypes.get(index).predictions();
+    return own == null
         ? NullModel.of(study, index)
-        : NullModel.less(line, study, index, context::progress);
+        : NullModel.less(kept.add(own.line(line, context)), study, index, context::progress);
   }
 
   private TraitGroup group(List<NullModel> models, TaskContext context) throws IOException {
@@ -157,7 +162,8 @@ final class Models {
   }
 
   private @Nullable Diseases fitDiseases(DoubleStore into, TaskContext context) throws IOException {
-    List<Disease> found = indexesOf(Phenotype.Kind.CASE_CONTROL).mapToObj(this::disease).toList();
+    List<Disease> found =
+        indexesOf(Phenotype.Kind.CASE_CONTROL).mapToObj(i -> disease(i, context)).toList();
     if (found.isEmpty()) {
       return null;
     }
@@ -165,18 +171,21 @@ final class Models {
     return Diseases.fit(found, study.diseaseSamples(), into, context::progress);
   }
 
-  private Disease disease(int index) {
+  private Disease disease(int index, TaskContext context) {
     Phenotype phenotype = phenotypes.get(index);
-    Predictions.Line line = predictions.get(index);
     return new Disease(
-        index, phenotype.name(), phenotype.rank(), () -> study.values(index), () -> offsets(line));
+        index,
+        phenotype.name(),
+        phenotype.rank(),
+        () -> study.values(index),
+        () -> offsets(phenotype.predictions(), context));
   }
 
-  private IntToDoubleFunction offsets(Predictions.@Nullable Line line) {
-    if (line == null) {
+  private IntToDoubleFunction offsets(@Nullable Predictions predictions, TaskContext context) {
+    if (predictions == null) {
       return _ -> 0;
     }
-    double[] bySlot = line.of(study.rowOfSlot());
+    double[] bySlot = predictions.of(study.rowOfSlot(), line, context);
     return slot -> bySlot[slot];
   }
 

@@ -67,7 +67,7 @@ public final class RowWriter implements VariantSink {
   private final long turn;
   private Site.Ref ref = Site.Ref.GUESSED;
   private int line;
-  private @Nullable Models models;
+  private Residents<Models>.@Nullable Lease lease;
   private int maxBlockVariants;
   private long blockBytes;
 
@@ -144,7 +144,7 @@ public final class RowWriter implements VariantSink {
     if (study.lineOf(contig) != line) {
       testBlock();
       line = study.lineOf(contig);
-      models = null;
+      close();
       for (Part part : parts) {
         part.scaleEffectsBy(
             EffectScales.of(study.table().phenotypes().get(part.trait().index())).onContig(contig));
@@ -228,9 +228,9 @@ public final class RowWriter implements VariantSink {
   }
 
   private Models models() throws IOException {
-    if (models == null) {
-      models = context.settingUp(() -> study.models(line, context));
-      ContigTester tester = new ContigTester(study, models, filters, () -> {});
+    if (lease == null) {
+      lease = context.settingUp(() -> study.models(line, context));
+      ContigTester tester = new ContigTester(study, lease.models(), filters, () -> {});
       long sums = tester.bytesPerVariant();
       Budget budget = study.budget();
       maxSpanned = Math.max(1, budget.sums() / tester.bytesForSpans());
@@ -238,7 +238,16 @@ public final class RowWriter implements VariantSink {
           Math.min(budget.sums() / sums, budget.sumsAndRows() / (sums + output.bytesPerVariant()));
       maxBlockVariants = Math.clamp(fitting, 1, MAX_BLOCK_VARIANTS);
     }
-    return models;
+    return lease.models();
+  }
+
+  /** Leaves its contig. */
+  @Override
+  public void close() {
+    if (lease != null) {
+      lease.close();
+      lease = null;
+    }
   }
 
   private void hold(Variant variant) throws IOException {
@@ -306,6 +315,7 @@ public final class RowWriter implements VariantSink {
   @Override
   public void finish(ByteWriter note) throws IOException {
     testBlock();
+    close();
     parts.forEach(part -> tally.count(part.trait().index(), RowTally.Count.MIN_MAC, tooRare));
     output.finish();
     tally.write(note);

@@ -1,15 +1,11 @@
 package roost.scan.rows;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
@@ -33,24 +29,16 @@ public final class Study {
   private final RawCovariates covariates;
   private final int[] rowOfSlot;
   private final List<Trait> traits;
-  private final long modelBytes;
   private final Map<Integer, long[]> usableSlots = new ConcurrentHashMap<>();
   private final Map<Integer, Double> spreads = new ConcurrentHashMap<>();
 
-  /** Null with --loco. */
-  private final @Nullable Models everywhere;
-
-  /** With --loco. Those that no reducer uses give way when the heap is short. */
-  private final Map<Integer, SoftReference<Models>> byLine = new ConcurrentHashMap<>();
-
+  private final boolean predicted;
+  private final Residents<Models> residents;
   private final Cores<Core> cores;
-  private final ReentrantLock fitting = new ReentrantLock();
   private @Nullable Samples diseaseSamples;
   private @Nullable List<Feature> features;
 
   /**
-   * Fits the null models, unless they depend on the contig.
-   *
    * @param sampleLists the table's row for each column, or {@link Table#NO_ROW}
    */
   public static Study build(
@@ -70,10 +58,14 @@ public final class Study {
     traits =
         IntStream.range(0, table.phenotypes().size()).mapToObj(i -> trait(i, slotted)).toList();
     long slotSets = (long) traits.size() * lists.slots() / Byte.SIZE;
-    modelBytes = Limits.modelBytes(table, design.layout(), budget) - slotSets;
+    long modelBytes = Limits.modelBytes(table, design.layout(), budget) - slotSets;
     cores = new Cores<>(budget.slots(), () -> new Core(this));
-    boolean predicted = table.phenotypes().getFirst().predictions() != null;
-    everywhere = predicted ? null : new Models(this, 0, modelBytes, context);
+    predicted = table.phenotypes().getFirst().predictions() != null;
+    residents =
+        new Residents<>(
+            modelBytes,
+            (line, heapBytes, task) -> new Models(this, line, heapBytes, task),
+            models -> cores.forEach(core -> core.forget(models)));
   }
 
   private Trait trait(int index, BitSet slotted) {
@@ -92,49 +84,12 @@ public final class Study {
 
   /** The same for contigs that have the same models. */
   int lineOf(int contig) {
-    return everywhere == null ? Predictions.lineOf(contig) : 0;
+    return predicted ? Predictions.lineOf(contig) : 0;
   }
 
-  Models models(int line, TaskContext context) throws IOException {
-    Models known = known(line);
-    if (known != null) {
-      return known;
-    }
-    try {
-      while (!fitting.tryLock(1, TimeUnit.SECONDS)) {
-        context.progress(); // Whoever holds the lock is computing.
-      }
-    } catch (InterruptedException _) {
-      throw new InterruptedIOException("Interrupted while another task fitted its models");
-    }
-    try {
-      Models models = known(line);
-      if (models == null) {
-        models = new Models(this, line, shareOfNextContig(), context);
-        byLine.put(line, new SoftReference<>(models));
-      }
-      return models;
-    } finally {
-      fitting.unlock();
-    }
-  }
-
-  /**
-   * A machine's keys are mostly of one contig, so the first gets most of the heap. Yet each reducer
-   * may be on another, and needs some.
-   */
-  private long shareOfNextContig() {
-    long left = modelBytes;
-    for (SoftReference<Models> kept : byLine.values()) {
-      Models models = kept.get();
-      left -= models == null ? 0 : models.mostHeapBytes();
-    }
-    return Math.max(left / 4 * 3, modelBytes / budget.slots() / 2);
-  }
-
-  private @Nullable Models known(int line) {
-    SoftReference<Models> kept = byLine.get(line);
-    return kept == null ? everywhere : kept.get();
+  /** Fits them unless they are here, and may wait for other reducers to leave their contigs. */
+  Residents<Models>.Lease models(int line, TaskContext context) throws IOException {
+    return residents.lease(line, context);
   }
 
   /** A new array with a phenotype's values by slot. They are NaN where it is not usable. */

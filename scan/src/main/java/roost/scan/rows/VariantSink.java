@@ -52,4 +52,7 @@ public interface VariantSink {
 
   /** Writes what is left, and adds to the reducer's note. */
   void finish(ByteWriter note) throws IOException;
+
+  /** Gives back what it shares with other reducers, also if its own has failed. */
+  default void close() {}
 }

@@ -123,7 +123,8 @@ class ExactFitsTest {
     reduction.phenotypes = List.of("CASE");
     reduction.reducers = 0;
     Study study = reduction.run().study();
-    Diseases diseases = study.models(0, new MemoryTask(folder, () -> {}).context(0)).diseases();
+    Diseases diseases =
+        study.models(0, new MemoryTask(folder, () -> {}).context(0)).models().diseases();
     double[] outcomes = reduction.bySlot(cohort.columns.get("CASE"));
     TierCheck.Unfitted unfitted =
         new TierCheck.Unfitted(diseases.traits().getFirst(), outcomes, _ -> 0);

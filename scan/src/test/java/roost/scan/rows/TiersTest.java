@@ -303,7 +303,7 @@ class TiersTest {
     double[] outcomes = reduction.bySlot(cohort.columns.get("CASE"));
     TierCheck check =
         new TierCheck(
-            study.models(0, new MemoryTask(folder, () -> {}).context(0)).diseases(),
+            study.models(0, new MemoryTask(folder, () -> {}).context(0)).models().diseases(),
             study.covariates(),
             outcomes,
             _ -> 0,

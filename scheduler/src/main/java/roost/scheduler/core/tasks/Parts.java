@@ -40,6 +40,9 @@ public final class Parts {
     if (tasks.reduces.tasks.size() != layout.reduces()) {
       tasks.reduces.setTasks(TaskTable.alike(Phase.REDUCE, layout.reduces(), crew));
     }
+    if (!tasks.reduces.isOpen()) {
+      tasks.reduces.tasks.forEach(piece -> piece.inKeyOrder = stated.getInKeyOrder());
+    }
     if (layout.isJoined() && tasks.joins.tasks.isEmpty()) {
       tasks.joins.setTasks(TaskTable.alike(Phase.JOIN, layout.parts(), crew));
     }

@@ -20,7 +20,9 @@ public final class Task {
       (a, b) ->
           a.turn() != b.turn()
               ? Integer.compare(a.turn(), b.turn())
-              : a.cost != b.cost ? Long.compare(b.cost, a.cost) : Integer.compare(a.index, b.index);
+              : a.length() != b.length()
+                  ? Long.compare(b.length(), a.length())
+                  : Integer.compare(a.index, b.index);
 
   public final Phase phase;
   public final int index;
@@ -62,6 +64,9 @@ public final class Task {
 
   /** For a fragment that is done. */
   @Nullable Worker finishedOn;
+
+  /** Only its index decides its place in a queue. It is set before it is filed. */
+  boolean inKeyOrder;
 
   private final Crew crew;
 
@@ -126,6 +131,10 @@ public final class Task {
 
   public boolean isSurvey() {
     return branch != null && branch.keys().getSurveyInto() > 0;
+  }
+
+  private long length() {
+    return inKeyOrder ? 0 : cost;
   }
 
   private int turn() {

@@ -1,0 +1,162 @@
+package roost.scan.rows;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.lang.ref.SoftReference;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import roost.api.TaskContext;
+
+/**
+ * The contigs whose models a machine holds. Fitting them again costs less than reading them from a
+ * disk for every block. So when the heap is full, a new contig takes the place of one that no
+ * reducer is on, or waits for that. See journal/resident-models.md. Thread-safe.
+ *
+ * @param <M> one contig's models
+ */
+final class Residents<M extends Residents.Sized> {
+  private static final long PROGRESS_MILLIS = 1000;
+
+  /** A contig comes in if no more than this share of its models would lie in files. */
+  private static final double MOST_IN_FILES = 0.125;
+
+  /** Knows its size. */
+  interface Sized {
+    /** On the heap and in files. */
+    long bytes();
+  }
+
+  /** Makes a contig's models. */
+  @FunctionalInterface
+  interface Fitter<M> {
+    M fit(int line, long heapBytes, TaskContext context) throws IOException;
+  }
+
+  /** Keeps a contig's models here. A reducer may hold only one, or it could wait for itself. */
+  final class Lease implements AutoCloseable {
+    private final Resident resident;
+    private final M models;
+
+    private Lease(Resident resident, M models) {
+      this.resident = resident;
+      this.models = models;
+      resident.leases++;
+    }
+
+    M models() {
+      return models;
+    }
+
+    /** Call it once. */
+    @Override
+    public void close() {
+      synchronized (Residents.this) {
+        resident.leases--;
+        Residents.this.notifyAll();
+      }
+    }
+  }
+
+  private final class Resident {
+    /** Without a lease they also give way to other jobs. */
+    final SoftReference<M> models;
+
+    final long bytes;
+    int leases;
+
+    Resident(M fitted) {
+      models = new SoftReference<>(fitted);
+      bytes = fitted.bytes();
+    }
+  }
+
+  private final long heapBytes;
+  private final Fitter<M> fitter;
+  private final Consumer<M> forget;
+
+  /** The one that was asked for longest ago comes first. */
+  private final Map<Integer, Resident> byLine = new LinkedHashMap<>(16, 0.75f, true);
+
+  private boolean fitting;
+
+  /**
+   * @param forget drops all other references to models that leave
+   */
+  Residents(long heapBytes, Fitter<M> fitter, Consumer<M> forget) {
+    this.heapBytes = heapBytes;
+    this.fitter = fitter;
+    this.forget = forget;
+  }
+
+  Lease lease(int line, TaskContext context) throws IOException {
+    long room;
+    synchronized (this) {
+      while (true) {
+        Lease known = leaseIfHere(line);
+        if (known != null) {
+          return known;
+        }
+        if (!fitting && makeRoom()) {
+          break;
+        }
+        await(context);
+      }
+      fitting = true;
+      room = free();
+    }
+    try {
+      return admit(line, fitter.fit(line, room, context));
+    } finally {
+      synchronized (this) {
+        fitting = false;
+        notifyAll();
+      }
+    }
+  }
+
+  private @Nullable Lease leaseIfHere(int line) {
+    Resident resident = byLine.get(line);
+    M models = resident == null ? null : resident.models.get();
+    return resident == null || models == null ? null : new Lease(resident, models);
+  }
+
+  private synchronized Lease admit(int line, M models) {
+    Resident resident = new Resident(models);
+    byLine.put(line, resident);
+    return new Lease(resident, models);
+  }
+
+  /** Returns whether there is enough, or as much as there can be. */
+  private boolean makeRoom() {
+    byLine.values().removeIf(resident -> resident.models.refersTo(null));
+    long usual = byLine.values().stream().mapToLong(resident -> resident.bytes).max().orElse(0);
+    double needed = (1 - MOST_IN_FILES) * usual;
+    for (Iterator<Resident> all = byLine.values().iterator(); all.hasNext() && free() < needed; ) {
+      Resident resident = all.next();
+      M models = resident.models.get();
+      if (resident.leases == 0) {
+        all.remove();
+        if (models != null) {
+          forget.accept(models);
+        }
+      }
+    }
+    return free() >= needed || byLine.isEmpty();
+  }
+
+  private long free() {
+    return heapBytes - byLine.values().stream().mapToLong(resident -> resident.bytes).sum();
+  }
+
+  private void await(TaskContext context) throws InterruptedIOException {
+    try {
+      wait(PROGRESS_MILLIS);
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException("Interrupted while it waited for its contig's models");
+    }
+    context.progress(); // Whoever it waits for is computing.
+  }
+}
