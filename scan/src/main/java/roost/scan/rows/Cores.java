@@ -1,5 +1,6 @@
 package roost.scan.rows;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
@@ -41,6 +42,7 @@ final class Cores<T> {
   private final Deque<T> free;
   private final NavigableSet<Long> waiting = new TreeSet<>();
   private long turns;
+  private long lastWorked = System.nanoTime();
 
   Cores(int count, Supplier<T> newCore) {
     cores = Stream.generate(newCore).limit(count).toList();
@@ -50,6 +52,16 @@ final class Cores<T> {
   /** Also those that are in use. */
   void forEach(Consumer<T> action) {
     cores.forEach(action);
+  }
+
+  /** Since any was in use. */
+  synchronized Duration idleTime() {
+    return Duration.ofNanos(free.size() < cores.size() ? 0 : System.nanoTime() - lastWorked);
+  }
+
+  /** For work that the machine has just done without them. */
+  synchronized void noteWork() {
+    lastWorked = System.nanoTime();
   }
 
   /** A place after all that were given before, for one thread to use. */
@@ -151,6 +163,7 @@ final class Cores<T> {
 
   private synchronized void giveBack(T core) {
     free.push(core);
+    noteWork();
     notifyAll();
   }
 }

@@ -1,5 +1,6 @@
 package roost.scan.rows;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.ref.SoftReference;
@@ -20,8 +21,23 @@ import roost.api.TaskContext;
 final class Residents<M extends Residents.Sized> {
   private static final long PROGRESS_MILLIS = 1000;
 
+  /**
+   * Reducers that leave the cores idle for so long wait for something themselves, which may be the
+   * stream of one that waits here. That one then goes on, with its models in files.
+   */
+  static final Duration STALLED = Duration.ofSeconds(20);
+
   /** A contig comes in if no more than this share of its models would lie in files. */
   private static final double MOST_IN_FILES = 0.125;
+
+  /** What a contig needs to know of the machine's cores. */
+  interface Users<M> {
+    /** For how long none has worked. */
+    Duration idleTime();
+
+    /** Drops their references to models that leave. */
+    void forget(M models);
+  }
 
   /** Knows its size. */
   interface Sized {
@@ -75,20 +91,17 @@ final class Residents<M extends Residents.Sized> {
 
   private final long heapBytes;
   private final Fitter<M> fitter;
-  private final Consumer<M> forget;
+  private final Users<M> users;
 
   /** The one that was asked for longest ago comes first. */
   private final Map<Integer, Resident> byLine = new LinkedHashMap<>(16, 0.75f, true);
 
   private boolean fitting;
 
-  /**
-   * @param forget drops all other references to models that leave
-   */
-  Residents(long heapBytes, Fitter<M> fitter, Consumer<M> forget) {
+  Residents(long heapBytes, Fitter<M> fitter, Users<M> users) {
     this.heapBytes = heapBytes;
     this.fitter = fitter;
-    this.forget = forget;
+    this.users = users;
   }
 
   Lease lease(int line, TaskContext context) throws IOException {
@@ -99,13 +112,13 @@ final class Residents<M extends Residents.Sized> {
         if (known != null) {
           return known;
         }
-        if (!fitting && makeRoom()) {
+        if (!fitting && (makeRoom() || users.idleTime().compareTo(STALLED) >= 0)) {
           break;
         }
         await(context);
       }
       fitting = true;
-      room = free();
+      room = Math.max(0, free());
     }
     try {
       return admit(line, fitter.fit(line, room, context));
@@ -140,7 +153,7 @@ final class Residents<M extends Residents.Sized> {
       if (resident.leases == 0) {
         all.remove();
         if (models != null) {
-          forget.accept(models);
+          users.forget(models);
         }
       }
     }

@@ -1,5 +1,6 @@
 package roost.scan.rows;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -64,8 +65,18 @@ public final class Study {
     residents =
         new Residents<>(
             modelBytes,
-            (line, heapBytes, task) -> new Models(this, line, heapBytes, task),
-            models -> cores.forEach(core -> core.forget(models)));
+            this::fit,
+            new Residents.Users<>() {
+              @Override
+              public Duration idleTime() {
+                return cores.idleTime();
+              }
+
+              @Override
+              public void forget(Models models) {
+                cores.forEach(core -> core.forget(models));
+              }
+            });
   }
 
   private Trait trait(int index, BitSet slotted) {
@@ -85,6 +96,12 @@ public final class Study {
   /** The same for contigs that have the same models. */
   int lineOf(int contig) {
     return predicted ? Predictions.lineOf(contig) : 0;
+  }
+
+  private Models fit(int line, long heapBytes, TaskContext context) throws IOException {
+    Models models = new Models(this, line, heapBytes, context);
+    cores.noteWork();
+    return models;
   }
 
   /** Fits them unless they are here, and may wait for other reducers to leave their contigs. */

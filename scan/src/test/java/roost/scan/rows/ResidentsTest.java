@@ -1,5 +1,6 @@
 package roost.scan.rows;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +28,7 @@ class ResidentsTest {
   private final List<Fit> forgotten = new CopyOnWriteArrayList<>();
   private final CountDownLatch waited = new CountDownLatch(1);
   private final TaskContext context;
+  private Duration idleTime = Duration.ZERO;
 
   ResidentsTest(@TempDir Path folder) {
     context = new MemoryTask(folder, waited::countDown).context(0);
@@ -42,7 +44,17 @@ class ResidentsTest {
           fitted.add(new Fit(line, heapBytes));
           return fitted.getLast();
         },
-        forgotten::add);
+        new Residents.Users<>() {
+          @Override
+          public Duration idleTime() {
+            return idleTime;
+          }
+
+          @Override
+          public void forget(Fit models) {
+            forgotten.add(models);
+          }
+        });
   }
 
   @Test
@@ -75,6 +87,15 @@ class ResidentsTest {
       assertThat(fitted).hasSize(1);
     }
     assertThat(second.get()).isEqualTo(new Fit(2, 60));
+  }
+
+  @Test
+  void aContigDoesNotWaitForReducersThatAreStalled() throws IOException {
+    Residents<Fit> residents = withHeap(60);
+    idleTime = Residents.STALLED;
+    try (var _ = residents.lease(1, context)) {
+      assertThat(residents.lease(2, context).models()).isEqualTo(new Fit(2, 0));
+    }
   }
 
   @Test
