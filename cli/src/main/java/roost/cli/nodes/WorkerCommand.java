@@ -3,6 +3,7 @@ package roost.cli.nodes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -27,6 +28,19 @@ import roost.worker.runners.Confinement;
     footer =
         "%nExample:%n  roost worker --conf node.conf --dir /data/roost --rack r7 --address host42:7100")
 public final class WorkerCommand implements Callable<Integer> {
+  /** From here on, one thread would stop a runner's tasks for seconds (journal/memory.md). */
+  private static final long LARGE_HEAP_BYTES = 3L << 30;
+
+  private static final List<String> LARGE_HEAP_OPTIONS =
+      List.of(
+          "-XX:-UseSerialGC",
+          "-XX:+UseParallelGC",
+          "-XX:GCTimeRatio=19",
+          "-XX:+UseTransparentHugePages");
+
+  /** The usual third would leave too little of such a heap for what tasks keep. */
+  private static final int YOUNG_SHARE = 8;
+
   @Mixin ConfOption conf = new ConfOption();
   @Mixin MemoryOptions memory = new MemoryOptions();
   @Mixin ThrottleOptions throttles = new ThrottleOptions();
@@ -142,6 +156,13 @@ public final class WorkerCommand implements Callable<Integer> {
           "--memory leaves each of %d slots %dm of heap. Raise it, or lower --task-memory."
               .formatted(slots, most >> 20));
     }
-    return List.of("-Xmx" + each * slots, "-XX:ActiveProcessorCount=" + Math.max(2, slots));
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + each * slots);
+    options.add("-XX:ActiveProcessorCount=" + Math.max(2, slots));
+    if (each * slots >= LARGE_HEAP_BYTES) {
+      options.addAll(LARGE_HEAP_OPTIONS);
+      options.add("-XX:MaxNewSize=" + each * slots / YOUNG_SHARE);
+    }
+    return options;
   }
 }

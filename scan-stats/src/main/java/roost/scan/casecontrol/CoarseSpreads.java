@@ -33,7 +33,7 @@ final class CoarseSpreads {
     byCode[CODES - 1] = Float.intBitsToFloat(most);
     byte[] all = new byte[spreads.length];
     for (int slot = 0; slot < all.length; slot++) {
-      int step = (Float.floatToRawIntBits(spreads[slot]) - 1 >> SHIFT) + 1;
+      int step = ((Float.floatToRawIntBits(spreads[slot]) - 1) >> SHIFT) + 1;
       int code = Math.min(CODES - 1, Math.max(0, step - base));
       all[slot] = (byte) code;
       spreads[slot] = byCode[code];

@@ -1,8 +1,8 @@
 package roost.scan.rows;
 
-import java.time.Duration;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

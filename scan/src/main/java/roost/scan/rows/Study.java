@@ -1,7 +1,7 @@
 package roost.scan.rows;
 
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
