@@ -48,7 +48,10 @@ public final class Progress {
   }
 
   public void advance() {
-    advanced.setOpaque(true);
+    // Many threads may call it for each record, and a write would take the line from their caches.
+    if (!advanced.getOpaque()) {
+      advanced.setOpaque(true);
+    }
   }
 
   void status(String text) {

@@ -4,10 +4,9 @@ import java.io.IOException;
 import java.util.List;
 import roost.api.TaskContext;
 import roost.scan.cells.Row;
-import roost.scan.cells.Site;
 import roost.scan.cells.Tested;
 
-/** Takes one reducer's rows, a block of variants at a time. */
+/** Takes one reducer's rows. */
 public interface RowOutput {
   /** Opens a reducer's share of the output. */
   interface Opener {
@@ -15,16 +14,11 @@ public interface RowOutput {
         throws IOException;
   }
 
-  /** A phenotype's rows come in order. Within a block, phenotypes may take any turns. */
+  /** Rows come variant by variant, and for each in the order of the phenotypes. */
   void add(int phenotype, Row row) throws IOException;
 
-  /** Ends the block of these variants, which are the very objects that its rows hold. */
-  default void endBlock(List<Site> variants) throws IOException {}
-
-  /** The heap that each variant's rows take until their block ends. */
-  default long bytesPerVariant() {
-    return 0;
-  }
+  /** Follows each variant's rows, of which there may be none. */
+  default void endVariant() throws IOException {}
 
   default void finish() throws IOException {}
 }

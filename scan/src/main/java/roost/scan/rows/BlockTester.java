@@ -1,6 +1,5 @@
 package roost.scan.rows;
 
-import java.io.IOException;
 import java.util.List;
 import roost.scan.stats.LinearTest;
 import roost.scan.stats.Result;
@@ -51,9 +50,9 @@ final class BlockTester {
     carriers = Layout.allocate(layout.carrierSums());
   }
 
-  /** Hands each row to its phenotype's part. */
-  void test(List<Variant> block, List<TraitGroup> groups, List<Part> parts) throws IOException {
-    List<Calls> calls = block.stream().map(Variant::calls).toList();
+  /** Hands each row to its block. */
+  void test(Core.Task task, List<TraitGroup> groups) {
+    List<Calls> calls = task.calls();
     SpanSums.Stops stops = new SpanSums.Stops(calls);
     sums.take(calls, groups.stream().mapToInt(group -> group.traits().size()).sum());
     int atOnce = sums.panelsFitting(groups.getFirst().width(), study.budget().sums());
@@ -61,7 +60,7 @@ final class BlockTester {
       List<TraitGroup> some = groups.subList(first, Math.min(groups.size(), first + atOnce));
       sums.sumCommon(some.stream().map(this::sourceOf).toList(), progress);
       for (TraitGroup group : some) {
-        test(block, stops, group, parts);
+        test(task.entries(), stops, group);
       }
     }
     sums.take(List.of(), 0); // This tester may outlive the block's reducer.
@@ -72,27 +71,26 @@ final class BlockTester {
         group.width(), group.residuals(), group.traits().stream().map(study::usableSlots).toList());
   }
 
-  private void test(List<Variant> block, SpanSums.Stops stops, TraitGroup group, List<Part> parts)
-      throws IOException {
+  private void test(List<Block.Entry> block, SpanSums.Stops stops, TraitGroup group) {
     Panel panel = group.panel(buffer);
     sums.start(panel);
     for (int lane = 0; lane < group.traits().size(); lane++) {
       spanSums.sum(stops, summer.running(panel, lane));
-      test(block, group, panel, lane, parts.get(group.traits().get(lane).index()));
+      test(block, group, panel, lane);
     }
   }
 
-  private void test(List<Variant> block, TraitGroup group, Panel panel, int lane, Part part)
-      throws IOException {
+  private void test(List<Block.Entry> block, TraitGroup group, Panel panel, int lane) {
     Trait trait = group.traits().get(lane);
     ListSums.Totals totals = group.listSums().get(lane).start();
     tails.take(group.shapes().get(lane).orElse(null));
     sums.startPhenotype(study.usableSlots(trait));
     for (int i = 0; i < block.size(); i++) {
       progress.run();
-      Variant variant = block.get(i);
+      Block.Entry entry = block.get(i);
+      Variant variant = entry.variant;
       if (variant.repeated()) {
-        part.writeRepeated(variant);
+        entry.setRepeated(trait);
         continue;
       }
       double[] covered =
@@ -103,7 +101,7 @@ final class BlockTester {
       sums.subtractUncalled(i, lane, samples, floats);
       sums.pickCarriers(i, lane, carriers);
       Subject subject = new Subject(trait, variant.calls(), panel, lane, samples, carriers);
-      test(variant, subject, () -> sumInDoubles(subject, covered), part);
+      test(entry, subject, () -> sumInDoubles(subject, covered));
     }
     totals.finish();
   }
@@ -115,17 +113,17 @@ final class BlockTester {
     }
   }
 
-  private void test(Variant variant, Subject subject, Runnable sumInDoubles, Part part)
-      throws IOException {
+  private void test(Block.Entry entry, Subject subject, Runnable sumInDoubles) {
+    Trait trait = subject.trait();
     Alleles alleles =
-        variant.alleles(
-            study, part.trait(), (int) samples[Layout.COUNT], (long) carriers[Layout.COPIES]);
-    if (part.admits(alleles)) {
+        entry.variant.alleles(
+            study, trait, (int) samples[Layout.COUNT], (long) carriers[Layout.COPIES]);
+    if (entry.admits(trait, alleles)) {
       Outcome outcome = linear.test(subject, floats, sumInDoubles, result);
       if (outcome == Outcome.TESTED && tails.concerns(result.statistic())) {
         tails.correct(linear.row(subject, result), result);
       }
-      part.write(variant, alleles, outcome, result);
+      entry.set(trait, alleles, outcome, result);
     }
   }
 }

@@ -51,9 +51,9 @@ public record Budget(long task, long machine) {
     return task / 16;
   }
 
-  /** For those sums, and the rows that wait for the block's end. */
-  long sumsAndRows() {
-    return task / 8;
+  /** For the rows that wait for their block's end. */
+  long rows() {
+    return task / 10;
   }
 
   /** For the ranks of the covariates among sets of samples. */

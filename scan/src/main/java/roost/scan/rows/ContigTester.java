@@ -3,15 +3,15 @@ package roost.scan.rows;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.scan.casecontrol.DiseaseTester;
 import roost.scan.casecontrol.Diseases;
 import roost.scan.sums.BlockSums;
-import roost.scan.sums.Calls;
 
 /** Tests blocks of variants against one set of models, of both kinds. Not thread-safe. */
 final class ContigTester {
+  private static final int MOST_VARIANTS = 4096;
+
   private final Study study;
   private final Models models;
   private final RowFilters filters;
@@ -30,8 +30,17 @@ final class ContigTester {
             : new DiseaseTester(fitted, study.budget().panel(), filters.maxLog10P(), progress);
   }
 
-  /** The heap that the sums of each variant of a block take. */
-  long bytesPerVariant() {
+  /** What the sums of one pass leave room for. */
+  Block.Room room() {
+    Budget budget = study.budget();
+    return new Block.Room(
+        Math.clamp(budget.sums() / bytesPerVariant(), 1, MOST_VARIANTS),
+        Math.max(1, budget.sums() / bytesForSpans()),
+        Math.max(1, budget.block() / 2));
+  }
+
+  /** The heap that the sums of each variant take. */
+  private long bytesPerVariant() {
     long widest =
         models.groups().stream()
             .mapToLong(group -> BlockSums.bytesPerVariant(group.design().layout(), group.width()))
@@ -41,7 +50,7 @@ final class ContigTester {
   }
 
   /** What each takes beyond that if it has spans. */
-  long bytesForSpans() {
+  private long bytesForSpans() {
     return (long) Double.BYTES * study.design().layout().sampleSums()
         + (diseases == null ? 0 : diseases.bytesForSpans());
   }
@@ -54,15 +63,13 @@ final class ContigTester {
     return this.filters.equals(filters);
   }
 
-  /** Hands each row to its phenotype's part. */
+  /** Hands each row to its block. */
   void test(Core.Task task, Share share, Core core) throws IOException {
-    List<Variant> block = task.block();
     if (share.linear()) {
-      linear.test(block, models.groups().subList(share.from(), share.to()), task.parts());
+      linear.test(task, models.groups().subList(share.from(), share.to()));
     } else {
-      List<Calls> calls = block.stream().map(Variant::calls).toList();
       DiseaseRows rows = new DiseaseRows(study, core, task);
-      requireNonNull(diseases).test(calls, share.from(), share.to(), rows);
+      requireNonNull(diseases).test(task.calls(), share.from(), share.to(), rows);
       rows.finish();
     }
   }

@@ -7,16 +7,16 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import roost.scan.exact.ExactRow;
 import roost.scan.exact.ExactTester;
+import roost.scan.sums.Calls;
 
 /** Keeps one core's tester, with its buffers, from one reducer to the next. Not thread-safe. */
 final class Core {
-  /** A reducer's block, and where its rows go. */
-  record Task(
-      Models models,
-      RowFilters filters,
-      List<Variant> block,
-      List<Part> parts,
-      Runnable progress) {}
+  /** The variants of a pass. */
+  record Task(Models models, RowFilters filters, List<Block.Entry> entries, Runnable progress) {
+    List<Calls> calls() {
+      return entries.stream().map(entry -> entry.variant.calls()).toList();
+    }
+  }
 
   private final Study study;
   private final AtomicReference<@Nullable ContigTester> kept = new AtomicReference<>();
@@ -38,6 +38,7 @@ final class Core {
             : new ContigTester(study, task.models(), task.filters(), () -> progress.run());
     progress = task.progress();
     tester.test(task, share, this);
+    progress.run(); // If all its reducers have gone, so may its models.
     kept.set(tester);
   }
 

@@ -1,36 +1,33 @@
 package roost.scan.rows;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import roost.scan.results.InOrder;
 
 /**
- * Lends a machine's cores to its reducers, the oldest first. So long pieces end one after another,
- * not all together, and a death loses about one piece's work. See journal/phenome-night.md.
+ * Runs a machine's work on its cores, one thread for each.
  *
  * @param <T> what a core keeps from one use to the next
  */
 final class Cores<T> {
-  private static final long PROGRESS_MILLIS = 1000;
-
   /** bench/phenotypes knows by their name that a machine is ready. */
-  private static final ThreadFactory THREADS = Thread.ofPlatform().name("scan-core").factory();
+  private static final ThreadFactory THREADS =
+      Thread.ofPlatform().name("scan-core").daemon().factory();
 
   /** Work for one core. */
   @FunctionalInterface
@@ -40,11 +37,21 @@ final class Cores<T> {
 
   private final List<T> cores;
   private final Deque<T> free;
-  private final NavigableSet<Long> waiting = new TreeSet<>();
-  private long turns;
+  private final Supplier<@Nullable Consumer<T>> next;
+  private final BooleanSupplier isWanted;
   private long lastWorked = System.nanoTime();
 
-  Cores(int count, Supplier<T> newCore) {
+  /**
+   * @param next gives the work that is due, if there is any
+   * @param isWanted says whether there is
+   */
+  Cores(
+      int count,
+      Supplier<T> newCore,
+      Supplier<@Nullable Consumer<T>> next,
+      BooleanSupplier isWanted) {
+    this.next = next;
+    this.isWanted = isWanted;
     cores = Stream.generate(newCore).limit(count).toList();
     free = new ArrayDeque<>(cores);
   }
@@ -64,31 +71,15 @@ final class Cores<T> {
     lastWorked = System.nanoTime();
   }
 
-  /** A place after all that were given before, for one thread to use. */
-  synchronized long newTurn() {
-    return turns++;
-  }
-
-  /**
-   * Does all of the work side by side. Also if it fails, none is still running when it returns.
-   *
-   * @param progress is called while it waits for cores, and at the end
-   */
-  void run(long turn, List<Work<T>> all, Runnable progress) throws IOException {
-    try (ExecutorService threads = Executors.newThreadPerTaskExecutor(THREADS)) {
-      try {
-        List<Future<?>> started = new ArrayList<>();
-        for (Work<T> work : all) {
-          T core = take(turn, progress);
-          started.add(threads.submit(() -> use(core, work)));
-        }
-        for (Future<?> each : started) {
-          InOrder.resultOf(each);
-        }
-        progress.run(); // Work that had ended before the wait for it hides an interrupt.
-      } finally {
-        threads.shutdownNow();
+  /** Starts as much of the work that is due as has a core. The rest follows by itself. */
+  synchronized void putToWork() {
+    while (!free.isEmpty()) {
+      Consumer<T> work = next.get();
+      if (work == null) {
+        return;
       }
+      T core = free.pop();
+      THREADS.newThread(() -> use(core, work)).start();
     }
   }
 
@@ -103,7 +94,7 @@ final class Cores<T> {
         List<Future<?>> helpers = new ArrayList<>();
         for (Work<T> work; (work = left.poll()) != null; ) {
           for (T idle : takeIdle(left.size())) {
-            helpers.add(threads.submit(() -> use(idle, core -> help(core, left))));
+            helpers.add(threads.submit(() -> help(idle, left)));
           }
           work.run(own);
         }
@@ -117,45 +108,28 @@ final class Cores<T> {
     }
   }
 
-  private void help(T core, Queue<Work<T>> left) throws IOException {
-    for (Work<T> work; !isWanted() && (work = left.poll()) != null; ) {
-      work.run(core);
+  private boolean help(T core, Queue<Work<T>> left) throws IOException {
+    try {
+      for (Work<T> work; !isWanted.getAsBoolean() && (work = left.poll()) != null; ) {
+        work.run(core);
+      }
+      return true;
+    } finally {
+      giveBack(core);
     }
-  }
-
-  private synchronized boolean isWanted() {
-    return !waiting.isEmpty();
   }
 
   private synchronized List<T> takeIdle(int most) {
     List<T> idle = new ArrayList<>();
-    while (!isWanted() && !free.isEmpty() && idle.size() < most) {
+    while (!isWanted.getAsBoolean() && !free.isEmpty() && idle.size() < most) {
       idle.add(free.pop());
     }
     return idle;
   }
 
-  private synchronized T take(long turn, Runnable progress) throws InterruptedIOException {
-    waiting.add(turn);
+  private void use(T core, Consumer<T> work) {
     try {
-      while (free.isEmpty() || waiting.first() != turn) {
-        wait(PROGRESS_MILLIS);
-        progress.run();
-      }
-      return free.pop();
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("The task has been stopped");
-    } finally {
-      waiting.remove(turn);
-      notifyAll();
-    }
-  }
-
-  private boolean use(T core, Work<T> work) throws IOException {
-    try {
-      work.run(core);
-      return true;
+      work.accept(core);
     } finally {
       giveBack(core);
     }
@@ -164,6 +138,6 @@ final class Cores<T> {
   private synchronized void giveBack(T core) {
     free.push(core);
     noteWork();
-    notifyAll();
+    putToWork();
   }
 }

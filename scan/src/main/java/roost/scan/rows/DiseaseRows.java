@@ -11,23 +11,21 @@ import roost.scan.stats.Result;
 import roost.scan.stats.Trait;
 
 /**
- * Hands a block's case/control rows to their phenotypes' parts. Those that need an exact fit wait
- * for others, with which they share their passes and the machine's idle cores. The rows after them
- * wait too, and so keep their order.
+ * Hands a pass's case/control rows to their blocks. Those that need an exact fit wait for others,
+ * with which they share their sweeps and the machine's idle cores.
  */
 final class DiseaseRows implements DiseaseTester.Rows {
-  private static final int MOST_HELD = 1 << 14;
+  /** A row waits for so many others at most. */
+  private static final int MOST_PASSED = 1 << 14;
 
-  @FunctionalInterface
-  private interface Writing {
-    void run() throws IOException;
-  }
+  private record Waiting(
+      Block.Entry entry, Trait trait, Alleles alleles, ExactRow row, Result result) {}
 
   private final Study study;
   private final Core core;
   private final Core.Task task;
-  private final List<Writing> held = new ArrayList<>();
-  private final List<ExactRow> exact = new ArrayList<>();
+  private final List<Waiting> waiting = new ArrayList<>();
+  private int sinceFirst;
 
   DiseaseRows(Study study, Core core, Core.Task task) {
     this.study = study;
@@ -38,52 +36,52 @@ final class DiseaseRows implements DiseaseTester.Rows {
   @Override
   public void take(int place, Trait trait, int called, long units, DiseaseTester.Test test)
       throws IOException {
-    Variant variant = task.block().get(place);
-    Part part = task.parts().get(trait.index());
-    if (variant.repeated()) {
-      write(() -> part.writeRepeated(variant));
+    Block.Entry entry = task.entries().get(place);
+    if (entry.variant.repeated()) {
+      entry.setRepeated(trait);
       return;
     }
-    Alleles alleles = variant.alleles(study, trait, called, units);
-    if (part.admits(alleles)) {
+    Alleles alleles = entry.variant.alleles(study, trait, called, units);
+    if (entry.admits(trait, alleles)) {
       Result result = new Result();
       Answer answer = test.run(result);
       if (answer instanceof ExactRow row) {
-        exact.add(row);
+        waiting.add(new Waiting(entry, trait, alleles, row, result));
+      } else {
+        entry.set(trait, alleles, answer.outcome(), result);
       }
-      write(() -> part.write(variant, alleles, answer.outcome(), result));
     }
-  }
-
-  private void write(Writing row) throws IOException {
-    if (exact.isEmpty()) {
-      row.run();
-      return;
-    }
-    held.add(row);
-    if (held.size() == MOST_HELD) {
+    if (!waiting.isEmpty() && ++sinceFirst == MOST_PASSED) {
       finish();
     }
   }
 
-  /** Writes the rows that wait. */
+  /** Fits the rows that wait. */
   void finish() throws IOException {
-    if (exact.isEmpty()) {
+    if (waiting.isEmpty()) {
       return;
     }
     int most = ExactTester.together(study.diseaseSamples().tiles(), study.budget().exactRows());
-    int batches = Math.ceilDiv(exact.size(), most);
+    int batches = Math.ceilDiv(waiting.size(), most);
     List<Cores.Work<Core>> work = new ArrayList<>();
     for (int i = 0; i < batches; i++) {
-      List<ExactRow> rows =
-          exact.subList(i * exact.size() / batches, (i + 1) * exact.size() / batches);
-      work.add(any -> any.fit(rows, task.progress()));
+      List<Waiting> rows =
+          waiting.subList(i * waiting.size() / batches, (i + 1) * waiting.size() / batches);
+      work.add(any -> fit(rows, any));
     }
     study.cores().share(core, work);
-    exact.clear();
-    for (Writing row : held) {
-      row.run();
+    for (Waiting each : waiting) {
+      if (each.entry().isWanted()) {
+        each.entry().set(each.trait(), each.alleles(), each.row().outcome(), each.result());
+      }
     }
-    held.clear();
+    waiting.clear();
+    sinceFirst = 0;
+  }
+
+  private void fit(List<Waiting> rows, Core on) {
+    on.fit(
+        rows.stream().filter(each -> each.entry().isWanted()).map(Waiting::row).toList(),
+        task.progress());
   }
 }

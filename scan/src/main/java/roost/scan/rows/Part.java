@@ -13,8 +13,8 @@ import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Trait;
 
 /**
- * One reducer's part of one phenotype's table: it chooses the rows, and counts them all. A
- * reducer's parts may be on different threads, so they take turns at what they share.
+ * One reducer's part of one phenotype's table: it chooses the rows, and counts them all. One thread
+ * uses it at a time.
  */
 final class Part {
   private final Trait trait;
@@ -23,7 +23,6 @@ final class Part {
   private final RowTally tally;
   private final Tested shown;
   private final RowText text;
-  private final RowOutput out;
   private final @Nullable OutputStream points;
   private double effectScale = 1;
 
@@ -33,13 +32,11 @@ final class Part {
       RowFilters filters,
       RowTally tally,
       RowText text,
-      RowOutput out,
       @Nullable OutputStream points) {
     this.trait = trait;
     this.filters = filters;
     this.tally = tally;
     this.text = text;
-    this.out = out;
     this.points = points;
     this.shown = shown;
     maxLog10P = filters.maxLog10P();
@@ -78,13 +75,8 @@ final class Part {
     return alleles.minorFrequency() < filters.minMaf() ? Count.MIN_MAF : null;
   }
 
-  void writeRepeated(Variant variant) throws IOException {
-    if (admits(Alleles.NONE)) {
-      write(variant, Alleles.NONE, Outcome.REPEATED, new Result());
-    }
-  }
-
-  void write(Variant variant, Alleles alleles, Outcome outcome, Result result) throws IOException {
+  /** Counts a row, and returns it unless it has no use. */
+  @Nullable Row take(Variant variant, Alleles alleles, Outcome outcome, Result result) {
     tally.count(trait.index(), outcome);
     boolean tested = outcome == Outcome.TESTED;
     boolean redundant = tested && result.rank() < trait.rank();
@@ -106,19 +98,23 @@ final class Part {
     if (tested && result.skewed()) {
       count(Count.SKEWED);
     }
-    String note = outcome.note(result.skewed(), redundant);
-    Row row = row(variant, alleles, tested, result, note);
-    if (tested && points != null) {
-      synchronized (out) {
-        text.point(row).writeTo(points);
-      }
+    boolean written = isWritten(tested ? result.log10P() : Double.NaN);
+    count(written ? Count.WRITTEN : Count.MAX_P);
+    return written || (tested && points != null)
+        ? row(variant, alleles, tested, result, outcome.note(result.skewed(), redundant))
+        : null;
+  }
+
+  private boolean isWritten(double log10P) {
+    return filters.maxP() >= 1 || log10P <= maxLog10P;
+  }
+
+  /** Takes what {@link #take} returned, in the order of the variants. */
+  void write(Row row, RowOutput out) throws IOException {
+    if (points != null && !Double.isNaN(row.log10P())) {
+      text.point(row).writeTo(points);
     }
-    if (filters.maxP() < 1 && !(tested && result.log10P() <= maxLog10P)) {
-      count(Count.MAX_P);
-      return;
-    }
-    count(Count.WRITTEN);
-    synchronized (out) {
+    if (isWritten(row.log10P())) {
       out.add(trait.index(), row);
     }
   }

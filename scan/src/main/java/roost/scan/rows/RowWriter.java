@@ -30,7 +30,7 @@ import roost.scan.text.ByteWriter;
 
 /**
  * Turns one reducer's variants into its part of each phenotype's table. It gathers a block of
- * variants, and has the machine's {@link Cores} test that against all phenotypes.
+ * variants, and has the machine's {@link Passes} test that against all phenotypes.
  */
 public final class RowWriter implements VariantSink {
   /** Has a folder of points for each phenotype, if {@link RowFilters#writesPoints}. */
@@ -43,8 +43,6 @@ public final class RowWriter implements VariantSink {
   private static final long BLOCK_BYTES_PER_SLOT = 270;
 
   private static final long LEAST_BLOCK_BYTES = 16 << 20;
-
-  private static final int MAX_BLOCK_VARIANTS = 4096;
 
   /**
    * A phenotype without any call is an error, so --min-mac skips no variant until each has had one.
@@ -62,20 +60,18 @@ public final class RowWriter implements VariantSink {
   private final @Nullable RecodedCalls recoded;
   private final RowFilters filters;
   private final QualityCheck quality;
-  private final List<Variant> block = new ArrayList<>();
   private final long maxBlockBytes;
   private final long turn;
   private Site.Ref ref = Site.Ref.GUESSED;
   private int line;
   private Residents<Models>.@Nullable Lease lease;
-  private int maxBlockVariants;
+  private Block.Room room = new Block.Room(1, 1, 1);
+
+  /** Null while no variant waits. */
+  private @Nullable Block block;
+
   private long blockBytes;
-
-  /** The variants of a block that have spans, and the most whose sums fit. */
-  private int spanned;
-
-  private long maxSpanned;
-  private long tested;
+  private long held;
   private long tooRare;
 
   /** For the additive test. */
@@ -115,12 +111,12 @@ public final class RowWriter implements VariantSink {
             LEAST_BLOCK_BYTES,
             BLOCK_BYTES_PER_PHENOTYPE);
     maxBlockBytes = Math.min(budget.block(), bytesEach * traits.size());
-    turn = study.cores().newTurn();
+    turn = study.passes().newTurn();
     RowText text = new RowText();
     for (Trait trait : traits) {
       OutputStream points =
           filters.writesPoints() ? context.output(pointsFolder(trait.name())) : null;
-      parts.add(new Part(trait, shown.get(trait.index()), filters, tally, text, output, points));
+      parts.add(new Part(trait, shown.get(trait.index()), filters, tally, text, points));
     }
   }
 
@@ -199,7 +195,7 @@ public final class RowWriter implements VariantSink {
     }
     tooRare += verdict == QualityCheck.Verdict.LEFT_OUT ? 0 : 1;
     blockBytes += built.bytes(); // Its room comes back only with the block's.
-    if (block.isEmpty()) {
+    if (block == null) {
       calls.release();
       blockBytes = 0;
     } else if (blockBytes >= maxBlockBytes) {
@@ -230,13 +226,7 @@ public final class RowWriter implements VariantSink {
   private Models models() throws IOException {
     if (lease == null) {
       lease = context.settingUp(() -> study.models(line, context));
-      ContigTester tester = new ContigTester(study, lease.models(), filters, () -> {});
-      long sums = tester.bytesPerVariant();
-      Budget budget = study.budget();
-      maxSpanned = Math.max(1, budget.sums() / tester.bytesForSpans());
-      long fitting =
-          Math.min(budget.sums() / sums, budget.sumsAndRows() / (sums + output.bytesPerVariant()));
-      maxBlockVariants = Math.clamp(fitting, 1, MAX_BLOCK_VARIANTS);
+      room = new ContigTester(study, lease.models(), filters, () -> {}).room();
     }
     return lease.models();
   }
@@ -251,14 +241,17 @@ public final class RowWriter implements VariantSink {
   }
 
   private void hold(Variant variant) throws IOException {
-    var _ = models();
-    if (filters.minMac() > 0 && tested + block.size() < FIRST_VARIANTS) {
-      noteCalls(variant);
+    if (block == null) {
+      Models fitted = models();
+      block = new Block(fitted, filters, parts, room, study.budget().rows());
     }
     block.add(variant);
     blockBytes += variant.bytes();
-    spanned += variant.calls().spans() == null ? 0 : 1;
-    if (blockBytes >= maxBlockBytes || block.size() == maxBlockVariants || spanned == maxSpanned) {
+    boolean isFull = blockBytes >= maxBlockBytes || block.isFull();
+    if (++held <= FIRST_VARIANTS && filters.minMac() > 0) {
+      noteCalls(variant);
+    }
+    if (isFull) {
       testBlock();
     }
   }
@@ -290,20 +283,19 @@ public final class RowWriter implements VariantSink {
   }
 
   private void testBlock() throws IOException {
-    if (block.isEmpty()) {
+    Block full = block;
+    if (full == null) {
       return;
     }
-    context.status("Testing variants %d to %d".formatted(tested + 1, tested + block.size()));
-    Core.Task task = new Core.Task(models(), filters, block, parts, () -> progress(context));
-    List<Cores.Work<Core>> shares =
-        task.models().shares().stream()
-            .<Cores.Work<Core>>map(share -> core -> core.test(task, share))
-            .toList();
-    study.cores().run(turn, shares, task.progress());
-    output.endBlock(block.stream().map(Variant::site).toList());
-    tested += block.size();
-    block.clear();
-    spanned = 0;
+    block = null;
+    context.status("Testing variants %d to %d".formatted(held - full.size() + 1, held));
+    try {
+      study.passes().test(turn, full, context::progress);
+    } finally {
+      full.close();
+    }
+    progress(context); // A pass that had ended before the wait for it hides an interrupt.
+    full.writeTo(output);
     calls.release();
     if (recoded != null) {
       recoded.release();

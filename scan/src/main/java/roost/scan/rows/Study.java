@@ -35,7 +35,7 @@ public final class Study {
 
   private final boolean predicted;
   private final Residents<Models> residents;
-  private final Cores<Core> cores;
+  private final Passes<Block, Core> passes;
   private @Nullable Samples diseaseSamples;
   private @Nullable List<Feature> features;
 
@@ -60,7 +60,7 @@ public final class Study {
         IntStream.range(0, table.phenotypes().size()).mapToObj(i -> trait(i, slotted)).toList();
     long slotSets = (long) traits.size() * lists.slots() / Byte.SIZE;
     long modelBytes = Limits.modelBytes(table, design.layout(), budget) - slotSets;
-    cores = new Cores<>(budget.slots(), () -> new Core(this));
+    passes = new Passes<>(budget.slots(), () -> new Core(this), Block::plan);
     predicted = table.phenotypes().getFirst().predictions() != null;
     residents =
         new Residents<>(
@@ -69,12 +69,12 @@ public final class Study {
             new Residents.Users<>() {
               @Override
               public Duration idleTime() {
-                return cores.idleTime();
+                return cores().idleTime();
               }
 
               @Override
               public void forget(Models models) {
-                cores.forEach(core -> core.forget(models));
+                cores().forEach(core -> core.forget(models));
               }
             });
   }
@@ -100,7 +100,7 @@ public final class Study {
 
   private Models fit(int line, long heapBytes, TaskContext context) throws IOException {
     Models models = new Models(this, line, heapBytes, context);
-    cores.noteWork();
+    cores().noteWork();
     return models;
   }
 
@@ -162,8 +162,12 @@ public final class Study {
     return rows;
   }
 
+  Passes<Block, Core> passes() {
+    return passes;
+  }
+
   Cores<Core> cores() {
-    return cores;
+    return passes.cores();
   }
 
   Table table() {

@@ -5,13 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import roost.api.TaskContext;
 
 /** The little of a reducer's context that rows need, with its parts in memory. */
 final class MemoryTask {
-  private final Map<String, ByteArrayOutputStream> parts = new TreeMap<>();
+  private final Map<String, List<ByteArrayOutputStream>> parts = new TreeMap<>();
   private final Path folder;
   private final Runnable progress;
 
@@ -35,15 +38,21 @@ final class MemoryTask {
                     progress.run();
                     yield null;
                   }
-                  case "output" ->
-                      parts.computeIfAbsent(
-                          args == null ? "" : (String) args[0], _ -> new ByteArrayOutputStream());
+                  case "output" -> newPart(args == null ? "" : (String) args[0]);
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }
 
+  private ByteArrayOutputStream newPart(String name) {
+    ByteArrayOutputStream part = new ByteArrayOutputStream();
+    parts.computeIfAbsent(name, _ -> new ArrayList<>()).add(part);
+    return part;
+  }
+
   /** What the tasks wrote, one after another, in a folder or in the only one. */
   String text(String name) {
-    return parts.getOrDefault(name, parts.get("")).toString(UTF_8);
+    return parts.getOrDefault(name, parts.get("")).stream()
+        .map(part -> part.toString(UTF_8))
+        .collect(Collectors.joining());
   }
 }

@@ -16,6 +16,7 @@ import roost.scan.genotype.GenotypeEncoder;
 import roost.scan.genotype.Genotypes;
 import roost.scan.output.Format;
 import roost.scan.output.RowOutput;
+import roost.scan.results.InOrder;
 import roost.scan.sums.Calls;
 import roost.scan.table.Table;
 import roost.scan.table.TableRoom;
@@ -80,6 +81,10 @@ final class Reduction {
   int reducers = 1;
   long seed;
   boolean halved;
+
+  /** Whether reducers test their last blocks at the same time. */
+  boolean sideBySide;
+
   RowOutput.Opener format = Format.TSV;
   Runnable progress = () -> {};
 
@@ -108,17 +113,31 @@ final class Reduction {
     study = Study.build(table, lists, budget, task.context(0));
     tally = new RowTally(phenotypes.size());
     int count = cohort.variants.size();
+    InOrder<ByteWriter> ends = new InOrder<>(reducers, this::addNote);
     for (int reducer = 0; reducer < reducers; reducer++) {
       RowWriter writer = new RowWriter(study, filters, format, task.context(reducer));
       for (int i = count * reducer / reducers; i < count * (reducer + 1) / reducers; i++) {
         addPieces(i, random, writer::add);
         writer.endVariant(Bytes.of("1\t" + i + "\t.\tA\tC\tC"), NO_END, halved);
       }
-      ByteWriter note = new ByteWriter();
-      writer.finish(note);
-      tally.add(new ByteReader().open(note.view()));
+      if (sideBySide) {
+        ends.add(() -> finish(writer));
+      } else {
+        addNote(finish(writer));
+      }
     }
+    ends.drain();
     return this;
+  }
+
+  private static ByteWriter finish(RowWriter writer) throws IOException {
+    ByteWriter note = new ByteWriter();
+    writer.finish(note);
+    return note;
+  }
+
+  private void addNote(ByteWriter note) {
+    tally.add(new ByteReader().open(note.view()));
   }
 
   Study study() {

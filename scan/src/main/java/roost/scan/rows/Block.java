@@ -1,0 +1,128 @@
+package roost.scan.rows;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import roost.scan.cells.Row;
+import roost.scan.output.RowOutput;
+import roost.scan.stats.Result;
+import roost.scan.stats.Result.Outcome;
+import roost.scan.stats.Trait;
+
+/**
+ * Some of one reducer's variants, and their rows. Cores fill those in, each for other phenotypes,
+ * and only the reducer's own thread writes them out.
+ */
+final class Block implements Passes.Load<Block> {
+  /** The heap that a row takes until it is written. */
+  private static final int ROW_BYTES = 96;
+
+  /**
+   * What one pass can hold.
+   *
+   * @param spanned the variants that have spans
+   * @param missingBytes of their lists of uncalled slots, which its sums copy
+   */
+  record Room(long variants, long spanned, long missingBytes) {}
+
+  /** One variant. */
+  final class Entry {
+    final Variant variant;
+    private final @Nullable Row[] rows = new Row[parts.size()];
+
+    private Entry(Variant variant) {
+      this.variant = variant;
+    }
+
+    boolean isWanted() {
+      return !closed;
+    }
+
+    /** Whether a row is to be tested. Call it once for each. */
+    boolean admits(Trait trait, Alleles alleles) {
+      return isWanted() && parts.get(trait.index()).admits(alleles);
+    }
+
+    void set(Trait trait, Alleles alleles, Outcome outcome, Result result) {
+      rows[trait.index()] = parts.get(trait.index()).take(variant, alleles, outcome, result);
+    }
+
+    void setRepeated(Trait trait) {
+      if (admits(trait, Alleles.NONE)) {
+        set(trait, Alleles.NONE, Outcome.REPEATED, new Result());
+      }
+    }
+  }
+
+  private final Models models;
+  private final RowFilters filters;
+  private final List<Part> parts;
+  private final Room room;
+  private final long mostRows;
+  private final List<Entry> entries = new ArrayList<>();
+  private int spanned;
+  private long missingBytes;
+  private volatile boolean closed;
+
+  Block(Models models, RowFilters filters, List<Part> parts, Room room, long rowBytes) {
+    this.models = models;
+    this.filters = filters;
+    this.parts = parts;
+    this.room = room;
+    mostRows = rowBytes / ROW_BYTES;
+  }
+
+  /** Cuts a pass over like blocks into its shares. */
+  static List<Cores.Work<Core>> plan(List<Block> blocks, Runnable progress) {
+    Block first = blocks.getFirst();
+    List<Entry> all = blocks.stream().flatMap(block -> block.entries.stream()).toList();
+    Core.Task task = new Core.Task(first.models, first.filters, all, progress);
+    return first.models.shares().stream()
+        .<Cores.Work<Core>>map(share -> core -> core.test(task, share))
+        .toList();
+  }
+
+  void add(Variant variant) {
+    entries.add(new Entry(variant));
+    spanned += variant.calls().spans() == null ? 0 : 1;
+    missingBytes += variant.calls().missing().bytes();
+  }
+
+  int size() {
+    return entries.size();
+  }
+
+  boolean isFull() {
+    return weight() >= 1 || (long) (size() + 1) * parts.size() > mostRows;
+  }
+
+  @Override
+  public double weight() {
+    return Math.max(
+        (double) size() / room.variants(),
+        Math.max((double) spanned / room.spanned(), (double) missingBytes / room.missingBytes()));
+  }
+
+  @Override
+  public boolean isLike(Block other) {
+    return models.equals(other.models) && filters.equals(other.filters);
+  }
+
+  /** A pass that still has it then leaves its rows out. */
+  void close() {
+    closed = true;
+  }
+
+  void writeTo(RowOutput output) throws IOException {
+    for (Entry entry : entries) {
+      for (int phenotype = 0; phenotype < entry.rows.length; phenotype++) {
+        Row row = entry.rows[phenotype];
+        if (row != null) {
+          parts.get(phenotype).write(row, output);
+        }
+      }
+      output.endVariant();
+    }
+  }
+}
