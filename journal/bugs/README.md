@@ -583,3 +583,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [The released command still got wrong answers from an upgraded cluster](old-command-wrong-answers.md)
 - [The released command's scans failed on upgraded workers](older-command-scans-refused.md)
 - [Three limits were lower than the manual's](limits-at-their-edges.md)
+
+## Analysts' tools
+
+- [`each --stdout` saved a cut file](each-cuts-stdout.md)
+- [A listing through the mount ended early, without an error](mount-listing-ends-early.md)

@@ -15,20 +15,27 @@ command -p mkfifo "$roost_pipe" || exit
 PATH=$3:$PATH
 
 # The kernel sends TERM when the runner dies.
-trap 'kill -KILL -- "-$!"; exit 143' TERM
+trap 'kill -KILL -- "-$roost_group"; exit 143' TERM
 set -m # Each program gets a process group of its own.
 while echo && read -r -d '' roost_count && mapfile -t -d '' -n "$roost_count" roost_words; do
   ((${#roost_words[@]} == roost_count)) || exit
   {
     cd -- "${roost_words[0]}" || exit 125
     [[ $TMPDIR != "$OLDPWD" ]] || TMPDIR=$PWD
-    [[ -z ${roost_words[1]} ]] || exec >"${roost_words[1]}" || exit 125
+    # The lock lasts until the last process has closed this stdout.
+    [[ -z ${roost_words[1]} ]] || { exec >"${roost_words[1]}" && command -p flock --shared 1; } || exit 125
     exec -- "${roost_words[@]:2}"
   } </dev/null >"$roost_pipe" 2>&1 &
-  wait "$!"
+  roost_group=$!
+  wait "$roost_group"
   roost_status=$?
-  ((roost_status == 0)) || kill -KILL -- "-$!"
+  if ((roost_status != 0)); then
+    kill -KILL -- "-$roost_group"
+  elif [[ -f ${roost_words[1]} ]]; then
+    command -p flock 9 9<"${roost_words[1]}" &
+    wait "$!" || roost_status=125
+  fi
   echo "$roost_status"
   read -r -d ''
-  kill -KILL -- "-$!"
+  kill -KILL -- "-$roost_group"
 done

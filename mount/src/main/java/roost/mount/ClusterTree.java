@@ -58,6 +58,12 @@ public final class ClusterTree implements Tree {
   }
 
   @Override
+  public String stampOf(String folder) throws IOException {
+    Entry entry = names.look(folder).getEntry();
+    return entry.getSavedMillis() + ":" + entry.getMovedMillis();
+  }
+
+  @Override
   public Optional<Content> open(Node file) throws IOException {
     StatReply found = names.stat(file.path());
     FileData data = found.getEntry().getData();

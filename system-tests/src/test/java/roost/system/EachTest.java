@@ -40,6 +40,18 @@ class EachTest extends AnalystsTools {
   }
 
   @Test
+  void aChildThatHoldsOnlyStdoutIsWaitedFor() throws Exception {
+    assertThat(
+            run(
+                """
+                roost each --input /ann/c --match few.bim --stdout late --output /ann/late \\
+                  -- bash -c 'exec 2>/dev/null; (sleep 0.5; echo child) & echo parent'
+                roost cat /ann/late/late
+                """))
+        .isEqualTo("parent\nchild\n");
+  }
+
+  @Test
   void aLargeFileIsAPlainOneAndIsNotCopied() throws Exception {
     assumeThat(HAS_FUSE).isTrue();
     assertThat(

@@ -1,5 +1,9 @@
 package roost.system;
 
+import java.nio.file.DirectoryStream;
+import java.util.Iterator;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -67,6 +71,22 @@ class MountTest extends AnalystsTools {
                 """))
         .startsWith("long\n")
         .contains("Read-only file system");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aListingFailsIfItsFolderIsMovedMeanwhile(boolean replaced) throws Exception {
+    String folder = "/ann/moving-" + replaced;
+    put("ann", folder + "/b", "b");
+    try (DirectoryStream<Path> listing = Files.newDirectoryStream(scratch.resolve("m" + folder))) {
+      Iterator<Path> names = listing.iterator();
+      assertThat(names.next()).hasFileName("b");
+      run("roost mv %s %<s.old".formatted(folder));
+      if (replaced) {
+        put("ann", folder + "/a", "a");
+      }
+      assertThatThrownBy(names::hasNext).hasMessageContaining("Stale file handle");
+    }
   }
 
   @Test

@@ -15,13 +15,15 @@ final class OpenFolder {
 
   final Node folder;
   private final Tree tree;
+  private final String stamp;
   private Page page = new Page(List.of(), 0);
   private long firstPlace;
   private String nameBefore = "";
 
-  OpenFolder(Tree tree, Node folder) {
+  OpenFolder(Tree tree, Node folder) throws IOException {
     this.tree = tree;
     this.folder = folder;
+    stamp = tree.stampOf(folder.path());
   }
 
   /** The next few entries from a place on, or none at the end. */
@@ -52,6 +54,10 @@ final class OpenFolder {
     firstPlace = Long.MAX_VALUE;
     long asked = System.nanoTime();
     page = new Page(tree.list(folder.path(), nameBefore), asked);
+    // Pages are asked for by path, so this one may be another folder's.
+    if (!tree.stampOf(folder.path()).equals(stamp)) {
+      throw new Stale();
+    }
     firstPlace = place;
   }
 }

@@ -58,11 +58,6 @@ final class Operations {
 
   private record OpenFile(long inode, Node node, Tree.Content content) {}
 
-  /** The kernel looks the path up again, and repeats the request. */
-  private static final class Stale extends IOException {
-    private static final long serialVersionUID = 1;
-  }
-
   private final Tree tree;
   private final Structs.Owner owner;
   private final Consumer<Throwable> failures;
@@ -94,7 +89,7 @@ final class Operations {
         }
       }
     } catch (Throwable e) {
-      int number = kind == Kind.READ || kind == Kind.GETATTR ? ofOpenFile(e) : numberOf(e);
+      int number = numberOf(kind, e);
       REPLY_ERROR.call(request, number);
       if (number == EIO) {
         failures.accept(e);
@@ -102,8 +97,14 @@ final class Operations {
     }
   }
 
-  private static int ofOpenFile(Throwable error) {
-    return error instanceof Stale ? ESTALE : EIO;
+  private static int numberOf(Kind kind, Throwable error) {
+    int number = numberOf(error);
+    return switch (kind) {
+      case READ, GETATTR -> number == ESTALE ? ESTALE : EIO;
+      // The C library takes ENOENT for the end of a listing.
+      case READDIRPLUS -> number == ENOENT ? ESTALE : number;
+      default -> number;
+    };
   }
 
   private static int numberOf(Throwable error) {

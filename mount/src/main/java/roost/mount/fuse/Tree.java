@@ -42,6 +42,11 @@ public interface Tree {
   /** A folder's next few entries in name order, after the one with this name. None ends it. */
   List<Node> list(String folder, String afterName) throws IOException;
 
+  /** Changes when the folder is moved, or another takes its path. */
+  default String stampOf(String folder) throws IOException {
+    return "";
+  }
+
   /** Empty if another file has taken its path. */
   Optional<Content> open(Node file) throws IOException;
 }
