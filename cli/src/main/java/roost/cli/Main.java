@@ -11,6 +11,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
+import roost.cli.terminal.ExitCodes;
+import roost.cli.terminal.Terminal;
+import roost.cli.terminal.WatchedOutput;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
@@ -63,23 +66,12 @@ public final class Main {
     return line;
   }
 
-  public static int exitCode(ErrorCode code) {
-    return switch (code) {
-      case INVALID -> 2;
-      case NOT_FOUND -> 3;
-      case ALREADY_EXISTS -> 4;
-      case UNAVAILABLE, UNREACHABLE, NOT_LEADER, DENIED -> 5;
-      case OUTCOME_UNKNOWN -> 6;
-      default -> 1;
-    };
-  }
-
   private static int wrongUsage(ParameterException e) {
     CommandLine command = e.getCommandLine();
     report(ErrorCode.INVALID, String.valueOf(e.getMessage()));
     UnmatchedArgumentException.printSuggestions(e, command.getErr());
     command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
-    return exitCode(ErrorCode.INVALID);
+    return ExitCodes.of(ErrorCode.INVALID);
   }
 
   private static int failed(Throwable error) {
@@ -101,6 +93,6 @@ public final class Main {
 
   private static int report(ErrorCode code, String message) {
     System.err.println("roost: " + Terminal.printable(message));
-    return exitCode(code);
+    return ExitCodes.of(code);
   }
 }

@@ -9,7 +9,6 @@ import roost.cli.access.InitCommand;
 import roost.cli.access.QuotaCommand;
 import roost.cli.access.ShareCommand;
 import roost.cli.access.WithdrawCommand;
-import roost.cli.cohorts.DemoCommand;
 import roost.cli.cohorts.GenerateCommand;
 import roost.cli.cohorts.VerifyCommand;
 import roost.cli.files.CatCommand;

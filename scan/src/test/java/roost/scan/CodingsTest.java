@@ -9,6 +9,7 @@ import static roost.scan.Scans.A1_FREQ;
 import static roost.scan.Scans.BETA;
 import static roost.scan.Scans.OBS_CT;
 import static roost.scan.Scans.P;
+import static roost.scan.Scans.STATISTIC;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -32,7 +33,9 @@ import roost.scan.results.ParquetResult;
 import roost.scan.results.Query;
 import roost.scan.support.StoredFile;
 
-/** The oracle is the additive scan of a file that has each sample's chance of the class as DS. */
+/**
+ * The oracle is the additive scan of a file whose DS is twice each sample's chance of the class.
+ */
 class CodingsTest extends ScanFixture {
   private static final int SAMPLES = 300;
   private static final int MAC = A1_FREQ + 1;
@@ -66,8 +69,8 @@ class CodingsTest extends ScanFixture {
             case "DS" -> "%.2f".formatted(first + second);
             case "HDS" -> "%.2f,%.2f".formatted(first, second);
             case "GP" -> "%.4f,%.4f,%.4f".formatted(none(), Math.abs(1 - none() - two()), two());
-            case "recessive" -> "%.4f".formatted(two());
-            default -> "%.4f".formatted(1 - none());
+            case "recessive" -> "%.4f".formatted(2 * two());
+            default -> "%.4f".formatted(2 - 2 * none());
           };
     }
   }
@@ -156,24 +159,24 @@ class CodingsTest extends ScanFixture {
       List<String> row = rows.get(i);
       assertThat(row.subList(0, BETA)).isEqualTo(wanted.get(i).subList(0, BETA));
       for (int column = BETA; column <= P; column++) {
-        assertClose(row, wanted.get(i), column, table.contains(" 0 ") ? 0.1 : 1e-3);
+        assertClose(row, wanted.get(i), column, column < STATISTIC ? 2 : 1);
       }
-      assertClose(row, additive.get(i), A1_FREQ, 1e-4);
+      assertClose(row, additive.get(i), A1_FREQ, 1);
       double samples = Scans.number(row, OBS_CT);
-      double inClass = 2 * samples * Scans.number(wanted.get(i), A1_FREQ);
+      double inClass = samples * Scans.number(wanted.get(i), A1_FREQ);
       assertThat(Scans.number(row, MAC))
           .isCloseTo(Math.min(inClass, samples - inClass), within(0.01));
     }
   }
 
-  private static void assertClose(List<String> row, List<String> wanted, int column, double share) {
+  private static void assertClose(List<String> row, List<String> wanted, int column, int times) {
     if (row.get(column).equals("NA") || wanted.get(column).equals("NA")) {
       assertThat(row.get(column)).as("%s", row).isEqualTo(wanted.get(column));
     } else {
-      double value = Scans.number(wanted, column);
+      double value = times * Scans.number(wanted, column);
       assertThat(Scans.number(row, column))
           .as("%s beside %s", row, wanted)
-          .isCloseTo(value, within(share * Math.max(1, Math.abs(value))));
+          .isCloseTo(value, within(1e-3 * Math.max(1, Math.abs(value))));
     }
   }
 

@@ -1,6 +1,5 @@
 package roost.system;
 
-import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,9 +20,6 @@ import roost.scan.decoding.KeptGenotypes;
 class ModuleStructureTest {
   private static final JavaClasses CLASSES = new ClassFileImporter().importPackages("roost");
   private static final Set<String> MAY_USE_ANYTHING = Set.of("cli", "system");
-
-  /** Their packages still form cycles, and no module may join them. */
-  private static final Set<String> STILL_TANGLED = Set.of("cli");
 
   private static final Map<String, Set<String>> MAY_USE =
       Map.ofEntries(
@@ -72,11 +68,7 @@ class ModuleStructureTest {
 
   @Test
   void packagesHaveNoCycle() {
-    slices()
-        .matching("roost.(**)")
-        .should()
-        .beFreeOfCycles()
-        .check(CLASSES.that(describe("untangled", type -> !STILL_TANGLED.contains(module(type)))));
+    slices().matching("roost.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -9,8 +9,8 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import roost.cli.ConfOption;
 import roost.cli.files.Stdout;
+import roost.cli.options.ConfOption;
 import roost.client.Access;
 import roost.wire.proto.AuditEntry;
 

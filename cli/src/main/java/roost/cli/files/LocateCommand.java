@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import roost.cli.Connection;
+import roost.cli.options.Connection;
 import roost.client.RoostClient;
 import roost.client.io.FileLocation;
 import roost.wire.proto.WorkerInfo;

@@ -5,7 +5,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import roost.cli.Connection;
+import roost.cli.options.Connection;
 import roost.client.RoostClient;
 
 /** {@code roost mv}. */

@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import roost.cli.Connection;
+import roost.cli.options.Connection;
 import roost.client.RoostClient;
 import roost.wire.proto.RemovedPart;
 

@@ -1,6 +1,7 @@
 package roost.cli.files;
 
 import static java.util.Objects.requireNonNullElse;
+import static roost.cli.options.Usage.refuseIf;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -14,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import roost.cli.Connection;
-import roost.cli.Terminal;
+import roost.cli.options.Connection;
+import roost.cli.options.RegionOption;
+import roost.cli.terminal.Terminal;
 import roost.client.RoostClient;
 import roost.scan.SummaryFile;
 import roost.scan.cells.IdChoice;
@@ -44,12 +46,7 @@ public final class ResultsCommand implements Callable<Integer> {
   @Mixin Connection connection = new Connection();
   @Mixin ResultOptions source = new ResultOptions();
 
-  @Option(
-      names = "--region",
-      hideParamSyntax = true,
-      paramLabel = "CONTIG[:FROM-TO]",
-      description = "Only these positions, both ends included. Repeatable.")
-  List<String> regions = new ArrayList<>();
+  @Mixin RegionOption regions = new RegionOption();
 
   @Option(
       names = "--id",
@@ -85,15 +82,12 @@ public final class ResultsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (!loci && (against != null || windowKb != null)) {
-      throw new IllegalArgumentException("--against and --window-kb need --loci.");
-    }
-    if (windowKb != null && windowKb < 0) {
-      throw new IllegalArgumentException("--window-kb must be 0 or more, not " + windowKb);
-    }
+    refuseIf(
+        !loci && (against != null || windowKb != null), "--against and --window-kb need --loci.");
+    refuseIf(windowKb != null && windowKb < 0, "--window-kb must be 0 or more, not " + windowKb);
     Query query =
         new Query(
-            RegionText.spans(regions),
+            RegionText.spans(regions.all()),
             requireNonNullElse(maxP, loci ? GENOME_WIDE : 1),
             IdChoice.of(ids));
     try (RoostClient client = connection.open()) {

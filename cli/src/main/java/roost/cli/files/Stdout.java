@@ -12,7 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.HexFormat;
 import java.util.concurrent.locks.LockSupport;
-import roost.cli.WatchedOutput;
+import roost.cli.terminal.WatchedOutput;
 
 /**
  * The process's standard output. Unlike System.out it reports a full disk, and it stops a command,

@@ -1,7 +1,7 @@
 package roost.cli.files;
 
-import roost.cli.ProgressLine;
-import roost.cli.Terminal;
+import roost.cli.terminal.ProgressLine;
+import roost.cli.terminal.Terminal;
 import roost.client.io.Progress;
 
 /** Shows a put or a get on stderr. */

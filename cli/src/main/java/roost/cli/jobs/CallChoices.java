@@ -1,5 +1,7 @@
 package roost.cli.jobs;
 
+import static roost.cli.options.Usage.refuseIf;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +57,7 @@ final class CallChoices {
   @Mixin RefChoices refs = new RefChoices();
 
   DecodeOptions decoding() {
-    if (dosage != null && !dosage.equals("DS")) {
-      throw new IllegalArgumentException("--dosage takes only DS, not " + dosage);
-    }
+    refuseIf(dosage != null && !dosage.equals("DS"), "--dosage takes only DS, not " + dosage);
     return new DecodeOptions(
         Source.of(dosage != null, hardCalls),
         passOnly,

@@ -1,5 +1,7 @@
 package roost.cli.jobs;
 
+import static roost.cli.options.Usage.refuseIf;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,7 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import roost.cli.SizeConverter;
+import roost.cli.options.SizeConverter;
 import roost.client.FileStatus;
 import roost.client.Listing;
 import roost.client.RoostClient;
@@ -109,12 +111,8 @@ public final class EachCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (options.inputs.isEmpty()) {
-      throw new IllegalArgumentException("Give --input: a folder with the files to run on");
-    }
-    if (cpus < 1) {
-      throw new IllegalArgumentException("--cpus must be 1 or more, not " + cpus);
-    }
+    refuseIf(options.inputs.isEmpty(), "Give --input: a folder with the files to run on");
+    refuseIf(cpus < 1, "--cpus must be 1 or more, not " + cpus);
     for (int i = 0; i < options.inputs.size(); i++) {
       options.inputs.set(i, RoostPaths.normalize(options.inputs.get(i)));
     }
@@ -161,8 +159,6 @@ public final class EachCommand implements Callable<Integer> {
         }
       }
     }
-    if (spec.getReferencesCount() == before) {
-      throw new IllegalArgumentException("The reference " + path + " has no files");
-    }
+    refuseIf(spec.getReferencesCount() == before, "The reference " + path + " has no files");
   }
 }

@@ -1,12 +1,11 @@
 package roost.cli.jobs;
 
-import static roost.cli.jobs.ScanCommand.refuseIf;
+import static roost.cli.options.Usage.refuseIf;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,7 +15,6 @@ import roost.scan.ScanOptions;
 import roost.scan.joined.Form;
 import roost.scan.output.Format;
 import roost.scan.rows.RowFilters;
-import roost.scan.table.SampleChoice;
 import roost.scan.table.TableOptions;
 
 /** {@code roost genotypes}. */
@@ -40,17 +38,7 @@ public final class GenotypesCommand implements Callable<Integer> {
       description = "PLINK 2's three files, or a bgzipped VCF.")
   String format = "";
 
-  @Option(
-      names = "--keep",
-      paramLabel = "PATH",
-      description = "Only the samples that this file in Roost lists, as IID or FID and IID.")
-  @Nullable String keep;
-
-  @Option(
-      names = "--remove",
-      paramLabel = "PATH",
-      description = "Leave out the samples that this file in Roost lists.")
-  @Nullable String remove;
+  @Mixin SampleChoices samples = new SampleChoices();
 
   @Override
   public Integer call() throws IOException {
@@ -73,11 +61,11 @@ public final class GenotypesCommand implements Callable<Integer> {
 
   private ScanOptions options() {
     return new ScanOptions(
-        TableOptions.ofEveryone(new SampleChoice(keep, remove)),
+        TableOptions.ofEveryone(samples.choice()),
         calls.decoding(),
         variants.filters(RowFilters.NONE.maxP(), false),
         calls.excluded,
-        variants.regions,
+        variants.regions.all(),
         variants.extract,
         Format.TSV);
   }

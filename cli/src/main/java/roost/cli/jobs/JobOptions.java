@@ -9,7 +9,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import roost.api.Job;
 import roost.api.Stage;
-import roost.cli.Connection;
+import roost.cli.options.Connection;
 import roost.client.RoostClient;
 import roost.wire.proto.JobSpec;
 

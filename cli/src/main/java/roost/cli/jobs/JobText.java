@@ -11,7 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import roost.api.Finisher;
-import roost.cli.SpaceText;
+import roost.cli.terminal.SpaceText;
 import roost.stream.StreamWarnings;
 import roost.wire.Priorities;
 import roost.wire.Runs;

@@ -5,9 +5,9 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import roost.cli.Main;
-import roost.cli.ProgressLine;
-import roost.cli.Terminal;
+import roost.cli.terminal.ExitCodes;
+import roost.cli.terminal.ProgressLine;
+import roost.cli.terminal.Terminal;
 import roost.client.jobs.JobClient;
 import roost.runner.imports.ImportJob;
 import roost.wire.RoostException;
@@ -39,9 +39,7 @@ final class JobWait {
       return isFlawedImport(job) ? 1 : 0;
     }
     ErrorCode cause = job.getReport().getErrorCode();
-    return cause == ErrorCode.ALREADY_EXISTS || cause == ErrorCode.DENIED
-        ? Main.exitCode(cause)
-        : 1;
+    return cause == ErrorCode.ALREADY_EXISTS || cause == ErrorCode.DENIED ? ExitCodes.of(cause) : 1;
   }
 
   /** A job outlives any outage of the metadata nodes, so the wait does too. */

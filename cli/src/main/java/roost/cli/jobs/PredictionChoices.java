@@ -2,7 +2,7 @@ package roost.cli.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.function.Predicate.not;
-import static roost.cli.jobs.ScanCommand.refuseIf;
+import static roost.cli.options.Usage.refuseIf;
 
 import java.io.IOException;
 import java.io.InputStream;

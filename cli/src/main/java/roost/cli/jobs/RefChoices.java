@@ -1,6 +1,6 @@
 package roost.cli.jobs;
 
-import static roost.cli.jobs.ScanCommand.refuseIf;
+import static roost.cli.options.Usage.refuseIf;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package roost.cli.jobs;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import roost.cli.Terminal;
+import roost.cli.terminal.Terminal;
 import roost.client.RoostClient;
 import roost.client.jobs.JobClient;
 import roost.wire.RoostException;

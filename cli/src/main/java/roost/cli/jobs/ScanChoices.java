@@ -53,7 +53,7 @@ final class ScanChoices {
         calls.decoding(),
         variants.filters(maxP, plotted),
         calls.excluded,
-        variants.regions,
+        variants.regions.all(),
         variants.extract,
         Format.named(format),
         condition,

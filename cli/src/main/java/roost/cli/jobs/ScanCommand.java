@@ -1,5 +1,7 @@
 package roost.cli.jobs;
 
+import static roost.cli.options.Usage.refuseIf;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,11 +84,5 @@ public final class ScanCommand implements Callable<Integer> {
         Objects.equals(job.reduces(), 0), "A scan needs reducers, so --reduces must be 1 or more");
     refuseIf(
         plotFolder != null && job.detached(), "--plot waits for the result, so leave out --detach");
-  }
-
-  static void refuseIf(boolean wrong, String message) {
-    if (wrong) {
-      throw new IllegalArgumentException(message);
-    }
   }
 }

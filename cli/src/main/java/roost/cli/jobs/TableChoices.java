@@ -1,6 +1,6 @@
 package roost.cli.jobs;
 
-import static roost.cli.jobs.ScanCommand.refuseIf;
+import static roost.cli.options.Usage.refuseIf;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import roost.client.RoostClient;
 import roost.scan.table.ColumnLists;
 import roost.scan.table.MissingCodes;
-import roost.scan.table.SampleChoice;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableOptions.ZeroOneTwo;
 import roost.scan.table.TableWidth;
@@ -81,17 +81,7 @@ final class TableChoices {
       description = "Columns whose values are taken as they are, even -9 or 999.")
   List<String> numbers = new ArrayList<>();
 
-  @Option(
-      names = "--keep",
-      paramLabel = "PATH",
-      description = "Use only the samples that this file in Roost lists, as IID or FID and IID.")
-  @Nullable String keep;
-
-  @Option(
-      names = "--remove",
-      paramLabel = "PATH",
-      description = "Leave out the samples that this file in Roost lists.")
-  @Nullable String remove;
+  @Mixin SampleChoices samples = new SampleChoices();
 
   @Option(
       names = "--rank-normal",
@@ -122,7 +112,7 @@ final class TableChoices {
         zeroOneTwo,
         new MissingCodes(
             ColumnLists.split(missingCodes), ColumnLists.split(numbers), minusNineIsNumber),
-        new SampleChoice(keep, remove),
+        samples.choice(),
         rankNormal,
         null,
         minCases,

@@ -1,20 +1,15 @@
 package roost.cli.jobs;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import roost.cli.options.RegionOption;
 import roost.scan.rows.QualityFilters;
 import roost.scan.rows.RowFilters;
 
 /** The options that choose variants. */
 final class VariantChoices {
-  @Option(
-      names = "--region",
-      hideParamSyntax = true,
-      paramLabel = "CONTIG[:FROM-TO]",
-      description = "Only these positions, both ends included. Repeatable.")
-  List<String> regions = new ArrayList<>();
+  @Mixin RegionOption regions = new RegionOption();
 
   @Option(
       names = "--extract",

@@ -3,7 +3,7 @@ package roost.cli.nodes;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Option;
-import roost.cli.SizeConverter;
+import roost.cli.options.SizeConverter;
 
 /** The storage settings that every metadata node of a cluster is given. */
 public final class ClusterSettings {

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import roost.cli.Terminal;
+import roost.cli.terminal.Terminal;
 import roost.wire.RoostException;
 import roost.wire.members.Census;
 import roost.wire.members.MetaClient;

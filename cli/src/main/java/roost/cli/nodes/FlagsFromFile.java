@@ -15,7 +15,7 @@ import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
-import roost.cli.ConfOption;
+import roost.cli.options.ConfOption;
 import roost.client.ConfigFile;
 import roost.wire.RoostException;
 

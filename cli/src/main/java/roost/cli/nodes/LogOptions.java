@@ -20,7 +20,7 @@ import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import roost.cli.Terminal;
+import roost.cli.terminal.Terminal;
 
 /** Where a node logs. SLF4J hands every library's records to the JDK's logging. */
 public class LogOptions {

@@ -11,8 +11,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import roost.cli.ConfOption;
-import roost.cli.Terminal;
+import roost.cli.options.ConfOption;
+import roost.cli.terminal.Terminal;
 
 /** {@code roost maintain}. */
 @Command(

@@ -2,7 +2,7 @@ package roost.cli.nodes;
 
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import roost.cli.SizeConverter;
+import roost.cli.options.SizeConverter;
 
 /** The memory that the user gave a worker. */
 public final class MemoryOptions {

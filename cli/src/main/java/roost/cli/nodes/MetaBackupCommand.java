@@ -6,7 +6,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import roost.cli.ConfOption;
+import roost.cli.options.ConfOption;
 import roost.consensus.backup.BackupFile;
 import roost.wire.members.MetaClient;
 import roost.wire.methods.MemberMethods;

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import roost.cli.ConfOption;
+import roost.cli.options.ConfOption;
 import roost.client.ClientConfig;
 import roost.wire.RoostException;
 import roost.wire.members.MetaClient;

@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import roost.cli.ConfOption;
+import roost.cli.options.ConfOption;
 import roost.meta.node.MetaNode;
 
 /** {@code roost meta restore}. */

@@ -6,7 +6,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import roost.cli.ConfOption;
+import roost.cli.options.ConfOption;
 import roost.client.ClientConfig;
 import roost.web.Tokens;
 import roost.web.WebAddresses;

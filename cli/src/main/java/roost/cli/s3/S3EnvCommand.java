@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import roost.cli.ConfOption;
+import roost.cli.options.ConfOption;
 import roost.s3.S3Keys;
 
 /** {@code roost s3 env}. */

@@ -1,4 +1,4 @@
-package roost.cli;
+package roost.cli.options;
 
 import java.util.Locale;
 import java.util.regex.Matcher;

@@ -1,4 +1,4 @@
-package roost.cli.local;
+package roost.cli.training;
 
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,4 +1,4 @@
-package roost.cli.cohorts;
+package roost.cli;
 
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import roost.cli.Main;
 import roost.cohort.ScanChecker;
 import roost.cohort.Shape;
 import roost.folders.Trees;
@@ -19,7 +18,7 @@ import roost.folders.Trees;
     name = "demo",
     description = "Start a cluster, load a made-up cohort, scan it, check the answer and stop.",
     footer = "%nExample:%n  roost demo")
-public final class DemoCommand implements Callable<Integer> {
+final class DemoCommand implements Callable<Integer> {
   private static final int TOP_HITS = 5;
   private static final int P_COLUMN = 10;
 

@@ -1,4 +1,4 @@
-package roost.cli;
+package roost.cli.terminal;
 
 /** Keeps users' text from acting on a terminal. */
 public final class Terminal {

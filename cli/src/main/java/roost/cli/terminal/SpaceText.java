@@ -1,4 +1,4 @@
-package roost.cli;
+package roost.cli.terminal;
 
 import java.util.stream.Collectors;
 import roost.wire.SpaceUses;

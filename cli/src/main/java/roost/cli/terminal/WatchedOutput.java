@@ -1,4 +1,4 @@
-package roost.cli;
+package roost.cli.terminal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,7 +17,7 @@ public final class WatchedOutput extends OutputStream {
 
   private WatchedOutput() {}
 
-  static WatchedOutput install() {
+  public static WatchedOutput install() {
     WatchedOutput watched = new WatchedOutput();
     System.setOut(new PrintStream(new BufferedOutputStream(watched), true, UTF_8));
     return watched;
@@ -43,7 +43,7 @@ public final class WatchedOutput extends OutputStream {
     }
   }
 
-  void requireWritten() throws IOException {
+  public void requireWritten() throws IOException {
     System.out.flush();
     IOException lost = failure;
     if (lost != null && !readerLeft(lost)) {

@@ -1,4 +1,4 @@
-package roost.cli;
+package roost.cli.terminal;
 
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package roost.cli;
+package roost.cli.nodes;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;

@@ -1,4 +1,4 @@
-package roost.cli;
+package roost.cli.options;
 
 import java.io.IOException;
 import java.nio.file.Path;

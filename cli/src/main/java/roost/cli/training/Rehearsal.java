@@ -1,14 +1,14 @@
-package roost.cli.local;
+package roost.cli.training;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import roost.cli.HeadStart;
-import roost.cli.Jvm;
 import roost.cli.Main;
+import roost.cli.local.OneOfEachRole;
+import roost.cli.nodes.Jvm;
 import roost.cohort.Shape;
 
 /**
@@ -26,16 +26,15 @@ public final class Rehearsal {
   public static void main(String[] args) throws IOException, InterruptedException {
     HeadStart.begin();
     Path dir = Path.of(args[0]);
-    ClusterFolder folder = new ClusterFolder(dir.toRealPath().resolve("cluster"));
+    Path folder = dir.toRealPath().resolve("cluster");
+    Path clientFile = folder.resolve("client.conf");
     // Nodes outlive their starter, so they must end after a failure or Ctrl-C too.
     Runtime.getRuntime().addShutdownHook(new Thread(Rehearsal::killNodes));
-    roost(List.of("cluster", "start", "--dir=" + folder.root()));
-    rehearse(dir, "--conf=" + folder.clientFile());
-    SmallFilesRehearsal.run(folder.clientFile());
+    roost(List.of("cluster", "start", "--dir=" + folder));
+    rehearse(dir, "--conf=" + clientFile);
+    SmallFilesRehearsal.run(clientFile);
     TlsRehearsal.run(dir, UUID.randomUUID().toString());
-    try (LocalCluster cluster = new LocalCluster(folder)) {
-      endOneOfEachRole(cluster.status());
-    }
+    endInGoodOrder(OneOfEachRole.in(folder));
     System.exit(0);
   }
 
@@ -111,9 +110,9 @@ public final class Rehearsal {
     }
   }
 
-  private static void endOneOfEachRole(List<NodeStatus> nodes) {
-    ProcessHandle leader = processOf(nodes.stream().filter(NodeStatus::leader));
-    ProcessHandle worker = processOf(nodes.stream().filter(n -> !n.process().node().isMeta()));
+  private static void endInGoodOrder(OneOfEachRole recorders) {
+    ProcessHandle leader = recorders.leader();
+    ProcessHandle worker = recorders.worker();
     List<ProcessHandle> runners = worker.children().toList();
     ProcessHandle.current()
         .children()
@@ -126,10 +125,6 @@ public final class Rehearsal {
     worker.destroy();
     worker.onExit().join();
     leader.onExit().join();
-  }
-
-  private static ProcessHandle processOf(Stream<NodeStatus> nodes) {
-    return nodes.flatMap(node -> node.process().running().stream()).findFirst().orElseThrow();
   }
 
   private static void killNodes() {
