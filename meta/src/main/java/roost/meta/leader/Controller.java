@@ -134,7 +134,7 @@ public final class Controller {
     List<GroupRecord> groups = topology.groupsOf(beat.getWorker());
     roster.hear(beat, groups);
     HeartbeatReply.Builder reply =
-        HeartbeatReply.newBuilder().setRepairReserveBytes(roster.repairReserveBytes());
+        HeartbeatReply.newBuilder().setRepairReserveBytes(roster.space.repairReserveBytes());
     groups.forEach(group -> reply.addAssignments(moves.assignment(beat.getWorker(), group)));
     beat.getOpenBlocksList().stream()
         .filter(block -> commits.refuses(block) || mayBreak(block))
@@ -283,7 +283,7 @@ public final class Controller {
 
   private ToLongFunction<String> comingBytes(LongPredicate hasLiveBytes) {
     return name ->
-        roster.garbageBytes(name).orElse(0)
+        roster.space.garbageBytes(name).orElse(0)
             + abandoned.bytesOn(name, hasLiveBytes, roster.nowMillis());
   }
 
@@ -313,7 +313,8 @@ public final class Controller {
   public boolean knowsRoomSince(long millis) {
     readClock();
     return working()
-        .allMatch(name -> roster.hasRoom(name) || roster.measuredMillis(name) >= millis);
+        .allMatch(
+            name -> roster.space.hasRoom(name) || roster.space.measuredMillis(name) >= millis);
   }
 
   private Stream<String> working() {
@@ -382,9 +383,9 @@ public final class Controller {
               .setIncarnation(roster.incarnation(name))
               .addAllDisks(roster.disks(name))
               .addAllSlowParts(healthView.speeds().slowParts(name))
-              .setUsedBytes(roster.usedBytes(name))
-              .setSpace(roster.space(name))
-              .setFreeBytes(roster.freeBytes(name));
+              .setUsedBytes(roster.space.usedBytes(name))
+              .setSpace(roster.space.use(name))
+              .setFreeBytes(roster.space.freeBytes(name));
       if (worker.getDraining()) {
         state.setDrain(departures.judge(name, moves.drainOf(name)));
       }

@@ -40,7 +40,7 @@ final class PeerList {
       list.addWorkers(
           WorkerState.newBuilder()
               .setWorker(roster.withHints(worker))
-              .setFull(roster.isLive(name) && !roster.hasRoom(name))
+              .setFull(roster.isLive(name) && !roster.space.hasRoom(name))
               .setInMaintenance(roster.inMaintenance().contains(name))
               .setHung(roster.isHung(name))
               .setUnsteady(roster.isUnsteady(name)));

@@ -51,9 +51,10 @@ public record Shortage(
     List<String> staying = staying(topology);
     List<String> working = staying.stream().filter(roster::isWorking).toList();
     // A task that needs more room asks for it, and may be one that fits nowhere.
-    ToLongFunction<String> work = name -> roster.space(name).getWorkBytes();
+    ToLongFunction<String> work = name -> roster.space.use(name).getWorkBytes();
     List<Long> soon =
-        lacking(roster, working, name -> roster.keptInUseBytes(name) + work.applyAsLong(name));
+        lacking(
+            roster, working, name -> roster.space.keptInUseBytes(name) + work.applyAsLong(name));
     List<Long> now = lacking(roster, working, _ -> 0);
     boolean mostAreLow = 2 * soon.size() > staying.size();
     boolean onlySpaceHelps =
@@ -86,9 +87,9 @@ public record Shortage(
     return workers.stream()
         .mapToLong(
             name ->
-                roster.reserveBytes()
-                    - roster.freeBytes(name)
-                    - roster.garbageBytes(name).orElse(0))
+                roster.space.reserveBytes()
+                    - roster.space.freeBytes(name)
+                    - roster.space.garbageBytes(name).orElse(0))
         .sorted()
         .skip(Frames.COPIES - 1)
         .filter(lack -> lack > 0)
@@ -97,7 +98,7 @@ public record Shortage(
   }
 
   private static long blockBytes(Roster roster) {
-    return roster.reserveBytes() / 2;
+    return roster.space.reserveBytes() / 2;
   }
 
   /**
@@ -112,7 +113,8 @@ public record Shortage(
       return this;
     }
     long tenth =
-        staying.stream().filter(roster::isWorking).mapToLong(roster::capacityBytes).sum() / 10;
+        staying.stream().filter(roster::isWorking).mapToLong(roster.space::capacityBytes).sum()
+            / 10;
     long wanted = Math.max(heldBytes, tenth) / Frames.COPIES;
     long coming = staying.stream().filter(roster::isWorking).mapToLong(comingBytes).sum();
     // A job asks only once it has been stuck for a while, so the reports are in.
@@ -138,9 +140,9 @@ public record Shortage(
       Roster roster, List<String> workers, ToLongFunction<String> alsoFree) {
     List<Long> lacking = new ArrayList<>();
     for (String name : workers) {
-      long capacity = roster.capacityBytes(name);
-      long free = roster.freeBytes(name) + alsoFree.applyAsLong(name);
-      long lowBytes = Math.max(2 * roster.reserveBytes(), Math.min(LOW_BYTES, capacity / 20));
+      long capacity = roster.space.capacityBytes(name);
+      long free = roster.space.freeBytes(name) + alsoFree.applyAsLong(name);
+      long lowBytes = Math.max(2 * roster.space.reserveBytes(), Math.min(LOW_BYTES, capacity / 20));
       if (free < lowBytes) {
         lacking.add(Math.max(2 * lowBytes, capacity / 10) - free);
       }

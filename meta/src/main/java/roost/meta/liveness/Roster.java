@@ -4,59 +4,29 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
-import roost.wire.Frames;
 import roost.wire.health.HealthView;
 import roost.wire.health.Status;
 import roost.wire.health.Vitals;
 import roost.wire.proto.DiskReport;
 import roost.wire.proto.GroupCopy;
 import roost.wire.proto.Heartbeat;
-import roost.wire.proto.Mending;
-import roost.wire.proto.PartCopy;
-import roost.wire.proto.SpaceUse;
 import roost.wire.proto.StandIn;
 import roost.wire.proto.WorkerInfo;
 
 /**
- * The copies and the space that each worker's current process has reported, and what its health
- * makes them worth. Not thread-safe.
+ * The copies that each worker's current process has reported, and what its health makes them worth.
+ * Not thread-safe.
  */
 public final class Roster {
-  private static final class Contact {
-    final long incarnation;
-
-    /** These two outlast the incarnation. */
-    final Vitals vitals;
-
-    final Stalls stalls;
-    final Set<Integer> everReported = new HashSet<>();
-    final Set<Integer> everComplete = new HashSet<>();
-    boolean wasCaughtUp;
-    long measuredMillis;
-    Map<Integer, GroupCopy> complete = Map.of();
-    Map<Integer, TreeSet<Long>> damagedByGroup = Map.of();
-    Map<Integer, Map<Integer, ReportedPart>> partsByGroup = Map.of();
-    long backlogBytes;
-
-    Contact(long incarnation, Vitals vitals, Stalls stalls) {
-      this.incarnation = incarnation;
-      this.vitals = vitals;
-      this.stalls = stalls;
-    }
-  }
-
+  public final Space space;
   private final Topology topology;
-  private final long reserveBytes;
   private final long delayMillis;
   private final int lastInheritedGroup;
   private final Map<String, Contact> contacts = new HashMap<>();
@@ -71,7 +41,7 @@ public final class Roster {
   public Roster(Topology topology, long reserveBytes, Duration repairDelay, HealthView health) {
     delayMillis = repairDelay.toMillis();
     this.topology = topology;
-    this.reserveBytes = reserveBytes;
+    space = new Space(this, reserveBytes);
     this.lastInheritedGroup = topology.lastGroupId();
     this.health = health;
     noteRegistrations();
@@ -98,29 +68,14 @@ public final class Roster {
     }
     if (status(contact) != Status.LIVE
         || beat.getHung() != contact.vitals.report().getHung()
-        || (beat.getFreeBytes() >= reserveBytes) != hasRoom(beat.getWorker())) {
+        || (beat.getFreeBytes() >= space.reserveBytes()) != space.hasRoom(beat.getWorker())) {
       versionEndsMillis = nowMillis;
     }
     if (contact.vitals.hearReport(beat, nowMillis)) {
       returns++;
     }
-    contact.measuredMillis = nowMillis - beat.getFreeAgeMillis();
-    Map<Integer, GroupCopy> complete = HashMap.newHashMap(beat.getCompleteCount());
-    beat.getCompleteList().forEach(copy -> complete.put(copy.getGroup(), copy));
-    contact.complete = complete;
-    contact.everReported.addAll(complete.keySet());
-    contact.everComplete.addAll(complete.keySet());
-    beat.getMendingList().forEach(mending -> contact.everReported.add(mending.getGroup()));
-    contact.damagedByGroup =
-        beat.getDamagedBlocksList().stream()
-            .collect(Collectors.groupingBy(Frames::group, Collectors.toCollection(TreeSet::new)));
-    contact.partsByGroup =
-        beat.getPartCopiesList().stream()
-            .collect(
-                Collectors.groupingBy(
-                    PartCopy::getGroup,
-                    Collectors.toMap(PartCopy::getPart, ReportedPart::of, (first, _) -> first)));
-    contact.backlogBytes = beat.getMendingList().stream().mapToLong(Mending::getLackingBytes).sum();
+
+    contact.takeCopies(beat);
     contact.wasCaughtUp = isCaughtUp(beat.getWorker(), groups);
     contact.stalls.hear(
         beat.getMendingList(), groups, group -> couldGain(beat.getWorker(), group), nowMillis);
@@ -136,14 +91,14 @@ public final class Roster {
     if (group.getStandInsCount() > 0 && !member.complete.containsKey(group.getId())) {
       return true;
     }
-    Set<Long> lacking = damagedBlocks(member, group);
+    Set<Long> lacking = member.damagedBlocks(group);
     return Topology.sources(group).stream()
         .map(this::contact)
         .filter(other -> !other.equals(member) && serves(other, group))
         .anyMatch(
             source ->
                 !member.complete.containsKey(group.getId())
-                    || !damagedBlocks(source, group).containsAll(lacking));
+                    || !source.damagedBlocks(group).containsAll(lacking));
   }
 
   /** Brings {@link #cutOff} up to date with the links that live workers have lost to each other. */
@@ -274,12 +229,16 @@ public final class Roster {
     return contact(member).stalls.hasStalled(group.getId())
         || (isFailing(member, group)
             && isWorking(member)
-            && (!hasRoom(member) || lacksRoomForRest(member, group)));
+            && (!space.hasRoom(member) || lacksRoomForRest(member, group)));
   }
 
   /** The time since the worker's last report, or since this leader began to expect one. */
   public long quietMillis(String worker) {
-    return nowMillis - contact(worker).vitals.reportMillis();
+    return nowMillis - reportMillis(worker);
+  }
+
+  long reportMillis(String worker) {
+    return contact(worker).vitals.reportMillis();
   }
 
   /** Whether this process of the worker has ever reported to this leader. */
@@ -295,46 +254,11 @@ public final class Roster {
   }
 
   public boolean takesData(String worker) {
-    return isWorking(worker) && hasRoom(worker) && isInService(worker);
-  }
-
-  public boolean hasRoom(String worker) {
-    return freeBytes(worker) >= reserveBytes;
+    return isWorking(worker) && space.hasRoom(worker) && isInService(worker);
   }
 
   public List<WorkerInfo> workersTakingData() {
     return topology.workers().stream().filter(worker -> takesData(worker.getName())).toList();
-  }
-
-  public long reserveBytes() {
-    return reserveBytes;
-  }
-
-  /** What repair leaves free. It is less than writes leave, so that repair outlasts them. */
-  public long repairReserveBytes() {
-    return reserveBytes / 2;
-  }
-
-  public long usedBytes(String worker) {
-    return report(worker).getUsedBytes();
-  }
-
-  /** Kept output that will count as free once the jobs that use it have ended. */
-  public long keptInUseBytes(String worker) {
-    return report(worker).getKeptInUseBytes();
-  }
-
-  public SpaceUse space(String worker) {
-    return report(worker).getSpace();
-  }
-
-  public long freeBytes(String worker) {
-    return report(worker).getFreeBytes();
-  }
-
-  /** When the worker measured its {@link #freeBytes}. */
-  public long measuredMillis(String worker) {
-    return contact(worker).measuredMillis;
   }
 
   /** Empty unless the worker is live. */
@@ -373,18 +297,6 @@ public final class Roster {
         .map(beat -> beat.getListing().getGroupsList());
   }
 
-  /** The room that a worker is about to free. Empty while it can't tell. */
-  public OptionalLong garbageBytes(String worker) {
-    Heartbeat last = report(worker);
-    return last.hasGarbageBytes() ? OptionalLong.of(last.getGarbageBytes()) : OptionalLong.empty();
-  }
-
-  /** What repair may write to a worker. It is negative if the worker lacks even the reserve. */
-  public long repairRoom(String worker, boolean lastCopy) {
-    long reserve = repairReserveBytes() + report(worker).getScatteredBytes();
-    return freeBytes(worker) - (lastCopy ? 0 : reserve);
-  }
-
   /** The live bytes of each block of the group of which a member lacks a good copy. */
   public Map<Long, Long> damagedSizes(String member, GroupRecord group) {
     Heartbeat last = report(member);
@@ -399,16 +311,12 @@ public final class Roster {
 
   /** Whether a member lacks more of the group than it has room for. */
   public boolean lacksRoomForRest(String member, GroupRecord group) {
-    return damagedBytes(member, group) > Math.max(0, repairRoom(member, false));
+    return damagedBytes(member, group) > Math.max(0, space.repairRoom(member, false));
   }
 
   /** If so, its free bytes say nothing of its space. */
   public boolean isHung(String worker) {
     return report(worker).getHung();
-  }
-
-  public long capacityBytes(String worker) {
-    return report(worker).getCapacityBytes();
   }
 
   /**
@@ -526,12 +434,7 @@ public final class Roster {
   }
 
   public Set<Long> damagedBlocks(String worker, GroupRecord group) {
-    return damagedBlocks(contact(worker), group);
-  }
-
-  private static Set<Long> damagedBlocks(Contact contact, GroupRecord group) {
-    Set<Long> blocks = contact.damagedByGroup.get(group.getId());
-    return blocks == null ? Set.of() : blocks;
+    return contact(worker).damagedBlocks(group);
   }
 
   /** The incarnation that this roster's knowledge of the worker is about. */
@@ -553,7 +456,7 @@ public final class Roster {
     return contact;
   }
 
-  private Heartbeat report(String worker) {
+  Heartbeat report(String worker) {
     return contact(worker).vitals.report();
   }
 }

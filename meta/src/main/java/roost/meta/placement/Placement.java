@@ -294,7 +294,7 @@ public final class Placement {
             .map(WorkerInfo::getName)
             .filter(roster::isWorking)
             .toList();
-    List<String> full = live.stream().filter(worker -> !roster.hasRoom(worker)).toList();
+    List<String> full = live.stream().filter(worker -> !roster.space.hasRoom(worker)).toList();
     return switch (need) {
       case MACHINES -> copies.machines(live) >= Frames.COPIES && !full.isEmpty();
       case SECOND_RACK -> full.stream().anyMatch(each -> copies.racks(List.of(head, each)) > 1);
@@ -316,9 +316,9 @@ public final class Placement {
     if (roster.inMaintenance().contains(head)) {
       return subject + "is in maintenance";
     }
-    return roster.hasRoom(head)
+    return roster.space.hasRoom(head)
         ? SECOND_RACK
-        : subject + "has only " + roster.freeBytes(head) + " bytes free";
+        : subject + "has only " + roster.space.freeBytes(head) + " bytes free";
   }
 
   private String explain(String need, Pool pool) {
@@ -331,7 +331,7 @@ public final class Placement {
         .formatted(
             need,
             copies.machines(live),
-            roster.reserveBytes(),
+            roster.space.reserveBytes(),
             copies.machines(pool.names()),
             copies.racks(pool.names()));
   }

@@ -80,7 +80,7 @@ public final class Deal {
 
     boolean take(long block, boolean lastCopy) {
       Long bytes = lacking.get(block);
-      if (bytes == null || takenBytes + bytes > roster.repairRoom(name, lastCopy)) {
+      if (bytes == null || takenBytes + bytes > roster.space.repairRoom(name, lastCopy)) {
         return false;
       }
       lacking.remove(block);

@@ -98,7 +98,7 @@ final class Evacuation {
           leaver,
           group,
           "needs a live worker %s with %,d MiB free"
-              .formatted(where, (shares.bytes(group) + round.roster.reserveBytes()) >> 20));
+              .formatted(where, (shares.bytes(group) + round.roster.space.reserveBytes()) >> 20));
     }
     spread
         .require(round::hasSlot)

@@ -56,7 +56,7 @@ record Relief(GroupRecord group, String leaver, String joiner) {
       return true;
     }
     return round.roster.isWorking(joiner)
-        ? !round.roster.hasRoom(joiner)
+        ? !round.roster.space.hasRoom(joiner)
         : round.roster.absentMillis(joiner) >= round.delayMillis
             && round.roster.status(joiner) != Status.AWAITED;
   }

@@ -376,7 +376,7 @@ public final class Repair {
     String name = target.getName();
     long bytes = round.bytesToCopy(group, name);
     boolean hasItAll = bytes == 0 && group.getStandbysList().contains(name);
-    return (hasItAll || roster.repairRoom(name, urgent) - load.writesOf(target) >= bytes)
+    return (hasItAll || roster.space.repairRoom(name, urgent) - load.writesOf(target) >= bytes)
         && round.mayTryAgain(target);
   }
 

@@ -46,12 +46,14 @@ public record RoomNeeds(
     Map<String, Place> places = new HashMap<>();
     Map<String, Long> kept = bytesKeptByWorker(round);
     for (String worker : kept.keySet()) {
-      OptionalLong garbage = roster.garbageBytes(worker);
+      OptionalLong garbage = roster.space.garbageBytes(worker);
       if (garbage.isEmpty()) {
         return Optional.empty();
       }
       long room =
-          roster.repairRoom(worker, false) + garbage.getAsLong() + roster.keptInUseBytes(worker);
+          roster.space.repairRoom(worker, false)
+              + garbage.getAsLong()
+              + roster.space.keptInUseBytes(worker);
       Set<Integer> whole = new HashSet<>();
       for (GroupRecord group : round.topology.groupsOf(worker)) {
         if (group.getRelieving().equals(worker)) {
@@ -63,7 +65,7 @@ public record RoomNeeds(
       places.put(worker, new Place(room + kept.getOrDefault(worker, 0L), whole));
     }
     return Optional.of(
-        new RoomNeeds(round.stuck.needs(), places, roster.repairReserveBytes(), blockBytes));
+        new RoomNeeds(round.stuck.needs(), places, roster.space.repairReserveBytes(), blockBytes));
   }
 
   /** For each worker on which room would help, what it has already of the stuck groups. */

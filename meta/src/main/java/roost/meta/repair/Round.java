@@ -237,7 +237,7 @@ final class Round {
 
   /** A nearly full joiner is dropped at its first failure, and must not come straight back. */
   boolean mayTryAgain(WorkerInfo target) {
-    return roster.hasRoom(target.getName()) || !isResting(target.getName());
+    return roster.space.hasRoom(target.getName()) || !isResting(target.getName());
   }
 
   private boolean isResting(String target) {

@@ -58,6 +58,9 @@ final class SecondRacks {
             .toList();
     return new Outside(
         workers,
-        workers.stream().mapToLong(name -> round.roster.repairRoom(name, false)).max().orElse(0));
+        workers.stream()
+            .mapToLong(name -> round.roster.space.repairRoom(name, false))
+            .max()
+            .orElse(0));
   }
 }

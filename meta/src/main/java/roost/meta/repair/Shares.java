@@ -59,7 +59,7 @@ final class Shares {
     this.round = round;
     for (WorkerInfo worker : round.topology.workers()) {
       if (round.roster.isLive(worker.getName()) && !worker.getDraining()) {
-        loads.add(new Load(worker, round.roster.capacityBytes(worker.getName())));
+        loads.add(new Load(worker, round.roster.space.capacityBytes(worker.getName())));
         byName.put(worker.getName(), loads.getLast());
       }
     }
@@ -112,8 +112,8 @@ final class Shares {
   boolean fits(GroupRecord group, String worker) {
     Load load = of(worker);
     return load != null
-        && round.roster.freeBytes(worker) - load.incomingBytes - bytes(group)
-            >= round.roster.reserveBytes();
+        && round.roster.space.freeBytes(worker) - load.incomingBytes - bytes(group)
+            >= round.roster.space.reserveBytes();
   }
 
   void add(Relief move) {

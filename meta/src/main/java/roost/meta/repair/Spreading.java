@@ -49,7 +49,7 @@ final class Spreading {
             .onOtherMachinesThan(sources.stream().map(round.topology::info).toList())
             .require(worker -> !group.getHoldersList().contains(worker.getName()));
     ToLongFunction<WorkerInfo> room =
-        worker -> roster.repairRoom(worker.getName(), shortfall.hasLastCopy());
+        worker -> roster.space.repairRoom(worker.getName(), shortfall.hasLastCopy());
     Candidates useful =
         outsiders.require(worker -> room.applyAsLong(worker) >= shortfall.leastBytes());
     int parts = Math.max(0, MOST_STANDBYS - group.getStandbysCount());

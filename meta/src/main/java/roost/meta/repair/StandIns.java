@@ -170,7 +170,7 @@ final class StandIns {
   }
 
   private long room(WorkerInfo worker, boolean urgent) {
-    return roster.repairRoom(worker.getName(), urgent) - load.writesOf(worker);
+    return roster.space.repairRoom(worker.getName(), urgent) - load.writesOf(worker);
   }
 
   /** All or none: a few parts would only take the room that another way of repair needs. */

@@ -162,7 +162,7 @@ public final class Dispatcher {
   }
 
   private @Nullable Lane laneFor(Job job, Task task, Worker worker, FairShares shares) {
-    if (roster.isWithdrawn(worker.name()) && !job.placeOf(task).contains(worker.name())) {
+    if (roster.isWithdrawn(worker.name()) && !job.places.of(task).contains(worker.name())) {
       return null;
     }
     if (shares.givesSlot(worker.lanes, job.entitlement)) {

@@ -75,7 +75,7 @@ final class Divider {
             .map(queue -> queue.holders)
             .collect(Collectors.toSet());
     for (Attempt attempt : overdue) {
-      List<String> holders = job.holdersOf(attempt.task);
+      List<String> holders = job.places.holdersOf(attempt.task);
       for (Worker home : served.contains(holders) ? List.<Worker>of() : roster.findAll(holders)) {
         // A survey hardly needs a core, and the home's slots are likely full of dear pieces.
         if (home.hasRoom(Lane.EXPRESS)
@@ -109,7 +109,7 @@ final class Divider {
     double toCome = workToCome(attempt);
     double again =
         (attempt.workNanos(context.now()) + toCome) / into
-            + 2 * job.shuffle.bytesOf(attempt.task) * Streams.NANOS_PER_BYTE_IN_RACK;
-    return toCome > again && job.shuffle.isReady(attempt.task);
+            + 2 * job.shuffle.reads.bytesOf(attempt.task) * Streams.NANOS_PER_BYTE_IN_RACK;
+    return toCome > again && job.shuffle.reads.isReady(attempt.task);
   }
 }

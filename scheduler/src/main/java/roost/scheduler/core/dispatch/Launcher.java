@@ -69,7 +69,7 @@ final class Launcher {
           .forEach(file -> launch.setGathered(file.getData()));
     }
     if (task.piece().phase == Phase.REDUCE) {
-      job.homePaces.started(job.holdersOf(task), worker);
+      job.homePaces.started(job.places.holdersOf(task), worker);
     }
     job.shuffle.briefings.involve(worker);
     job.tasks.of(task).start(id, task, worker, lane, job.entitlement);

@@ -78,7 +78,7 @@ final class Relief {
 
   private Survey survey(Job job) {
     TaskSet reduces = job.tasks.reduces;
-    var paces = job.homePaces.with(reduces.running(), job::holdersOf, context.now());
+    var paces = job.homePaces.with(reduces.running(), job.places::holdersOf, context.now());
     List<Lag> lags = new ArrayList<>();
     for (HolderQueue queue : reduces.backlog.queues()) {
       roster
@@ -153,7 +153,7 @@ final class Relief {
         || task.clusterFailures > 0) {
       return false;
     }
-    long bytes = job.shuffle.bytesOf(task);
+    long bytes = job.shuffle.reads.bytesOf(task);
     double streaming = bytes * Streams.NANOS_PER_BYTE_IN_RACK;
     if (workNanos
         <= WORK_PER_STREAM

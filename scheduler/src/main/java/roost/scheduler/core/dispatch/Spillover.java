@@ -102,7 +102,7 @@ final class Spillover {
       return workerForFragment(job, task, task.branch.division(), homes, idle);
     }
     TaskSet taskSet = job.tasks.of(task);
-    long bytes = job.shuffle.bytesOf(task);
+    long bytes = job.shuffle.reads.bytesOf(task);
     double statedPace = statedPace(job, task);
     double pace = statedPace > 0 ? taskSet.warmth.nanosPerCost(statedPace) : taskSet.nanosPerCost();
     // Attempts that have outlasted their expected length are likely to go on as long again.
@@ -116,7 +116,7 @@ final class Spillover {
     if (wait < SHORTEST_WAIT_NANOS) {
       return null;
     }
-    List<String> place = job.holdersOf(task);
+    List<String> place = job.places.holdersOf(task);
     double warmUp = statedPace > 0 ? warmUpNanos(job, taskSet) : 0;
     ToDoubleFunction<Worker> saved =
         worker ->
@@ -129,7 +129,7 @@ final class Spillover {
   private @Nullable Worker workerForFragment(
       Job job, Task task, Division division, List<Worker> homes, IdleWorkers idle) {
     double wait = (double) (context.now() - division.since);
-    List<String> place = job.holdersOf(task);
+    List<String> place = job.places.holdersOf(task);
     Warmth pieces = job.tasks.reduces.warmth;
     double warmUp =
         job.tasks.samples.warmth.firstNanos(0) + pieces.firstNanos((double) division.setUpNanos);
@@ -137,7 +137,7 @@ final class Spillover {
         streams,
         homes,
         task,
-        job.shuffle.bytesOf(task),
+        job.shuffle.reads.bytesOf(task),
         worker ->
             wait
                 - job.homePaces.setUpNanos(place, worker)
@@ -146,7 +146,7 @@ final class Spillover {
 
   /** Nanoseconds for a unit of a reduce's cost, as its job says; 0 if it doesn't. */
   static double statedPace(Job job, Task task) {
-    return job.parts.stated().getNanosPerByte() * job.shuffle.bytesOf(task) / task.cost;
+    return job.parts.stated().getNanosPerByte() * job.shuffle.reads.bytesOf(task) / task.cost;
   }
 
   /** A worker that is new to the job repeats the work of its check, and of a first reduce. */

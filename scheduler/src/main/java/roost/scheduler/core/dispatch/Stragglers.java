@@ -66,7 +66,7 @@ final class Stragglers {
       if (attempt.task.attempts.size() > 1) {
         doubled++;
       } else if (attempt.worker.lanes.isQueued(attempt)) {
-        if (freeWorker(job, attempt.task, job.placeOf(attempt.task), idle, 0) != null) {
+        if (freeWorker(job, attempt.task, job.places.of(attempt.task), idle, 0) != null) {
           taskSet.kill(attempt);
         }
       } else if ((pace > 0 && isSlow(attempt, pace))
@@ -89,7 +89,7 @@ final class Stragglers {
               ? freeWorker(
                   job,
                   attempt.task,
-                  job.holdersOf(attempt.task),
+                  job.places.holdersOf(attempt.task),
                   idle,
                   attempt.remaining(now) - pace * attempt.task.cost)
               : null;
@@ -109,7 +109,7 @@ final class Stragglers {
         job.tasks.reduces.tasks.stream()
             .filter(Task::done)
             .filter(task -> task.index % stride == 0)
-            .mapToLong(job.shuffle::bytesAtHomeOf)
+            .mapToLong(job.shuffle.reads::bytesAtHomeOf)
             .filter(bytes -> bytes > 0)
             .average()
             .orElse(Double.MAX_VALUE);
@@ -117,7 +117,8 @@ final class Stragglers {
         attempt ->
             !roster.isQuiet(attempt.worker)
                 && !isSlow(
-                    attempt, pace * ((double) job.shuffle.bytesAtHomeOf(attempt.task) / usual)));
+                    attempt,
+                    pace * ((double) job.shuffle.reads.bytesAtHomeOf(attempt.task) / usual)));
   }
 
   private boolean isSlow(Attempt attempt, double pace) {
@@ -161,7 +162,7 @@ final class Stragglers {
           attempt ->
               !roster.isQuiet(attempt.worker)
                   || (attempt.task.readsShuffle()
-                      && job.placeOf(attempt.task).contains(attempt.worker.name())));
+                      && job.places.of(attempt.task).contains(attempt.worker.name())));
     }
   }
 
@@ -181,7 +182,7 @@ final class Stragglers {
     Worker local = idle.among(place, task);
     return local == null && task.readsShuffle()
         ? idle.toStream(
-            streams, roster.findAll(place), task, job.shuffle.bytesOf(task), _ -> savedNanos)
+            streams, roster.findAll(place), task, job.shuffle.reads.bytesOf(task), _ -> savedNanos)
         : local;
   }
 

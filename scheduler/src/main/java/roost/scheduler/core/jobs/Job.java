@@ -1,6 +1,5 @@
 package roost.scheduler.core.jobs;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -26,10 +25,8 @@ import roost.scheduler.core.workers.Crew;
 import roost.scheduler.core.workers.Roster;
 import roost.scheduler.core.workers.Worker;
 import roost.scheduler.plan.Plan;
-import roost.scheduler.plan.PlannedTask;
 import roost.scheduler.plan.Planner;
 import roost.scheduler.slots.Entitlement;
-import roost.wire.GroupParts;
 import roost.wire.Runs;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Boundaries;
@@ -37,7 +34,6 @@ import roost.wire.proto.Counter;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
 import roost.wire.proto.GenerationSummary;
-import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Handover;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
@@ -46,7 +42,6 @@ import roost.wire.proto.LogGeneration;
 import roost.wire.proto.Phase;
 import roost.wire.proto.Reply;
 import roost.wire.proto.TaskResult;
-import roost.wire.proto.WorkerInfo;
 
 /**
  * A planned job, and the rule for which of its phases are open.
@@ -55,8 +50,6 @@ import roost.wire.proto.WorkerInfo;
  * finisher and the joins have seen exactly those reduces, and the log holds all their results.
  */
 public final class Job {
-  private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final long STANDSTILL_NANOS = Duration.ofSeconds(15).toNanos();
 
   public final long id;
   public final Plan plan;
@@ -64,6 +57,7 @@ public final class Job {
   final Crew crew;
   public final TaskTable tasks;
   public final Parts parts;
+  public final Places places;
   public final Divisions divisions;
   public final HomePaces homePaces = new HomePaces();
   public final ShuffleTracker shuffle;
@@ -76,16 +70,14 @@ public final class Job {
   final CounterNames counterNames = new CounterNames();
   final Forecast forecast = new Forecast();
   final Succession succession;
-  private final FollowUp followUp;
+  final FollowUp followUp;
+  private final CutOffWorkers cutOffWorkers;
   private final Ranges ranges;
   private final Context context;
-  private final Roster roster;
+
   private final Workloads workloads;
   private JobRecord record;
   private boolean started;
-
-  /** When the job last did not wait for its shuffle beside a worker that is cut off. */
-  private long unhinderedAt;
 
   /** The counters of the maps that reducers read, which outlast the loss of those maps' output. */
   private @Nullable List<Counter> mapTotals;
@@ -104,18 +96,19 @@ public final class Job {
       Plan plan,
       Tally tally) {
     this.context = context;
-    this.roster = roster;
+
     this.workloads = workloads;
     this.record = record.toBuilder().clearProgress().build();
     this.plan = plan;
     this.tally = tally;
     id = record.getId();
     entitlement = new Entitlement(record, plan);
-    unhinderedAt = context.now();
     crew = new Crew(context, roster, record.getSpec().getJobCode());
     failedStarts = new FailedStarts(roster);
     Chronicle timeline = new Chronicle(context, id, record.getProgress().getMarks());
     chronicle = timeline;
+    Places where = new Places(context, roster, this);
+    places = where;
     tasks =
         new TaskTable(
             plan,
@@ -129,7 +122,7 @@ public final class Job {
                     timeline,
                     counterNames,
                     each,
-                    this::placeOf,
+                    where::of,
                     this::canStart));
     divisions = new Divisions(context, tasks, crew);
     parts = new Parts(tasks, crew, divisions, this.record);
@@ -140,56 +133,14 @@ public final class Job {
     space = new JobSpace(context, roster, this, record.getEarlierStages().getWrittenBytes());
     recorder = new Recorder(context, id, tasks, parts);
     slowWorkers = new SlowWorkers(context, roster, this);
-  }
-
-  /** The workers on which a task should run; none if it is the same everywhere. */
-  public List<String> placeOf(Task task) {
-    List<String> holders = holdersOf(task);
-    return followUp.seatOf(task, holders).map(seat -> List.of(seat.name())).orElse(holders);
-  }
-
-  /** The workers that have what the task reads, whatever seat its job has. */
-  public List<String> holdersOf(Task task) {
-    if (Divisions.mends(task)) {
-      return divisions.placeToMend(task);
-    }
-    if (task.readsShuffle()) {
-      return shuffle.homeOf(task);
-    }
-
-    if (task.group() == PlannedTask.NO_GROUP) {
-      return List.of();
-    }
-    List<String> holders = context.holdersOf(task.group(), Job::bestHolders);
-    List<String> usable =
-        holders.stream()
-            .filter(name -> !crew.excludes(name) && !crew.spares(name) && !roster.isWithdrawn(name))
-            .toList();
-    // A holder that gets no task may still be read from elsewhere.
-    boolean remote =
-        usable.size() < holders.size()
-            && roster.findAll(usable).isEmpty()
-            && !roster.findAll(holders).isEmpty();
-    return remote ? List.of() : usable;
-  }
-
-  private static List<String> bestHolders(GroupLocation location) {
-    List<String> standIns = GroupParts.inPlaceOfHolders(location);
-    if (!standIns.isEmpty()) {
-      return standIns;
-    }
-    List<String> all =
-        location.getHoldersList().stream().map(WorkerInfo::getName).sorted().toList();
-    List<String> complete =
-        all.stream().filter(name -> !location.getIncompleteList().contains(name)).toList();
-    return complete.isEmpty() ? all : complete;
+    cutOffWorkers = new CutOffWorkers(context, roster, workloads, this);
   }
 
   private boolean canStart(Task task) {
     return switch (task.phase) {
       case SAMPLE -> ranges.needs(task);
       case GATHER, REDUCE, FRAGMENT ->
-          Divisions.mends(task) || (Divisions.readsItsKeys(task) && shuffle.isReady(task));
+          Divisions.mends(task) || (Divisions.readsItsKeys(task) && shuffle.reads.isReady(task));
       case JOIN -> parts.canStart(task);
       default -> true;
     };
@@ -409,16 +360,7 @@ public final class Job {
           ErrorCode.INTERNAL,
           "The job began under a version of Roost that no worker runs any more, and the present one may compute other results. It wrote no output; submit it again.");
     }
-    if (isHeldUpByCutOff()) {
-      crew.noteHeldUp();
-    }
-    List<Worker> cutOff = crew.excludeCutOff();
-    if (!cutOff.isEmpty()) {
-      context.note(
-          "Job %s goes on without workers that are cut off from others or from a disk: %s"
-              .formatted(Runs.name(id), cutOff.stream().map(Worker::name).toList()));
-      doWithout(cutOff);
-    }
+    cutOffWorkers.review();
     if (!space.refusals().pausesWriters()) {
       tasks.sets.forEach(TaskSet::endBackOffs);
     }
@@ -433,32 +375,6 @@ public final class Job {
     forecast.follow(mainStage(), context.now());
     tally.tick(context.now(), !mainStage().equals(tasks.maps), tasks.attemptsRunning() > 0);
     chronicle.logIfDue(() -> tally.progress(figures()));
-  }
-
-  /** Whoever needs a worker with a hung disk just waits, and reports nothing. */
-  private boolean isHeldUpByCutOff() {
-    List<Worker> suspects = roster.cutOff().stream().filter(crew::has).toList();
-    long now = context.now();
-    if (suspects.isEmpty() || !shuffle.isAwaited()) {
-      unhinderedAt = now;
-    }
-    if (suspects.isEmpty()) {
-      return false;
-    }
-    List<Attempt> running =
-        tasks.sets.stream().flatMap(taskSet -> taskSet.running().stream()).toList();
-    List<Attempt> still =
-        running.stream().filter(attempt -> attempt.stalled(now) >= STANDSTILL_NANOS).toList();
-    return now - unhinderedAt >= STANDSTILL_NANOS
-        || suspects.stream().flatMap(workloads::on).anyMatch(this::isStalledWriter)
-        || still.stream().anyMatch(attempt -> suspects.contains(attempt.worker))
-        || (!still.isEmpty() && still.size() == running.size());
-  }
-
-  private boolean isStalledWriter(Attempt attempt) {
-    return attempt.id.getJob() == id
-        && tasks.isLogged(attempt.taskSet)
-        && attempt.stalled(context.now()) >= STALL_NANOS;
   }
 
   /** Opens and shuts phases to fit the results so far, and logs what there is to log. */

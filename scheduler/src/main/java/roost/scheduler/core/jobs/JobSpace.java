@@ -100,14 +100,14 @@ final class JobSpace implements Tenant {
     long wastedBytes =
         job.tally.report().getUsage().getShuffleBytes() - job.shuffle.sources.logBytes();
     if (refusals.isStuck()
-        && !job.shuffle.awaitedHomes().isEmpty()
+        && !job.shuffle.reads.awaitedHomes().isEmpty()
         && litter.takeTurnToClear(wastedBytes, expectedBytes())) {
-      job.shuffle.rehouse(fullHomes.emptyInPlace(job.shuffle.neededPartitions()));
+      job.shuffle.rehouse(fullHomes.emptyInPlace(job.shuffle.reads.neededPartitions()));
     }
   }
 
   private long expectedBytes() {
-    return (long) job.shuffle.expectedBytes();
+    return (long) job.shuffle.reads.expectedBytes();
   }
 
   /** Call it before the result is accepted. */
@@ -122,7 +122,7 @@ final class JobSpace implements Tenant {
   }
 
   void homeIsFull(Worker home) {
-    if (job.shuffle.awaitedOn(home).isEmpty()) {
+    if (job.shuffle.reads.awaitedOn(home).isEmpty()) {
       return;
     }
     complaint = home.name() + " has no room for the job's shuffle";
@@ -139,7 +139,7 @@ final class JobSpace implements Tenant {
     prospects.noteFirstRooms(context.now());
     if (fullHomes.tick(context.now())) {
       fullHomes
-          .plan(job.shuffle.neededPartitions(), names(job.crew.inService()), expectedBytes())
+          .plan(job.shuffle.reads.neededPartitions(), names(job.crew.inService()), expectedBytes())
           .ifPresent(job.shuffle::rehouse);
     }
   }

@@ -276,7 +276,7 @@ public final class Jobs {
   private boolean holdersAttached(Job job) {
     return !roster.live().isEmpty()
         && job.tasks.maps.tasks.stream()
-            .map(job::placeOf)
+            .map(job.places::of)
             .allMatch(holders -> roster.findAll(holders).size() == holders.size());
   }
 

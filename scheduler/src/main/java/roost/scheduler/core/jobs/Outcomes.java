@@ -71,7 +71,7 @@ final class Outcomes {
     if (Divisions.mends(task)) {
       job.tally.pieceMended();
     } else if (task.phase == Phase.REDUCE) {
-      job.homePaces.finished(job.shuffle.homeOf(task), attempt, now);
+      job.homePaces.finished(job.shuffle.reads.homeOf(task), attempt, now);
     }
     job.space.succeeded(task);
     if (task.phase == Phase.MAP && task.wasDone) {

@@ -83,7 +83,7 @@ final class Reports {
           "Maps to run again for the reducers: "
               + (job.tasks.maps.tasks.size() - job.tasks.maps.done()));
     }
-    List<Worker> awaited = job.digest().isPresent() ? job.shuffle.awaitedHomes() : List.of();
+    List<Worker> awaited = job.digest().isPresent() ? job.shuffle.reads.awaitedHomes() : List.of();
     if (!awaited.isEmpty()) {
       reasons.add(
           line("Map output is still arriving on " + names(awaited.stream().map(Worker::name))));

@@ -63,7 +63,7 @@ final class SlowWorkers {
       weigh(
           worker,
           speeds.pace(worker.name()),
-          job.shuffle.unreadBytesAt(worker) / diskSpeed,
+          job.shuffle.reads.unreadBytesAt(worker) / diskSpeed,
           inputAhead(worker) / diskSpeed);
     }
     StarvingHomes.pacesIn(job, context.now())
@@ -115,7 +115,7 @@ final class SlowWorkers {
   /** The disk of a home that has all its records hardly matters if its cores are the limit. */
   private double secondsOfCores(Worker home) {
     return job.tasks.reduces.isOpen()
-        ? job.shuffle.unreadBytesAt(home)
+        ? job.shuffle.reads.unreadBytesAt(home)
             * job.parts.stated().getNanosPerByte()
             / NANOS_PER_SECOND
             / home.slots()
@@ -144,7 +144,7 @@ final class SlowWorkers {
   }
 
   private void stopWaitingForSources() {
-    if (patienceSeconds.isEmpty() || !job.tasks.maps.complete() || !job.shuffle.isAwaited()) {
+    if (patienceSeconds.isEmpty() || !job.tasks.maps.complete() || !job.shuffle.reads.isAwaited()) {
       unhinderedAt = context.now();
     }
     double waited = (context.now() - unhinderedAt) / NANOS_PER_SECOND;

@@ -41,7 +41,7 @@ final class StarvingHomes {
       }
       if (attempt.inputWaitShare(now) < WAITING_SHARE || pace >= SLOW_PACE) {
         fed.add(attempt.worker);
-      } else if (job.shuffle.readsMostlyAt(attempt.worker, attempt.task)) {
+      } else if (job.shuffle.reads.readsMostlyAt(attempt.worker, attempt.task)) {
         paces.merge(attempt.worker, pace, Math::max);
       }
     }

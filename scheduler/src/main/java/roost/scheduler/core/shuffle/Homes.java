@@ -31,19 +31,23 @@ final class Homes {
 
   private final long job;
   private final Crew crew;
-  private final int notices;
-  private final @Nullable Worker[] homes;
+
   private final Map<Worker, SortedSet<Integer>> byHome = new HashMap<>();
   private final Map<Integer, Long> readyDigests = new HashMap<>();
   private final Map<Worker, Map<Integer, Long>> bytesByReduce = new HashMap<>();
   private final Map<Worker, Long> bytesByHome = new HashMap<>();
+  private int notices;
+  private @Nullable Worker[] homes = {};
 
-  /** The partitions from {@code notices} on are tiny, and count for nothing in the balance. */
-  Homes(long job, Crew crew, int notices, int partitions) {
+  Homes(long job, Crew crew) {
     this.job = job;
     this.crew = crew;
+  }
+
+  /** The partitions from {@code notices} on are tiny, and count for nothing in the balance. */
+  void layOut(int notices, int partitions) {
     this.notices = notices;
-    this.homes = new Worker[partitions];
+    homes = new Worker[partitions];
   }
 
   int notices() {

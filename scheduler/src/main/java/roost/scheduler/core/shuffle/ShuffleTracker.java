@@ -3,20 +3,16 @@ package roost.scheduler.core.shuffle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import roost.scheduler.core.kept.KeptSurvey;
-import roost.scheduler.core.tasks.Attempt;
 import roost.scheduler.core.tasks.Divisions;
 import roost.scheduler.core.tasks.Task;
 import roost.scheduler.core.tasks.TaskTable;
@@ -35,12 +31,11 @@ import roost.wire.proto.KeepOutputs;
 import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.OutputsMissing;
 import roost.wire.proto.PartitionsReady;
-import roost.wire.proto.Phase;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.TaskResult;
 
 /**
- * Follows one job's map output from the mappers to the homes, and says which tasks can read theirs.
+ * Follows one job's map output from the mappers to the homes, and finds homes for its partitions.
  *
  * <p>A gatherer or a reduce waits outside the backlog until its partitions are whole, so none waits
  * in a slot. A finished map runs again only if a partition that is still needed lacks its output.
@@ -49,20 +44,16 @@ public final class ShuffleTracker {
   /** Every home makes new plans from each change, so small ones are gathered. */
   private static final long OUTPUTS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** About what a map or a simple reducer takes for a byte. */
-  private static final double NANOS_PER_COST = 10;
-
-  private static final int MOST_TIMES_USUAL_PIECE = 3;
-  private static final double MOSTLY = 0.8;
-
   public final MapSources sources;
   public final Briefings briefings;
   public final KeptSurvey kept;
+  public final Reads reads;
 
   private final Context context;
   private final Roster roster;
   private final Crew crew;
   private final TaskTable tasks;
+  private final Homes homes;
 
   private final SortedSet<Worker> mappers = new TreeSet<>(Comparator.comparing(Worker::name));
 
@@ -70,8 +61,6 @@ public final class ShuffleTracker {
   private final Set<Long> damaged = new HashSet<>();
 
   private JobRecord record;
-  private Overlaps overlaps = Overlaps.NONE;
-  private Homes homes;
 
   /** The homes are taken to have all records from an earlier job, so that no map need run. */
   private boolean recalling;
@@ -92,9 +81,8 @@ public final class ShuffleTracker {
     sources = new MapSources(record, plan.fingerprint(), tasks.maps.tasks.size());
     briefings = new Briefings(context, record.getId());
     kept = new KeptSurvey(context, roster, crew, record, plan);
-
-    homes = new Homes(record.getId(), crew, 0, 0);
-
+    homes = new Homes(record.getId(), crew);
+    reads = new Reads(tasks, homes, sources);
     setRecord(record);
   }
 
@@ -108,10 +96,9 @@ public final class ShuffleTracker {
     setupChanged = true;
     if (reduces() > 0 && !Planner.needsBoundaries(record, reduces())) {
       Layout layout = new Layout(record, reduces());
-      overlaps = Overlaps.of(layout, reduces());
+      reads.layOut(layout, record.getBoundaries());
       if (homes.notices() == 0) {
-        homes = new Homes(record.getId(), crew, layout.notices(), layout.partitions());
-
+        homes.layOut(layout.notices(), layout.partitions());
         kept.setChosen(record.getBoundaries().getKept().getId());
       }
     }
@@ -165,7 +152,7 @@ public final class ShuffleTracker {
   /** The other partitions stay as they are kept, and the next job that reads them catches up. */
   private void houseOnlyWhatIsRead() {
     Map<Integer, Worker> best = kept.bestHomes();
-    best.keySet().removeIf(partition -> partition >= homes.notices() || !isNeeded(partition));
+    best.keySet().removeIf(partition -> partition >= homes.notices() || !reads.isNeeded(partition));
     best.forEach(homes::keep);
     houseHomeless();
   }
@@ -179,7 +166,9 @@ public final class ShuffleTracker {
         kept.leansOnMirrors()
             || homeless.stream().anyMatch(partition -> partition < homes.notices());
     // Those outside the job's key ranges are collected for later jobs.
-    house(partition -> isNeeded(partition) || (!begunEarlier && readersOf(partition).isEmpty()));
+    house(
+        partition ->
+            reads.isNeeded(partition) || (!begunEarlier && reads.readersOf(partition).isEmpty()));
     if (!begunEarlier && !crew.inService().isEmpty()) {
       homes.evenOut(crew.forHomes(), sourceIsGone ? homeless::contains : _ -> true);
     }
@@ -203,148 +192,15 @@ public final class ShuffleTracker {
     setupChanged |= reduces() > 0 && crew.has(worker) && mappers.add(worker);
   }
 
-  /** Whether all that this task reads of the shuffle is at its homes. */
-  public boolean isReady(Task task) {
-    OptionalLong digest = sources.digest();
-    return digest.isPresent()
-        && readBy(task).stream()
-            .allMatch(partition -> homes.isReady(partition, digest.getAsLong()));
-  }
-
-  /** The home of most of what this task reads, if it reads anything. */
-  public List<String> homeOf(Task task) {
-    return homesOf(task)
-        .max(Comparator.comparingLong(home -> homes.bytesAt(home, task.piece().index)))
-        .stream()
-        .map(Worker::name)
-        .toList();
-  }
-
-  /** How much a task that is ready will stream. The notices are too few to count. */
-  public long bytesOf(Task task) {
-    return task.phase == Phase.GATHER
-        ? 0
-        : (long) (task.share() * homesOf(task).mapToLong(home -> bytesAt(home, task)).sum());
-  }
-
-  /** A home counts all that it holds in memory of a partition, for each piece of it. */
-  private long bytesAt(Worker home, Task reduce) {
-    long said = homes.bytesAt(home, reduce.piece().index);
-    long usual = record.getBoundaries().getPieceBytes();
-    return usual == 0 ? said : Math.min(said, MOST_TIMES_USUAL_PIECE * usual);
-  }
-
-  public boolean readsMostlyAt(Worker home, Task task) {
-    return bytesAt(home, task) > MOSTLY * bytesOf(task);
-  }
-
-  /** What all reduces will read at the fullest of this one's homes. */
-  public long bytesAtHomeOf(Task task) {
-    return homesOf(task).mapToLong(homes::bytesAt).max().orElse(0);
-  }
-
-  /**
-   * About how much tasks have yet to read at this home. Until it can tell, that is its share of
-   * what the maps are expected to put out.
-   */
-  public double unreadBytesAt(Worker home) {
-    List<Integer> needed =
-        homes.partitionsOn(home).stream()
-            .filter(each -> each < homes.notices() && isNeeded(each))
-            .toList();
-    if (needed.isEmpty() || homes.bytesAt(home) == 0) {
-      return needed.isEmpty() ? 0 : expectedBytes() * needed.size() / homes.notices();
-    }
-    return needed.stream()
-        .flatMap(partition -> readersOf(partition).stream())
-        .distinct()
-        .filter(task -> !task.done())
-        .mapToDouble(
-            task ->
-                bytesAt(home, task)
-                    * (1 - task.attempts.stream().mapToDouble(Attempt::fraction).max().orElse(0)))
-        .sum();
-  }
-
-  public double expectedBytes() {
-    return (double) sources.logBytes() / Math.max(1, tasks.maps.done()) * tasks.maps.tasks.size();
-  }
-
-  private Stream<Worker> homesOf(Task task) {
-    return readBy(task).stream().flatMap(each -> Stream.ofNullable(homes.of(each))).distinct();
-  }
-
-  private List<Integer> readBy(Task task) {
-    return task.phase == Phase.GATHER
-        ? List.of(homes.notices())
-        : overlaps.partitionsByReduce().get(task.piece().index);
-  }
-
-  private List<Task> readersOf(int partition) {
-    return partition == homes.notices()
-        ? tasks.gatherer.tasks
-        : overlaps.reducesByPartition().get(partition).stream()
-            .map(tasks.reduces.tasks::get)
-            .toList();
-  }
-
-  private boolean isNeeded(int partition) {
-    return readersOf(partition).stream().anyMatch(task -> !task.done());
-  }
-
-  /** The partitions on this worker that tasks are waiting for. */
-  public List<Integer> awaitedOn(Worker home) {
-    OptionalLong digest = sources.digest();
-    return homes.partitionsOn(home).stream()
-        .filter(this::isNeeded)
-        .filter(partition -> digest.isEmpty() || !homes.isReady(partition, digest.getAsLong()))
-        .toList();
-  }
-
-  /** Whether all maps are done, and some task still waits for their output. */
-  public boolean isAwaited() {
-    return sources.digest().isPresent() && !awaitedHomes().isEmpty();
-  }
-
-  public List<Worker> awaitedHomes() {
-    return homes.workers().stream().filter(home -> !awaitedOn(home).isEmpty()).toList();
-  }
-
   public void ready(Worker home, PartitionsReady ready) {
     homes.setReady(home, ready);
     if (ready.getWantsList()) {
       briefings.listOutputsFor(home);
     }
-    if (ready.getForgotten() && !awaitedOn(home).isEmpty()) {
+    if (ready.getForgotten() && !reads.awaitedOn(home).isEmpty()) {
       stopRecalling();
     }
-    homes.partitionsOn(home).forEach(this::reconsiderReaders);
-  }
-
-  private void reconsiderReaders(int partition) {
-    if (record.getBoundaries().getUncut() && partition != homes.notices()) {
-      // No reduce can start yet, and the first stands for all, so weighing it visits every home.
-      return;
-    }
-    double costPerByte =
-        Math.max(1, record.getBoundaries().getPieceCost().getNanosPerByte() / NANOS_PER_COST);
-    for (Task task : readersOf(partition)) {
-      long cost = (long) (costPerByte * bytesOf(task)) + bytesAcrossRacks(task);
-      tasks.of(task).reconsider(task, Math.max(TaskTable.SMALL_COST, cost));
-      Divisions.family(task).skip(1).forEach(each -> tasks.fragments.reconsider(each, each.cost));
-    }
-  }
-
-  /**
-   * They are slow to come, so among even parts those that straddle two racks should start first.
-   */
-  private long bytesAcrossRacks(Task task) {
-    if (task.phase == Phase.GATHER) {
-      return 0;
-    }
-    Map<String, Long> byRack = new HashMap<>();
-    homesOf(task).forEach(home -> byRack.merge(home.rack(), bytesAt(home, task), Long::sum));
-    return bytesOf(task) - byRack.values().stream().mapToLong(Long::longValue).max().orElse(0);
+    homes.partitionsOn(home).forEach(reads::reconsiderReaders);
   }
 
   /** Takes a map's output as the one that reducers read. */
@@ -400,20 +256,6 @@ public final class ShuffleTracker {
     evict(worker);
   }
 
-  /** The partitions that tasks have yet to read. */
-  public List<FullHomes.Partition> neededPartitions() {
-    List<FullHomes.Partition> needed = new ArrayList<>();
-    for (Worker home : homes.workers()) {
-      Set<Integer> awaited = Set.copyOf(awaitedOn(home));
-      homes.partitionsOn(home).stream()
-          .filter(this::isNeeded)
-          .forEach(
-              each ->
-                  needed.add(new FullHomes.Partition(each, home.name(), !awaited.contains(each))));
-    }
-    return needed;
-  }
-
   /** Moves partitions for lack of room. The homes that lose any pull the rest again. */
   public void rehouse(FullHomes.Move move) {
     Map<Integer, Worker> targets = new TreeMap<>();
@@ -430,7 +272,7 @@ public final class ShuffleTracker {
         Worker other =
             crew.inService().stream().filter(each -> !each.equals(home)).findFirst().orElse(home);
         own.stream()
-            .filter(each -> targets.containsKey(each) || !isNeeded(each))
+            .filter(each -> targets.containsKey(each) || !reads.isNeeded(each))
             .forEach(each -> away.put(each, other));
       }
     }
@@ -455,7 +297,7 @@ public final class ShuffleTracker {
 
   /** One that no task needs stays without a home, as filling it could make maps run again. */
   public void houseHomeless() {
-    house(this::isNeeded);
+    house(reads::isNeeded);
   }
 
   private void house(IntPredicate wanted) {
@@ -471,15 +313,15 @@ public final class ShuffleTracker {
   /** These partitions start from nothing, so their readers stop and every output is needed. */
   private void refill(List<Integer> partitions) {
     for (int partition : partitions) {
-      readersOf(partition).stream()
+      reads.readersOf(partition).stream()
           .filter(reader -> !Divisions.mends(reader))
           .flatMap(Divisions::family)
           .flatMap(reader -> reader.attempts.stream())
           .toList()
           .forEach(attempt -> attempt.taskSet.kill(attempt));
-      reconsiderReaders(partition);
+      reads.reconsiderReaders(partition);
     }
-    if (partitions.stream().anyMatch(this::isNeeded)) {
+    if (partitions.stream().anyMatch(reads::isNeeded)) {
       sources.orphans().forEach(this::runAgain);
     }
   }
@@ -489,7 +331,7 @@ public final class ShuffleTracker {
     if (missing.getMapsCount() == 0 && missing.getUnreachable() && source != null) {
       crew.unread(home, source);
     }
-    if (!crew.has(home) || awaitedOn(home).isEmpty()) {
+    if (!crew.has(home) || reads.awaitedOn(home).isEmpty()) {
       return;
     }
     for (int i = 0; i < Math.min(missing.getMapsCount(), missing.getOutputsCount()); i++) {
