@@ -64,6 +64,7 @@ final class TestCluster {
     final Set<Long> open = new TreeSet<>();
     final Set<String> lost = new TreeSet<>();
     final List<String> lostDisks = new ArrayList<>();
+    HeartbeatReply lastReply = HeartbeatReply.getDefaultInstance();
     boolean up = true;
     boolean hasListed = true;
 
@@ -74,6 +75,7 @@ final class TestCluster {
     boolean fillsUp;
 
     boolean hung;
+    boolean slow;
 
     /** Each try to fetch what it lacks fails. */
     boolean failing;
@@ -232,6 +234,7 @@ final class TestCluster {
             .addAllLostDisks(worker.lostDisks)
             .addAllDamagedBlocks(worker.damaged);
     worker.damaged.forEach(block -> beat.putDamagedBytes(block, BLOCK_BYTES));
+    beat.addDisksBuilder().setBytesPerSecond(worker.slow ? 10_000_000 : 200_000_000);
     if (worker.hasListed) {
       beat.setGarbageBytes(worker.garbageBytes)
           .getListingBuilder()
@@ -265,6 +268,7 @@ final class TestCluster {
     }
     HeartbeatReply reply = leader.heartbeat(beat.build());
     worker.lost.addAll(reply.getToCheckList());
+    worker.lastReply = reply;
     List<Assignment> assignments = reply.getAssignmentsList();
     worker.copies.keySet().retainAll(assignments.stream().map(Assignment::getGroup).toList());
     for (Assignment assignment : assignments) {

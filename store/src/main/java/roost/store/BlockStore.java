@@ -52,7 +52,6 @@ public final class BlockStore implements AutoCloseable {
   private static final Duration CHORE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration FIRST_SCRUB = Duration.ofSeconds(30);
   private static final Duration BETWEEN_SCRUBS = Duration.ofMinutes(10);
-  private static final int FEWEST_DISK_SAMPLES = 3;
 
   private interface Chore {
     void run() throws IOException, InterruptedException;
@@ -69,7 +68,7 @@ public final class BlockStore implements AutoCloseable {
   private final Heartbeats heartbeats;
   private final Reconciler reconciler;
   private final WriteService writes;
-  private final Map<Scrubber, Speedometer> diskSpeeds = new LinkedHashMap<>();
+  private final Map<Scrubber, DiskSpeed> diskSpeeds = new LinkedHashMap<>();
 
   /** The first samples are of code that is not compiled yet. */
   private final Speedometer coreSpeed = new Speedometer(Speedometer.MOST_SAMPLES);
@@ -130,7 +129,8 @@ public final class BlockStore implements AutoCloseable {
             loops);
     reconciler
         .scrubbers()
-        .forEach(disk -> diskSpeeds.put(disk, new Speedometer(FEWEST_DISK_SAMPLES)));
+        .forEach(
+            disk -> diskSpeeds.put(disk, new DiskSpeed(localWorker.throttle().on(disk.disk()))));
     writes = new WriteService(localWorker, meta, incarnation, ids, reconciler::written);
     guard = new ReadGuard(meta);
     reads = new ReadService(localWorker, reconciler::suspect);
@@ -249,8 +249,7 @@ public final class BlockStore implements AutoCloseable {
   private void measureSpeeds() {
     long now = System.nanoTime();
     coreSpeed.add(Speedometer.sampleCore(), now);
-    diskSpeeds.forEach(
-        (disk, speed) -> speed.add(localWorker.throttle().on(disk.disk()).takeDiskSpeed(), now));
+    diskSpeeds.values().forEach(speed -> speed.sample(now));
   }
 
   private void measureFreeSpace() throws IOException {
@@ -303,8 +302,7 @@ public final class BlockStore implements AutoCloseable {
             .setCapacityBytes(capacityBytes)
             .addAllLostDisks(disks.lost())
             .addAllOpenBlocks(writes.openBlocks());
-    diskSpeeds.forEach(
-        (disk, speed) -> heartbeat.addDisks(disk.report().setBytesPerSecond(speed.speed())));
+    diskSpeeds.forEach((disk, speed) -> heartbeat.addDisks(speed.addTo(disk.report())));
     garbageBytes.ifPresent(heartbeat::setGarbageBytes);
     reconciler.report(heartbeat);
     ids.report(heartbeat);
@@ -328,6 +326,9 @@ public final class BlockStore implements AutoCloseable {
     ids.known().learnRevocations(guard.revocations());
     reconciler.assign(reply.getAssignmentsList(), reply.getRepairReserveBytes());
     writes.retireSealed(reply.getSealedBlocksList());
+    if (reply.getShunned()) {
+      writes.breakOffSessions();
+    }
     if (reply.getWantsWitness() && !isWitnessing.getAndSet(true)) {
       loops.newThread(() -> witnessAndReport(reply)).start();
     }

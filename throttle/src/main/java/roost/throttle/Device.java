@@ -64,6 +64,7 @@ final class Device {
     Budget.Booking booking = budget.bookAccess(traffic, fileId, offset, bytes, System.nanoTime());
     if (traffic == Traffic.FOREGROUND && booking.nanos() > 0) {
       turns.noteDemand(booking.end(), booking.nanos());
+      turns.measure(bytes, booking.nanos());
     }
     return booking.end();
   }
@@ -109,6 +110,7 @@ final class Device {
         lane.leave(lease, traffic, bytes, nanos);
       } else {
         turns.noteDemand(System.nanoTime(), nanos);
+        turns.measure(bytes, nanos);
       }
     }
   }

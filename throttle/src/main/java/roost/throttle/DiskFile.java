@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import roost.wire.proto.Traffic;
@@ -27,6 +28,9 @@ import roost.wire.proto.Traffic;
  */
 public final class DiskFile {
   private static final int MOST_TURN_BYTES = 8 << 20;
+
+  /** A slow disk is found out only as its turns end. */
+  private static final Duration LONGEST_TURN = Duration.ofSeconds(1);
 
   /** Shorter appends gather in the page cache, so that they cost the disk one request together. */
   private static final int LEAST_WRITE_BYTES = 1 << 20;
@@ -79,7 +83,7 @@ public final class DiskFile {
     long start = size;
     failed = true;
     for (int done = 0; done < length; ) {
-      int piece = Math.min(MOST_TURN_BYTES, length - done);
+      int piece = Math.min(turnBytes(), length - done);
       ByteBuffer source = ByteBuffer.wrap(bytes).slice(offset + done, piece);
       long position = start + done;
       run(() -> copyIn(source, position));
@@ -101,7 +105,7 @@ public final class DiskFile {
       throw tooShort(position + length);
     }
     for (int done = 0; done < length; ) {
-      int piece = Math.min(MOST_TURN_BYTES, length - done);
+      int piece = Math.min(turnBytes(), length - done);
       ByteBuffer target = ByteBuffer.wrap(into).slice(offset + done, piece);
       long start = position + done;
       try (var _ = queued().loadOnce(traffic, start, start + piece)) {
@@ -126,6 +130,11 @@ public final class DiskFile {
   public void moveTo(Path target) throws IOException {
     run(() -> Files.move(path, target, ATOMIC_MOVE));
     path = target;
+  }
+
+  private int turnBytes() {
+    long bytes = throttle.on(path).bytesIn(LONGEST_TURN);
+    return bytes == 0 ? MOST_TURN_BYTES : Math.clamp(bytes, Device.SHORT_BYTES, MOST_TURN_BYTES);
   }
 
   private void force() throws IOException {

@@ -136,12 +136,7 @@ final class DiskTurns {
 
   /** Ends a turn that had the disk for {@code nanos}. */
   void finish(long lease, Traffic traffic, long bytes, long nanos, long now) {
-    // Whoever was paused, or shared the disk, has not measured it.
-    long cost = Math.min(nanos, LEAST_LEASE_NANOS + LEASE_FACTOR * expectedNanos(bytes));
-    if (bytes >= LARGE_BYTES || expectedNanos(bytes) >= LARGE_NANOS) {
-      shares.add(BYTES_IN_LARGE, bytes);
-      shares.add(NANOS_IN_LARGE, cost);
-    }
+    long cost = measure(bytes, nanos);
     if (bytes >= LEAST_SAMPLE_BYTES) {
       double old = nanosPerByte();
       double sample = (double) cost / bytes;
@@ -156,6 +151,17 @@ final class DiskTurns {
       shares.set(due(traffic), from + (long) (cost / Shares.of(traffic)));
     }
     lane.compareAndSet(HELD_UNTIL, lease, FREE);
+  }
+
+  /** Returns what a request has cost the disk, and counts a large one towards its speed. */
+  long measure(long bytes, long nanos) {
+    // Whoever was paused, or shared the disk, has not measured it.
+    long cost = Math.min(nanos, LEAST_LEASE_NANOS + LEASE_FACTOR * expectedNanos(bytes));
+    if (bytes >= LARGE_BYTES || expectedNanos(bytes) >= LARGE_NANOS) {
+      shares.add(BYTES_IN_LARGE, bytes);
+      shares.add(NANOS_IN_LARGE, cost);
+    }
+    return cost;
   }
 
   /** Counts a foreground access that needed no turn. */

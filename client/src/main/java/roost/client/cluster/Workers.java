@@ -84,23 +84,23 @@ public final class Workers {
 
   /**
    * The workers that a write may start on. Full ones are left out unless there are no others, in
-   * which case their refusal says why. So are those that keep coming and going.
+   * which case their refusal says why. So are those that are slow, or keep coming and going.
    */
   public List<WorkerInfo> heads() throws IOException {
     List<WorkerInfo> roomy = new ArrayList<>();
-    List<WorkerInfo> unsteady = new ArrayList<>();
+    List<WorkerInfo> lastResort = new ArrayList<>();
     List<WorkerInfo> full = new ArrayList<>();
     boolean anyReliable = false;
     for (WorkerState state : within(USABLE_NANOS).list().getWorkersList()) {
       WorkerInfo worker = state.getWorker();
       if (!worker.getSilent() && !worker.getDraining() && !state.getInMaintenance()) {
-        (state.getFull() ? full : state.getUnsteady() ? unsteady : roomy).add(worker);
-        anyReliable |=
-            !(state.getFull() || state.getUnsteady() || state.getHung() || worker.getCutOff());
+        boolean poor = state.getUnsteady() || worker.getSlow();
+        (state.getFull() ? full : poor ? lastResort : roomy).add(worker);
+        anyReliable |= !(state.getFull() || poor || state.getHung() || worker.getCutOff());
       }
     }
     if (!anyReliable) {
-      roomy.addAll(unsteady);
+      roomy.addAll(lastResort);
     }
     return roomy.isEmpty() ? full : roomy;
   }

@@ -86,9 +86,12 @@ public final class HolderReader {
     return sources;
   }
 
-  /** Whether a worker is silent or cut off, or has lately failed this reader. */
+  /** Whether a worker is silent, cut off or slow, or has lately failed this reader. */
   public boolean doubts(WorkerInfo worker) {
-    return worker.getSilent() || worker.getCutOff() || suspects.names().contains(worker.getName());
+    return worker.getSilent()
+        || worker.getCutOff()
+        || worker.getSlow()
+        || suspects.names().contains(worker.getName());
   }
 
   static boolean isSmall(ReadRequest request) {
@@ -97,7 +100,7 @@ public final class HolderReader {
   }
 
   private static int rank(WorkerInfo holder, ReadRequest reader, List<String> doubted) {
-    boolean doubtful = holder.getCutOff() || doubted.contains(holder.getName());
+    boolean doubtful = holder.getCutOff() || holder.getSlow() || doubted.contains(holder.getName());
     int doubt = holder.getSilent() ? 2 : doubtful ? 1 : 0;
     return doubt * Distance.COUNT + Distance.between(reader, holder).steps;
   }

@@ -203,6 +203,7 @@ final class Pipelines {
         && !first.getSilent()
         && !first.getDraining()
         && !first.getCutOff()
+        && !first.getSlow()
         && !avoid.contains(first.getName())
         && !tried.contains(first.getName())) {
       return first;

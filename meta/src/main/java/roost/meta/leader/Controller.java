@@ -3,7 +3,6 @@ package roost.meta.leader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -134,7 +133,9 @@ public final class Controller {
     List<GroupRecord> groups = topology.groupsOf(beat.getWorker());
     roster.hear(beat, groups);
     HeartbeatReply.Builder reply =
-        HeartbeatReply.newBuilder().setRepairReserveBytes(roster.space.repairReserveBytes());
+        HeartbeatReply.newBuilder()
+            .setRepairReserveBytes(roster.space.repairReserveBytes())
+            .setShunned(placement.shuns(beat.getWorker()));
     groups.forEach(group -> reply.addAssignments(moves.assignment(beat.getWorker(), group)));
     beat.getOpenBlocksList().stream()
         .filter(block -> commits.refuses(block) || mayBreak(block))
@@ -148,8 +149,12 @@ public final class Controller {
   private boolean mayBreak(long block) {
     GroupRecord group = topology.findGroup(Frames.group(block));
     return group != null
-        && !(Collections.disjoint(roster.cutOff(), group.getHoldersList())
-            && Collections.disjoint(roster.inMaintenance(), group.getHoldersList()));
+        && group.getHoldersList().stream()
+            .anyMatch(
+                holder ->
+                    roster.cutOff().contains(holder)
+                        || roster.inMaintenance().contains(holder)
+                        || placement.shuns(holder));
   }
 
   /** See {@link HealthView#pingTheQuiet}. Any thread may call it. */

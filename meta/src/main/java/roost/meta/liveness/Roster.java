@@ -150,11 +150,17 @@ public final class Roster {
     return worker.toBuilder()
         .setSilent(status(worker.getName()) == Status.SILENT)
         .setCutOff(cutOff().contains(worker.getName()))
+        .setSlow(isSlow(worker.getName()))
         .build();
   }
 
   public boolean isLive(String worker) {
     return status(worker) == Status.LIVE;
+  }
+
+  /** See {@link roost.wire.health.Speeds}. */
+  public boolean isSlow(String worker) {
+    return health.speeds().isSlow(worker);
   }
 
   /** Whether a worker is live, and its disks answer. */

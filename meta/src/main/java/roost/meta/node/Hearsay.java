@@ -12,7 +12,7 @@ import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerState;
 
 /**
- * What a follower has lately heard from the leader of silent and cut-off workers, so that its
+ * What a follower has lately heard from the leader of silent, cut-off and slow workers, so that its
  * readers ask those last too. It asks only while it serves reads, and never waits. Thread-safe.
  */
 final class Hearsay {
@@ -41,7 +41,7 @@ final class Hearsay {
     GroupLocation.Builder hinted = location.toBuilder();
     for (WorkerInfo.Builder holder : hinted.getHoldersBuilderList()) {
       WorkerInfo told = last.doubtful.getOrDefault(holder.getName(), holder.build());
-      holder.setSilent(told.getSilent()).setCutOff(told.getCutOff());
+      holder.setSilent(told.getSilent()).setCutOff(told.getCutOff()).setSlow(told.getSlow());
     }
     return hinted.build();
   }
@@ -52,7 +52,7 @@ final class Hearsay {
       doubtful =
           meta.peers().getWorkersList().stream()
               .map(WorkerState::getWorker)
-              .filter(worker -> worker.getSilent() || worker.getCutOff())
+              .filter(worker -> worker.getSilent() || worker.getCutOff() || worker.getSlow())
               .collect(toMap(WorkerInfo::getName, worker -> worker));
     } catch (IOException noLeader) {
       // Readers find out for themselves.

@@ -51,8 +51,13 @@ public final class Placement {
   /** Three workers in pipeline order. */
   private record Trio(List<String> members, int chosenAmong) {}
 
-  /** What there is to choose from at one moment. */
-  private record Pool(Candidates candidates, boolean spanRacks, List<String> unreliable) {
+  /**
+   * What there is to choose from at one moment.
+   *
+   * @param shunned those of the unreliable that are slow, if the others can take every write
+   */
+  private record Pool(
+      Candidates candidates, boolean spanRacks, List<String> unreliable, List<String> shunned) {
     int size() {
       return candidates.workers().size();
     }
@@ -92,6 +97,11 @@ public final class Placement {
     if (!roster.takesData(request.getHead())) {
       throw refusal(request.getHead(), pool);
     }
+    if (pool.shunned.contains(request.getHead())) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE,
+          request.getHead() + " is slow, so new blocks start on other workers");
+    }
     List<String> avoid =
         request.getAvoidList().stream().filter(name -> !name.equals(request.getHead())).toList();
     List<String> unreliable =
@@ -115,6 +125,11 @@ public final class Placement {
         .setChosenAmong(trio.chosenAmong);
   }
 
+  /** Whether the worker is slow, and no write needs it. */
+  public boolean shuns(String worker) {
+    return roster.isSlow(worker) && currentPool.get().shunned.contains(worker);
+  }
+
   private Pool findPool() {
     List<WorkerInfo> up =
         topology.workers().stream()
@@ -123,12 +138,23 @@ public final class Placement {
             .filter(worker -> roster.isInService(worker.getName()))
             .toList();
     List<WorkerInfo> taking = roster.workersTakingData();
-    List<String> unreliable =
-        taking.stream()
-            .map(WorkerInfo::getName)
-            .filter(name -> roster.cutOff().contains(name) || roster.isUnsteady(name))
-            .toList();
-    return new Pool(new Candidates(taking), roster.spansRacks(up), unreliable);
+    boolean spanRacks = roster.spansRacks(up);
+    List<String> unreliable = new ArrayList<>();
+    List<String> slow = new ArrayList<>();
+    List<WorkerInfo> sound = new ArrayList<>();
+    for (WorkerInfo worker : taking) {
+      String name = worker.getName();
+      if (roster.cutOff().contains(name) || roster.isUnsteady(name)) {
+        unreliable.add(name);
+      } else if (roster.isSlow(name)) {
+        slow.add(name);
+      } else {
+        sound.add(worker);
+      }
+    }
+    List<String> shunned = !slow.isEmpty() && Copies.areEnough(sound, spanRacks) ? slow : List.of();
+    unreliable.addAll(shunned);
+    return new Pool(new Candidates(taking), spanRacks, unreliable, shunned);
   }
 
   private Optional<Trio> preferred(OpenBlock request, List<String> avoid, Pool pool) {

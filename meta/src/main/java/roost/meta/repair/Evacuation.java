@@ -91,6 +91,7 @@ final class Evacuation {
             .require(target -> racks.applyAsLong(target) >= Math.min(2, racksInService))
             .greatest(round::millisSinceFailure)
             .prefer(target -> racks.applyAsLong(target) == 2)
+            .prefer(round::isQuick)
             .inOtherClassesThan(staying.stream().map(round.topology::info).toList());
     if (spread.workers().isEmpty()) {
       String where = roomy.workers().isEmpty() ? "on a third machine" : "in a second rack";

@@ -421,6 +421,7 @@ public final class Repair {
     return choice
         .greatest(round::millisSinceFailure)
         .prefer(wellPlaced)
+        .prefer(round::isQuick)
         .inOtherClassesThan(staying)
         .require(hasSlot)
         .least(

@@ -262,6 +262,10 @@ final class Round {
     return failedTargets.millisSince(target.getName(), roster.nowMillis());
   }
 
+  boolean isQuick(WorkerInfo target) {
+    return !roster.isSlow(target.getName());
+  }
+
   /**
    * Whether a swap could give the group a second holder that may stop. The check that allowed both
    * can't have seen a move that was still on its way into the log.

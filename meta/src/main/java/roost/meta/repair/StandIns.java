@@ -219,6 +219,7 @@ final class StandIns {
                 worker -> !taken.contains(worker.getName()) && room(worker, urgent) >= want.bytes);
     return (machines < Frames.COPIES ? choice.prefer(wellPlaced) : choice.require(wellPlaced))
         .greatest(round::millisSinceFailure)
+        .prefer(round::isQuick)
         .inOtherClassesThan(want.keepers)
         .least(load.leastBusyInAllFirst(group), round.random);
   }

@@ -108,10 +108,15 @@ final class Durability implements Disk.Watcher {
   /** As a joiner may, it can still be deleting what it had of the group before it was chosen. */
   private boolean isNewStandIn(String worker, Place place) {
     Leader leader = machines.meta.leader();
-    return !Topology.sources(machines.meta.topology().findGroup(place.group())).contains(worker)
+    return standsIn(worker, place)
         && (leader == null
             || leader.copiesOf(place.group()).keepersOf(place.block()).stream()
                 .noneMatch(keeper -> keeper.getName().equals(worker)));
+  }
+
+  /** For one of those that should have the frame. */
+  boolean standsIn(String worker, Place place) {
+    return !Topology.sources(machines.meta.topology().findGroup(place.group())).contains(worker);
   }
 
   /** A fault or an entry may have taken copies away. */
@@ -124,8 +129,12 @@ final class Durability implements Disk.Watcher {
       changed = false;
       long fewest = 3;
       for (Place place : needed) {
-        fewest = Math.min(fewest, keepers(place).size());
+        List<Machine> keepers = keepers(place);
+        fewest = Math.min(fewest, keepers.size());
         require(fewest > 0, "Saved bytes survive any two failures", place);
+        if (keepers.stream().allMatch(keeper -> standsIn(keeper.name(), place))) {
+          world.reach(RarePath.ONLY_A_STAND_IN_LEFT);
+        }
       }
       if (fewest == 1) {
         world.reach(RarePath.LAST_COPY_LEFT);

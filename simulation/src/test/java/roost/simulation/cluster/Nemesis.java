@@ -32,6 +32,10 @@ final class Nemesis {
   private final World world;
   private final List<Runnable> faults = new ArrayList<>();
   private final Set<Machine> wounded = new LinkedHashSet<>();
+
+  /** Whether one of the wounded may report a copy that it lacks, until it has scrubbed. */
+  private boolean woundIsHidden;
+
   private final Map<String, Disk.Image> backups = new HashMap<>();
   private final Mechanic mechanic;
   private final long longestGap;
@@ -59,6 +63,7 @@ final class Nemesis {
             () -> wound(2, this::destroy),
             () -> wound(1, this::flipBits),
             this::fillDisk,
+            () -> slowDown(anyMachine()),
             () -> cluster.agents.spoilShuffleData(anyMachine().name()),
             () -> cluster.agents.breakSession(anyMachine().name()),
             this::changeWeather,
@@ -72,6 +77,9 @@ final class Nemesis {
         .filter(_ -> world.chance(0.6))
         .forEach(faults::add);
     cluster.meta.addWitness(this::strikeAtCommit);
+    if (world.chance(0.5)) {
+      leaveStandInsAlone();
+    }
     world.after(3 * SECOND, this::strike);
   }
 
@@ -167,14 +175,54 @@ final class Nemesis {
   }
 
   private void wound(int count, Consumer<Machine> harm) {
-    if (hasRecovered()) {
-      wounded.clear();
-    }
+    forgetHealedWounds();
     for (Machine machine : world.shuffled(cluster.survivors()).subList(0, count)) {
       if (wounded.size() < 2 || wounded.contains(machine)) {
         wounded.add(machine);
         harm.accept(machine);
       }
+    }
+  }
+
+  private void forgetHealedWounds() {
+    if (hasRecovered()) {
+      wounded.clear();
+      woundIsHidden = false;
+    }
+  }
+
+  /** Whenever a stand-in is the third copy of a frame, the other two are wiped. */
+  private void leaveStandInsAlone() {
+    if (stopped) {
+      return;
+    }
+    world.after(world.between(20 * MILLI, 300 * MILLI), this::leaveStandInsAlone);
+    if (cluster.meta.topology().groups().stream().allMatch(group -> group.getStandInsCount() == 0)
+        || !hasRecovered()) {
+      return;
+    }
+    for (Place place : cluster.durability.needed()) {
+      List<Machine> others = new ArrayList<>(cluster.durability.keepers(place));
+      if (others.removeIf(each -> cluster.durability.standsIn(each.name(), place))
+          && others.size() == 2) {
+        forgetHealedWounds();
+        for (Machine holder : others) {
+          wounded.add(holder);
+          backups.remove(holder.name());
+          replaceFolder(holder);
+        }
+        cluster.durability.touch();
+        return;
+      }
+    }
+  }
+
+  /** It may stay slow after the other faults have ended, and the cluster must heal all the same. */
+  private void slowDown(Machine machine) {
+    world.note(() -> "FAULT " + machine.name() + " is slow");
+    machine.slow = true;
+    if (world.chance(0.7)) {
+      world.after(outage(), () -> machine.slow = false);
     }
   }
 
@@ -186,11 +234,15 @@ final class Nemesis {
         && cluster.meta.topology().groups().stream().allMatch(this::standsFirm);
   }
 
-  /** A stand-in may leave on the word of a wounded machine, unless that is gone for good. */
+  /** A stand-in may leave on what a machine said before its wound, or doesn't know of it. */
   private boolean standsFirm(GroupRecord group) {
-    return group.getStandInsCount() == 0
-        ? group.getJoining().isEmpty()
-        : wounded.stream().allMatch(this::isForgotten) && group.getRelieving().isEmpty();
+    if (group.getStandInsCount() == 0) {
+      return group.getJoining().isEmpty();
+    }
+    boolean leaderKnows =
+        wounded.stream().allMatch(this::isForgotten)
+            || !(woundIsHidden || cluster.meta.hasStepsInFlight());
+    return leaderKnows && group.getRelieving().isEmpty();
   }
 
   private boolean isForgotten(Machine machine) {
@@ -220,6 +272,7 @@ final class Nemesis {
   }
 
   private void flipBits(Machine machine) {
+    woundIsHidden = true;
     for (Place place : cluster.durability.needed()) {
       if (machine.disk.keeps(place) && world.chance(0.2)) {
         world.note(() -> "FAULT " + machine.name() + " flips " + place);

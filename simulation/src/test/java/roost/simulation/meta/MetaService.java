@@ -131,6 +131,11 @@ public final class MetaService {
     witnesses.add(witness);
   }
 
+  /** Whether a step that the leader has decided on may yet be logged. */
+  public boolean hasStepsInFlight() {
+    return inFlight.stream().anyMatch(each -> each.command.getUpkeep().getStepsCount() > 0);
+  }
+
   /** From now on, workers at once learn the index of each save that they witness. */
   public void witnessBy(BiConsumer<String, AppliedIndex> workerAndIndex) {
     witnessing = workerAndIndex;

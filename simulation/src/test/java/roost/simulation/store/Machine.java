@@ -9,6 +9,7 @@ import roost.wire.proto.WorkerInfo;
 public final class Machine {
   public final WorkerInfo info;
   public final Disk disk;
+  public boolean slow;
   private final Machines machines;
   private Store store;
   private boolean lostForGood;

@@ -118,6 +118,11 @@ final class Pipelines {
             store.node.after(
                 store.diskDelay(),
                 () -> {
+                  if (store.shunned) {
+                    store.node.world.reach(RarePath.SLOW_MEMBER_BROKE_OFF);
+                    done.accept(store.node.name);
+                    return;
+                  }
                   if (culprit.equals(NO_ONE)) {
                     store.disk.sync(block);
                     resting.put(block, Frames.storedEnd(extent));

@@ -37,6 +37,7 @@ final class Store {
   final Pipelines pipelines;
   long incarnation;
   String clusterId;
+  boolean shunned;
   private final Map<Integer, Keeper> keepers = new TreeMap<>();
   private final Set<String> outOfReach = new TreeSet<>();
   private boolean beating;
@@ -104,6 +105,7 @@ final class Store {
             .addAllOpenBlocks(pipelines.openBlocks());
     keepers.values().forEach(keeper -> keeper.state.report(report));
     disk.ids().report(report);
+    report.addDisksBuilder().setBytesPerSecond(machine.slow ? 10_000_000 : 200_000_000);
     report.getListingBuilder().addAllGroups(keepers.keySet());
     meta.<Optional<HeartbeatReply>>call(
         (leader, reply) -> leader.heartbeat(report.build(), reply), this::answered);
@@ -141,6 +143,7 @@ final class Store {
     keepers.forEach((group, keeper) -> keeper.state.assign(byGroup.get(group)));
     keepers.values().forEach(Keeper::wake);
     pipelines.openBlocks.retireSealed(reply.getSealedBlocksList());
+    shunned = reply.getShunned();
     reply.getToCheckList().forEach(this::check);
   }
 
@@ -202,6 +205,8 @@ final class Store {
 
   /** Mostly quick, and sometimes as slow as a disk that hangs. */
   long diskDelay() {
-    return node.world.chance(0.03) ? node.world.between(50 * MILLI, 4 * SECOND) : 5 * MILLI;
+    return node.world.chance(machine.slow ? 0.3 : 0.03)
+        ? node.world.between(50 * MILLI, 4 * SECOND)
+        : 5 * MILLI;
   }
 }

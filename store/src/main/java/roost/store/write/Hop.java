@@ -97,6 +97,11 @@ final class Hop {
     }
   }
 
+  /** Ends the session, and takes the blame. What it has acknowledged stands. */
+  void breakOff(String reason) {
+    upstream.fail(localWorker.self().getName(), reason);
+  }
+
   private @Nullable Downstream connect(Rpc rpc) throws RoostException {
     int next = place.getHop() + 1;
     if (next < place.getPipelineCount()) {
@@ -202,8 +207,7 @@ final class Hop {
     if (copy != null && !copy.madeNoProgress() && !localWorker.disk().isJammed()) {
       diskWorkedAt = now;
     } else if (now - diskWorkedAt >= STUCK_DISK.toNanos()) {
-      upstream.fail(
-          localWorker.self().getName(), "its disk hung for " + STUCK_DISK.toSeconds() + " s");
+      breakOff("its disk hung for " + STUCK_DISK.toSeconds() + " s");
     }
   }
 }

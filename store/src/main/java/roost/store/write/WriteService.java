@@ -94,6 +94,11 @@ public final class WriteService {
     openBlocks.retireSealed(blocks);
   }
 
+  /** Sends the writers that pass through this slow worker elsewhere. It doesn't wait. */
+  public void breakOffSessions() {
+    hops.forEach(hop -> Thread.startVirtualThread(() -> hop.breakOff("it is too slow")));
+  }
+
   /** Call it once in each period. */
   public void endSessionsOfLostMembers(Duration period) {
     hops.forEach(hop -> hop.endIfSenderIsLost(meta.rpc(), period));

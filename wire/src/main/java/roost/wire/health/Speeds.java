@@ -30,12 +30,24 @@ public final class Speeds {
 
   Speeds(List<Heartbeat> reports) {
     usualDisk =
-        median(
-            reports.stream()
-                .flatMap(report -> report.getDisksList().stream())
-                .mapToLong(DiskReport::getBytesPerSecond));
+        usualOf(reports.stream().flatMap(report -> report.getDisksList().stream()).toList());
     usualCore = median(reports.stream().mapToLong(Heartbeat::getCoreSpeed));
     reports.forEach(this::weigh);
+  }
+
+  /** A quick disk with light work is never measured, but a slow one that has the same work is. */
+  private static long usualOf(List<DiskReport> disks) {
+    long measured = median(disks.stream().mapToLong(DiskReport::getBytesPerSecond));
+    return measured > 0 || disks.stream().allMatch(disk -> disk.getBytesPerSecond() == 0)
+        ? measured
+        : median(disks.stream().mapToLong(Speeds::leastSpeedOf));
+  }
+
+  /** What it has moved may have come from the page cache. */
+  private static long leastSpeedOf(DiskReport disk) {
+    return disk.getBytesPerSecond() > 0
+        ? disk.getBytesPerSecond()
+        : Math.min(disk.getMovedPerSecond(), SOUND_DISK_BYTES_PER_SECOND);
   }
 
   private void weigh(Heartbeat report) {
@@ -69,6 +81,10 @@ public final class Speeds {
   /** The workers that have a slow part. */
   public Set<String> slow() {
     return Set.copyOf(slowParts.keySet());
+  }
+
+  public boolean isSlow(String worker) {
+    return slowParts.containsKey(worker);
   }
 
   /** Each in words. */

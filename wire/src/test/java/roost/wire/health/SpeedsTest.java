@@ -32,6 +32,16 @@ class SpeedsTest {
     assertThat(new Speeds(List.of(report("a", 9, 200), report("b", 1, 2))).slow()).isEmpty();
   }
 
+  @Test
+  void disksThatWereNeverMeasuredCountWithWhatTheyMove() {
+    Heartbeat.Builder light = Heartbeat.newBuilder().setWorker("light");
+    light.addDisksBuilder().setMovedPerSecond(9_000_000);
+    light.addDisksBuilder().setMovedPerSecond(8_000_000);
+
+    assertThat(new Speeds(List.of(light.build(), report("a", 0, 2))).slow()).containsExactly("a");
+    assertThat(new Speeds(List.of(light.build(), report("a", 0, 30))).slow()).isEmpty();
+  }
+
   private static Heartbeat report(String worker, long core, long... megabytesPerSecond) {
     Heartbeat.Builder report = Heartbeat.newBuilder().setWorker(worker).setCoreSpeed(core);
     for (long speed : megabytesPerSecond) {
