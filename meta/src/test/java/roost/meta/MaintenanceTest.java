@@ -220,4 +220,21 @@ class MaintenanceTest {
         .filter(worker -> worker.up && worker.copies.containsKey(group.getId()))
         .count();
   }
+
+  @Test
+  void noWaveHasAWorkerAndTheNextInItsRackWhichHasItsMirror() throws Exception {
+    TestCluster idle = new TestCluster(10, 9, 1);
+
+    assertThat(idle.leader.waves(List.copyOf(idle.workers.keySet())).getWavesList())
+        .allSatisfy(
+            wave ->
+                assertThat(wave.getNamesList())
+                    .noneMatch(
+                        name ->
+                            wave.getNamesList()
+                                .contains(
+                                    TestCluster.rack(name)
+                                        + "w"
+                                        + (Integer.parseInt(name.split("w", -1)[1]) % 9 + 1))));
+  }
 }

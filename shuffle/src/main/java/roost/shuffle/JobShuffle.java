@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.shuffle.files.ShuffleFolder;
+import roost.shuffle.home.Excerpts;
 import roost.shuffle.home.JobHome;
 import roost.shuffle.home.Lots;
 import roost.shuffle.kept.KeptSearch;
@@ -153,9 +154,12 @@ public final class JobShuffle implements AutoCloseable {
             }
           }
         };
+    Excerpts.Search search =
+        () -> KeptSearch.sourcesOf(job.getBoundaries().getKept().getId(), services.meta());
+    Excerpts excerpts = new Excerpts(job, shelves, search, services.puller(), uplink);
     return new Parts(
         source,
-        new JobHome(id, layout, services.puller(), uplink, shelves, listener),
+        new JobHome(id, layout, services.puller(), uplink, shelves, excerpts, listener),
         List.of(records, notices),
         kept);
   }

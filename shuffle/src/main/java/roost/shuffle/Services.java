@@ -6,13 +6,14 @@ import roost.shuffle.home.Puller;
 import roost.shuffle.kept.KeptShuffles;
 import roost.shuffle.source.Outputs;
 import roost.throttle.Throttle;
+import roost.wire.members.MetaClient;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Rpc;
 
 /** What all of a worker's jobs share of the shuffle. */
 record Services(
     WorkerInfo self,
-    Rpc rpc,
+    MetaClient meta,
     Throttle throttle,
     Disks disks,
     Outputs outputs,
@@ -20,4 +21,8 @@ record Services(
     Puller puller,
     KeptShuffles kept,
     int batchBytes,
-    long mostMaps) {}
+    long mostMaps) {
+  Rpc rpc() {
+    return meta.rpc();
+  }
+}

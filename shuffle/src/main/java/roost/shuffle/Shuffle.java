@@ -105,7 +105,7 @@ public final class Shuffle implements Closeable {
     services =
         new Services(
             self,
-            meta.rpc(),
+            meta,
             throttle,
             disks,
             outputs,
@@ -191,7 +191,14 @@ public final class Shuffle implements Closeable {
       prepareToAdopt(pull, job == null ? _ -> true : job::mayVerify);
     }
     try (var _ = Priorities.assume(job == null ? Priority.NORMAL : job.priority())) {
-      new PullAnswer(services.outputs(), pull, job == null ? null : job.log(), home, uplink).send();
+      new PullAnswer(
+              services.outputs(),
+              pull,
+              job == null ? null : job.log(),
+              home,
+              uplink,
+              services.memory())
+          .send();
     }
   }
 

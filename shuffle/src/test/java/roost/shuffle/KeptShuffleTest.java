@@ -55,6 +55,7 @@ class KeptShuffleTest {
   private long crossRackBytes;
   private Set<Integer> mapsWithoutMirrors = Set.of();
   private int nights;
+  private long digest;
 
   @BeforeEach
   void firstNight() throws Exception {
@@ -67,11 +68,12 @@ class KeptShuffleTest {
     cluster.close();
   }
 
+  /** File 50 has keys of the middle partition only. */
   private static List<Pair> pairs(int file) {
     Random random = new Random(file);
     List<Pair> pairs = new ArrayList<>();
     for (int i = 0; i < 1500; i++) {
-      String key = "%03d".formatted(random.nextInt(1000));
+      String key = "%03d".formatted(file == 50 ? random.nextInt(300, 600) : random.nextInt(1000));
       int partition = (int) PARTITIONS.stream().filter(first -> first.compareTo(key) <= 0).count();
       pairs.add(new Pair(partition, key, i + "x".repeat(100) + "<file" + file + ">"));
     }
@@ -95,6 +97,7 @@ class KeptShuffleTest {
       }
       assertThat(got.equals(expected)).as("every record, once and in order").isTrue();
       crossRackBytes = job.crossRackBytes();
+      digest = job.digest;
       mapsWithoutMirrors = job.mapsWithoutMirrors;
     }
     return Set.copyOf(mapped);
@@ -210,6 +213,38 @@ class KeptShuffleTest {
     assertThat(night(PARTITIONS)).isEmpty();
     cluster.worker(1).start();
     assertThat(night(PARTITIONS)).isEmpty();
+  }
+
+  @Test
+  void aFollowUpFetchesOnlyItsKeysOfADeadHomesPartitionAndRunsNoMap() throws Exception {
+    awaitMirrors();
+    long whole = crossRackBytes;
+    files.add(50);
+    files.remove(Integer.valueOf(7));
+    night(PARTITIONS);
+    TestCluster.await(() -> savedMirrors() == MAPS + 1);
+    cluster.worker(1).stop();
+
+    try (TestJob job = cluster.keptJob(PARTITIONS, List.of(), "400", "402", "410", "411")) {
+      assertThat(job.recall(digest, 1).getForgotten()).isFalse();
+
+      Stream<Pair> all = files.stream().sorted().flatMap(file -> pairs(file).stream());
+      assertThat(job.reduce(0, null))
+          .isEqualTo(TestJob.sorted(all.filter(pair -> pair.key().matches("400|401|410"))))
+          .anyMatch(record -> record.endsWith("<file50>"));
+      assertThat(job.crossRackBytes()).isLessThan(whole / 100);
+    }
+  }
+
+  @Test
+  void aFollowUpNeedsTheMapsIfASourceIsGoneToo() throws Exception {
+    awaitMirrors();
+    cluster.worker(1).stop();
+    cluster.worker(2).stop();
+
+    try (TestJob job = cluster.keptJob(PARTITIONS, List.of(), "400", "402")) {
+      assertThat(job.recall(digest, 1).getForgotten()).isTrue();
+    }
   }
 
   @Test

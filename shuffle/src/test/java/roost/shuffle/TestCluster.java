@@ -168,9 +168,10 @@ final class TestCluster implements AutoCloseable {
     return new TestJob(this, JobRecord.newBuilder().setId(++jobs).build(), reduces);
   }
 
-  TestJob keptJob(List<String> partitionKeys, List<String> partKeys) {
+  TestJob keptJob(List<String> partitionKeys, List<String> partKeys, String... keyRanges) {
     JobRecord.Builder job = JobRecord.newBuilder().setId(++jobs);
     job.getSpecBuilder().setKeptForm("form").setRangePartitioned(true);
+    Stream.of(keyRanges).map(ByteString::copyFromUtf8).forEach(job.getSpecBuilder()::addKeyRanges);
     partKeys.forEach(key -> job.getBoundariesBuilder().addKeys(ByteString.copyFromUtf8(key)));
     KeptLayout.Builder layout = job.getBoundariesBuilder().getKeptBuilder().setId(7);
     partitionKeys.forEach(key -> layout.addKeys(ByteString.copyFromUtf8(key)));

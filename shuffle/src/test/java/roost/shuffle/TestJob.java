@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,7 +81,7 @@ final class TestJob implements AutoCloseable {
   private final Map<Worker, PartitionsReady> ready = new ConcurrentHashMap<>();
   private final Map<Integer, Made> made = Collections.synchronizedMap(new TreeMap<>());
   private final Set<Integer> rerunning = new HashSet<>();
-  private long digest;
+  long digest;
   private volatile MapOutputs list = MapOutputs.getDefaultInstance();
 
   /** Partitions go round the workers that are up. */
@@ -281,6 +282,18 @@ final class TestJob implements AutoCloseable {
     rerunning.forEach(map -> whole.setSources(map, -1));
     MapOutputs word = (wantingList.contains(home) ? whole : outline).build();
     Optional.ofNullable(shuffles.get(home)).ifPresent(shuffle -> shuffle.sources(word));
+  }
+
+  /** Asks the homes for what an earlier job read, and returns the word of this partition's. */
+  PartitionsReady recall(long earlier, int partition) throws Exception {
+    digest = earlier;
+    MapOutputs word =
+        MapOutputs.newBuilder().setJob(record.getId()).setDigest(digest).setRecalled(true).build();
+    shuffles.values().forEach(shuffle -> shuffle.sources(word));
+    Supplier<PartitionsReady> said =
+        () -> ready.getOrDefault(homes[partition], PartitionsReady.getDefaultInstance());
+    TestCluster.await(() -> isReady(partition) || said.get().getForgotten());
+    return said.get();
   }
 
   boolean isReady(int partition) {

@@ -25,7 +25,12 @@ public final class KeyRanges {
   private final List<ByteString> edges;
 
   public KeyRanges(JobSpec spec) {
-    edges = isFollowUp(spec) ? spec.getKeyRangesList() : List.of(ByteString.EMPTY);
+    this(spec.getKeyRangesList());
+  }
+
+  /** Without edges, it has all keys. */
+  public KeyRanges(List<ByteString> edges) {
+    this.edges = edges.isEmpty() ? List.of(ByteString.EMPTY) : edges;
   }
 
   /** Whether the job reduces only some keys. It is then taken to be short, and on kept input. */

@@ -63,9 +63,7 @@ public final class Adoption {
   private final Map<Long, BitSet> claimed = new LinkedHashMap<>();
   private final Map<Long, FoundOutput> outputsById = new HashMap<>();
 
-  /** The map has {@code otherBytes} of input besides these cells. */
-  Adoption(List<FoundOutput> outputs, List<Cell> cells, long otherBytes)
-      throws InvalidProtocolBufferException {
+  Adoption(List<FoundOutput> outputs) throws InvalidProtocolBufferException {
     // Where two have a cell, the homes are surer to have the newer.
     for (FoundOutput output :
         outputs.stream()
@@ -90,16 +88,14 @@ public final class Adoption {
             new Earlier(output, cell));
       }
     }
-    if (!found.isEmpty()) {
-      leaveSomeToMend(cells, otherBytes);
-    }
   }
 
-  private void leaveSomeToMend(List<Cell> cells, long otherBytes) {
+  /** The map has {@code otherBytes} of input besides these cells. */
+  Adoption leaveSomeToMend(List<Cell> cells, long otherBytes) {
     Map<Long, List<Address>> byOutput = new HashMap<>();
     List<Address> toMend = new ArrayList<>();
     for (Cell cell : cells) {
-      Earlier earlier = found.get(Address.of(cell));
+      Earlier earlier = earlier(cell);
       if (earlier != null) {
         (earlier.output.getMirror()
                 ? toMend
@@ -118,6 +114,7 @@ public final class Adoption {
       found.remove(address);
       left -= address.bytes;
     }
+    return this;
   }
 
   /** Asks the launch's kept sources, if there are any. */
@@ -125,18 +122,18 @@ public final class Adoption {
       throws IOException {
     Launch launch = attempt.launch();
     if (launch.getKeptSourcesCount() == 0 || launch.getAdoptsNothing() || cells.isEmpty()) {
-      return new Adoption(List.of(), cells, otherBytes);
+      return new Adoption(List.of());
     }
     BlockRanges ranges = new BlockRanges();
     cells.forEach(cell -> ranges.add(cell.block(), cell.offset()));
     boolean noMirrors =
         launch.getNoMirrors() || attempt.job().setup().getJob().getSpec().hasMends();
-    return new Adoption(
-        KeptSources.ask(attempt, FindKept.newBuilder().addAllRanges(ranges.toList())).stream()
-            .filter(output -> !output.getMirror() || !noMirrors)
-            .toList(),
-        cells,
-        otherBytes);
+    Adoption all =
+        new Adoption(
+            KeptSources.ask(attempt, FindKept.newBuilder().addAllRanges(ranges.toList())).stream()
+                .filter(output -> !output.getMirror() || !noMirrors)
+                .toList());
+    return launch.getMendsNothing() ? all : all.leaveSomeToMend(cells, otherBytes);
   }
 
   /** Adopts the cells whose notes their sources give. Returns the others, which must be mapped. */

@@ -46,12 +46,11 @@ class AdoptionTest {
   void eachCellIsClaimedOnceFromTheNewestOutputThatIsNoMirror() throws IOException {
     Adoption adoption =
         new Adoption(
-            List.of(
-                output(3, cells.subList(0, 60)).setMirror(true).build(),
-                output(2, cells.subList(10, 20)).build(),
-                output(1, cells.subList(0, 60)).build()),
-            cells,
-            0);
+                List.of(
+                    output(3, cells.subList(0, 60)).setMirror(true).build(),
+                    output(2, cells.subList(10, 20)).build(),
+                    output(1, cells.subList(0, 60)).build()))
+            .leaveSomeToMend(cells, 0);
 
     assertThat(mapped(adoption)).isEqualTo(cells.subList(60, 64));
     assertThat(adoption.claims())
@@ -65,12 +64,16 @@ class AdoptionTest {
     KeptCells.Builder kept = KeptCells.parseFrom(other.getCells()).toBuilder().setBuild("other");
     other.setCells(kept.build().toByteString());
 
-    assertThat(mapped(new Adoption(List.of(other.build()), cells, 0))).isEqualTo(cells);
+    assertThat(mapped(new Adoption(List.of(other.build())).leaveSomeToMend(cells, 0)))
+        .isEqualTo(cells);
   }
 
   @Test
   void aSixteenthOfWhatOnlyAMirrorHasIsMappedAgain() throws IOException {
-    assertThat(mapped(new Adoption(List.of(output(1, cells).setMirror(true).build()), cells, 0)))
+    assertThat(
+            mapped(
+                new Adoption(List.of(output(1, cells).setMirror(true).build()))
+                    .leaveSomeToMend(cells, 0)))
         .hasSize(4);
   }
 
@@ -80,6 +83,8 @@ class AdoptionTest {
         new ArrayList<>(List.of(output(100, cells.subList(42, 64)).build()));
     IntStream.range(0, 42).forEach(i -> outputs.add(output(i, cells.subList(i, i + 1)).build()));
 
-    assertThat(mapped(new Adoption(outputs, cells, 0))).hasSize(3).isSubsetOf(cells.subList(0, 42));
+    assertThat(mapped(new Adoption(outputs).leaveSomeToMend(cells, 0)))
+        .hasSize(3)
+        .isSubsetOf(cells.subList(0, 42));
   }
 }

@@ -65,8 +65,8 @@ public final class Script {
   public final List<Long> roomWantedFor = new ArrayList<>();
   public final List<String> dropped = new ArrayList<>();
   public final Map<Integer, List<String>> groups = new HashMap<>();
-  public final SchedulerCore core =
-      new SchedulerCore(EPOCH, 1, 0, this::locate, new HealthView(Duration.ZERO, 0));
+  public final HealthView health = new HealthView(Duration.ZERO, 0);
+  public final SchedulerCore core = new SchedulerCore(EPOCH, 1, 0, this::locate, health);
   private final Map<String, List<SchedulerOrder>> orders = new HashMap<>();
   private final Map<String, Long> speaking = new LinkedHashMap<>();
   private final List<String> workerBySession = new ArrayList<>();

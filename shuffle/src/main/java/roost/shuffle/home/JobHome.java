@@ -2,7 +2,6 @@ package roost.shuffle.home;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +11,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -63,6 +64,7 @@ public final class JobHome implements AutoCloseable {
   private final Puller puller;
   private final Uplink uplink;
   private final Shelves shelves;
+  private final Excerpts excerpts;
   private final Listener listener;
   private final Map<Lot, PullPlan> plans = new LinkedHashMap<>();
 
@@ -86,7 +88,14 @@ public final class JobHome implements AutoCloseable {
   private boolean closed;
 
   public JobHome(
-      long job, Layout layout, Puller puller, Uplink uplink, Shelves shelves, Listener listener) {
+      long job,
+      Layout layout,
+      Puller puller,
+      Uplink uplink,
+      Shelves shelves,
+      Excerpts excerpts,
+      Listener listener) {
+    this.excerpts = excerpts;
     this.job = job;
     this.layout = layout;
     this.puller = puller;
@@ -221,7 +230,14 @@ public final class JobHome implements AutoCloseable {
     Puller.Outcome outcome = new Puller.Outcome(false, 0);
     try {
       outcome =
-          puller.pull(job, lot, order, source, uplink, message -> received(plan, order, message));
+          puller.pull(
+              job,
+              lot,
+              order,
+              List.of(),
+              source,
+              uplink,
+              message -> received(plan, order, message));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
@@ -245,24 +261,45 @@ public final class JobHome implements AutoCloseable {
     long digest = named.getDigest();
     boolean recalls = named.getRecalled();
     PartitionsReady.Builder ready = PartitionsReady.newBuilder().setJob(job).setDigest(digest);
-    List<Selection> selections = new ArrayList<>();
+    Map<Integer, Records> whole = new TreeMap<>();
     plans.forEach(
         (lot, plan) -> {
-          Selection selection = selectionOf(lot, plan, digest);
-          if (selection == null) {
-            ready.setForgotten(recalls).setWantsList(ready.getWantsList() || plan.wantsList());
-          } else {
-            selections.add(selection);
-            lot.expectReaders();
-            lot.partitions().stream().filter(this::isReported).forEach(ready::addPartitions);
+          for (int partition : lot.partitions().stream().filter(partitions::contains).toList()) {
+            CompletableFuture<Optional<Records>> records = recordsOf(partition, lot, digest);
+            if (records.isDone()) {
+              records
+                  .join()
+                  .ifPresentOrElse(
+                      found -> whole.put(partition, found),
+                      () ->
+                          ready
+                              .setForgotten(recalls)
+                              .setWantsList(ready.getWantsList() || plan.wantsList()));
+            }
           }
         });
-    if (!ready.build().equals(reported)) {
+    List<Records> distinct = whole.values().stream().distinct().toList();
+    distinct.forEach(records -> records.lot().expectReaders());
+    whole.keySet().removeIf(partition -> !isReported(partition));
+    if (!ready.addAllPartitions(whole.keySet()).build().equals(reported)) {
       reported = ready.build();
-      listener.send(WorkerEvent.newBuilder().setReady(withSizes(ready)).build());
-      selections.forEach(selection -> listener.adopted(selection.outputs()));
+      listener.send(WorkerEvent.newBuilder().setReady(withSizes(ready, whole)).build());
+      distinct.forEach(records -> listener.adopted(records.selection().outputs()));
       notifyAll();
     }
+  }
+
+  /** All that the job reads of one of the lot's partitions. Empty if the maps must bring more. */
+  private CompletableFuture<Optional<Records>> recordsOf(int partition, Lot lot, long digest) {
+    Optional<Selection> selection =
+        Optional.ofNullable(selectionOf(lot, Objects.requireNonNull(plans.get(lot)), digest));
+    return selection.isEmpty() && toRecall.equals(OptionalLong.of(digest))
+        ? excerpts.of(partition, digest, this::wake)
+        : CompletableFuture.completedFuture(selection.map(whole -> new Records(lot, whole)));
+  }
+
+  private synchronized void wake() {
+    notifyAll();
   }
 
   /** Null until the lot has all of the map outputs with this digest. */
@@ -280,19 +317,18 @@ public final class JobHome implements AutoCloseable {
    * Records are called ready together with each reduce's share of them, so only once it has one.
    */
   private boolean isReported(int partition) {
-    return partitions.contains(partition) && (layout.isCut() || partition == shelves.notices);
+    return layout.isCut() || partition == shelves.notices;
   }
 
   /** The scheduler starts the largest reduces first, and each where most of it lies. */
-  private PartitionsReady.Builder withSizes(PartitionsReady.Builder ready) {
-    Set<Integer> whole = Set.copyOf(ready.getPartitionsList());
-    for (int reduce : whole.stream().flatMapToInt(layout::reducesNear).distinct().toArray()) {
+  private PartitionsReady.Builder withSizes(
+      PartitionsReady.Builder ready, Map<Integer, Records> whole) {
+    for (int reduce :
+        whole.keySet().stream().flatMapToInt(layout::reducesNear).distinct().toArray()) {
       long bytes = 0;
       for (int partition : layout.partitionsOf(reduce)) {
-        for (Lot lot : whole.contains(partition) ? plans.keySet() : Set.<Lot>of()) {
-          bytes +=
-              lot.partitions().contains(partition) ? lot.bytesIn(partition, rangeOf(reduce)) : 0;
-        }
+        Records records = whole.get(partition);
+        bytes += records == null ? 0 : records.lot().bytesIn(partition, rangeOf(reduce));
       }
       if (bytes > 0) {
         ready.putBytesByReduce(reduce, bytes);
@@ -332,6 +368,7 @@ public final class JobHome implements AutoCloseable {
     findLots();
     plans.values().forEach(PullPlan::startOver);
     recalled.clear();
+    excerpts.forget();
     reportReady();
   }
 
@@ -339,10 +376,14 @@ public final class JobHome implements AutoCloseable {
       throws RoostException, InterruptedException {
     long deadline = System.nanoTime() + PATIENCE_FOR_READY.toNanos();
     for (long left = 1; left > 0 && !closed; left = deadline - System.nanoTime()) {
-      for (Map.Entry<Lot, PullPlan> entry : plans.entrySet()) {
-        Selection selection = selectionOf(entry.getKey(), entry.getValue(), request.getDigest());
-        if (selection != null && entry.getKey().partitions().contains(request.getPartition())) {
-          return new PartitionReader(entry.getKey(), selection, request);
+      for (Lot lot : plans.keySet()) {
+        Optional<Records> records =
+            lot.partitions().contains(request.getPartition())
+                ? recordsOf(request.getPartition(), lot, request.getDigest())
+                    .getNow(Optional.empty())
+                : Optional.empty();
+        if (records.isPresent()) {
+          return new PartitionReader(records.get().lot(), records.get().selection(), request);
         }
       }
       TimeUnit.NANOSECONDS.timedWait(this, left);

@@ -194,6 +194,7 @@ public final class Lot {
           bookmark.toBuilder()
               .setSource(source)
               .setWhole(true)
+              .setEmpty(end.getEmpty())
               .setPurged(BitSets.union(bookmark.getPurged(), end.getPurged()))
               .build());
     }
@@ -220,7 +221,10 @@ public final class Lot {
     // An output that has no records here need not outlive its job.
     LongPredicate matters =
         output -> !bookmark(output).getWhole() || bookmark(output).getHasRecords();
-    selections.putLast(digest, selection.save(matters).setDigest(digest).build());
+    SavedSelection.Builder elsewhere =
+        selection.save(matters.negate().and(output -> !bookmark(output).getEmpty()));
+    selections.putLast(
+        digest, selection.save(matters).setDigest(digest).setElsewhere(elsewhere).build());
     if (selections.size() > MOST_SELECTIONS) {
       selections.pollFirstEntry();
     }
@@ -231,6 +235,13 @@ public final class Lot {
     Optional<SavedSelection> saved = Optional.ofNullable(selections.get(digest));
     saved.ifPresent(used -> selections.putLast(digest, used));
     return saved.map(Selection::of).filter(selection -> selection.isCoveredBy(this::bookmark));
+  }
+
+  /** All that a job read under this digest, in whichever partition. */
+  synchronized Optional<Selection> recallForOthers(long digest) {
+    return Optional.ofNullable(selections.get(digest))
+        .filter(SavedSelection::hasElsewhere)
+        .map(saved -> Selection.of(saved.toBuilder().mergeFrom(saved.getElsewhere()).build()));
   }
 
   /** Empty unless the lot has all of the selection, which must be complete. */

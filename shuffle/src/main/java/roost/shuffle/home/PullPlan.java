@@ -54,7 +54,7 @@ public final class PullPlan {
 
   private static final long WORTH_ASKING_AGAIN_BYTES = 64 << 10;
   private static final long REPORT_AGAIN = Duration.ofSeconds(1).toNanos();
-  private static final int MOST_NAMED = 2000;
+  static final int MOST_NAMED = 2000;
 
   /**
    * A pull to make. With nothing wanted by name, it follows the source's log.
@@ -197,7 +197,11 @@ public final class PullPlan {
     int lanes = narrow ? LANES * NARROW_PER_LANE : LANES;
     for (String name = rounds.next(lanes, now); name != null; name = rounds.next(lanes, now)) {
       Source source = source(name, now);
-      List<WantedOutput> wanted = askable(source).limit(MOST_NAMED).map(this::rest).toList();
+      List<WantedOutput> wanted =
+          askable(source)
+              .limit(MOST_NAMED)
+              .map(output -> restOf(output, bookmarks.apply(output)))
+              .toList();
       source.finishing = goesByOutline() && unfinished.contains(name);
       if (named == null || source.finishing || !wanted.isEmpty()) {
         return new Order(name, source.cursor, wanted, rounds.isFailing(name), narrow);
@@ -219,10 +223,10 @@ public final class PullPlan {
         .filter(output -> !source.lacking.contains(output));
   }
 
-  private WantedOutput rest(long output) {
+  static WantedOutput restOf(long output, Bookmark bookmark) {
     return WantedOutput.newBuilder()
         .setOutput(output)
-        .setFromBatch(bookmarks.apply(output).getNextBatch())
+        .setFromBatch(bookmark.getNextBatch())
         .build();
   }
 

@@ -1,6 +1,8 @@
 package roost.shuffle.home;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -49,6 +51,7 @@ public final class Puller {
       long job,
       Lot lot,
       PullPlan.Order order,
+      List<ByteString> keyRanges,
       WorkerInfo source,
       Uplink uplink,
       Consumer<Pulled> messages)
@@ -68,6 +71,7 @@ public final class Puller {
             .setLimit(memory.pullBytes() / PullPlan.NARROW_PER_LANE * width)
             .addAllWanted(order.wanted())
             .setCursor(order.cursor())
+            .addAllKeyRanges(keyRanges)
             .build();
     long bytes = 0;
     try (Exchange exchange =

@@ -1,7 +1,10 @@
 package roost.shuffle.kept;
 
+import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -9,11 +12,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.shuffle.task.MapOutput;
 import roost.wire.RoostException;
+import roost.wire.members.MetaClient;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundKept;
 import roost.wire.proto.FoundOutput;
 import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WorkerState;
 import roost.wire.rpc.Rpc;
 
 /** Asks several sources at once for the cells that they have kept. */
@@ -62,6 +67,26 @@ public final class KeptSearch {
         found.stream()
             .filter(output -> !output.getMirror() || !whole.contains(output.getOutput()))
             .toList());
+  }
+
+  /** By output, the worker that has it, or else its mirror. */
+  public static Map<Long, WorkerInfo> sourcesOf(long shuffle, MetaClient meta) throws IOException {
+    Map<String, WorkerInfo> peers =
+        meta.peers().getWorkersList().stream()
+            .map(WorkerState::getWorker)
+            .filter(peer -> !peer.getSilent())
+            .collect(Collectors.toMap(WorkerInfo::getName, peer -> peer));
+    FindKept request =
+        FindKept.newBuilder()
+            .setShuffle(shuffle)
+            .setAll(true)
+            .addAllSources(peers.values())
+            .build();
+    Map<Long, WorkerInfo> sources = new HashMap<>();
+    for (FoundOutput found : ask(meta.rpc(), request).getOutputsList()) {
+      sources.computeIfAbsent(found.getOutput(), _ -> peers.get(found.getSource()));
+    }
+    return sources;
   }
 
   private static FoundKept askOne(Rpc rpc, WorkerInfo source, FindKept question) {

@@ -266,7 +266,8 @@ public final class KeptShuffle {
       boolean wanted =
           named.contains(entry.getKey())
               ? !request.getInventories() || output.inventory() != null
-              : request.getRangesList().stream().anyMatch(output.ranges()::overlaps);
+              : request.getAll()
+                  || request.getRangesList().stream().anyMatch(output.ranges()::overlaps);
       if (wanted && outputs.get(entry.getKey()) != null) {
         found
             .addOutputsBuilder()
@@ -277,7 +278,9 @@ public final class KeptShuffle {
             .setCells(
                 request.getInventories()
                     ? output.encodedInventory()
-                    : named.isEmpty() ? output.encodedCells() : ByteString.EMPTY);
+                    : named.isEmpty() && !request.getAll()
+                        ? output.encodedCells()
+                        : ByteString.EMPTY);
       }
     }
     return KeptSearch.answerOf(found.getOutputsList());

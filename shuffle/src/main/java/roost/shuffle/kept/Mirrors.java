@@ -3,7 +3,6 @@ package roost.shuffle.kept;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -19,6 +18,7 @@ import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
 import roost.shuffle.streams.Payloads;
 import roost.throttle.Throttle;
+import roost.wire.Mates;
 import roost.wire.RoostException;
 import roost.wire.members.MetaClient;
 import roost.wire.methods.ShuffleMethods;
@@ -105,20 +105,8 @@ public final class Mirrors {
     }
   }
 
-  /** The next live machines by name, those in this rack first. */
   private List<WorkerInfo> mates() throws IOException {
-    return meta.peers().getWorkersList().stream()
-        .map(WorkerState::getWorker)
-        .filter(
-            peer ->
-                !peer.getMachine().equals(self.getMachine())
-                    && !peer.getSilent()
-                    && !peer.getDraining())
-        .sorted(
-            Comparator.<WorkerInfo, Boolean>comparing(
-                    peer -> !peer.getRack().equals(self.getRack()))
-                .thenComparing(peer -> peer.getName().compareTo(self.getName()) < 0)
-                .thenComparing(WorkerInfo::getName))
+    return Mates.of(self, meta.peers().getWorkersList().stream().map(WorkerState::getWorker))
         .limit(MATES_TO_TRY)
         .toList();
   }

@@ -1,5 +1,6 @@
 package roost.shuffle.records;
 
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -8,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
+import roost.api.Bytes;
+import roost.wire.KeyRanges;
 import roost.wire.RoostException;
 import roost.wire.proto.BatchIndex;
 import roost.wire.proto.BatchIndexOrBuilder;
@@ -112,6 +115,19 @@ public record Batch(long output, int number, BatchIndex index, byte[] bytes) {
 
   /** A copy with only the records of some origins. */
   public Batch filter(Predicate<Origin> keeps) {
+    return filter(keeps, _ -> true);
+  }
+
+  /** A copy with only the records of some keys. */
+  public Batch within(KeyRanges ranges) {
+    return filter(
+        _ -> true,
+        key ->
+            ranges.contain(
+                UnsafeByteOperations.unsafeWrap(key.array(), key.offset(), key.length())));
+  }
+
+  private Batch filter(Predicate<Origin> keeps, Predicate<Bytes> keys) {
     BatchIndex.Builder kept = BatchIndex.newBuilder();
     ByteBuffer out = ByteBuffer.allocate(bytes.length);
     for (int partition : index.getPartitionsList()) {
@@ -121,10 +137,7 @@ public record Batch(long output, int number, BatchIndex index, byte[] bytes) {
       int records = 0;
       for (Stretch stretch : stretches) {
         if (keeps.test(stretch.origin())) {
-          Stretch.writeHeader(
-              out, stretch.origin(), stretch.records(), stretch.bytes().remaining());
-          out.put(stretch.bytes());
-          records += stretch.records();
+          records += stretch.copyTo(out, keys);
         }
       }
       if (records > 0) {

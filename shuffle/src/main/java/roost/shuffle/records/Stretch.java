@@ -3,6 +3,7 @@ package roost.shuffle.records;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import roost.api.Bytes;
 
 /**
@@ -35,6 +36,27 @@ public record Stretch(Origin origin, int records, ByteBuffer bytes) {
       at = readRecord(bytes.array(), at, new Bytes(), values.getLast());
     }
     return values;
+  }
+
+  /** Writes those of its records that have such keys as a stretch, if any, and counts them. */
+  int copyTo(ByteBuffer out, Predicate<Bytes> wanted) {
+    Bytes key = new Bytes();
+    Bytes value = new Bytes();
+    int header = out.position();
+    int kept = 0;
+    for (int at = bytes.arrayOffset(), left = records; left > 0; left--) {
+      int next = readRecord(bytes.array(), at, key, value);
+      if (wanted.test(key)) {
+        out.position(out.position() + (kept++ == 0 ? HEADER_BYTES : 0));
+        out.put(bytes.array(), at, next - at);
+      }
+      at = next;
+    }
+    if (kept > 0) {
+      writeHeader(
+          out.slice(header, HEADER_BYTES), origin, kept, out.position() - header - HEADER_BYTES);
+    }
+    return kept;
   }
 
   /** Whether its records fill it exactly. */

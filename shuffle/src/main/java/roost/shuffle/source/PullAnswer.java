@@ -11,9 +11,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import roost.shuffle.home.HomeMemory;
 import roost.shuffle.records.Batch;
 import roost.shuffle.streams.Payloads;
 import roost.shuffle.streams.Uplink;
+import roost.wire.KeyRanges;
 import roost.wire.RoostException;
 import roost.wire.proto.BatchIndex;
 import roost.wire.proto.Empty;
@@ -39,6 +41,7 @@ public final class PullAnswer {
   private final @Nullable JobLog log;
   private final Exchange home;
   private final Uplink uplink;
+  private final HomeMemory buffers;
   private final Pulled.Builder last = Pulled.newBuilder().setLast(false);
 
   /** The outputs that the home has been told it can't have. */
@@ -58,11 +61,17 @@ public final class PullAnswer {
 
   /** The log is null if this worker knows nothing of the job, and may still have kept outputs. */
   public PullAnswer(
-      Outputs outputs, Pull pull, @Nullable JobLog log, Exchange home, Uplink uplink) {
+      Outputs outputs,
+      Pull pull,
+      @Nullable JobLog log,
+      Exchange home,
+      Uplink uplink,
+      HomeMemory buffers) {
+    this.buffers = buffers;
     this.outputs = outputs;
     this.pull = pull;
-    // A map that reads notes is no home.
-    this.log = pull.getAdopting() ? null : log;
+    // Neither a map that reads notes nor an excerpt follows the log.
+    this.log = pull.getAdopting() || pull.getKeyRangesCount() > 0 ? null : log;
     this.home = home;
     this.uplink = uplink;
     lot = pull.getPartitionsList();
@@ -164,14 +173,37 @@ public final class PullAnswer {
     }
     if (!canGive(output)) {
       lack(output.id());
-    } else if (slices.isEmpty()) {
-      unsent.put(output, new Empties(batch, takeUnsent(output) + 1));
-    } else if (!LogReader.send(output, slices, home, index -> announce(batch, index))) {
-      lack(output.id());
+    } else if (pull.getKeyRangesCount() > 0) {
+      sendWantedKeys(batch, slices);
+    } else {
+      send(batch, slices);
     }
     passed += batch.bytes;
     served(batch.serial + 1, inMemory);
     return true;
+  }
+
+  private void send(HeldBatch batch, Slices slices) throws IOException {
+    Output output = batch.output;
+    if (slices.isEmpty()) {
+      unsent.put(output, new Empties(batch, takeUnsent(output) + 1));
+    } else if (!LogReader.send(output, slices, home, index -> announce(batch, index))) {
+      lack(output.id());
+    }
+  }
+
+  private void sendWantedKeys(HeldBatch batch, Slices all) throws IOException {
+    try (HomeMemory.Lease _ = buffers.leaseLargeBuffers(2L * all.bytes())) {
+      Slices wanted;
+      try {
+        wanted = all.within(new KeyRanges(pull.getKeyRangesList()));
+      } catch (RoostException e) {
+        batch.output.condemn(e);
+        lack(batch.output.id());
+        return;
+      }
+      send(batch, wanted);
+    }
   }
 
   /** Once false, it stays so. Notices read as empty when their job has ended. */

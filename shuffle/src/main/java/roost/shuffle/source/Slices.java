@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.function.IOConsumer;
 import roost.shuffle.records.Batch;
+import roost.wire.KeyRanges;
 import roost.wire.proto.BatchIndex;
 
 /** The slices of a batch that one reader wants. They are read and verified a window at a time. */
@@ -72,6 +73,15 @@ final class Slices {
     ByteBuffer bytes = ByteBuffer.allocate(bytes());
     copyTo(bytes::put);
     return bytes.flip();
+  }
+
+  /** Reads them all, and returns their records of these keys. */
+  Slices within(KeyRanges ranges) throws IOException {
+    Batch kept =
+        new Batch(batch.output.id(), batch.number, index(), joined().array()).within(ranges);
+    BitSet partitions = new BitSet();
+    kept.index().getPartitionsList().forEach(partitions::set);
+    return inMemory(batch, kept, partitions);
   }
 
   /** A damaged slice is CORRUPT before its last piece is given. */

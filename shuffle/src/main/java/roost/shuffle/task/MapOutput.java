@@ -43,6 +43,7 @@ public final class MapOutput implements AutoCloseable {
   private int records;
   private int batches;
   private long sent;
+  private boolean empty = true;
 
   /** Takes over an exchange that was opened with the same id. */
   public MapOutput(long id, Exchange worker, Layout layout, int batchBytes) {
@@ -92,6 +93,7 @@ public final class MapOutput implements AutoCloseable {
       Batch.describe(index, id, batches, partition, slice.records(), slice.bytes());
       contents.add(slice.bytes());
       if (partition < digested) {
+        empty = false;
         slice.stretches(id).forEach(stretch -> digests.add(partition, stretch));
       }
     }
@@ -129,7 +131,9 @@ public final class MapOutput implements AutoCloseable {
             .orElse(KeptCells.getDefaultInstance())
             .toByteArray();
     put(
-        PutPart.newBuilder().setEnd(end.setBatches(batches)).setBytes(content.length),
+        PutPart.newBuilder()
+            .setEnd(end.setBatches(batches).setEmpty(empty))
+            .setBytes(content.length),
         List.of(ByteBuffer.wrap(content)));
     worker.receive(Empty.parser());
     worker.finish();

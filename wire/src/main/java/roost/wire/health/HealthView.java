@@ -122,6 +122,12 @@ public final class HealthView {
     inMaintenance = Set.copyOf(names);
   }
 
+  /** See {@link Vitals#absentMillis}. */
+  public long absentMillis(String worker) {
+    Vitals vitals = workers.get(worker);
+    return vitals == null ? now() : vitals.absentMillis(now());
+  }
+
   public Speeds speeds() {
     return speeds;
   }

@@ -50,6 +50,7 @@ final class Launcher {
       job.shuffle.addMapper(worker);
       launch.setNoMirrors(task.barsMirrors).setKeyShare(job.plan.keyShare());
       launch.setAdoptsNothing(task.adoptsNothing);
+      launch.setMendsNothing(!job.shuffle.wave.awaited().isEmpty());
       kept = job.shuffle.kept.sourcesByGroup();
     } else if (task.readsShuffle()) {
       launch.setDigest(job.digest().orElseThrow());

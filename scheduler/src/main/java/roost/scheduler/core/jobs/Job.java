@@ -368,6 +368,7 @@ public final class Job {
     if (started) {
       followUp.tick();
     }
+    shuffle.wave.tick();
     shuffle.houseHomeless();
     advance();
     shuffle.announceSetup();

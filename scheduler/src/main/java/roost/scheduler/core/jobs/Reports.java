@@ -88,6 +88,11 @@ final class Reports {
       reasons.add(
           line("Map output is still arriving on " + names(awaited.stream().map(Worker::name))));
     }
+    List<String> wave = job.shuffle.awaitedWave();
+    if (!wave.isEmpty()) {
+      reasons.add(
+          line("Waiting for kept output on workers in maintenance: " + names(wave.stream())));
+    }
     if (!job.crew.spared().isEmpty()) {
       reasons.add(line("Too slow, and given no work: " + names(job.crew.spared().stream())));
     }

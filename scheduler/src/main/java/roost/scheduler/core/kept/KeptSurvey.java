@@ -117,6 +117,11 @@ public final class KeptSurvey {
     return settled;
   }
 
+  /** Whether it has been asked, and may yet answer. */
+  boolean awaits(String name) {
+    return awaited.contains(roster.find(name));
+  }
+
   /** Stops waiting if these partitions have homes with as many outputs as any has. */
   void settleIfFound(Set<Integer> partitions) {
     Map<Integer, Integer> outputs = new HashMap<>();
@@ -195,7 +200,7 @@ public final class KeptSurvey {
                     .forEach(
                         (partition, outputs) -> {
                           if (outputs > most.getOrDefault(partition, 0)
-                              && !roster.isWithdrawn(worker.name())) {
+                              && !roster.isLeaving(worker.name())) {
                             most.put(partition, outputs);
                             homes.put(partition, worker);
                           }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import roost.scheduler.core.kept.KeptSurvey;
+import roost.scheduler.core.kept.WaveWait;
 import roost.scheduler.core.tasks.Divisions;
 import roost.scheduler.core.tasks.Task;
 import roost.scheduler.core.tasks.TaskTable;
@@ -48,6 +49,7 @@ public final class ShuffleTracker {
   public final Briefings briefings;
   public final KeptSurvey kept;
   public final Reads reads;
+  public final WaveWait wave;
 
   private final Context context;
   private final Roster roster;
@@ -81,6 +83,7 @@ public final class ShuffleTracker {
     sources = new MapSources(record, plan.fingerprint(), tasks.maps.tasks.size());
     briefings = new Briefings(context, record.getId());
     kept = new KeptSurvey(context, roster, crew, record, plan);
+    wave = new WaveWait(context, roster, kept, tasks, plan);
     homes = new Homes(record.getId(), crew);
     reads = new Reads(tasks, homes, sources);
     setRecord(record);
@@ -136,6 +139,7 @@ public final class ShuffleTracker {
   public void startCollecting() {
     if (!collecting) {
       collecting = true;
+      wave.begin();
       if (!recalling) {
         kept.sources().forEach(this::addMapper);
       }
@@ -180,11 +184,23 @@ public final class ShuffleTracker {
       // It can fetch and read the job's references while the job is checked.
       briefings.involve(worker);
     }
+    if (collecting && roster.wave().contains(worker.name())) {
+      takeBack(worker);
+    }
     if (collecting && !recalling && kept.isSource(worker)) {
       // Before any map can adopt its output.
       addMapper(worker);
       announceSetup();
     }
+  }
+
+  /** It is back from maintenance with what it had kept. */
+  private void takeBack(Worker home) {
+    Map<Integer, Worker> best = kept.bestHomes();
+    List<Integer> own = homes.homeless(each -> home.equals(best.get(each)) && reads.isNeeded(each));
+    own.forEach(partition -> homes.keep(partition, home));
+    setupChanged |= !own.isEmpty();
+    refill(own);
   }
 
   public void addMapper(Worker worker) {
@@ -300,11 +316,25 @@ public final class ShuffleTracker {
     house(reads::isNeeded);
   }
 
+  /** The workers in maintenance for which tasks are waiting. */
+  public List<String> awaitedWave() {
+    return homes.homeless(reads::isNeeded).isEmpty() ? List.of() : wave.awaited();
+  }
+
   private void house(IntPredicate wanted) {
-    List<Integer> homeless = collecting ? homes.homeless(wanted) : List.of();
+    boolean waits = !wave.awaited().isEmpty();
+    List<Integer> homeless =
+        collecting
+            ? homes.homeless(wanted.and(each -> !waits || each == homes.notices()))
+            : List.of();
     List<Worker> workers = homeless.isEmpty() ? List.of() : crew.forHomes();
     if (!workers.isEmpty()) {
-      homes.house(homeless, workers);
+      // Only the home of other kept partitions can fetch a follow-up's keys without any map.
+      List<Worker> knowing =
+          recalling && KeyRanges.isFollowUp(record.getSpec())
+              ? workers.stream().filter(kept::isHome).toList()
+              : List.of();
+      homes.house(homeless, knowing.isEmpty() ? workers : knowing);
       setupChanged = true;
       refill(homeless);
     }

@@ -32,6 +32,7 @@ public final class Roster {
   private static final double MAP_BYTES_PER_SECOND = 50e6;
 
   private static final long GATHERING_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long LONGEST_REBOOT_MILLIS = Duration.ofMinutes(10).toMillis();
 
   private final Context context;
   private final HealthView health;
@@ -132,11 +133,22 @@ public final class Roster {
     return lost;
   }
 
-  private long millisToMap(long bytes) {
+  /** With all live workers. */
+  public long millisToMap(long bytes) {
     long disk = health.speeds().usualDiskBytesPerSecond();
     double perSecond =
         disk == 0 ? MAP_BYTES_PER_SECOND : Math.min((double) disk, MAP_BYTES_PER_SECOND);
     return (long) (1000 * (bytes / perSecond) / Math.max(1, inNameOrder.size()));
+  }
+
+  /** The workers that stop together for maintenance, unless that is only one. */
+  public Set<String> wave() {
+    return inMaintenance.size() > 1 ? inMaintenance : Set.of();
+  }
+
+  /** Whether it is away, and not for longer than a reboot takes. */
+  public boolean mayBeRebooting(String name) {
+    return find(name) == null && health.absentMillis(name) < LONGEST_REBOOT_MILLIS;
   }
 
   private void setWaitedFor(Set<String> names) {
@@ -259,6 +271,11 @@ public final class Roster {
         || inMaintenance.contains(worker)
         || waitedFor.contains(worker)
         || staysCutOff(worker);
+  }
+
+  /** Whether its kept partitions should get other homes. Maintenance ends too soon for that. */
+  public boolean isLeaving(String worker) {
+    return isWithdrawn(worker) && !wave().contains(worker);
   }
 
   /** The live workers that take new work, in name order. */
