@@ -61,17 +61,18 @@ public final class DiseaseTester {
     models = diseases.models;
     this.progress = progress;
     long each = models.stream().mapToLong(model -> model.stored().bytes()).max().orElse(0) + 1;
-    width = Math.clamp(Math.min(models.size(), panelBytes * 3 / 4 / each), 1, TileSummer.WIDEST);
+    width = Math.clamp(Math.min(models.size(), panelBytes * 3 / 4 / each), 1, PanelTile.WIDTH);
     drawBytes = panelBytes / width - each;
     buffers = Stream.generate(DoubleStore.Buffer::new).limit(3L * width).toList();
-    panelSums = new PanelSums(samples, width);
+    PanelTile tile = new PanelTile(samples);
+    panelSums = new PanelSums(samples, width, tile);
     spanSums =
         Stream.generate(() -> new SpanSums(ListTotals.length(samples))).limit(width).toList();
     ofSpans = new ListTotals(samples);
     baseline = new Baseline(samples);
     denseScores = new DenseScores(samples);
     denseSums = new DenseScores.Sums(samples);
-    tester = new RowTester(samples, maxLog10P, progress);
+    tester = new RowTester(samples, tile, maxLog10P, progress);
   }
 
   /** The heap that each variant of a block needs for its sums. */

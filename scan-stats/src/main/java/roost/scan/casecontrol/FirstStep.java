@@ -45,7 +45,7 @@ final class FirstStep {
 
   private double explainedBySlopes;
 
-  /** The carriers' {@link SlotTerms#bends}, times g². */
+  /** The carriers' {@link PanelTile#BENDS}, times g². */
   private double bend;
 
   /** Whether V follows the step, which needs whole calls. */
@@ -98,7 +98,7 @@ final class FirstStep {
             + 2 * SlotSums.ROUNDING * gross * sums.grossLength(shift.step);
     knowsProducts = true;
     follows = row.genotype().isWhole();
-    return finish(row, leverages) || second.test(row, carriersLeverage());
+    return finish(row, leverages) || second.test(row, carriersLeverage(), explained);
   }
 
   private void setRegression(double @Nullable [] baseline) {
@@ -160,7 +160,7 @@ final class FirstStep {
     score.variance = variance + change;
     System.arraycopy(shift.step, 0, score.shift, 0, shift.step.length);
     score.firstVariance = variance;
-    score.isMended = false;
+    score.carrierMoves = null;
     BooleanSupplier fits = () -> fits(leverages, change);
     return fits.getAsBoolean() || (shift.mayPass(fits) && shift.narrow(row) && fits.getAsBoolean());
   }

@@ -148,6 +148,20 @@ final class Floats {
     }
   }
 
+  /** Adds all columns to two arrays, each with its own factors. */
+  static void combineTwice(
+      float[][] columns, double[] one, float[] ofOne, double[] other, float[] ofOther, int length) {
+    int j = 0;
+    for (; j + 4 <= columns.length; j += 4) {
+      combineFour(columns, one, j, ofOne, length);
+      combineFour(columns, other, j, ofOther, length);
+    }
+    for (; j < columns.length; j++) {
+      addScaled(ofOne, (float) one[j], columns[j], length);
+      addScaled(ofOther, (float) other[j], columns[j], length);
+    }
+  }
+
   static void addScaled(float[] into, float factor, float[] values, int length) {
     FloatVector scale = broadcast(FLOATS, factor);
     for (int i = 0; i < length; i += LANES) {
@@ -200,8 +214,9 @@ final class Floats {
       int at) {
     int j = first;
     for (; j + 4 <= columns.length; j += 4) {
+      Arrays.fill(partial, 0);
       for (int lane = 0; lane < STRIP; lane += LANES) {
-        dotFour(columns, j, values, lane, length, partial);
+        dotFour(columns, j, values, lane, length, partial, 0);
       }
       for (int k = 0; k < 4; k++) {
         sums[at + j + k] += total(partial, k);
@@ -212,16 +227,26 @@ final class Floats {
     }
   }
 
+  /** Adds each column's products with some values to its strip of partial sums. */
+  static void addToStrips(float[][] columns, float[] values, int length, float[] strips) {
+    for (int j = 0; j < columns.length; j += 4) {
+      for (int lane = 0; lane < STRIP; lane += LANES) {
+        dotFour(columns, j, values, lane, length, strips, j * STRIP);
+      }
+    }
+  }
+
+  /** Adds to four strips. Beyond the last column it takes that one again. */
   private static void dotFour(
-      float[][] columns, int j, float[] values, int lane, int length, float[] partial) {
+      float[][] columns, int j, float[] values, int lane, int length, float[] strips, int at) {
     FloatVector a = FloatVector.zero(FLOATS);
     FloatVector b = a;
     FloatVector c = a;
     FloatVector d = a;
     float[] first = columns[j];
-    float[] second = columns[j + 1];
-    float[] third = columns[j + 2];
-    float[] fourth = columns[j + 3];
+    float[] second = columns[Math.min(j + 1, columns.length - 1)];
+    float[] third = columns[Math.min(j + 2, columns.length - 1)];
+    float[] fourth = columns[Math.min(j + 3, columns.length - 1)];
     for (int i = lane; i < length; i += STRIP) {
       FloatVector value = fromArray(FLOATS, values, i);
       a = fromArray(FLOATS, first, i).fma(value, a);
@@ -230,10 +255,10 @@ final class Floats {
       d = fromArray(FLOATS, fourth, i).fma(value, d);
     }
     // The compiler may not know a loop's sum's class, and would then box it at every step.
-    FloatVector.zero(FLOATS).add(a).intoArray(partial, lane);
-    FloatVector.zero(FLOATS).add(b).intoArray(partial, STRIP + lane);
-    FloatVector.zero(FLOATS).add(c).intoArray(partial, 2 * STRIP + lane);
-    FloatVector.zero(FLOATS).add(d).intoArray(partial, 3 * STRIP + lane);
+    fromArray(FLOATS, strips, at + lane).add(a).intoArray(strips, at + lane);
+    fromArray(FLOATS, strips, at + STRIP + lane).add(b).intoArray(strips, at + STRIP + lane);
+    fromArray(FLOATS, strips, at + 2 * STRIP + lane).add(c).intoArray(strips, at + 2 * STRIP + lane);
+    fromArray(FLOATS, strips, at + 3 * STRIP + lane).add(d).intoArray(strips, at + 3 * STRIP + lane);
   }
 
   static double dot(float[] left, float[] right, int length, float[] partial) {

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.scan.casecontrol.Sides.Side;
 import roost.scan.genotype.Units;
@@ -19,7 +18,7 @@ import roost.scan.sums.Spans;
 
 /** One variant's calls, and what all diseases' rows need of them. Each is made on first use. */
 final class Genotype {
-  /** Some carriers, and the copies that each has. */
+  /** Some carriers, and the copies that each has, in whole strips. */
   @SuppressWarnings("ArrayRecordComponent")
   record Carrying(People people, float[] copies) {}
 
@@ -137,7 +136,12 @@ final class Genotype {
   }
 
   private static boolean areWhole(char[] units, int from, int to) {
-    return IntStream.range(from, to).allMatch(i -> units[i] % UNITS_PER_COPY == 0);
+    for (int i = from; i < to; i++) {
+      if (units[i] % UNITS_PER_COPY != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The carriers that reach a cut, which is a power of two in units. */
@@ -174,7 +178,7 @@ final class Genotype {
     Listed list = exactly(cut, lister);
     for (int left = count(cut), at = list.from(); left > 0; left -= People.MOST) {
       int size = Math.min(left, People.MOST);
-      Carrying some = new Carrying(new People(samples, size), new float[size]);
+      Carrying some = new Carrying(new People(samples, size), new float[Floats.roundUp(size, Floats.STRIP)]);
       for (int i = 0; i < size; i++, at++) {
         some.people().slots[i] = list.slots()[at];
         some.copies()[i] = list.units()[at] / (float) UNITS_PER_COPY;

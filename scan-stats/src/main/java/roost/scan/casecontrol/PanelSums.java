@@ -2,23 +2,21 @@ package roost.scan.casecontrol;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import roost.scan.casecontrol.TileSummer.Role;
-import roost.scan.sums.CarrierLister;
+import roost.scan.casecontrol.ListWalk.Role;
 import roost.scan.sums.Carriers;
 import roost.scan.sums.Listed;
 
 /** The sums of a block of variants against a panel of diseases, made tile by tile. */
 final class PanelSums {
-  /** A list with fewer than one slot in so many goes through a whole stretch at each visit. */
+  /** A list with fewer than one slot in so many takes a whole tile at each visit, and others a part. */
   private static final int SPARSE = 24;
 
   /** So many lists are fetched together, or each visit would wait for memory several times. */
   private static final int FETCHED_AT_ONCE = 16;
 
-  private static final int INTS_IN_LINE = 16;
-  private static final int STRETCHES_PER_REPORT = 8;
+  private static final int TILES_PER_REPORT = 8;
 
   /** One variant's. */
   static final class OfVariant {
@@ -44,71 +42,27 @@ final class PanelSums {
     }
   }
 
-  /** One list on its way through the slots. */
-  private final class Walk {
-    private final Carriers list;
-    private final Role role;
-    private final float[] baseline;
-    private final SlotSums into;
-
-    /** Empty unless they are listed. */
-    private final int[] slots;
-
-    private int next;
-
-    /** No slot is left before this one, so a short list is passed at a glance. */
-    private int nextSlot;
-
-    Walk(Carriers list, Role role, float[] baseline, SlotSums into) {
-      this.baseline = baseline;
-      this.list = list;
-      this.role = role;
-      this.into = into;
-      slots = list instanceof Listed listed ? listed.slots() : new int[0];
-      next = list instanceof Listed listed ? listed.from() : 0;
-    }
-
-    /** Reads a little from each cache line with which a visit starts. */
-    int touch() {
-      int sum = into.touch() + (list instanceof Listed listed ? listed.to() : 0);
-      for (int i = 0; slots.length > 0 && i <= SlotSums.RUN; i += INTS_IN_LINE) {
-        sum += slots[Math.min(next + i, slots.length - 1)];
-      }
-      return sum;
-    }
-
-    void visit(int from, int to) {
-      if (list instanceof Listed listed) {
-        next = tile.add(listed, next, to, role, baseline, into);
-        nextSlot = next < listed.to() ? slots[next] : Integer.MAX_VALUE;
-      } else {
-        tile.add(lister.of(list, from, to), 0, to, role, baseline, into);
-      }
-    }
-  }
-
   private final Samples samples;
-  private final int mostLanes;
-  private final CarrierLister lister = new CarrierLister();
+  private final int width;
   private final List<OfVariant> sums = new ArrayList<>();
-  private final List<Walk> thick = new ArrayList<>();
-  private final List<Walk> thin = new ArrayList<>();
-  private TileSummer tile;
-
-  /** Made on first use. */
-  private @Nullable TileSummer wide;
+  private final List<ListWalk> thick = new ArrayList<>();
+  private final List<ListWalk> thin = new ArrayList<>();
+  private final PanelTile tile;
+  private final ListWalk.Shared shared;
 
   @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
   private int touched;
 
-  PanelSums(Samples samples, int width) {
+  /** Takes the most diseases of a panel, and a tile that it may share with others. */
+  PanelSums(Samples samples, int width, PanelTile tile) {
     this.samples = samples;
-    mostLanes = width <= TileSummer.NARROW ? width : TileSummer.WIDEST;
-    tile = new NarrowSummer(samples, 1);
+    this.width = width;
+    this.tile = tile;
+    shared = new ListWalk.Shared(samples, tile);
   }
 
   long bytesPerVariant() {
-    return 4 * new SlotSums(samples, mostLanes).bytes();
+    return 4 * (new SlotSums(samples, width).bytes() + Float.BYTES * ListWalk.floatsEach(samples));
   }
 
   OfVariant of(int variant) {
@@ -117,15 +71,9 @@ final class PanelSums {
 
   /** Leaves the sums over the carriers of dense variants at 0. */
   void sum(List<Genotype> block, List<Lane> panel, Runnable progress) {
-    if (panel.size() > TileSummer.NARROW) {
-      wide = wide == null ? new WideSummer(samples) : wide;
-      tile = wide;
-    } else if (tile.lanes != panel.size()) {
-      tile = new NarrowSummer(samples, panel.size());
-    }
     for (int i = 0; i < block.size(); i++) {
       if (i == sums.size()) {
-        sums.add(new OfVariant(samples, mostLanes));
+        sums.add(new OfVariant(samples, width));
       }
       start(block.get(i), sums.get(i));
     }
@@ -139,51 +87,56 @@ final class PanelSums {
   }
 
   private void walk(List<Lane> panel, Runnable progress) {
-    for (int first = 0;
-        first < samples.slots && thick.size() + thin.size() > 0;
-        first += tile.stretch) {
-      if (first / tile.stretch % STRETCHES_PER_REPORT == 0) {
+    // Those that need the same rows of a tile come together.
+    thin.sort(Comparator.comparing(walk -> walk.role));
+    List<ListWalk> all = new ArrayList<>(thin);
+    all.addAll(thick);
+    shared.reserve(all.size());
+    for (int place = 0; place < all.size(); place++) {
+      all.get(place).start(place);
+    }
+    for (int first = 0; first < samples.slots && !all.isEmpty(); first += tile.size) {
+      if (first / tile.size % TILES_PER_REPORT == 0) {
         progress.run();
       }
-      int end = Math.min(samples.slots, first + tile.stretch);
+      int end = Math.min(samples.slots, first + tile.size);
       tile.load(panel, first, end);
-      for (int from = first; from < end; from += tile.size) {
-        visit(thick, from, Math.min(end, from + tile.size));
-      }
       visit(thin, first, end);
+      for (int from = first; from < end; from += tile.part) {
+        visit(thick, from, Math.min(end, from + tile.part));
+      }
     }
-    for (List<Walk> walks : List.of(thick, thin)) {
-      walks.forEach(walk -> walk.into.settle());
-      walks.clear();
-    }
+    all.forEach(ListWalk::settle);
+    thick.clear();
+    thin.clear();
   }
 
   private void start(Genotype genotype, OfVariant own) {
     Listed missing = genotype.missing;
-    float[] baseline = genotype.baselineOfMissing;
     own.common = genotype.common;
-    start(new Walk(missing, Role.RESIDUALS, baseline, own.uncalled), missing.size());
+    start(genotype, missing, missing.size(), Role.RESIDUALS, own.uncalled);
     if (own.common) {
-      start(new Walk(missing, Role.WEIGHTS, baseline, own.uncalledWeights), missing.size());
+      start(genotype, missing, missing.size(), Role.WEIGHTS, own.uncalledWeights);
     }
     if (genotype.baseline != null) {
-      start(new Walk(missing, Role.BASELINE, baseline, own.uncalledBaseline), missing.size());
+      start(genotype, missing, missing.size(), Role.BASELINE, own.uncalledBaseline);
     }
     startCarriers(genotype, own, genotype.dense ? 0 : genotype.carriers);
   }
 
   private void startCarriers(Genotype genotype, OfVariant own, int size) {
-    start(new Walk(genotype.calls.carriers(), Role.CARRIERS, new float[0], own.carriers), size);
+    start(genotype, genotype.calls.carriers(), size, Role.CARRIERS, own.carriers);
   }
 
-  private void start(Walk walk, int size) {
-    walk.into.clear(tile.lanes);
+  private void start(Genotype genotype, Carriers list, int size, Role role, SlotSums into) {
+    into.clear();
     if (size > 0) {
+      ListWalk walk = new ListWalk(shared, list, role, genotype.baselineOfMissing, into);
       (size > samples.slots / SPARSE ? thick : thin).add(walk);
     }
   }
 
-  private void visit(List<Walk> walks, int from, int to) {
+  private void visit(List<ListWalk> walks, int from, int to) {
     for (int first = 0; first < walks.size(); first += FETCHED_AT_ONCE) {
       int end = Math.min(walks.size(), first + FETCHED_AT_ONCE);
       for (int i = first; i < end; i++) {

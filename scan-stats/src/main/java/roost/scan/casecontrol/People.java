@@ -1,6 +1,7 @@
 package roost.scan.casecontrol;
 
 import java.util.Arrays;
+import roost.scan.exact.Strips;
 
 /**
  * Some slots, with an array for each covariate. No disease plays a part, so several may share it.
@@ -24,12 +25,14 @@ final class People {
   /** The count, and then nobody up to a whole strip. */
   int length;
 
+  private final float[] room = new float[Floats.STRIP];
+
   People(Samples samples, int capacity) {
-    int room = Floats.roundUp(capacity, Floats.STRIP);
-    slots = new int[room];
-    levels = new int[room];
-    runStarts = new int[samples.levels == 1 ? 2 : room + 1];
-    covariates = new float[samples.slopes][room];
+    int most = Floats.roundUp(capacity, Floats.STRIP);
+    slots = new int[most];
+    levels = new int[most];
+    runStarts = new int[samples.levels == 1 ? 2 : most + 1];
+    covariates = new float[samples.slopes][most];
   }
 
   /** Fills in all else for the first slots. */
@@ -62,6 +65,25 @@ final class People {
   void predict(double[] vector, float[] into) {
     setIntercepts(vector, into);
     Floats.combine(covariates, vector, covariates.length, into, length);
+  }
+
+  /** The same for two vectors, which share the fetching. */
+  void predict(double[] one, float[] ofOne, double[] other, float[] ofOther) {
+    setIntercepts(one, ofOne);
+    setIntercepts(other, ofOther);
+    Floats.combineTwice(covariates, one, ofOne, other, ofOther, length);
+  }
+
+  /**
+   * Adds each one's covariates, times its factor, to a strip of partial sums for each, and the
+   * factor to its level's place in a vector.
+   */
+  void addProducts(float[] factors, float[] strips, double[] vector) {
+    Floats.addToStrips(covariates, factors, length, strips);
+    for (int run = 0; run < runs; run++) {
+      vector[covariates.length + 1 + levelOfRun(run)] +=
+          Strips.sum(factors, runStarts[run], runStarts[run + 1], room);
+    }
   }
 
   void setIntercepts(double[] vector, float[] into) {

@@ -50,7 +50,7 @@ final class RowTester {
   /** For the few dense rows that need the sums over their carriers after all. */
   private final PanelSums lone;
 
-  RowTester(Samples samples, double maxLog10P, Runnable progress) {
+  RowTester(Samples samples, PanelTile tile, double maxLog10P, Runnable progress) {
     this.samples = samples;
     this.maxLog10P = maxLog10P;
     this.progress = progress;
@@ -59,7 +59,7 @@ final class RowTester {
     first = new FirstStep(samples, sums, bits);
     tails = new VariantTails(samples, first.score, first.shift, maxLog10P);
     quick = new QuickTest(samples, bits, sums, maxLog10P, progress);
-    lone = new PanelSums(samples, 1);
+    lone = new PanelSums(samples, 1, tile);
   }
 
   /** Goes to a row, and sets the counts of its {@link #sums}. */

@@ -1,5 +1,7 @@
 package roost.scan.casecontrol;
 
+import org.jspecify.annotations.Nullable;
+
 /** A row's score test as the first tier finds it. It is reused. */
 final class Score {
   /** U and V, and their error figures. */
@@ -21,8 +23,8 @@ final class Score {
   /** The row's null fit is the disease's log odds and about x·shift. */
   final double[] shift;
 
-  /** Whether that has the {@link SecondStep} too, and may be long. */
-  boolean isMended;
+  /** What that does to each carrier, if it has the {@link SecondStep} too, and may be long. */
+  float @Nullable [] carrierMoves;
 
   /** g̃ is about g − x·regression. */
   final double[] regression;

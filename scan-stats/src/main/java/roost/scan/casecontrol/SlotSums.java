@@ -29,72 +29,41 @@ final class SlotSums {
   /** A float takes so many terms, and another so many of their sums, before a double has them. */
   static final int RUN = 128;
 
-  private static final int RUNS = 16;
+  static final int RUNS = 16;
 
   /** The most that rounding does to such a sum, as a share of the sum of its terms' sizes. */
   static final double ROUNDING = (RUN + RUNS + 8) * 0x1p-24;
 
-  /** Those of the panel in hand. */
-  private int lanes;
-
+  private final int lanes;
   private final int slopes;
-  private final int kinds;
-  private final int ofLevels;
 
   /** The lanes of each kind and then of each covariate, over all levels. */
   private final double[] totals;
 
+  /** Empty if there is one level. */
   private final double[] byLevel;
 
-  /** What the latest runs add to the totals. Floats take half as long to fetch for each run. */
-  private final float[] recent;
-
-  private int runs;
-
-  SlotSums(Samples samples, int mostLanes) {
+  SlotSums(Samples samples, int lanes) {
+    this.lanes = lanes;
     slopes = samples.slopes;
-    kinds = KINDS + slopes;
-    ofLevels = samples.levels == 1 ? 0 : samples.levels * OF_LEVEL;
-    totals = new double[kinds * mostLanes];
-    byLevel = new double[ofLevels * mostLanes];
-    recent = new float[Floats.roundUp(totals.length, Floats.STRIP)];
+    totals = new double[(KINDS + slopes) * lanes];
+    byLevel = new double[samples.levels == 1 ? 0 : samples.levels * OF_LEVEL * lanes];
   }
 
   long bytes() {
-    return (long) Double.BYTES * (totals.length + byLevel.length)
-        + (long) Float.BYTES * recent.length;
+    return (long) Double.BYTES * (totals.length + byLevel.length);
   }
 
-  void clear(int newLanes) {
-    lanes = newLanes;
-    Arrays.fill(totals, 0, kinds * lanes, 0);
-    Arrays.fill(byLevel, 0, ofLevels * lanes, 0);
+  void clear() {
+    Arrays.fill(totals, 0);
+    Arrays.fill(byLevel, 0);
   }
 
-  /** Takes the sums of a run of slots, which lie as its own do. */
-  void addRun(float[] run, int level, boolean hasAmounts) {
-    // The amounts are whole numbers that a float holds exactly for one run alone.
-    Floats.addWidened(totals, 0, 1, run, 0, hasAmounts ? SCORE * lanes : 0);
-    Floats.addScaled(recent, 1, run, Floats.roundUp(kinds * lanes, Floats.STRIP));
-    if (++runs == RUNS) {
-      settle();
-    }
-    if (ofLevels > 0) {
-      Floats.addWidened(byLevel, level * OF_LEVEL * lanes, 1, run, COUNT * lanes, OF_LEVEL * lanes);
-    }
-  }
-
-  /** Fetches the start of its arrays. The result means nothing. */
-  int touch() {
-    return totals.length + recent.length;
-  }
-
-  /** Must follow the last run. */
-  void settle() {
-    if (runs > 0) {
-      Floats.addWidened(totals, SCORE * lanes, 1, recent, SCORE * lanes, (kinds - SCORE) * lanes);
-      Arrays.fill(recent, 0, Floats.roundUp(kinds * lanes, Floats.STRIP), 0);
-      runs = 0;
+  /** Takes the lanes of one kind, over some slots of one level. */
+  void add(int kind, int level, float[] sums, int at) {
+    Floats.addWidened(totals, kind * lanes, 1, sums, at, lanes);
+    if (byLevel.length > 0 && kind >= COUNT && kind < KINDS) {
+      Floats.addWidened(byLevel, (level * OF_LEVEL + kind - COUNT) * lanes, 1, sums, at, lanes);
     }
   }
 
@@ -103,7 +72,7 @@ final class SlotSums {
   }
 
   double ofLevel(int kind, int level, int lane) {
-    return ofLevels == 0
+    return byLevel.length == 0
         ? total(kind, lane)
         : byLevel[(level * OF_LEVEL + kind - COUNT) * lanes + lane];
   }

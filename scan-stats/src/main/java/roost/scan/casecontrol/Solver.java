@@ -30,8 +30,15 @@ final class Solver {
 
   private final double[] keptFactors;
 
+  /** Room for {@link #substitute}, and its result. */
+  private final double[] left;
+
+  private final double[] forward;
+
   Solver(Samples samples) {
     matrix = new Information(samples);
+    left = new double[matrix.stride];
+    forward = new double[matrix.stride];
     genotype = samples.slopes;
     order = new int[matrix.size];
     Arrays.setAll(order, i -> (i + matrix.columns) % matrix.size);
@@ -113,18 +120,41 @@ final class Solver {
    * @return what the others leave of the genotype's entry. Of a gradient, that is U
    */
   double solve(double[] vector, boolean withGenotype, double[] into) {
-    System.arraycopy(vector, 0, into, 0, into.length);
+    substitute(vector);
+    System.arraycopy(forward, 0, into, 0, matrix.columns);
+    System.arraycopy(vector, matrix.columns, into, matrix.columns, matrix.size - matrix.columns);
+    double score = into[genotype];
+    into[genotype] = withGenotype ? score * inverses[genotype] : 0;
+    substituteBack(genotype, into);
+    return score;
+  }
+
+  /** vᵀH⁻¹v, without the genotype. */
+  double squaredLength(double[] vector) {
+    substitute(vector);
+    double sum = 0;
+    for (int i = 0; i < matrix.size; i++) {
+      double own = i < genotype ? forward[i] : i > genotype ? vector[i] : 0;
+      sum += own * own * inverses[i];
+    }
+    return sum;
+  }
+
+  /** Gives each column what the levels and the earlier columns leave of a vector's entry. */
+  private void substitute(double[] vector) {
     double[] values = matrix.values;
+    System.arraycopy(vector, 0, left, 0, matrix.columns);
     for (int i : order) {
-      double scaled = into[i] * inverses[i];
-      for (int j = matrix.firstBeside(i), at = i * matrix.stride; j <= genotype; j++) {
-        into[j] -= values[at + j] * scaled;
+      double own = i < matrix.columns ? left[i] : vector[i];
+      forward[Math.min(i, matrix.columns)] = own;
+      DoubleVector factor = broadcast(DOUBLES, -own * inverses[i]);
+      // Whole vectors also spoil some entries that are no longer needed.
+      for (int j = matrix.firstBeside(i) / LANES * LANES; j < matrix.columns; j += LANES) {
+        fromArray(DOUBLES, values, i * matrix.stride + j)
+            .fma(factor, fromArray(DOUBLES, left, j))
+            .intoArray(left, j);
       }
     }
-    double left = into[genotype];
-    into[genotype] = withGenotype ? left * inverses[genotype] : 0;
-    substituteBack(genotype, into);
-    return left;
   }
 
   /** The coefficients that give a column less its regression on all before it. */

@@ -142,8 +142,7 @@ final class Terms {
 
   /** Sets what {@link #mark} would, for listed carriers. */
   void markListed(float[] own) {
-    System.arraycopy(own, 0, genotype, 0, own.length);
-    Arrays.fill(genotype, own.length, length, 0);
+    System.arraycopy(own, 0, genotype, 0, length);
     FloatVector zero = FloatVector.zero(FLOATS);
     for (int i = 0; i < length; i += LANES) {
       zero.blend(1, fromArray(FLOATS, members.odds, i).compare(NE, 0)).intoArray(present, i);

@@ -167,8 +167,10 @@ final class VariantTails {
       }
       float[] logOdds = terms.logOdds;
       if (stepsEach()) {
+        float[] moves = count == genotype.carriers ? score.carrierMoves : null;
         for (int i = 0; i < count; i++) {
-          logOdds[i] += (float) samples.predict(slots[list.from() + i], score.shift);
+          logOdds[i] +=
+              moves != null ? moves[i] : (float) samples.predict(slots[list.from() + i], score.shift);
         }
         return;
       }
@@ -179,7 +181,7 @@ final class VariantTails {
     }
 
     private boolean stepsEach() {
-      return count <= MOST_STEPPED || score.isMended;
+      return count <= MOST_STEPPED || score.carrierMoves != null;
     }
 
     private void addSums(Listed list) {

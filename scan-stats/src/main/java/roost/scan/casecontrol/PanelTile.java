@@ -1,0 +1,113 @@
+package roost.scan.casecontrol;
+
+import static jdk.incubator.vector.FloatVector.fromArray;
+import static jdk.incubator.vector.VectorOperators.GT;
+import static roost.scan.casecontrol.Floats.FLOATS;
+import static roost.scan.casecontrol.Floats.LANES;
+import static roost.scan.casecontrol.Floats.STRIP;
+
+import java.util.Arrays;
+import java.util.List;
+import jdk.incubator.vector.FloatVector;
+
+/**
+ * What a tile of slots adds to the sums of a panel's diseases. A slot has a row of four terms, each
+ * with a lane for each disease. Its spread is s = xᵀH⁻¹x. It is reused.
+ */
+final class PanelTile {
+  /** The most diseases of a panel. */
+  static final int WIDTH = RunProducts.WIDTH;
+
+  /** ws. */
+  static final int LEVERAGES = 0;
+
+  /** r, which is 0 only for a sample that lacks the phenotype. */
+  static final int RESIDUALS = WIDTH;
+
+  static final int WEIGHTS = 2 * WIDTH;
+
+  /** w(s/2 + 2|μ − μ̄|√s). It bounds how far w strays from a line when the fit moves. */
+  static final int BENDS = 3 * WIDTH;
+
+  /** An odd number of cache lines, or the uncalled would use only half of the cache's sets. */
+  static final int ROW = 4 * WIDTH + STRIP;
+
+  /** The most floats that the slots of a part may bring into the second cache. */
+  private static final int PART_FLOATS = 240_000;
+
+  private static final int PARTS = 3;
+
+  /** So many slots are turned and converted while they are in the first cache. */
+  private static final int TURNED = Transposer.LENGTH;
+
+  /** The slots of a part and of a tile. Sums are rounded there, so only the design decides them. */
+  final int part;
+
+  final int size;
+
+  final float[] terms;
+  int firstSlot;
+
+  /** How many lanes are in use. */
+  int width;
+
+  private final Transposer transposer = new Transposer();
+  private final float[][] odds = new float[STRIP][];
+  private final float[][] spreads;
+  private final float[] turnedOdds = new float[TURNED * STRIP];
+  private final float[] turnedSpreads = new float[turnedOdds.length];
+  private final float[] typicalChances = new float[STRIP];
+
+  PanelTile(Samples samples) {
+    part = Floats.roundUp(PART_FLOATS / (samples.slopes + 3 * WIDTH) + 1, TURNED);
+    size = PARTS * part;
+    int room = Math.min(size, Floats.roundUp(samples.slots, TURNED));
+    terms = new float[room * ROW];
+    spreads = new float[STRIP][room];
+  }
+
+  void load(List<Lane> panel, int from, int to) {
+    firstSlot = from;
+    width = panel.size();
+    for (int lane = 0; lane < width; lane += STRIP) {
+      loadLanes(panel.subList(lane, Math.min(width, lane + STRIP)), to - from, lane);
+    }
+  }
+
+  private void loadLanes(List<Lane> lanes, int slots, int firstLane) {
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      odds[lane] = lanes.get(lane).odds;
+      typicalChances[lane] = lanes.get(lane).typicalChance();
+      lanes.get(lane).copySpreads(firstSlot, slots, spreads[lane], 0);
+    }
+    for (int done = 0; done < slots; done += TURNED) {
+      int count = Math.min(TURNED, slots - done);
+      transposer.turn(odds, lanes.size(), firstSlot + done, count, turnedOdds);
+      transposer.turn(spreads, lanes.size(), done, count, turnedSpreads);
+      for (int lane = 0; lane < lanes.size(); lane += LANES) {
+        convert(lane, done * ROW + firstLane + lane);
+      }
+    }
+    Arrays.fill(odds, null);
+  }
+
+  private void convert(int lane, int to) {
+    FloatVector one = FloatVector.broadcast(FLOATS, 1f);
+    FloatVector typical = fromArray(FLOATS, typicalChances, lane);
+    float[] terms = this.terms;
+    for (int i = 0; i < TURNED; i++) {
+      FloatVector own = fromArray(FLOATS, turnedOdds, i * STRIP + lane);
+      FloatVector spread = fromArray(FLOATS, turnedSpreads, i * STRIP + lane);
+      FloatVector inverse = one.div(own.abs().add(1));
+      FloatVector residual = own.mul(inverse);
+      FloatVector weight = residual.abs().mul(inverse);
+      FloatVector stray =
+          FloatVector.zero(FLOATS).blend(one, own.compare(GT, 0)).sub(residual).sub(typical).abs();
+      int at = to + i * ROW;
+      weight.mul(spread).intoArray(terms, at + LEVERAGES);
+      residual.intoArray(terms, at + RESIDUALS);
+      weight.intoArray(terms, at + WEIGHTS);
+      stray.add(stray).fma(spread.sqrt(), spread.mul(0.5f)).mul(weight).intoArray(terms, at + BENDS);
+    }
+  }
+}
