@@ -26,7 +26,7 @@ final class Baseline {
 
   private final Samples samples;
   private final CarrierLister lister = new CarrierLister();
-  private final float[] products;
+  private final ListProducts products;
   private final char[] units = new char[GROUP + Carriers.OVERRUN];
   private final int[] slots = new int[GROUP];
   private final int[] starts = new int[GROUP];
@@ -34,20 +34,19 @@ final class Baseline {
 
   Baseline(Samples samples) {
     this.samples = samples;
-    products = new float[samples.slopes + Floats.STRIP];
+    products = new ListProducts(samples);
   }
 
   /** The coefficients, each of which a float holds. */
   double[] of(Carriers carriers, BitSet called) {
     double[] coefficients = samples.newVector();
-    Arrays.fill(products, 0);
     double count =
         Dosages.areMany(carriers.size(), samples.slots)
             ? fromSomeSlots(carriers, called, coefficients)
             : fromCarriers(lister.of(carriers), called.cardinality(), coefficients);
     // The covariates are orthogonal, and each has a mean square of 1.
     for (int j = 0; j < samples.slopes; j++) {
-      coefficients[j] = products[j] / Math.max(1, count);
+      coefficients[j] /= Math.max(1, count);
     }
     Arrays.setAll(coefficients, i -> (float) coefficients[i]);
     return coefficients;
@@ -57,11 +56,9 @@ final class Baseline {
     for (int from = list.from(); from < list.to(); from += GROUP) {
       int count = Math.min(GROUP, list.to() - from);
       for (int i = 0; i < count; i++) {
-        slots[i] = list.slots()[from + i];
         amounts[i] = list.units()[from + i] * (1f / UNITS_PER_COPY);
-        into[samples.slopes + 1 + samples.design.level(slots[i])] += amounts[i];
       }
-      addProducts(count);
+      products.add(list.slots(), from, count, amounts, 0, into);
     }
     for (int level = 0; level < samples.levels; level++) {
       into[samples.slopes + 1 + level] *= samples.slots / called / samples.levelSizes[level];
@@ -86,7 +83,7 @@ final class Baseline {
       }
       float mean = (float) total / UNITS_PER_COPY / Math.max(1, count);
       for (int from = first; from < end; from += stride) {
-        addProducts(take(carriers, called, from, end, mean));
+        products.add(slots, 0, take(carriers, called, from, end, mean), amounts, 0, into);
       }
       into[samples.slopes + 1 + level] = mean;
       all += count;
@@ -106,19 +103,6 @@ final class Baseline {
       count += called.get(from + i) ? 1 : 0;
     }
     return count;
-  }
-
-  private void addProducts(int count) {
-    float[] covariates = samples.covariates;
-    int slopes = samples.slopes;
-    for (int column = 0; column < slopes; column += LANES) {
-      FloatVector sum = FloatVector.zero(FLOATS);
-      for (int i = 0; i < count; i++) {
-        FloatVector amount = FloatVector.broadcast(FLOATS, amounts[i]);
-        sum = fromArray(FLOATS, covariates, slots[i] * slopes + column).fma(amount, sum);
-      }
-      fromArray(FLOATS, products, column).add(sum).intoArray(products, column);
-    }
   }
 
   /** What some coefficients predict at each slot of a list. */

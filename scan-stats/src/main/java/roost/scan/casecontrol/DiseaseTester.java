@@ -3,7 +3,6 @@ package roost.scan.casecontrol;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -64,15 +63,14 @@ public final class DiseaseTester {
     width = Math.clamp(Math.min(models.size(), panelBytes * 3 / 4 / each), 1, PanelTile.WIDTH);
     drawBytes = panelBytes / width - each;
     buffers = Stream.generate(DoubleStore.Buffer::new).limit(3L * width).toList();
-    PanelTile tile = new PanelTile(samples);
-    panelSums = new PanelSums(samples, width, tile);
+    panelSums = new PanelSums(samples, width);
     spanSums =
         Stream.generate(() -> new SpanSums(ListTotals.length(samples))).limit(width).toList();
     ofSpans = new ListTotals(samples);
     baseline = new Baseline(samples);
     denseScores = new DenseScores(samples);
     denseSums = new DenseScores.Sums(samples);
-    tester = new RowTester(samples, tile, maxLog10P, progress);
+    tester = new RowTester(samples, maxLog10P, progress);
   }
 
   /** The heap that each variant of a block needs for its sums. */
@@ -116,9 +114,6 @@ public final class DiseaseTester {
     /** Each lane's place among the diseases of the dense scores, if it has one. */
     private final int[] densePlaces;
 
-    /** The dense variants whose carriers are summed for all lanes. */
-    private final BitSet listed = new BitSet();
-
     /** Takes those of the dense scores' range, from one on. */
     Panel(Block block, List<NullModel> range, int first) {
       this.block = block;
@@ -134,7 +129,6 @@ public final class DiseaseTester {
 
     void test(Rows rows) throws IOException {
       panelSums.sum(variants, lanes, progress);
-      listDoubted();
       for (int from = 0; from < variants.size(); from += CallBits.VARIANTS) {
         int to = Math.min(variants.size(), from + CallBits.VARIANTS);
         tester.bits.set(variants.subList(from, to));
@@ -149,28 +143,6 @@ public final class DiseaseTester {
         }
       }
       tester.bits.set(List.of());
-    }
-
-    /** The sums over a dense variant's carriers cost a panel little more than they cost one row. */
-    private void listDoubted() {
-      int[] doubts = new int[variants.size()];
-      int enough = Math.min(2, lanes.size());
-      for (int place = 0; place < lanes.size(); place++) {
-        for (int variant = 0; variant < doubts.length; variant++) {
-          if (variants.get(variant).dense && doubts[variant] < enough) {
-            RowTester.Source source = source(variant, place);
-            tester.count(source);
-            doubts[variant] +=
-                source.dense() == null
-                    ? enough
-                    : tester.fitsInOneStep(row(variant, place), source) ? 0 : 1;
-            listed.set(variant, doubts[variant] >= enough);
-            variants.get(variant).forget();
-          }
-        }
-        lanes.get(place).trim(drawBytes);
-      }
-      panelSums.addCarriers(variants, listed, lanes, progress);
     }
 
     private Row row(int variant, int place) {
@@ -188,7 +160,6 @@ public final class DiseaseTester {
           totals(variant, place),
           panelSums.of(variant),
           place,
-          !genotype.dense || listed.get(variant),
           hasScores ? denseSums : null);
     }
 

@@ -1,7 +1,6 @@
 package roost.scan.casecontrol;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import roost.scan.casecontrol.ListWalk.Role;
@@ -53,11 +52,10 @@ final class PanelSums {
   @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
   private int touched;
 
-  /** Takes the most diseases of a panel, and a tile that it may share with others. */
-  PanelSums(Samples samples, int width, PanelTile tile) {
+  PanelSums(Samples samples, int width) {
     this.samples = samples;
     this.width = width;
-    this.tile = tile;
+    tile = new PanelTile(samples, width);
     shared = new ListWalk.Shared(samples, tile);
   }
 
@@ -69,20 +67,15 @@ final class PanelSums {
     return sums.get(variant);
   }
 
-  /** Leaves the sums over the carriers of dense variants at 0. */
+  /** Sums the carriers of dense variants only if some disease has no {@link DenseScores}. */
   void sum(List<Genotype> block, List<Lane> panel, Runnable progress) {
+    boolean listsDense = panel.stream().anyMatch(lane -> !lane.model.takesOneStep());
     for (int i = 0; i < block.size(); i++) {
       if (i == sums.size()) {
         sums.add(new OfVariant(samples, width));
       }
-      start(block.get(i), sums.get(i));
+      start(block.get(i), sums.get(i), listsDense);
     }
-    walk(panel, progress);
-  }
-
-  /** Adds those of some dense variants, for the same block and panel. */
-  void addCarriers(List<Genotype> block, BitSet chosen, List<Lane> panel, Runnable progress) {
-    chosen.stream().forEach(i -> startCarriers(block.get(i), sums.get(i), block.get(i).carriers));
     walk(panel, progress);
   }
 
@@ -111,7 +104,7 @@ final class PanelSums {
     thin.clear();
   }
 
-  private void start(Genotype genotype, OfVariant own) {
+  private void start(Genotype genotype, OfVariant own, boolean listsDense) {
     Listed missing = genotype.missing;
     own.common = genotype.common;
     start(genotype, missing, missing.size(), Role.RESIDUALS, own.uncalled);
@@ -121,10 +114,7 @@ final class PanelSums {
     if (genotype.baseline != null) {
       start(genotype, missing, missing.size(), Role.BASELINE, own.uncalledBaseline);
     }
-    startCarriers(genotype, own, genotype.dense ? 0 : genotype.carriers);
-  }
-
-  private void startCarriers(Genotype genotype, OfVariant own, int size) {
+    int size = genotype.dense && !listsDense ? 0 : genotype.carriers;
     start(genotype, genotype.calls.carriers(), size, Role.CARRIERS, own.carriers);
   }
 

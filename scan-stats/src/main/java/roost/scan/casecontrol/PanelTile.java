@@ -11,8 +11,8 @@ import java.util.List;
 import jdk.incubator.vector.FloatVector;
 
 /**
- * What a tile of slots adds to the sums of a panel's diseases. A slot has a row of four terms, each
- * with a lane for each disease. Its spread is s = xᵀH⁻¹x. It is reused.
+ * What a tile of slots adds to the sums of a panel's diseases. For each sixteen of them, a slot has
+ * a row of four strips. Its spread is s = xᵀH⁻¹x. It is reused.
  */
 final class PanelTile {
   /** The most diseases of a panel. */
@@ -22,15 +22,14 @@ final class PanelTile {
   static final int LEVERAGES = 0;
 
   /** r, which is 0 only for a sample that lacks the phenotype. */
-  static final int RESIDUALS = WIDTH;
+  static final int RESIDUALS = STRIP;
 
-  static final int WEIGHTS = 2 * WIDTH;
+  static final int WEIGHTS = 2 * STRIP;
 
   /** w(s/2 + 2|μ − μ̄|√s). It bounds how far w strays from a line when the fit moves. */
-  static final int BENDS = 3 * WIDTH;
+  static final int BENDS = 3 * STRIP;
 
-  /** An odd number of cache lines, or the uncalled would use only half of the cache's sets. */
-  static final int ROW = 4 * WIDTH + STRIP;
+  static final int ROW = 4 * STRIP;
 
   /** The most floats that the slots of a part may bring into the second cache. */
   private static final int PART_FLOATS = 240_000;
@@ -46,11 +45,12 @@ final class PanelTile {
   final int size;
 
   final float[] terms;
-  int firstSlot;
 
   /** How many lanes are in use. */
   int width;
 
+  private final int room;
+  private int firstSlot;
   private final Transposer transposer = new Transposer();
   private final float[][] odds = new float[STRIP][];
   private final float[][] spreads;
@@ -58,11 +58,12 @@ final class PanelTile {
   private final float[] turnedSpreads = new float[turnedOdds.length];
   private final float[] typicalChances = new float[STRIP];
 
-  PanelTile(Samples samples) {
+  /** Takes the most diseases of any panel. */
+  PanelTile(Samples samples, int mostLanes) {
     part = Floats.roundUp(PART_FLOATS / (samples.slopes + 3 * WIDTH) + 1, TURNED);
     size = PARTS * part;
-    int room = Math.min(size, Floats.roundUp(samples.slots, TURNED));
-    terms = new float[room * ROW];
+    room = Math.min(size, Floats.roundUp(samples.slots, TURNED));
+    terms = new float[Math.ceilDiv(mostLanes, STRIP) * room * ROW];
     spreads = new float[STRIP][room];
   }
 
@@ -72,6 +73,11 @@ final class PanelTile {
     for (int lane = 0; lane < width; lane += STRIP) {
       loadLanes(panel.subList(lane, Math.min(width, lane + STRIP)), to - from, lane);
     }
+  }
+
+  /** A slot's terms for a lane start so many rows after this. */
+  int originOf(int lane) {
+    return (lane / STRIP * room - firstSlot) * ROW + lane % STRIP;
   }
 
   private void loadLanes(List<Lane> lanes, int slots, int firstLane) {
@@ -85,7 +91,7 @@ final class PanelTile {
       transposer.turn(odds, lanes.size(), firstSlot + done, count, turnedOdds);
       transposer.turn(spreads, lanes.size(), done, count, turnedSpreads);
       for (int lane = 0; lane < lanes.size(); lane += LANES) {
-        convert(lane, done * ROW + firstLane + lane);
+        convert(lane, originOf(firstLane + lane) + (firstSlot + done) * ROW);
       }
     }
     Arrays.fill(odds, null);

@@ -3,8 +3,6 @@ package roost.scan.casecontrol;
 import static java.util.Objects.requireNonNull;
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
-import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.scan.carriers.CarrierTails.Verdict;
 import roost.scan.exact.Answer;
@@ -24,14 +22,12 @@ final class RowTester {
   /**
    * Where a row's sums are.
    *
-   * @param hasCarriers whether the panel's sums have those over the carriers
    * @param dense null unless {@link DenseScores} has summed the row
    */
   record Source(
       ListTotals totals,
       PanelSums.OfVariant panel,
       int lane,
-      boolean hasCarriers,
       DenseScores.@Nullable Sums dense) {}
 
   /** The second tier needs it set for the row's variant. */
@@ -41,25 +37,22 @@ final class RowTester {
 
   private final Samples samples;
   private final double maxLog10P;
-  private final Runnable progress;
   private final FirstStep first;
   private final VariantTails tails;
   private final QuickTest quick;
   private final CarrierLister lister = new CarrierLister();
 
-  /** For the few dense rows that need the sums over their carriers after all. */
-  private final PanelSums lone;
+  private final LoneCarriers lone;
 
-  RowTester(Samples samples, PanelTile tile, double maxLog10P, Runnable progress) {
+  RowTester(Samples samples, double maxLog10P, Runnable progress) {
     this.samples = samples;
     this.maxLog10P = maxLog10P;
-    this.progress = progress;
     bits = new CallBits(samples);
     sums = new RowSums(samples);
     first = new FirstStep(samples, sums, bits);
     tails = new VariantTails(samples, first.score, first.shift, maxLog10P);
     quick = new QuickTest(samples, bits, sums, maxLog10P, progress);
-    lone = new PanelSums(samples, 1, tile);
+    lone = new LoneCarriers(samples);
   }
 
   /** Goes to a row, and sets the counts of its {@link #sums}. */
@@ -71,8 +64,7 @@ final class RowTester {
     }
   }
 
-  /** Takes the row that was counted last. */
-  boolean fitsInOneStep(Row row, Source source) {
+  private boolean fitsInOneStep(Row row, Source source) {
     sums.setProducts(source.totals(), source.panel(), source.lane(), row);
     DenseScores.Sums dense = source.dense();
     return dense == null
@@ -80,6 +72,7 @@ final class RowTester {
         : first.test(row, source.panel(), source.lane(), dense);
   }
 
+  /** Takes the row that was counted last. */
   Answer test(Row row, Source source, Result result) {
     Calls calls = row.genotype().calls;
     result.setCases(sums.cases, (double) ofAlt(calls, sums.cases, sums.caseUnits) / UNITS_PER_COPY);
@@ -115,12 +108,10 @@ final class RowTester {
     if (row.model().drawEnds().length == 0 || hasFewOthers()) {
       return false;
     }
-    if (!source.hasCarriers()) {
-      lone.sum(List.of(row.genotype()), List.of(row.lane()), progress);
-      lone.addCarriers(
-          List.of(row.genotype()), BitSet.valueOf(new long[] {1}), List.of(row.lane()), progress);
-      sums.setCounts(source.totals(), lone.of(0), 0);
-      sums.setProducts(source.totals(), lone.of(0), 0, row);
+    if (source.dense() != null) {
+      lone.sum(row, source.panel().carriers, source.lane());
+      count(source);
+      sums.setProducts(source.totals(), source.panel(), source.lane(), row);
     }
     bits.prepare();
     return quick.test(row, result);

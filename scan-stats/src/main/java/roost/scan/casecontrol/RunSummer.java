@@ -36,8 +36,8 @@ final class RunSummer {
 
   /** The factor is r, or else wg. */
   void sum(int[] slots, int from, int count, boolean byResidual) {
-    for (int lane = 0; lane < tile.width; lane += 2 * LANES) {
-      int base = lane - tile.firstSlot * ROW;
+    for (int lane = 0; lane < tile.width; lane += LANES) {
+      int base = tile.originOf(lane);
       if (byResidual) {
         takeResiduals(slots, from, count, base, lane);
       } else {
@@ -47,112 +47,67 @@ final class RunSummer {
     products.multiply(slots, from, count, tile.width, sums, SlotSums.KINDS * WIDTH);
   }
 
-  /** For two vectors, sets the factors to r, and the sums that the uncalled need beside. */
+  /** Sets the factors to r, and the sums that the uncalled need beside. */
   private void takeResiduals(int[] slots, int from, int count, int base, int lane) {
     FloatVector zero = FloatVector.zero(FLOATS);
-    FloatVector lowTotal = zero;
-    FloatVector lowSway = zero;
-    FloatVector lowUsable = zero;
-    FloatVector lowCases = zero;
-    FloatVector lowWeight = zero;
-    FloatVector highTotal = zero;
-    FloatVector highSway = zero;
-    FloatVector highUsable = zero;
-    FloatVector highCases = zero;
-    FloatVector highWeight = zero;
+    FloatVector total = zero;
+    FloatVector sway = zero;
+    FloatVector usable = zero;
+    FloatVector cases = zero;
+    FloatVector weight = zero;
     float[] terms = tile.terms;
     float[] factors = products.factors;
     for (int i = 0; i < count; i++) {
       int at = slots[from + i] * ROW + base;
-      int to = i * WIDTH + lane;
       FloatVector residual = fromArray(FLOATS, terms, at + RESIDUALS);
-      residual.intoArray(factors, to);
-      lowTotal = lowTotal.add(residual);
-      lowSway = lowSway.add(fromArray(FLOATS, terms, at + LEVERAGES));
-      lowUsable = lowUsable.add(1, residual.compare(NE, 0));
-      lowWeight = lowWeight.add(weightOf(residual));
-      lowCases = lowCases.add(1, residual.compare(GT, 0));
-      residual = fromArray(FLOATS, terms, at + RESIDUALS + LANES);
-      residual.intoArray(factors, to + LANES);
-      highTotal = highTotal.add(residual);
-      highSway = highSway.add(fromArray(FLOATS, terms, at + LEVERAGES + LANES));
-      highUsable = highUsable.add(1, residual.compare(NE, 0));
-      highWeight = highWeight.add(weightOf(residual));
-      highCases = highCases.add(1, residual.compare(GT, 0));
+      residual.intoArray(factors, i * WIDTH + lane);
+      total = total.add(residual);
+      sway = sway.add(fromArray(FLOATS, terms, at + LEVERAGES));
+      usable = usable.add(1, residual.compare(NE, 0));
+      weight = weight.add(weightOf(residual));
+      cases = cases.add(1, residual.compare(GT, 0));
     }
-    zero.add(lowTotal).intoArray(sums, SlotSums.FACTORS * WIDTH + lane);
-    zero.add(lowSway).intoArray(sums, SlotSums.SWAY * WIDTH + lane);
-    zero.add(lowUsable).intoArray(sums, SlotSums.COUNT * WIDTH + lane);
-    zero.add(lowWeight).intoArray(sums, SlotSums.SQUARES * WIDTH + lane);
-    zero.add(lowCases).intoArray(sums, SlotSums.CASES * WIDTH + lane);
-    zero.add(highTotal).intoArray(sums, SlotSums.FACTORS * WIDTH + lane + LANES);
-    zero.add(highSway).intoArray(sums, SlotSums.SWAY * WIDTH + lane + LANES);
-    zero.add(highUsable).intoArray(sums, SlotSums.COUNT * WIDTH + lane + LANES);
-    zero.add(highWeight).intoArray(sums, SlotSums.SQUARES * WIDTH + lane + LANES);
-    zero.add(highCases).intoArray(sums, SlotSums.CASES * WIDTH + lane + LANES);
+    zero.add(total).intoArray(sums, SlotSums.FACTORS * WIDTH + lane);
+    zero.add(sway).intoArray(sums, SlotSums.SWAY * WIDTH + lane);
+    zero.add(usable).intoArray(sums, SlotSums.COUNT * WIDTH + lane);
+    zero.add(weight).intoArray(sums, SlotSums.SQUARES * WIDTH + lane);
+    zero.add(cases).intoArray(sums, SlotSums.CASES * WIDTH + lane);
   }
 
-  /** The same with wg, and the sums of all sums that need no covariates. */
+  /** The same with wg, and all sums that need no covariates. */
   private void weigh(int[] slots, int from, int count, int base, int lane) {
     FloatVector zero = FloatVector.zero(FLOATS);
-    FloatVector lowAmount = zero;
-    FloatVector lowCaseAmount = zero;
-    FloatVector lowScore = zero;
-    FloatVector lowSquares = zero;
-    FloatVector lowSway = zero;
-    FloatVector lowUsable = zero;
-    FloatVector lowTotal = zero;
-    FloatVector highAmount = zero;
-    FloatVector highCaseAmount = zero;
-    FloatVector highScore = zero;
-    FloatVector highSquares = zero;
-    FloatVector highSway = zero;
-    FloatVector highUsable = zero;
-    FloatVector highTotal = zero;
+    FloatVector amount = zero;
+    FloatVector caseAmount = zero;
+    FloatVector score = zero;
+    FloatVector squares = zero;
+    FloatVector sway = zero;
+    FloatVector usable = zero;
+    FloatVector total = zero;
     float[] terms = tile.terms;
     float[] factors = products.factors;
     for (int i = 0; i < count; i++) {
       int at = slots[from + i] * ROW + base;
-      int to = i * WIDTH + lane;
       FloatVector g = broadcast(FLOATS, amounts[i]);
-      FloatVector square = g.mul(g);
       FloatVector residual = fromArray(FLOATS, terms, at + RESIDUALS);
-      lowSway = fromArray(FLOATS, terms, at + BENDS).fma(square, lowSway);
+      sway = fromArray(FLOATS, terms, at + BENDS).fma(g.mul(g), sway);
       FloatVector weighted = fromArray(FLOATS, terms, at + WEIGHTS).mul(g);
-      weighted.intoArray(factors, to);
+      weighted.intoArray(factors, i * WIDTH + lane);
       VectorMask<Float> has = residual.compare(NE, 0);
-      lowAmount = lowAmount.add(g, has);
-      lowUsable = lowUsable.add(1, has);
-      lowCaseAmount = lowCaseAmount.add(g, residual.compare(GT, 0));
-      lowScore = residual.fma(g, lowScore);
-      lowSquares = weighted.fma(g, lowSquares);
-      lowTotal = lowTotal.add(weighted);
-      residual = fromArray(FLOATS, terms, at + RESIDUALS + LANES);
-      highSway = fromArray(FLOATS, terms, at + BENDS + LANES).fma(square, highSway);
-      weighted = fromArray(FLOATS, terms, at + WEIGHTS + LANES).mul(g);
-      weighted.intoArray(factors, to + LANES);
-      has = residual.compare(NE, 0);
-      highAmount = highAmount.add(g, has);
-      highUsable = highUsable.add(1, has);
-      highCaseAmount = highCaseAmount.add(g, residual.compare(GT, 0));
-      highScore = residual.fma(g, highScore);
-      highSquares = weighted.fma(g, highSquares);
-      highTotal = highTotal.add(weighted);
+      amount = amount.add(g, has);
+      usable = usable.add(1, has);
+      caseAmount = caseAmount.add(g, residual.compare(GT, 0));
+      score = residual.fma(g, score);
+      squares = weighted.fma(g, squares);
+      total = total.add(weighted);
     }
-    zero.add(lowAmount).intoArray(sums, SlotSums.AMOUNT * WIDTH + lane);
-    zero.add(lowCaseAmount).intoArray(sums, SlotSums.CASE_AMOUNT * WIDTH + lane);
-    zero.add(lowScore).intoArray(sums, SlotSums.SCORE * WIDTH + lane);
-    zero.add(lowSquares).intoArray(sums, SlotSums.SQUARES * WIDTH + lane);
-    zero.add(lowSway).intoArray(sums, SlotSums.SWAY * WIDTH + lane);
-    zero.add(lowUsable).intoArray(sums, SlotSums.COUNT * WIDTH + lane);
-    zero.add(lowTotal).intoArray(sums, SlotSums.FACTORS * WIDTH + lane);
-    zero.add(highAmount).intoArray(sums, SlotSums.AMOUNT * WIDTH + lane + LANES);
-    zero.add(highCaseAmount).intoArray(sums, SlotSums.CASE_AMOUNT * WIDTH + lane + LANES);
-    zero.add(highScore).intoArray(sums, SlotSums.SCORE * WIDTH + lane + LANES);
-    zero.add(highSquares).intoArray(sums, SlotSums.SQUARES * WIDTH + lane + LANES);
-    zero.add(highSway).intoArray(sums, SlotSums.SWAY * WIDTH + lane + LANES);
-    zero.add(highUsable).intoArray(sums, SlotSums.COUNT * WIDTH + lane + LANES);
-    zero.add(highTotal).intoArray(sums, SlotSums.FACTORS * WIDTH + lane + LANES);
+    zero.add(amount).intoArray(sums, SlotSums.AMOUNT * WIDTH + lane);
+    zero.add(caseAmount).intoArray(sums, SlotSums.CASE_AMOUNT * WIDTH + lane);
+    zero.add(score).intoArray(sums, SlotSums.SCORE * WIDTH + lane);
+    zero.add(squares).intoArray(sums, SlotSums.SQUARES * WIDTH + lane);
+    zero.add(sway).intoArray(sums, SlotSums.SWAY * WIDTH + lane);
+    zero.add(usable).intoArray(sums, SlotSums.COUNT * WIDTH + lane);
+    zero.add(total).intoArray(sums, SlotSums.FACTORS * WIDTH + lane);
   }
 
   /** w from r, which saves fetching it. Only its last bits differ. */

@@ -3,6 +3,7 @@ package roost.scan.casecontrol;
 import static java.util.Objects.requireNonNull;
 import static roost.scan.stats.Vectors.dot;
 
+import java.util.BitSet;
 import roost.scan.stats.Vectors;
 
 /**
@@ -18,7 +19,7 @@ final class SecondStep {
   private static final double SQUARES_MARGIN = 2;
 
   /** Guesses the members that a row needs, for each unit of its step and of its need. */
-  private static final double LIKELY_MEMBERS = 70;
+  private static final double LIKELY_MEMBERS = 50;
 
   private static final int MOST_MEMBERS = 4096;
 
@@ -51,11 +52,22 @@ final class SecondStep {
    * @param regressed the length of the score's regression, along which the draw's error is known
    */
   boolean test(Row row, double leverage, double regressed) {
-    int size = sizeFor(row);
-    if (size < 0 || row.genotype().common || row.genotype().carriers > samples.usualList) {
+    if (row.genotype().common || row.genotype().carriers > samples.usualList) {
       return false;
     }
-    double left = STEPS_LEFT * takeSteps(row, size) / (1 - shift.lost);
+    BitSet sound = row.model().soundDraws();
+    for (int draw = sound.nextSetBit(Draws.having(likelyMembers()));
+        draw >= 0 && Draws.SMALLEST << draw <= MOST_MEMBERS;
+        draw = sound.nextSetBit(draw + 1)) {
+      if (test(row, draw, leverage, regressed)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean test(Row row, int draw, double leverage, double regressed) {
+    double left = STEPS_LEFT * takeSteps(row, draw) / (1 - shift.lost);
     carriers.sum(row, score.shift);
     double move = Math.max(remainders.move, carriers.move);
     if (!(move <= DrawnRemainders.LONGEST_MOVE)) {
@@ -103,15 +115,12 @@ final class SecondStep {
     return Math.abs(part) * along + Math.sqrt(Math.abs(squaredLength - part * part)) * distance;
   }
 
-  /** The smallest sound draw that may do, or −1. */
-  private int sizeFor(Row row) {
+  private double likelyMembers() {
     double variance = score.firstVariance;
     double explained = Math.sqrt(Math.max(0, score.weightedSquares - variance));
     double need = explained * Math.max(1 / Math.sqrt(variance) / 0.015, 1 / variance / 0.03);
     double members = LIKELY_MEMBERS * shift.stepLength * need * shift.inflation;
-    return members <= MOST_MEMBERS
-        ? row.model().soundDraws().nextSetBit(Draws.having(members))
-        : -1;
+    return members <= MOST_MEMBERS ? members : 2 * MOST_MEMBERS;
   }
 
   /** Sets the score's shift to both steps, and returns the length of the second. */

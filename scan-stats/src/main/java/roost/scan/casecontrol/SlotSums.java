@@ -1,6 +1,7 @@
 package roost.scan.casecontrol;
 
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A panel's sums over one list of one variant's slots, with a lane for each disease. Each slot has
@@ -59,11 +60,34 @@ final class SlotSums {
     Arrays.fill(byLevel, 0);
   }
 
+  void clear(int lane) {
+    for (double[] sums : List.of(totals, byLevel)) {
+      for (int i = lane; i < sums.length; i += lanes) {
+        sums[i] = 0;
+      }
+    }
+  }
+
+  void add(int kind, int level, int lane, double sum) {
+    totals[kind * lanes + lane] += sum;
+    if (isByLevel(kind)) {
+      byLevel[placeOf(kind, level) + lane] += sum;
+    }
+  }
+
+  private boolean isByLevel(int kind) {
+    return byLevel.length > 0 && kind >= COUNT && kind < KINDS;
+  }
+
+  private int placeOf(int kind, int level) {
+    return (level * OF_LEVEL + kind - COUNT) * lanes;
+  }
+
   /** Takes the lanes of one kind, over some slots of one level. */
   void add(int kind, int level, float[] sums, int at) {
     Floats.addWidened(totals, kind * lanes, 1, sums, at, lanes);
-    if (byLevel.length > 0 && kind >= COUNT && kind < KINDS) {
-      Floats.addWidened(byLevel, (level * OF_LEVEL + kind - COUNT) * lanes, 1, sums, at, lanes);
+    if (isByLevel(kind)) {
+      Floats.addWidened(byLevel, placeOf(kind, level), 1, sums, at, lanes);
     }
   }
 
@@ -72,9 +96,7 @@ final class SlotSums {
   }
 
   double ofLevel(int kind, int level, int lane) {
-    return byLevel.length == 0
-        ? total(kind, lane)
-        : byLevel[(level * OF_LEVEL + kind - COUNT) * lanes + lane];
+    return isByLevel(kind) ? byLevel[placeOf(kind, level) + lane] : total(kind, lane);
   }
 
   /** The sum of one covariate times the factor. */

@@ -8,7 +8,6 @@ import roost.scan.carriers.CarrierTails.Verdict;
 import roost.scan.carriers.NullRow;
 import roost.scan.carriers.Others;
 import roost.scan.carriers.Terms;
-import roost.scan.exact.Odds;
 import roost.scan.exact.Strips;
 import roost.scan.exact.Tilts;
 import roost.scan.stats.Lattice;
@@ -19,9 +18,8 @@ import roost.scan.sums.Listed;
 
 /**
  * Gives the first tier's rows their tails. It lists ever more of the carriers, those with the most
- * copies first, until the error figures fit. Fetching their covariates would cost ten times as much
- * as all else. So a carrier's adjusted genotype is the best multiple of b, its genotype less the
- * mean, and the rest is in the figures. It is reused.
+ * copies first, until the error figures fit. A carrier's adjusted genotype is the best multiple of b,
+ * its genotype less the mean, and the rest is in the figures. It is reused.
  */
 final class VariantTails {
   /** The most carriers of each try. */
@@ -48,6 +46,7 @@ final class VariantTails {
   private final Tilts tilts = new Tilts();
   private final DosagePowers dosagePowers = new DosagePowers();
   private final float[] partial = new float[Strips.STRIP];
+  private final ListProducts covariates;
   private float[] products = {};
 
   VariantTails(Samples samples, Score score, NullShift shift, double maxLog10P) {
@@ -55,6 +54,7 @@ final class VariantTails {
     this.score = score;
     this.shift = shift;
     this.maxLog10P = maxLog10P;
+    covariates = new ListProducts(samples);
   }
 
   /** Takes a result that has its score. */
@@ -93,6 +93,7 @@ final class VariantTails {
     private final Overall overall;
     private final Leverages leverages;
     private final int count;
+    private final Listed list;
 
     /** No other sample has more copies. */
     private final double mostCopies;
@@ -133,8 +134,9 @@ final class VariantTails {
       farthest = leverages.farthest();
       terms.clear(count);
       products = products.length < terms.length() ? new float[terms.length()] : products;
+      list = count > 0 ? genotype.exactly(cut, lister) : Listed.of(new int[0]);
       if (count > 0) {
-        addTerms(genotype.exactly(cut, lister), row.lane().odds);
+        addTerms(row.lane().odds);
       }
     }
 
@@ -146,7 +148,7 @@ final class VariantTails {
       return this;
     }
 
-    private void addTerms(Listed list, float[] oddsBySlot) {
+    private void addTerms(float[] oddsBySlot) {
       float[] odds = terms.outcomes;
       int[] slots = list.slots();
       // In so short a loop, many are fetched at once.
@@ -154,7 +156,7 @@ final class VariantTails {
         odds[i] = oddsBySlot[slots[list.from() + i]];
       }
       Strips.toLogOdds(odds, 0, terms.length(), terms.logOdds);
-      addSums(list);
+      addSums();
       if (count <= MOST_LISTED[1]) {
         float longest = 0;
         for (int i = list.from(); i < list.to(); i++) {
@@ -184,7 +186,7 @@ final class VariantTails {
       return count <= MOST_STEPPED || score.carrierMoves != null;
     }
 
-    private void addSums(Listed list) {
+    private void addSums() {
       float[] odds = terms.outcomes;
       for (int i = 0; i < count; i++) {
         float size = Math.abs(odds[i]);
@@ -234,45 +236,24 @@ final class VariantTails {
 
     @Override
     public Products productsOf(Terms own) {
-      return new Products(0, 0, 0, lengthOf(own.pulls), lengthOf(own.shares));
+      double[] pulls = samples.newVector();
+      double[] shares = samples.newVector();
+      for (int done = 0; done < count; done += SlotSums.RUN) {
+        int size = Math.min(SlotSums.RUN, count - done);
+        covariates.add(list.slots(), list.from() + done, size, own.pulls, done, pulls);
+        covariates.add(list.slots(), list.from() + done, size, own.shares, done, shares);
+      }
+      return new Products(0, 0, 0, lengthOf(pulls), lengthOf(shares));
     }
 
-    /** Bounds that of Σvx. The covariates explain little of b, and so of any multiple of wb. */
-    private double lengthOf(float[] values) {
-      if (listedSquares <= 0) {
-        return 0;
-      }
-      double along = dot(values, terms.adjusted, products);
-      float ratio = (float) (along / (shrinkage * shrinkage * listedSquares));
-      double sizes = sumOfSizes(values);
-      for (int i = 0; i < count; i++) {
-        products[i] = values[i] - ratio * terms.weights[i] * terms.adjusted[i];
-      }
-      double restSizes = sumOfSizes(products);
-      for (int i = 0; i < count; i++) {
-        products[i] = products[i] * products[i] / (terms.weights[i] + Odds.CERTAIN);
-      }
-      double restSquares = Strips.sum(products, 0, count, partial);
-      double reach = Math.sqrt(farthest());
-      double ofOthers = Math.sqrt(Math.max(0, plainSquares - listedSquares));
-      double ofPlain = Math.min(Math.sqrt(listedSquares), Math.sqrt(explained) + ofOthers);
-      double length =
-          Math.abs(ratio) * ofPlain + Math.min(Math.sqrt(restSquares), restSizes * reach);
-      return Math.min(sizes * reach, length) / Math.sqrt(1 - shift.lost);
+    private double lengthOf(double[] sum) {
+      return Math.sqrt(shift.solver.squaredLength(sum) / (1 - shift.lost));
     }
 
     /** Leaves the terms of the sum in the last array. */
     private double dot(float[] left, float[] right, float[] into) {
       Floats.multiply(left, right, into, terms.length());
       return Strips.sum(into, 0, count, partial);
-    }
-
-    /** Leaves the sizes in the products. */
-    private double sumOfSizes(float[] values) {
-      for (int i = 0; i < count; i++) {
-        products[i] = Math.abs(values[i]);
-      }
-      return Strips.sum(products, 0, count, partial);
     }
 
     @Override

@@ -1,0 +1,63 @@
+package roost.scan.casecontrol;
+
+import static jdk.incubator.vector.FloatVector.broadcast;
+import static jdk.incubator.vector.FloatVector.fromArray;
+import static roost.scan.casecontrol.Floats.FLOATS;
+import static roost.scan.casecontrol.Floats.LANES;
+import static roost.scan.casecontrol.SlotSums.RUN;
+
+import jdk.incubator.vector.FloatVector;
+import roost.scan.exact.Strips;
+
+/**
+ * Sums the covariates of one list of slots, with a lane for each covariate. It rounds no more than
+ * {@link SlotSums#ROUNDING} says. It is reused.
+ */
+final class ListProducts {
+  private final Samples samples;
+  private final float[] sums;
+  private final float[] room = new float[Floats.STRIP];
+
+  ListProducts(Samples samples) {
+    this.samples = samples;
+    sums = new float[samples.slopes + 2 * LANES];
+  }
+
+  /** Adds each slot's covariates and level, times its factor from a place on, to a vector. */
+  void add(int[] slots, int from, int count, float[] factors, int at, double[] into) {
+    for (int done = 0, size; done < count; done += size) {
+      int slot = slots[from + done];
+      size = runLength(slots, from + done, count - done);
+      for (int column = 0; column < samples.slopes; column += 2 * LANES) {
+        multiply(slots, from - at, factors, at + done, at + done + size, column);
+      }
+      Floats.addWidened(into, 0, 1, sums, 0, samples.slopes);
+      into[samples.slopes + 1 + samples.design.level(slot)] +=
+          Strips.sum(factors, at + done, at + done + size, room);
+    }
+  }
+
+  /** How many of the slots that are left are summed at once. They have one level. */
+  int runLength(int[] slots, int from, int left) {
+    int size = Math.min(RUN, left);
+    while (slots[from + size - 1] >= samples.design.endOfLevel(slots[from])) {
+      size--;
+    }
+    return size;
+  }
+
+  private void multiply(int[] slots, int from, float[] factors, int start, int end, int column) {
+    float[] covariates = samples.covariates;
+    int slopes = samples.slopes;
+    FloatVector low = FloatVector.zero(FLOATS);
+    FloatVector high = low;
+    for (int i = start; i < end; i++) {
+      FloatVector factor = broadcast(FLOATS, factors[i]);
+      int at = slots[from + i] * slopes + column;
+      low = fromArray(FLOATS, covariates, at).fma(factor, low);
+      high = fromArray(FLOATS, covariates, at + LANES).fma(factor, high);
+    }
+    FloatVector.zero(FLOATS).add(low).intoArray(sums, column);
+    FloatVector.zero(FLOATS).add(high).intoArray(sums, column + LANES);
+  }
+}
