@@ -157,10 +157,7 @@ public final class DiseaseTester {
         denseScores.pick(block.densePlaces()[variant], densePlaces[place], denseSums);
       }
       return new RowTester.Source(
-          totals(variant, place),
-          panelSums.of(variant),
-          place,
-          hasScores ? denseSums : null);
+          totals(variant, place), panelSums.of(variant), place, hasScores ? denseSums : null);
     }
 
     private ListTotals totals(int variant, int place) {

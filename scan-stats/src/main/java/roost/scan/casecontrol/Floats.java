@@ -257,8 +257,12 @@ final class Floats {
     // The compiler may not know a loop's sum's class, and would then box it at every step.
     fromArray(FLOATS, strips, at + lane).add(a).intoArray(strips, at + lane);
     fromArray(FLOATS, strips, at + STRIP + lane).add(b).intoArray(strips, at + STRIP + lane);
-    fromArray(FLOATS, strips, at + 2 * STRIP + lane).add(c).intoArray(strips, at + 2 * STRIP + lane);
-    fromArray(FLOATS, strips, at + 3 * STRIP + lane).add(d).intoArray(strips, at + 3 * STRIP + lane);
+    fromArray(FLOATS, strips, at + 2 * STRIP + lane)
+        .add(c)
+        .intoArray(strips, at + 2 * STRIP + lane);
+    fromArray(FLOATS, strips, at + 3 * STRIP + lane)
+        .add(d)
+        .intoArray(strips, at + 3 * STRIP + lane);
   }
 
   static double dot(float[] left, float[] right, int length, float[] partial) {

@@ -178,7 +178,8 @@ final class Genotype {
     Listed list = exactly(cut, lister);
     for (int left = count(cut), at = list.from(); left > 0; left -= People.MOST) {
       int size = Math.min(left, People.MOST);
-      Carrying some = new Carrying(new People(samples, size), new float[Floats.roundUp(size, Floats.STRIP)]);
+      Carrying some =
+          new Carrying(new People(samples, size), new float[Floats.roundUp(size, Floats.STRIP)]);
       for (int i = 0; i < size; i++, at++) {
         some.people().slots[i] = list.slots()[at];
         some.copies()[i] = list.units()[at] / (float) UNITS_PER_COPY;

@@ -94,7 +94,8 @@ final class ListWalk {
   int touch() {
     int sum = 0;
     if (list instanceof Listed listed && role == Role.CARRIERS) {
-      sum = listed.units()[next] + listed.units()[Math.min(next + 2 * INTS_IN_LINE, listed.to() - 1)];
+      sum =
+          listed.units()[next] + listed.units()[Math.min(next + 2 * INTS_IN_LINE, listed.to() - 1)];
     }
     for (int i = 0; slots.length > 0 && i <= RUN; i += INTS_IN_LINE) {
       sum += slots[Math.min(next + i, slots.length - 1)];

@@ -9,7 +9,9 @@ import roost.scan.sums.Listed;
 
 /** The sums of a block of variants against a panel of diseases, made tile by tile. */
 final class PanelSums {
-  /** A list with fewer than one slot in so many takes a whole tile at each visit, and others a part. */
+  /**
+   * A list with fewer than one slot in so many takes a whole tile at each visit, and others a part.
+   */
   private static final int SPARSE = 24;
 
   /** So many lists are fetched together, or each visit would wait for memory several times. */
@@ -60,7 +62,8 @@ final class PanelSums {
   }
 
   long bytesPerVariant() {
-    return 4 * (new SlotSums(samples, width).bytes() + Float.BYTES * ListWalk.floatsEach(samples));
+    long recent = (long) Float.BYTES * ListWalk.floatsEach(samples);
+    return 4 * (new SlotSums(samples, width).bytes() + recent);
   }
 
   OfVariant of(int variant) {

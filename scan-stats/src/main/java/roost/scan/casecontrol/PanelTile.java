@@ -113,7 +113,11 @@ final class PanelTile {
       weight.mul(spread).intoArray(terms, at + LEVERAGES);
       residual.intoArray(terms, at + RESIDUALS);
       weight.intoArray(terms, at + WEIGHTS);
-      stray.add(stray).fma(spread.sqrt(), spread.mul(0.5f)).mul(weight).intoArray(terms, at + BENDS);
+      stray
+          .add(stray)
+          .fma(spread.sqrt(), spread.mul(0.5f))
+          .mul(weight)
+          .intoArray(terms, at + BENDS);
     }
   }
 }

@@ -25,10 +25,7 @@ final class RowTester {
    * @param dense null unless {@link DenseScores} has summed the row
    */
   record Source(
-      ListTotals totals,
-      PanelSums.OfVariant panel,
-      int lane,
-      DenseScores.@Nullable Sums dense) {}
+      ListTotals totals, PanelSums.OfVariant panel, int lane, DenseScores.@Nullable Sums dense) {}
 
   /** The second tier needs it set for the row's variant. */
   final CallBits bits;

@@ -18,8 +18,8 @@ import roost.scan.sums.Listed;
 
 /**
  * Gives the first tier's rows their tails. It lists ever more of the carriers, those with the most
- * copies first, until the error figures fit. A carrier's adjusted genotype is the best multiple of b,
- * its genotype less the mean, and the rest is in the figures. It is reused.
+ * copies first, until the error figures fit. A carrier's adjusted genotype is the best multiple of
+ * b, its genotype less the mean, and the rest is in the figures. It is reused.
  */
 final class VariantTails {
   /** The most carriers of each try. */
@@ -172,7 +172,9 @@ final class VariantTails {
         float[] moves = count == genotype.carriers ? score.carrierMoves : null;
         for (int i = 0; i < count; i++) {
           logOdds[i] +=
-              moves != null ? moves[i] : (float) samples.predict(slots[list.from() + i], score.shift);
+              moves != null
+                  ? moves[i]
+                  : (float) samples.predict(slots[list.from() + i], score.shift);
         }
         return;
       }

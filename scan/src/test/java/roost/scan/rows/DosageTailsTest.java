@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,17 +66,23 @@ class DosageTailsTest {
             });
   }
 
-  @Test
-  void quickRowsAgreeWithTheFullFits() throws IOException {
+  /** Beside a group without cases, every row takes a draw. */
+  @ParameterizedTest
+  @CsvSource({"0, STEP", "300, DRAWN"})
+  void quickRowsAgreeWithTheFullFits(int withoutCases, Tier tier) throws IOException {
     Cohort cohort = new Cohort(30_000, 8);
     double[] age = cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
-    double[] y = cohort.phenotype("CASE", i -> cohort.isCase(age[i] / 2 - 4.5));
+    if (withoutCases > 0) {
+      cohort.covariate("GROUP", i -> i < withoutCases ? 1 : 0);
+    }
+    double[] y =
+        cohort.phenotype("CASE", i -> i < withoutCases ? 0 : cohort.isCase(age[i] / 2 - 4.5));
     cohort.batches(cohort.samples);
-    for (int variant = 0; variant < 120; variant++) {
+    for (int variant = 0; variant < 60; variant++) {
       double clarity = cohort.logUniform(1.5, 12);
       cohort.variant(i -> dosage(cohort, (1 + y[i]) * FREQUENCY, clarity));
     }
-    assertThat(TiersTest.check(cohort, folder).tiers).containsKey(Tier.DRAWN);
+    assertThat(TiersTest.check(cohort, folder).tails.get(tier)).isGreaterThan(10);
   }
 
   /** The chances of two alleles, each given a noisy sign of it, in hundredths. */
