@@ -28,17 +28,32 @@ public final class Lookups {
     try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
       List<R> results = new ArrayList<>();
       for (Future<R> result : threads.invokeAll(calls)) {
-        results.add(result.get());
+        results.add(resultOf(result));
       }
       return results;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof IOException cause) {
-        throw cause;
-      }
-      throw new IllegalStateException(e.getCause());
+    } catch (InterruptedException _) {
+      throw interrupted();
     }
+  }
+
+  /** Waits for some work, and fails as it did. */
+  public static <R> R resultOf(Future<R> work) throws IOException {
+    try {
+      return work.get();
+    } catch (InterruptedException _) {
+      throw interrupted();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case Error cause -> throw cause;
+        case null, default -> throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  private static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException();
   }
 }

@@ -8,6 +8,9 @@ final class Block {
   /** In place of a number, for a cell whose text needs a closer look. */
   static final double OTHER = Double.POSITIVE_INFINITY;
 
+  /** Among a column's {@link #kinds}: some cell is neither one digit, nor empty, nor NA. */
+  static final int NO_DIGIT = 1 << 10;
+
   private final Cells cells;
   private final int[] chosen;
   private int[] firstCells = new int[16];
@@ -16,6 +19,9 @@ final class Block {
   /** Column after column, each as long as firstCells. */
   private double[] numbers;
 
+  /** For each column, a bit for each digit that is a whole cell, and {@link #NO_DIGIT}. */
+  private final int[] kinds;
+
   private int rows;
   private long linesBefore;
 
@@ -23,6 +29,7 @@ final class Block {
     this.cells = cells;
     chosen = columns.stream().mapToInt(Column::index).toArray();
     numbers = new double[firstCells.length * chosen.length];
+    kinds = new int[chosen.length];
   }
 
   /** Takes the row that the parser has just added to the cells. */
@@ -35,9 +42,18 @@ final class Block {
     lines[rows] = cells.line();
     for (int slot = 0; slot < chosen.length; slot++) {
       int cell = first + chosen[slot];
-      double number = cells.number(cell);
-      numbers[slot * firstCells.length + rows] =
-          Double.isNaN(number) && !cells.isEmptyOrNa(cell) ? OTHER : number;
+      int digit = cells.digit(cell);
+      double number = digit;
+      if (digit >= 0) {
+        kinds[slot] |= 1 << digit;
+      } else if (cells.isEmptyOrNa(cell)) {
+        number = Double.NaN;
+      } else {
+        kinds[slot] |= NO_DIGIT;
+        number = cells.number(cell);
+        number = Double.isNaN(number) ? OTHER : number;
+      }
+      numbers[slot * firstCells.length + rows] = number;
     }
     rows++;
   }
@@ -57,6 +73,7 @@ final class Block {
 
   void clear() {
     cells.clear();
+    Arrays.fill(kinds, 0);
     rows = 0;
   }
 
@@ -82,6 +99,15 @@ final class Block {
    */
   double number(int row, int slot) {
     return numbers[slot * firstCells.length + row];
+  }
+
+  int kinds(int slot) {
+    return kinds[slot];
+  }
+
+  /** Adds a column's numbers as they are. */
+  void copyTo(Values values, int slot) {
+    values.add(numbers, slot * firstCells.length, rows);
   }
 
   /** Of a cell that is a number. */

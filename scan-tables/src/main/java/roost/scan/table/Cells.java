@@ -82,6 +82,12 @@ final class Cells extends CsvCallbackHandler<Cells> {
     return Decimals.parse(bytes, bounds[cell], bounds[cell + 1]);
   }
 
+  /** Negative unless the cell is one digit. */
+  int digit(int cell) {
+    int digit = bounds[cell + 1] - bounds[cell] == 1 ? bytes[bounds[cell]] - '0' : -1;
+    return digit <= 9 ? digit : -1;
+  }
+
   Grouping.Form form(int cell) {
     return Grouping.Form.of(bytes, bounds[cell], bounds[cell + 1]);
   }

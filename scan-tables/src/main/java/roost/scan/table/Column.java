@@ -51,6 +51,9 @@ final class Column {
   private boolean checked;
   private int codedCells;
 
+  /** A bit for each digit that has been a whole cell, and of which more tell nothing new. */
+  private int plainDigits;
+
   Column(
       TableFile file,
       String name,
@@ -79,6 +82,11 @@ final class Column {
   void add(Block block, int slot) {
     idEcho.add(block);
     rowNumbers.add(block);
+    if ((block.kinds(slot) & ~plainDigits) == 0 && role != Role.CATEGORICAL && fault == null) {
+      block.copyTo(values, slot);
+      return;
+    }
+    int codedBefore = codedCells;
     try {
       for (int row = 0; row < block.rows() && fault == null; row++) {
         double value = role == Role.CATEGORICAL ? Block.OTHER : block.number(row, slot);
@@ -94,6 +102,9 @@ final class Column {
       }
     } catch (BadInputException e) {
       fault = e;
+    }
+    if (codedCells == codedBefore) {
+      plainDigits |= block.kinds(slot) & ~Block.NO_DIGIT;
     }
   }
 

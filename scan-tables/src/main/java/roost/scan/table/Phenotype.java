@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.DoublePredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +34,8 @@ public final class Phenotype {
   private static final int MANY_VALUES = 4;
 
   private static final Set<Double> AMBIGUOUS = Set.of(0.0, 1.0, 2.0);
+
+  private static final double[] NAN_OR_ZERO = {Double.NaN, 0};
 
   private final Column column;
   private final String name;
@@ -124,8 +125,8 @@ public final class Phenotype {
 
   /** Why no variant could be tested among these rows, or why none should be. */
   Optional<String> whyUntestableAmong(BitSet tested, Covariates covariates, int minCases) {
-    int[] rows = usableAmong(tested);
     BitSet others = both(usable, tested);
+    int[] rows = Indexes.of(others);
     BitSet caseRows = both(others, cases());
     others.andNot(caseRows);
     int cases = caseRows.cardinality();
@@ -263,6 +264,33 @@ public final class Phenotype {
     return coded(values.get(rows));
   }
 
+  /** The same, with NaN where a row is not {@link #usable}. */
+  public double[] usableValues(int[] rows) {
+    long[] has = wordsOf(usable);
+    if (kind == Kind.LINEAR) {
+      double[] some = values.get(rows);
+      for (int i = 0; i < some.length; i++) {
+        some[i] += NAN_OR_ZERO[bit(has, rows[i])];
+      }
+      return some;
+    }
+    // Two sets of bits stay in the cache, in whichever order the rows come.
+    long[] cases = wordsOf(cases());
+    double[] some = new double[rows.length];
+    for (int i = 0; i < some.length; i++) {
+      some[i] = NAN_OR_ZERO[bit(has, rows[i])] + bit(cases, rows[i]);
+    }
+    return some;
+  }
+
+  private long[] wordsOf(BitSet rows) {
+    return Arrays.copyOf(rows.toLongArray(), Math.ceilDiv(values.size(), Long.SIZE));
+  }
+
+  private static int bit(long[] words, int row) {
+    return (int) (words[row >>> 6] >>> row) & 1;
+  }
+
   private double[] coded(double[] all) {
     for (int i = 0; kind == Kind.CASE_CONTROL && i < all.length; i++) {
       all[i] = coded(all[i]);
@@ -287,21 +315,16 @@ public final class Phenotype {
 
   /** A new set of the rows that have a value. */
   public BitSet present() {
-    return zeroIsMissing ? rowsWhere(value -> !Double.isNaN(value)) : column.values().present();
+    BitSet present = column.values().present();
+    if (zeroIsMissing) {
+      present.andNot(values.equalTo(0));
+    }
+    return present;
   }
 
   /** A new set of the cases among the rows that have a value. Empty for a linear phenotype. */
   public BitSet cases() {
-    return kind == Kind.LINEAR ? new BitSet() : rowsWhere(value -> value == 1);
-  }
-
-  private BitSet rowsWhere(DoublePredicate test) {
-    double[] all = coded(values.toArray());
-    long[] words = new long[Math.ceilDiv(values.size(), Long.SIZE)];
-    for (int row = 0; row < values.size(); row++) {
-      words[row / Long.SIZE] |= test.test(all[row]) ? 1L << row : 0;
-    }
-    return BitSet.valueOf(words);
+    return kind == Kind.LINEAR ? new BitSet() : values.equalTo(caseCode);
   }
 
   /** The intercept, and the covariate columns that are not dropped. */

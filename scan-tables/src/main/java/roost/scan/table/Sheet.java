@@ -6,10 +6,14 @@ import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import roost.api.BadInputException;
+import roost.scan.support.Lookups;
 
 /**
  * Reads one file's ids and chosen columns. Blocks of lines are parsed on all cores, as long as each
@@ -65,18 +69,36 @@ final class Sheet {
             .limit(room.blocksAtOnce())
             .toList();
     List<CharBuffer> texts = nextTexts(List.of());
-    while (!texts.isEmpty()) {
-      List<Block> blocks = parsePlain(texts, all);
-      ForkJoinTask<?> filling = ForkJoinTask.adapt(() -> fillColumns(blocks)).fork();
-      try {
-        addIds(blocks);
-        text.unread(texts.subList(blocks.size(), texts.size()));
-        texts = blocks.size() < texts.size() ? List.of() : nextTexts(texts);
-      } finally {
-        filling.join();
+    List<CharBuffer> spares = List.of();
+    // Inflating takes one thread as long as all else takes the others, so it never waits for them.
+    try (ExecutorService reader = Executors.newSingleThreadExecutor()) {
+      while (!texts.isEmpty()) {
+        List<CharBuffer> unused = spares;
+        Future<List<CharBuffer>> reading = reader.submit(() -> nextTexts(unused));
+        int plain = addPlain(texts, all);
+        List<CharBuffer> next = Lookups.resultOf(reading);
+        if (plain < texts.size()) {
+          text.unread(next);
+          text.unread(texts.subList(plain, texts.size()));
+          return;
+        }
+        spares = texts;
+        texts = next;
       }
-      checkRoom();
     }
+  }
+
+  /** Adds the texts up to the first that is not plain, and counts them. */
+  private int addPlain(List<CharBuffer> texts, List<Block> all) throws BadInputException {
+    List<Block> blocks = parsePlain(texts, all);
+    ForkJoinTask<?> filling = ForkJoinTask.adapt(() -> fillColumns(blocks)).fork();
+    try {
+      addIds(blocks);
+    } finally {
+      filling.join();
+    }
+    checkRoom();
+    return blocks.size();
   }
 
   private List<CharBuffer> nextTexts(List<CharBuffer> spares) throws IOException {

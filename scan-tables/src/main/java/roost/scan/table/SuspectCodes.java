@@ -44,6 +44,7 @@ final class SuspectCodes {
   private static final int VALUES_FOR_MEDIAN = 1000;
 
   private final Set<Double> nines = new TreeSet<>();
+  private boolean hasNegative;
 
   private static Stream<String> runsOf(String digit, int least) {
     return IntStream.rangeClosed(least, MOST_DIGITS).mapToObj(digit::repeat);
@@ -66,6 +67,7 @@ final class SuspectCodes {
 
   /** Takes each number of the column, also one that the user has declared a code. */
   void add(double value) {
+    hasNegative |= value < 0;
     if (isNines(value)) {
       nines.add(value);
     }
@@ -78,10 +80,12 @@ final class SuspectCodes {
    */
   NavigableSet<Double> among(Values values, boolean zeroIsMissing) {
     NavigableSet<Double> codes = besideCasesAndControls(values, zeroIsMissing);
+    if (!hasNegative && nines.isEmpty()) {
+      return codes;
+    }
     double[] all = values.toArray();
     codes.addAll(Piles.belowZero(all));
     if (!nines.isEmpty()) {
-
       double[] ordinary =
           DoubleStream.of(all)
               .filter(value -> !Double.isNaN(value) && !isNines(value) && !isCompanion(value))

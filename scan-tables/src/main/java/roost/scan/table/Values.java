@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.scan.support.Indexes;
 
@@ -25,6 +26,13 @@ final class Values {
   private static final int COST_ALONE = 16;
 
   private static final double[] SCALES = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
+
+  /** By unsigned byte. */
+  private static final double[] BYTE_VALUES =
+      IntStream.range(0, 1 << Byte.SIZE)
+          .mapToDouble(code -> (byte) code == Byte.MIN_VALUE ? Double.NaN : (byte) code)
+          .toArray();
+
   private static final int FIELD_BITS = 4;
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
@@ -36,8 +44,8 @@ final class Values {
   private double[] lastRun = new double[RUN_ROWS];
   private int size;
 
-  /** The counts of its runs, as unsigned bytes, while all of those are of bytes. */
-  private @Nullable BitSet byteValues = new BitSet();
+  /** Which unsigned bytes its runs have, while all of those are of bytes. */
+  private boolean @Nullable [] byteValues = new boolean[BYTE_VALUES.length];
 
   Values(ValueStore store) {
     this.store = store;
@@ -46,9 +54,7 @@ final class Values {
   /** A finished column. Fails as {@link #add} does. */
   static Values of(ValueStore store, double[] all) {
     Values values = new Values(store);
-    for (double value : all) {
-      values.add(value);
-    }
+    values.add(all, 0, all.length);
     values.finish();
     return values;
   }
@@ -60,9 +66,22 @@ final class Values {
 
   /** Raises {@link UncheckedIOException} if the store fails. */
   void add(double value) {
-    lastRun[size++ % RUN_ROWS] = value + 0.0; // Adding turns -0 into 0.
+    lastRun[size++ % RUN_ROWS] = value;
     if (size % RUN_ROWS == 0) {
       storeLastRun();
+    }
+  }
+
+  /** The same for a range. */
+  void add(double[] some, int from, int count) {
+    for (int done = 0, step; done < count; done += step) {
+      int at = size % RUN_ROWS;
+      step = Math.min(count - done, RUN_ROWS - at);
+      System.arraycopy(some, from + done, lastRun, at, step);
+      size += step;
+      if (size % RUN_ROWS == 0) {
+        storeLastRun();
+      }
     }
   }
 
@@ -89,7 +108,7 @@ final class Values {
   }
 
   private static double ofByte(byte units) {
-    return units == Byte.MIN_VALUE ? Double.NaN : units;
+    return BYTE_VALUES[units & 0xFF];
   }
 
   private static double ofShort(short units, long run) {
@@ -166,7 +185,7 @@ final class Values {
   /** The first distinct values of some rows, without NaN. */
   NavigableSet<Double> firstDistinct(int wanted, IntPredicate rows) {
     // A disease has two values, and would otherwise be read to its end in search of a third.
-    int most = byteValues == null ? wanted : Math.min(wanted, byteValues.cardinality());
+    int most = byteValues == null ? wanted : Math.min(wanted, numbersAmong(byteValues));
     double[] distinct = new double[most];
     int count = 0;
     RunReader reader = new RunReader();
@@ -185,23 +204,39 @@ final class Values {
     return new TreeSet<>(Arrays.stream(distinct, 0, count).boxed().toList());
   }
 
+  private static int numbersAmong(boolean[] codes) {
+    return Indexes.below(codes.length, code -> codes[code] && !Double.isNaN(BYTE_VALUES[code]))
+        .length;
+  }
+
   /** A new set of the rows that are not NaN. */
   BitSet present() {
+    return between(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+  }
+
+  /** A new set of the rows with one value. */
+  BitSet equalTo(double value) {
+    return between(value, value);
+  }
+
+  private BitSet between(double least, double most) {
     long[] words = new long[runs.length * (RUN_ROWS / Long.SIZE)];
     RunReader reader = new RunReader();
     for (int row = 0; row < size; row += RUN_ROWS) {
       double[] run = reader.startingAt(row);
       for (int i = 0; i < RUN_ROWS; i += Long.SIZE) {
-        words[(row + i) / Long.SIZE] = present(run, i);
+        words[(row + i) / Long.SIZE] = between(least, most, run, i);
       }
     }
     return BitSet.valueOf(words);
   }
 
-  private static long present(double[] run, int from) {
+  /** Without a branch, since no order of cases can be foreseen. */
+  private static long between(double least, double most, double[] run, int from) {
     long word = 0;
     for (int i = 0; i < Long.SIZE; i++) {
-      word |= (Double.isNaN(run[from + i]) ? 0L : 1L) << i;
+      double value = run[from + i];
+      word |= ((value >= least ? 1L : 0L) & (value <= most ? 1L : 0L)) << i;
     }
     return word;
   }
@@ -215,45 +250,53 @@ final class Values {
   }
 
   private long packLastRun() {
+    byte[] small = new byte[RUN_ROWS];
+    if (toBytes(small)) {
+      for (int i = 0; byteValues != null && i < RUN_ROWS; i++) {
+        byteValues[small[i] & 0xFF] = true;
+      }
+      return stored(ByteBuffer.wrap(small), 0);
+    }
+    byteValues = null;
     int[] units = new int[RUN_ROWS];
     int scale = 0;
     while (scale < SCALES.length && !toUnits(SCALES[scale], units)) {
       scale++;
     }
-    int width = scale == SCALES.length ? Double.BYTES : widthOf(units, scale);
+    int width = scale == SCALES.length ? Double.BYTES : widthOf(units);
     ByteBuffer bytes = ByteBuffer.allocate(RUN_ROWS * width);
     switch (width) {
-      case Double.BYTES -> bytes.asDoubleBuffer().put(lastRun);
+      case Double.BYTES -> {
+        Arrays.setAll(lastRun, i -> lastRun[i] + 0.0); // Adding turns -0 into 0.
+        bytes.asDoubleBuffer().put(lastRun);
+      }
       case Integer.BYTES -> bytes.asIntBuffer().put(units);
-      case Short.BYTES -> {
+      default -> {
         for (int i = 0; i < RUN_ROWS; i++) {
           bytes.putShort(Short.BYTES * i, (short) Math.max(units[i], Short.MIN_VALUE));
         }
       }
-      default -> {
-        for (int i = 0; i < RUN_ROWS; i++) {
-          bytes.put(i, (byte) Math.max(units[i], Byte.MIN_VALUE));
-        }
-      }
     }
-    noteByteValues(bytes, width);
+    return stored(bytes, scale);
+  }
+
+  private long stored(ByteBuffer run, int scale) {
     try {
-      return (store.add(bytes) << FIELD_BITS | width) << FIELD_BITS | scale;
+      return (store.add(run) << FIELD_BITS | run.capacity() / RUN_ROWS) << FIELD_BITS | scale;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private void noteByteValues(ByteBuffer run, int width) {
-    if (width > 1) {
-      byteValues = null;
-    }
-    for (int i = 0; byteValues != null && i < RUN_ROWS; i++) {
-      byte units = run.get(i);
-      if (!byteValues.get(units & 0xFF) && units != Byte.MIN_VALUE) {
-        byteValues.set(units & 0xFF);
+  private boolean toBytes(byte[] units) {
+    for (int i = 0; i < RUN_ROWS; i++) {
+      double value = lastRun[i];
+      units[i] = Double.isNaN(value) ? Byte.MIN_VALUE : (byte) value;
+      if (ofByte(units[i]) != value && !Double.isNaN(value)) {
+        return false;
       }
     }
+    return true;
   }
 
   private boolean toUnits(double scale, int[] units) {
@@ -270,14 +313,11 @@ final class Values {
     return true;
   }
 
-  private static int widthOf(int[] units, int scale) {
+  private static int widthOf(int[] units) {
     int largest = 0;
     for (int unit : units) {
       largest = Math.max(largest, Math.abs(unit)); // That of NaN's count stays negative.
     }
-    if (largest > Short.MAX_VALUE) {
-      return Integer.BYTES;
-    }
-    return scale == 0 && largest <= Byte.MAX_VALUE ? 1 : Short.BYTES;
+    return largest > Short.MAX_VALUE ? Integer.BYTES : Short.BYTES;
   }
 }

@@ -39,9 +39,33 @@ record Extent(double low, double high, double mean, double deviation, double rea
     return Arrays.stream(column).filter(value -> !Double.isNaN(value));
   }
 
+  /** Of the values that are present. A stream would take ten times as long. */
+  static int count(double[] column) {
+    int count = 0;
+    for (double value : column) {
+      count += Double.isNaN(value) ? 0 : 1;
+    }
+    return count;
+  }
+
+  /** Of their distances from a centre, to the power 1, 2 or 4. */
+  static double sumOfPowers(double[] column, double centre, int power) {
+    double sum = 0;
+    for (double value : column) {
+      double term = Double.isNaN(value) ? 0 : value - centre;
+      term = power > 1 ? term * term : term;
+      sum += power > 2 ? term * term : term;
+    }
+    return sum;
+  }
+
   /** In standard deviations from the mean. NaN stays. */
   double[] standard(double[] column) {
-    return Arrays.stream(column).map(v -> (Math.clamp(v, low, high) - mean) / deviation).toArray();
+    double[] standard = new double[column.length];
+    for (int i = 0; i < column.length; i++) {
+      standard[i] = (Math.min(high, Math.max(column[i], low)) - mean) / deviation;
+    }
+    return standard;
   }
 
   /** No standard value had a larger square. */

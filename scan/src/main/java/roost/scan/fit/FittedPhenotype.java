@@ -1,6 +1,5 @@
 package roost.scan.fit;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Random;
 import roost.api.BadInputException;
@@ -24,6 +23,11 @@ sealed interface FittedPhenotype {
   /** Whether these values would have shown it, had they been replaced. */
   boolean vouchesFor(double[] values);
 
+  /** A quick sign that they fit, whatever the predictions. */
+  default boolean isUnchangedIn(double[] values) {
+    return false;
+  }
+
   default Verdict judge(double[] values, double[] predictions) {
     if (isReplacedBy(values, predictions)) {
       return Verdict.CHANGED;
@@ -43,6 +47,11 @@ sealed interface FittedPhenotype {
     static Summed of(boolean linear, double[] values, Random secret) {
       Agreement own = Agreement.of(values, Extent.of(values).standard(values));
       return new Summed(linear, own.correlation(), GroupSums.of(values, secret));
+    }
+
+    @Override
+    public boolean isUnchangedIn(double[] values) {
+      return sums.areSurelyOf(values);
     }
 
     /** It goes by ranks, which no recoding changes that keeps the order. */
@@ -112,15 +121,19 @@ sealed interface FittedPhenotype {
    * @param rows the table's row for each of the model's samples, or {@link Table#NO_ROW}
    */
   static double[] values(Phenotype phenotype, int[] rows) {
-    double[] values = phenotype.values(Arrays.stream(rows).map(row -> Math.max(0, row)).toArray());
-    Arrays.setAll(values, i -> rows[i] == Table.NO_ROW ? Double.NaN : values[i]);
+    int[] some = rows.clone();
+    for (int i = 0; i < some.length; i++) {
+      some[i] = Math.max(0, some[i]);
+    }
+    double[] values = phenotype.values(some);
+    for (int i = 0; i < some.length; i++) {
+      values[i] = rows[i] == Table.NO_ROW ? Double.NaN : values[i];
+    }
     return values;
   }
 
   /** Rows without genotypes, such as a spreadsheet's mean, don't make a disease a measurement. */
-  default void checkKind(Phenotype now, int[] rows, String path) throws BadInputException {
-    BitSet known = new BitSet();
-    Arrays.stream(rows).filter(row -> row != Table.NO_ROW).forEach(known::set);
+  default void checkKind(Phenotype now, BitSet known, String path) throws BadInputException {
     if (linear() ? now.kind() != Phenotype.Kind.LINEAR : !now.isDiseaseAmong(known::get)) {
       throw new BadInputException(
           "Phenotype %s was %s when the model of %s was fitted, and is now %s. Run roost fit again, or give the column as it was."

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +40,17 @@ record FittedTable(
     Map<String, FittedPhenotype> phenotypes,
     List<GroupSums> covariates,
     Map<String, Shrinkage> shrinkages) {
-  /** The {@link #digestOf digest} of a file's samples, and the table's row for each. */
+  /**
+   * The {@link #digestOf digest} of a file's samples, the table's row for each, and those as a set.
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  record Samples(long digest, int[] rows) {}
+  record Samples(long digest, int[] rows, BitSet known) {
+    static Samples of(List<String> names, int[] rows) {
+      BitSet known = new BitSet();
+      Arrays.stream(rows).filter(row -> row != Table.NO_ROW).forEach(known::set);
+      return new Samples(digestOf(names), rows, known);
+    }
+  }
 
   private static final Pattern OLD_PHENOTYPE =
       Pattern.compile(
@@ -175,11 +184,16 @@ record FittedTable(
   }
 
   /** Refuses the predictions at a path if they were made for other values, or correct nothing. */
-  void check(Table table, Phenotype phenotype, Samples given, double[] predictions, String path)
-      throws BadInputException {
+  void check(
+      Table table,
+      Phenotype phenotype,
+      Samples given,
+      TaskContext.Builder<double[]> predictions,
+      String path)
+      throws IOException {
     FittedPhenotype fitted = phenotypes.get(phenotype.name());
     if (fitted != null) {
-      fitted.checkKind(phenotype, given.rows(), path);
+      fitted.checkKind(phenotype, given.known(), path);
     }
     if (fitted instanceof Summarised) {
       OldFolds.refuseIfFamiliesShareThem(table, given.rows(), path);
@@ -187,10 +201,13 @@ record FittedTable(
     // A user may give --loco a file from which some samples have been cut.
     boolean edited = fitted instanceof Summed && given.digest() != samples;
     double[] values = FittedPhenotype.values(phenotype, given.rows());
+    if (fitted != null && !edited && fitted.isUnchangedIn(values)) {
+      return;
+    }
     Verdict verdict =
         (fitted == null || edited)
-            ? Verdict.of(Agreement.of(values, predictions).isBelowZero(), true)
-            : fitted.judge(values, predictions);
+            ? Verdict.of(Agreement.of(values, predictions.build()).isBelowZero(), true)
+            : fitted.judge(values, predictions.build());
     if (verdict == Verdict.UNSURE) {
       throw Verdict.cannotTell(
           "phenotype %s was turned round or replaced".formatted(phenotype.name()),

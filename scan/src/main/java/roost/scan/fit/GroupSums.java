@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import roost.scan.stats.Vectors;
 
@@ -63,7 +64,7 @@ final class GroupSums {
     Extent extent = Extent.of(column);
     double[] standard = extent.standard(column);
     double noise = noiseFor(standard);
-    int samples = (int) Extent.present(column).count();
+    int samples = Extent.count(column);
     int groups = Math.min(MOST_GROUPS, samples / GROUP_SIZE);
     GroupSums made = new GroupSums(extent, samples, new float[groups]);
     double[] exact = made.sumsOf(standard);
@@ -80,11 +81,16 @@ final class GroupSums {
 
   /** Each sample is added or subtracted. Its group and sign depend only on its number. */
   private double[] sumsOf(double[] column) {
+    return sumsOf(column, DoubleUnaryOperator.identity());
+  }
+
+  /** Of some function of the values. */
+  private double[] sumsOf(double[] column, DoubleUnaryOperator term) {
     double[] totals = new double[sums.length];
     int[] drawn = members(column.length);
     for (int i = 0; i < drawn.length; i++) {
-      double value = drawn[i] < 0 ? -column[~drawn[i]] : column[drawn[i]];
-      totals[i % totals.length] += Double.isNaN(value) ? 0 : value;
+      double value = term.applyAsDouble(column[drawn[i] < 0 ? ~drawn[i] : drawn[i]]);
+      totals[i % totals.length] += Double.isNaN(value) ? 0 : drawn[i] < 0 ? -value : value;
     }
     return totals;
   }
@@ -136,6 +142,13 @@ final class GroupSums {
             || slopeOn(standard).isSurelyBetween(LEAST_SLOPE, 1 / LEAST_SLOPE));
   }
 
+  /** Whether both the misfit and the slope show that these values are the old ones. */
+  boolean areSurelyOf(double[] column) {
+    double[] standard = extent.standard(column);
+    return areExplainedBy(standard)
+        && slopeOn(standard).isSurelyBetween(LEAST_SLOPE, 1 / LEAST_SLOPE);
+  }
+
   /** Takes values in the unit of the fit. */
   boolean areExplainedByRaw(double[] column) {
     return areExplainedBy(extent.standard(column));
@@ -146,25 +159,24 @@ final class GroupSums {
    * than their noise. This needs fewer samples than a slope, whose error must be estimated.
    */
   boolean areExplainedBy(double[] standard) {
-    double kept = Math.min(1, shareLeftIn(standard));
+    int count = Extent.count(standard);
+    double kept = Math.min(1, (double) count / samples);
     if (!(kept >= Verdict.NEARLY_ALL)) {
       return false;
     }
-    double mean = Extent.present(standard).average().orElseThrow();
-    double[] centred = Arrays.stream(standard).map(z -> z - mean).toArray();
-    double squares = Extent.present(centred).map(z -> z * z).sum();
-    double expected = shareLeftIn(standard) * samples;
+    double mean = Extent.sumOfPowers(standard, 0, 1) / count;
+    double squares = Extent.sumOfPowers(standard, mean, 2);
     double ofAFew = EXTREMES * extent.largestSquare();
     if (Math.abs(mean) > MOST_SHIFT + Math.sqrt((1 - kept) / kept)
         || squares + Math.min(ofAFew, (1 - kept) * samples * extent.largestSquare())
-            < LEAST_VARIANCE * expected
-        || squares > Math.max(expected / LEAST_VARIANCE, expected + ofAFew)) {
+            < LEAST_VARIANCE * count
+        || squares > Math.max(count / LEAST_VARIANCE, count + ofAFew)) {
       return false;
     }
     double moved = Math.abs(squares / samples - 1);
-    double noise = StrictMath.pow(noiseFor(centred), 2) + moved * extent.largestSquare();
+    double noise = Extent.sumOfPowers(standard, mean, 4) / count + moved * extent.largestSquare();
     double variance = noise + GROUP_SIZE * (moved + CORRECTED);
-    double[] now = sumsOf(centred);
+    double[] now = sumsOf(standard, z -> z - mean);
     double[] misfit = IntStream.range(0, now.length).mapToDouble(g -> now[g] - sums[g]).toArray();
     // Laurent and Massart's bound on a chi-square, and Chernoff's on a normal deviate.
     double most = sums.length + 2 * Math.sqrt(RARELY * sums.length) + 2 * RARELY;
@@ -182,7 +194,7 @@ final class GroupSums {
   }
 
   double shareLeftIn(double[] column) {
-    return (double) Extent.present(column).count() / samples;
+    return (double) Extent.count(column) / samples;
   }
 
   private Slope shiftTo(double[] standard) {
@@ -193,7 +205,7 @@ final class GroupSums {
 
   /** These stand for the mean of the samples that have a value, or of those that don't. */
   private double[] signs(double[] column, boolean present) {
-    return sumsOf(Arrays.stream(column).map(v -> Double.isNaN(v) == present ? 0 : 1).toArray());
+    return sumsOf(column, v -> Double.isNaN(v) == present ? 0 : 1);
   }
 
   void write(DataOutput out) throws IOException {

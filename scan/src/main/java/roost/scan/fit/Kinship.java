@@ -10,9 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import roost.api.Split;
 import roost.api.TaskContext;
+import roost.scan.support.Indexes;
 import roost.scan.table.Phenotype;
 import roost.scan.table.PredictionList;
 
@@ -24,8 +24,8 @@ import roost.scan.table.PredictionList;
  * @param means by phenotype, among those that had it
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Kinship(long samples, float[] bySample, Map<String, Double> means) {
-  private static final Kinship UNKNOWN = new Kinship(0, new float[0], Map.of());
+record Kinship(long samples, float[] bySample, double meanSquare, Map<String, Double> means) {
+  private static final Kinship UNKNOWN = new Kinship(0, new float[0], 0, Map.of());
   private static final double STANDARD_ERRORS = 4;
 
   /** Samples whose mean is nearer than this share to the fit's count as related alike. */
@@ -64,7 +64,10 @@ record Kinship(long samples, float[] bySample, Map<String, Double> means) {
 
   private static Kinship read(Split file) throws IOException {
     try (DataInputStream in = Model.open(file)) {
-      Kinship kinship = new Kinship(in.readLong(), Binary.readFloats(in), new HashMap<>());
+      long samples = in.readLong();
+      float[] bySample = Binary.readFloats(in);
+      double square = Arrays.stream(among(bySample, _ -> true)).map(v -> v * v).average().orElse(0);
+      Kinship kinship = new Kinship(samples, bySample, square, new HashMap<>());
       for (int left = in.readInt(); left > 0; left--) {
         kinship.means.put(in.readUTF(), in.readDouble());
       }
@@ -75,7 +78,12 @@ record Kinship(long samples, float[] bySample, Map<String, Double> means) {
   }
 
   private static double[] among(float[] values, IntPredicate chosen) {
-    return IntStream.range(0, values.length).filter(chosen).mapToDouble(i -> values[i]).toArray();
+    int[] places = Indexes.below(values.length, chosen);
+    double[] some = new double[places.length];
+    for (int i = 0; i < some.length; i++) {
+      some[i] = values[places[i]];
+    }
+    return some;
   }
 
   /**
@@ -91,8 +99,7 @@ record Kinship(long samples, float[] bySample, Map<String, Double> means) {
     }
     double[] own = among(bySample, scanned);
     double mean = Arrays.stream(own).average().orElse(fitted);
-    double square = Arrays.stream(among(bySample, _ -> true)).map(v -> v * v).average().orElse(0);
-    double doubt = STANDARD_ERRORS * Math.sqrt(square / own.length);
+    double doubt = STANDARD_ERRORS * Math.sqrt(meanSquare / own.length);
     return Math.abs(mean - fitted) > Math.max(doubt, ALIKE * fitted)
         ? Math.max(0, mean / fitted)
         : 1;

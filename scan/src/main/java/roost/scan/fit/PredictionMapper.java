@@ -139,7 +139,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
         checkedScales(
             phenotype,
             modelsSamples(additions.model()),
-            own.line(ContigSums.LINES, context),
+            () -> own.line(ContigSums.LINES, context),
             additions.scorer()::isPresent));
   }
 
@@ -149,8 +149,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
   }
 
   private FittedTable.Samples samples(List<String> names, String path) throws BadInputException {
-    return new FittedTable.Samples(
-        FittedTable.digestOf(names), table.rowsOfPredicted(names, list.isModel(), path));
+    return FittedTable.Samples.of(names, table.rowsOfPredicted(names, list.isModel(), path));
   }
 
   /** In other files than a model's own, an NA in any line leaves its sample out. */
@@ -194,13 +193,16 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
       IntPredicate present = additions == null ? _ -> true : additions.scorer()::isPresent;
       FittedTable.Samples fitted =
           additions == null ? samples(header, path) : modelsSamples(additions.model());
-      out.finish(checkedScales(phenotype, fitted, ofHighest, present));
+      out.finish(checkedScales(phenotype, fitted, () -> ofHighest, present));
     }
   }
 
   /** Refuses predictions that don't fit the table's phenotype. */
   private EffectScales checkedScales(
-      int place, FittedTable.Samples samples, double[] predictions, IntPredicate present)
+      int place,
+      FittedTable.Samples samples,
+      TaskContext.Builder<double[]> predictions,
+      IntPredicate present)
       throws IOException {
     String name = list.phenotypes().get(place);
     Optional<Phenotype> phenotype =

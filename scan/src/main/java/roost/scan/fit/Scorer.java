@@ -88,16 +88,24 @@ final class Scorer {
     }
   }
 
+  private static void addScaled(double factor, double[] column, int from, double[] into) {
+    for (int i = 0; i < into.length; i++) {
+      into[i] += factor * column[from + i];
+    }
+  }
+
   private ContigSums fromCovariates(Weights weights) {
     ContigSums sums = new ContigSums(places);
-    for (int place = 0; place < places.size(); place++) {
-      int fold = places.foldOf(place);
+    for (Chunk chunk : places.chunks()) {
+      double[] own = new double[chunk.length()];
       for (int contig = 1; contig <= CONTIGS; contig++) {
-        double sum = 0;
+        Arrays.fill(own, 0);
         for (int k = 0; k < covariates.length; k++) {
-          sum += weights.ofCovariate(fold, contig, k) * covariates[k][place];
+          addScaled(weights.ofCovariate(chunk.fold(), contig, k), covariates[k], chunk.from(), own);
         }
-        sums.add(contig, place, sum);
+        for (int i = 0; i < own.length; i++) {
+          sums.add(contig, chunk.from() + i, own[i]);
+        }
       }
     }
     return sums;

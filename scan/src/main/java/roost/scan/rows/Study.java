@@ -111,12 +111,7 @@ public final class Study {
 
   /** A new array with a phenotype's values by slot. They are NaN where it is not usable. */
   double[] values(int index) {
-    Phenotype phenotype = table.phenotypes().get(index);
-    double[] values = phenotype.values(rowOfSlot);
-    for (int slot = 0; phenotype.predictions() != null && slot < values.length; slot++) {
-      values[slot] = phenotype.usable().get(rowOfSlot[slot]) ? values[slot] : Double.NaN;
-    }
-    return values;
+    return table.phenotypes().get(index).usableValues(rowOfSlot);
   }
 
   /** The standard deviation that the covariates leave of a linear phenotype. */
