@@ -13,6 +13,20 @@ public interface Reducer<K, V> {
     return true;
   }
 
+  /**
+   * Gives {@link #reduce} the task's keys. A reducer that needs few of them may read those itself,
+   * in any order and more than once.
+   */
+  default void read(ReduceInput<K, V> input) throws IOException {
+    if (needsInput()) {
+      input.read(
+          (key, values) -> {
+            reduce(key, values);
+            return true;
+          });
+    }
+  }
+
   /** Called after the task's last key, also if there was none. */
   default void finish() throws IOException {}
 }

@@ -98,6 +98,12 @@ public interface TaskContext {
   }
 
   /**
+   * Finds many {@link #pinnedFile pinned} and {@link #temporaryFile temporary} files at once, which
+   * this task is about to open. Otherwise each is a request to the leader. It changes no result.
+   */
+  default void lookUp(List<String> pinned, List<String> temporary) throws IOException {}
+
+  /**
    * In a mapper, the file that is being read. In a {@link Pipeline#keep kept} pipeline's reducer,
    * the file that gave the latest value.
    */

@@ -405,8 +405,10 @@ class JobsTest {
     assertThat(run.getId()).isEqualTo(second);
     assertThat(run.getSpec().getMaps()).isEqualTo(7);
     assertThat(run.getStagedList()).extracting(NamedFile::getPath).containsExactly("index");
-    assertThat(records.temporaryFile(second, "/part-0").getData().getSize()).isEqualTo(100);
-    assertRefused(NOT_FOUND, "index", () -> records.temporaryFile(second, "/index"));
+    assertThat(records.temporaryFiles(second, List.of("/part-0")).getFirst().getData().getSize())
+        .isEqualTo(100);
+    assertRefused(
+        NOT_FOUND, "index", () -> records.temporaryFiles(second, List.of("/part-0", "/index")));
     assertRefused(FENCED, "not running", () -> record(job, result(REDUCE, 0, 1, "late")));
     assertThat(succeed(job, 1, 1).getStage()).as("an end that is sent again").isEqualTo(1);
 
@@ -434,7 +436,8 @@ class JobsTest {
     record(Runs.id(job, 2, 0), result(REDUCE, 0, 1, "last"));
     log.reap(100);
     assertThat(log.liveBytes()).isEqualTo(4 * 108);
-    assertThat(records.temporaryFile(Runs.id(job, 2, 0), "/part-0").getPath()).isEqualTo("/part-0");
+    assertThat(records.temporaryFiles(Runs.id(job, 2, 0), List.of("/part-0")).getFirst().getPath())
+        .isEqualTo("/part-0");
 
     log.cancel(job);
     log.reap(100);

@@ -214,6 +214,11 @@ final class SampleLists implements Batches {
     return list;
   }
 
+  /** The label of a list's records. */
+  long digest(int list) {
+    return digests[list];
+  }
+
   /** For each list, the table's row of each of its columns, or {@link Table#NO_ROW}. */
   List<int[]> rows() {
     return matched.stream().map(list -> list.rows).toList();

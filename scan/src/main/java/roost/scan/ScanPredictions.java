@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import roost.api.Bytes;
 import roost.api.Codec;
 import roost.api.Finisher;
@@ -126,24 +128,9 @@ final class ScanPredictions {
     ModelVariants variants = samples.variants(context, list);
     ScanReducer joiner =
         new ScanReducer(context, options, matched, classes, samples.writer(context, variants));
-    return new Reducer<>() {
-      @Override
-      public boolean needsInput() {
-        return samples.count() > 0;
-      }
-
-      @Override
-      public void reduce(Bytes key, Iterable<Bytes> values) throws IOException {
-        if (variants.mayBeAt(key)) {
-          joiner.reduce(key, values);
-        }
-      }
-
-      @Override
-      public void finish() throws IOException {
-        joiner.finish();
-      }
-    };
+    Set<Long> labels =
+        samples.lists().stream().mapToObj(matched.lists()::digest).collect(Collectors.toSet());
+    return new NewSamplesReducer(context, variants, labels, joiner);
   }
 
   private String skipIfNoneIsNew(TaskContext context, Finisher.Results results) throws IOException {

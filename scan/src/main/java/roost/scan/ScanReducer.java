@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
+import roost.api.FileId;
 import roost.api.Reducer;
 import roost.api.TaskContext;
 import roost.scan.join.Gap;
@@ -53,6 +54,18 @@ import roost.scan.vcf.Variant;
 
 /** Joins each position's records into variants, checks them, and hands them on. */
 final class ScanReducer implements Reducer<Bytes, Bytes>, AutoCloseable {
+  /** One position's values. */
+  @FunctionalInterface
+  interface Records {
+    void giveTo(Taker taker) throws IOException;
+  }
+
+  /** Takes a value, with its file and the digest of that file's header. */
+  @FunctionalInterface
+  interface Taker {
+    void take(Bytes value, FileId file, long label) throws IOException;
+  }
+
   private final TaskContext context;
   private final Table table;
   private final SampleClasses classes;
@@ -73,6 +86,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes>, AutoCloseable {
   private final ByteWriter site = new ByteWriter();
   private final WomenOnY womenOnY = new WomenOnY();
   private Ploidy ploidy = Ploidy.AUTOSOMAL;
+  private boolean weighsEvidence = true;
 
   /**
    * @param classes of the samples that may not have a variant in two files
@@ -120,16 +134,34 @@ final class ScanReducer implements Reducer<Bytes, Bytes>, AutoCloseable {
 
   @Override
   public void reduce(Bytes key, Iterable<Bytes> values) throws IOException {
+    join(
+        key,
+        taker -> {
+          for (Bytes value : values) {
+            taker.take(value, context.source(), context.label());
+          }
+        });
+  }
+
+  /** For a caller whose choice of records is no fair sample of how the batches fit together. */
+  void ignoreEvidence() {
+    weighsEvidence = false;
+  }
+
+  void join(Bytes key, Records records) throws IOException {
     locus.clear();
     try (RecordsById byId = new RecordsById(context::workFolder)) {
-      for (Bytes value : values) {
-        if (RecordValue.isKnownById(value)) {
-          byId.add(value, context.source(), context.label());
-        } else {
-          locus.add(value, context.source(), context.label());
-        }
+      records.giveTo(
+          (value, file, label) -> {
+            if (RecordValue.isKnownById(value)) {
+              byId.add(value, file, label);
+            } else {
+              locus.add(value, file, label);
+            }
+          });
+      if (weighsEvidence) {
+        conflicts.evidence().compare(key, locus, lists);
       }
-      conflicts.evidence().compare(key, locus, lists);
       ploidy = new Ploidy(Zone.of(key), lists.sexes());
       rows.setPloidy(ploidy);
       if (regions.contain(key)) {
@@ -138,7 +170,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes>, AutoCloseable {
         var _ = locus.join();
       }
     }
-    if (classes.count() > 1) {
+    if (weighsEvidence && classes.count() > 1) {
       conflicts.shifted().add(LocusKey.place(key), locus.knownBase(), gapsAt(key));
     }
   }
@@ -182,7 +214,9 @@ final class ScanReducer implements Reducer<Bytes, Bytes>, AutoCloseable {
       if (!waiting.isEmpty()) {
         testById(key, byId, waiting.headMap(variant.getKey()));
       }
-      conflicts.evidence().addJoined(key, variant.getValue(), locus, lists);
+      if (weighsEvidence) {
+        conflicts.evidence().addJoined(key, variant.getValue(), locus, lists);
+      }
       test(key, locus, variant.getKey(), variant.getValue());
     }
     testById(key, byId, waiting);

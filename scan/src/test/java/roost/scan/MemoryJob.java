@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -37,6 +38,7 @@ import roost.api.KeyRange;
 import roost.api.Mapper;
 import roost.api.Mender;
 import roost.api.Pipeline;
+import roost.api.ReduceInput;
 import roost.api.Reducer;
 import roost.api.Split;
 import roost.api.Stage;
@@ -83,6 +85,7 @@ final class MemoryJob implements Finisher.Results {
   private Plan nextPlan = Plan.SIMPLE;
   private boolean skipping;
   private int mostKeysReduced;
+  private int valuesRead;
 
   private MemoryJob(Path table, Path scratch) {
     this.table = table;
@@ -245,6 +248,11 @@ final class MemoryJob implements Finisher.Results {
     return mostKeysReduced;
   }
 
+  /** Of all that was kept, by all stages. */
+  int valuesRead() {
+    return valuesRead;
+  }
+
   /** The bytes of all values, which is about what is kept. */
   long valueBytes() {
     return shuffled.values().stream()
@@ -320,13 +328,37 @@ final class MemoryJob implements Finisher.Results {
   private void reduce(Context context, List<Map.Entry<byte[], List<Value>>> groups)
       throws IOException {
     Reducer<Bytes, Bytes> reducer = requireNonNull(pipeline.reducer()).create(context);
-    for (Map.Entry<byte[], List<Value>> group :
-        reducer.needsInput() ? groups : groups.subList(0, 0)) {
-      group.getValue().sort(Comparator.comparing(Value::file));
-      reducer.reduce(
-          offCentre(Bytes.of(group.getKey())),
-          () -> group.getValue().stream().map(context::give).iterator());
-    }
+    reducer.read(
+        new ReduceInput<>() {
+          @Override
+          public void read(Taker<Bytes, Bytes> taker) throws IOException {
+            read(new Bytes(), null, null, taker);
+          }
+
+          @Override
+          public void read(
+              Bytes from, @Nullable Bytes to, @Nullable Set<Long> labels, Taker<Bytes, Bytes> taker)
+              throws IOException {
+            for (Map.Entry<byte[], List<Value>> group : groups) {
+              List<Value> values =
+                  group.getValue().stream()
+                      .filter(value -> labels == null || labels.contains(value.label()))
+                      .sorted(Comparator.comparing(Value::file))
+                      .toList();
+              if (Arrays.compareUnsigned(group.getKey(), from.copy()) < 0
+                  || (to != null && Arrays.compareUnsigned(group.getKey(), to.copy()) >= 0)) {
+                continue;
+              }
+              valuesRead += values.size();
+              if (!values.isEmpty()
+                  && !taker.take(
+                      offCentre(Bytes.of(group.getKey())),
+                      () -> values.stream().map(context::give).iterator())) {
+                return;
+              }
+            }
+          }
+        });
     reducer.finish();
   }
 

@@ -104,10 +104,33 @@ class NewSamplesTest extends FitFixture {
   }
 
   @Test
-  @KnownBug("A region reads all that is kept if any sample is new to the model")
+  @KnownBug("A region reads all variants of the files whose samples are new to the model")
   void aFollowUpWithNewSamplesReadsNoVariantThatTheModelLacks() throws IOException {
     MemoryJob job = scan("--pheno-name Y --region 3" + COVARIATES, model(), Plan.SIMPLE);
     assertThat(job.mostKeysReduced()).isLessThanOrEqualTo(58);
+  }
+
+  @Test
+  void aFollowUpWithNewSamplesReadsOtherFilesOnlyInItsRegion() throws IOException {
+    MemoryJob job = scan("--pheno-name Y --region 3" + COVARIATES, model(), Plan.SIMPLE);
+    int ofNewFile = 55;
+    int inRegion = 2 * 3;
+    // The batches are compared there before it is scanned.
+    assertThat(job.valuesRead()).isEqualTo(ofNewFile + 2 * inRegion);
+  }
+
+  @Test
+  void aNewBatchsRecordWithoutAltCountsForTheVariantThatOtherFilesHave() throws IOException {
+    PredictionList model = model();
+    String flags = "--pheno-name Y --region 2" + COVARIATES;
+    Arrays.fill(contigs.getFirst().getFirst(), FITTED, SAMPLES, 0);
+    batch("new.vcf", FITTED, SAMPLES);
+    String spelt = scan(flags, model, Plan.SIMPLE).table("");
+    String text = new String(requireNonNull(files.get("new.vcf")), UTF_8);
+    assertThat(text).contains("\n1\t1\t.\tA\tC");
+    files.put("new.vcf", text.replace("\n1\t1\t.\tA\tC", "\n1\t1\t.\tA\t.").getBytes(UTF_8));
+
+    assertThat(scan(flags, model, SCATTERED).table("")).isEqualTo(spelt);
   }
 
   @Test

@@ -60,11 +60,11 @@ public interface JobLedger {
   /** The generation that a running job starts from. Empty if it must plan its whole input. */
   Optional<Base> baseOf(JobRecord job) throws IOException;
 
-  /** The file that had this path when a running job was submitted. Else fails with NOT_FOUND. */
-  NamedFile pinnedFile(long job, String path) throws IOException;
+  /** The files that had these paths when a running job was submitted. Else fails with NOT_FOUND. */
+  List<NamedFile> pinnedFiles(long job, List<String> paths) throws IOException;
 
-  /** A file that a stage before this run wrote. Else fails with NOT_FOUND. */
-  NamedFile temporaryFile(long run, String path) throws IOException;
+  /** Files that a stage before this run wrote. Else fails with NOT_FOUND. */
+  List<NamedFile> temporaryFiles(long run, List<String> paths) throws IOException;
 
   /** A group's holders now. Does no I/O. */
   GroupLocation locate(int group);

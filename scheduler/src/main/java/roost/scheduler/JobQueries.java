@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.figures.Excerpts;
 import roost.scheduler.plan.Plan;
@@ -18,6 +19,7 @@ import roost.wire.Frames;
 import roost.wire.JobTotals;
 import roost.wire.RoostException;
 import roost.wire.Runs;
+import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FindInputFile;
 import roost.wire.proto.FoundInputFile;
@@ -160,11 +162,17 @@ final class JobQueries {
   }
 
   FoundInputFile findInputFile(FindInputFile request, CoreLoop loop) throws IOException {
-    if (request.getTemporary()) {
-      return located(ledger.temporaryFile(request.getJob(), request.getPath())).build();
+    if (request.getMorePathsCount() >= SchedulerMethods.MOST_FILES_FOUND) {
+      throw new RoostException(ErrorCode.INVALID, "Too many files are asked for at once");
     }
-    if (!request.getPath().isEmpty()) {
-      return located(ledger.pinnedFile(request.getJob(), request.getPath())).build();
+    if (request.getTemporary() || !request.getPath().isEmpty()) {
+      List<String> paths =
+          Stream.concat(Stream.of(request.getPath()), request.getMorePathsList().stream()).toList();
+      return located(
+              request.getTemporary()
+                  ? ledger.temporaryFiles(request.getJob(), paths)
+                  : ledger.pinnedFiles(request.getJob(), paths))
+          .build();
     }
     Plan plan = loop.plans.of(request.getJob());
     if (plan == null && ledger.job(Runs.jobOf(request.getJob())).getState() == JobState.RUNNING) {
@@ -179,12 +187,14 @@ final class JobQueries {
               .formatted(
                   request.getJob(), request.getOffset(), Frames.blockName(request.getBlock())));
     }
-    return located(split.getFile()).setFileIndex(split.getFileIndex()).build();
+    return located(List.of(split.getFile())).setFileIndex(split.getFileIndex()).build();
   }
 
-  private FoundInputFile.Builder located(NamedFile file) {
-    FoundInputFile.Builder found = FoundInputFile.newBuilder().setFile(file);
-    file.getData().getExtentsList().stream()
+  private FoundInputFile.Builder located(List<NamedFile> files) {
+    FoundInputFile.Builder found = FoundInputFile.newBuilder().setFile(files.getFirst());
+    found.addAllMoreFiles(files.subList(1, files.size()));
+    files.stream()
+        .flatMap(file -> file.getData().getExtentsList().stream())
         .map(extent -> Frames.group(extent.getBlock()))
         .distinct()
         .forEach(group -> found.addLocations(ledger.locate(group)));

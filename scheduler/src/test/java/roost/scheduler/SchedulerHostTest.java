@@ -142,6 +142,25 @@ class SchedulerHostTest {
   }
 
   @Test
+  void manyPinnedFilesAreFoundAtOnceWithEachLocationOnce() throws IOException {
+    submit(1);
+    FindInputFile request =
+        FindInputFile.newBuilder()
+            .setJob(1)
+            .setPath("/a")
+            .addAllMorePaths(List.of("/b", "/c"))
+            .build();
+
+    FoundInputFile found =
+        new MetaClient(rpc, List.of(server.address()))
+            .call(SchedulerMethods.FIND_INPUT_FILE, request);
+
+    assertThat(found.getFile().getPath()).isEqualTo("/a");
+    assertThat(found.getMoreFilesList()).map(NamedFile::getPath).containsExactly("/b", "/c");
+    assertThat(found.getLocationsList()).containsExactly(ledger.locate(1));
+  }
+
+  @Test
   void aBugInPlanningFailsOnlyThatJob() throws IOException {
     ledger.walkFailures.add(new IllegalStateException("broken walk"));
     submit(1);
@@ -299,7 +318,7 @@ class SchedulerHostTest {
     }
 
     @Override
-    public NamedFile temporaryFile(long run, String path) {
+    public List<NamedFile> temporaryFiles(long run, List<String> paths) {
       throw new UnsupportedOperationException();
     }
 
@@ -333,8 +352,8 @@ class SchedulerHostTest {
     }
 
     @Override
-    public NamedFile pinnedFile(long job, String path) {
-      return INPUT.toBuilder().setPath(path).build();
+    public List<NamedFile> pinnedFiles(long job, List<String> paths) {
+      return paths.stream().map(path -> INPUT.toBuilder().setPath(path).build()).toList();
     }
 
     @Override

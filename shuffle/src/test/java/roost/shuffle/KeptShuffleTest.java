@@ -184,6 +184,19 @@ class KeptShuffleTest {
   }
 
   @Test
+  void aReaderOfSomeLabelsGetsOnlyTheirRecordsFromOldRunsAndNew() throws Exception {
+    restartAll();
+    files.add(40);
+    try (TestJob job = cluster.keptJob(PARTITIONS, List.of())) {
+      mapAll(job);
+      job.awaitReady();
+      assertThat(job.reduce(0, null, 40L)).isEqualTo(TestJob.sorted(pairs(40).stream()));
+      assertThat(job.reduce(0, null, 3L, 40L, 99L))
+          .isEqualTo(TestJob.sorted(Stream.of(3, 40).flatMap(file -> pairs(file).stream())));
+    }
+  }
+
+  @Test
   void aSubsetLeavesTheRestForLater() throws Exception {
     List<Integer> all = List.copyOf(files);
     files.retainAll(List.of(3, 4, 20));

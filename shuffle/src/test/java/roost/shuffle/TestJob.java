@@ -235,7 +235,7 @@ final class TestJob implements AutoCloseable {
       for (int file : fresh) {
         FileId id = new FileId(TestCluster.BLOCK, (long) file * TestCluster.FILE_BYTES);
         int number = cells.getCellsCount();
-        emit(output, Origin.ofCell(output.id(), number, id, 0), mapper.apply(file));
+        emit(output, Origin.ofCell(output.id(), number, id, 0).labelled(file), mapper.apply(file));
         cells
             .addCellsBuilder()
             .setBlock(id.block())
@@ -318,14 +318,15 @@ final class TestJob implements AutoCloseable {
   }
 
   /** What a reducer gets, as "key value", on the home of each partition or on another worker. */
-  List<String> reduce(int reduce, @Nullable Worker on) throws IOException {
+  List<String> reduce(int reduce, @Nullable Worker on, Long... labels) throws IOException {
     List<String> records = new ArrayList<>();
     for (int partition : layout.partitionsOf(reduce)) {
       ReadPartition.Builder request =
           ReadPartition.newBuilder()
               .setJob(record.getId())
               .setPartition(partition)
-              .setDigest(digest);
+              .setDigest(digest)
+              .addAllLabels(List.of(labels));
       Optional.ofNullable(layout.from(reduce)).ifPresent(request::setFromKey);
       Optional.ofNullable(layout.to(reduce)).ifPresent(request::setToKey);
       String address = (on == null ? homes[partition] : on).info.getAddress();

@@ -131,6 +131,11 @@ class AuditTest extends Institutions {
                             .call(SchedulerMethods.FIND_INPUT_FILE, find.setPath(path).build())))
             .isEqualTo(path.startsWith("/ann"));
       }
+      find.setPath("/bob/in/c").addMorePaths("/bob/side");
+      task.meta().call(SchedulerMethods.FIND_INPUT_FILE, find.build());
+      find.setPath("/bob/in/c").setMorePaths(0, "/ann/private/a");
+      assertThat(isDenied(() -> task.meta().call(SchedulerMethods.FIND_INPUT_FILE, find.build())))
+          .isTrue();
     } finally {
       cluster.ok("job", "cancel", job);
     }
@@ -140,8 +145,9 @@ class AuditTest extends Institutions {
             trail("admin", "bob", "").stream()
                 .filter(entry -> entry.getJob() == job && entry.getAction().equals("read"))
                 .map(entry -> entry.getPaths(0) + " " + entry.getRefused())
+                .distinct()
                 .toList()
-                .equals(List.of("/bob/side false", "/ann/private/a true")));
+                .equals(List.of("/bob/side false", "/ann/private/a true", "/bob/in/c true")));
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -19,6 +20,13 @@ public final class KeyRanges {
   /** From a key up to, but without, another; or to the end if that is null. */
   public record Range(ByteString from, @Nullable ByteString to) {
     public static final Range ALL = new Range(ByteString.EMPTY, null);
+
+    /** The keys that are in both, if any. */
+    public Optional<Range> and(Range other) {
+      ByteString start = Collections.max(List.of(from, other.from), ORDER);
+      ByteString end = to != null && isBefore(to, other.to) ? to : other.to;
+      return isBefore(start, end) ? Optional.of(new Range(start, end)) : Optional.empty();
+    }
   }
 
   /** Start, end, start, end. The last end may be missing. */

@@ -223,20 +223,28 @@ public final class JobRecords {
   }
 
   /** The file that had this path when a running job was submitted. */
-  public NamedFile pinnedFile(long job, String path) throws RoostException {
-    return file(pinned(job), path);
+  public List<NamedFile> pinnedFiles(long job, List<String> paths) throws RoostException {
+    return files(List.of(pinned(job)), paths);
   }
 
-  /** A file that a stage before this run wrote, the latest one's if several have the path. */
-  public NamedFile temporaryFile(long run, String path) throws RoostException {
-    List<Tree> trees = temporary(run);
-    FilePath parsed = FilePath.parse(path);
-    return file(
-        trees.reversed().stream()
-            .filter(tree -> tree.find(parsed) != null)
-            .findFirst()
-            .orElse(trees.getLast()),
-        path);
+  /** Files that a stage before this run wrote, the latest one's if several have a path. */
+  public List<NamedFile> temporaryFiles(long run, List<String> paths) throws RoostException {
+    return files(temporary(run), paths);
+  }
+
+  private static List<NamedFile> files(List<Tree> trees, List<String> paths) throws RoostException {
+    List<NamedFile> files = new ArrayList<>();
+    for (String path : paths) {
+      FilePath parsed = FilePath.parse(path);
+      files.add(
+          file(
+              trees.reversed().stream()
+                  .filter(tree -> trees.size() == 1 || tree.find(parsed) != null)
+                  .findFirst()
+                  .orElse(trees.getLast()),
+              path));
+    }
+    return files;
   }
 
   private Tree pinned(long run) throws RoostException {

@@ -3,6 +3,7 @@ package roost.meta.node;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.access.Members;
@@ -70,9 +71,7 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
     server.handleWithCaller(AccessMethods.AUDIT, this::audit);
     server.handle(AccessMethods.MAY_RESUME, nothing -> nothing);
     server.screen(SchedulerMethods.FIND_INPUT_FILE, this::screenInputFile);
-    server.onDenial(
-        SchedulerMethods.FIND_INPUT_FILE,
-        (request, caller) -> recorder.note(caller, readOf(request).setRefused(true)));
+    server.onDenial(SchedulerMethods.FIND_INPUT_FILE, this::noteRefusedFiles);
     server.onDenial(MetaMethods.MUTATE, this::noteRefusal);
     Map.of(
             "recover",
@@ -107,22 +106,38 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
 
   private FoundInputFile screenInputFile(FindInputFile request, FoundInputFile found, Caller caller)
       throws IOException {
-    if (!request.getTemporary() && !request.getPath().isEmpty() && !isNamedByItsJob(request)) {
-      recorder.noteAlways(caller, readOf(request));
+    if (!request.getTemporary() && !request.getPath().isEmpty()) {
+      // A side file may lie outside all the paths in its job's entry.
+      JobSpec spec = specOf(request.getJob());
+      for (String path : pathsOf(request)) {
+        if (!JobRights.names(spec, FilePath.parse(path))) {
+          recorder.noteAlways(caller, readOf(path));
+        }
+      }
     }
     return caller.needsTickets() ? new Tickets(secret, caller.identity()).forFilesIn(found) : found;
   }
 
-  /** A side file may lie outside all the paths in its job's entry. */
-  private boolean isNamedByItsJob(FindInputFile request) throws RoostException {
-    try (View.Snapshot snapshot = log.readLocal()) {
-      JobRecord job = new JobRecords(snapshot).get(Runs.jobOf(request.getJob()));
-      return JobRights.names(job.getSpec(), FilePath.parse(request.getPath()));
+  private void noteRefusedFiles(FindInputFile request, Caller caller) throws RoostException {
+    for (String path : pathsOf(request)) {
+      recorder.note(caller, readOf(path).setRefused(true));
     }
   }
 
-  private static AuditEntry.Builder readOf(FindInputFile request) {
-    return Deeds.deed("read", request.getPath()).setShallow(true);
+  private JobSpec specOf(long run) throws RoostException {
+    try (View.Snapshot snapshot = log.readLocal()) {
+      return new JobRecords(snapshot).get(Runs.jobOf(run)).getSpec();
+    }
+  }
+
+  private static List<String> pathsOf(FindInputFile request) {
+    return Stream.concat(Stream.of(request.getPath()), request.getMorePathsList().stream())
+        .limit(SchedulerMethods.MOST_FILES_FOUND)
+        .toList();
+  }
+
+  private static AuditEntry.Builder readOf(String path) {
+    return Deeds.deed("read", path).setShallow(true);
   }
 
   private Reply screenReply(Command command, Reply reply, Caller caller) throws RoostException {

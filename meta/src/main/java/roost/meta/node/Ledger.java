@@ -122,20 +122,22 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership) impleme
   }
 
   @Override
-  public NamedFile pinnedFile(long job, String path) throws IOException {
+  public List<NamedFile> pinnedFiles(long job, List<String> paths) throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLatest()) {
       JobRecords jobs = new JobRecords(snapshot);
       RunningJob running = jobs.requireRunning(job);
-      JobRights.pinned(snapshot, running.getId(), running.getOwner())
-          .requireReadable(FilePath.parse(path));
-      return jobs.pinnedFile(job, path);
+      var rights = JobRights.pinned(snapshot, running.getId(), running.getOwner());
+      for (String path : paths) {
+        rights.requireReadable(FilePath.parse(path));
+      }
+      return jobs.pinnedFiles(job, paths);
     }
   }
 
   @Override
-  public NamedFile temporaryFile(long run, String path) throws IOException {
+  public List<NamedFile> temporaryFiles(long run, List<String> paths) throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLatest()) {
-      return new JobRecords(snapshot).temporaryFile(run, path);
+      return new JobRecords(snapshot).temporaryFiles(run, paths);
     }
   }
 

@@ -1,5 +1,7 @@
 package roost.runner.attempt;
 
+import static java.util.function.Predicate.not;
+
 import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
 import java.io.FileNotFoundException;
@@ -8,10 +10,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.FileId;
@@ -20,6 +26,7 @@ import roost.api.TaskContext;
 import roost.client.io.FileReader;
 import roost.client.io.ReadMeter;
 import roost.shuffle.records.KeyGroups;
+import roost.wire.Frames;
 import roost.wire.Layout;
 import roost.wire.RoostException;
 import roost.wire.methods.SchedulerMethods;
@@ -58,6 +65,7 @@ final class AttemptContext implements TaskContext {
   private @Nullable String partName;
   private final AtomicInteger building = new AtomicInteger();
 
+  private final Map<FindInputFile, FoundInputFile> lookedUp = new ConcurrentHashMap<>();
   private final RunnerJob setup;
   private final Phase phase;
   private final List<String> inputs;
@@ -195,7 +203,51 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public Split temporaryFile(String path) throws IOException {
-    return byPath(FindInputFile.newBuilder().setTemporary(true).setPath("/" + path));
+    return byPath(requestTemporary(path));
+  }
+
+  private static FindInputFile.Builder requestTemporary(String path) {
+    return FindInputFile.newBuilder().setTemporary(true).setPath("/" + path);
+  }
+
+  @Override
+  public void lookUp(List<String> pinned, List<String> temporary) throws IOException {
+    useReference("a pinned or temporary file");
+    lookUp(pinned.stream().map(path -> requestPinned(path).build()).toList());
+    lookUp(temporary.stream().map(path -> requestTemporary(path).build()).toList());
+  }
+
+  private void lookUp(List<FindInputFile> requests) throws IOException {
+    List<FindInputFile> unknown = requests.stream().filter(not(lookedUp::containsKey)).toList();
+    int most = SchedulerMethods.MOST_FILES_FOUND;
+    for (int from = 0; from < unknown.size(); from += most) {
+      List<FindInputFile> some = unknown.subList(from, Math.min(unknown.size(), from + most));
+      FindInputFile.Builder all = some.getFirst().toBuilder();
+      some.stream().skip(1).forEach(request -> all.addMorePaths(request.getPath()));
+      try {
+        FoundInputFile found = find(all);
+        lookedUp.put(some.getFirst(), alone(found.getFile(), found));
+        for (int i = 0; i < found.getMoreFilesCount(); i++) {
+          lookedUp.put(some.get(i + 1), alone(found.getMoreFiles(i), found));
+        }
+      } catch (FileNotFoundException _) {
+        // Whoever opens that file will hear of it.
+      }
+    }
+  }
+
+  private static FoundInputFile alone(NamedFile file, FoundInputFile among) {
+    Set<Integer> groups =
+        file.getData().getExtentsList().stream()
+            .map(extent -> Frames.group(extent.getBlock()))
+            .collect(Collectors.toSet());
+    return FoundInputFile.newBuilder()
+        .setFile(file)
+        .addAllLocations(
+            among.getLocationsList().stream()
+                .filter(location -> groups.contains(location.getGroup()))
+                .toList())
+        .build();
   }
 
   @Override
@@ -227,7 +279,8 @@ final class AttemptContext implements TaskContext {
   /** Maps tend to read a share each, and reducers all the same, so those use the rack's cache. */
   private Split byPath(FindInputFile.Builder request) throws IOException {
     useReference("a pinned or temporary file");
-    return whole(find(request), phase == Phase.REDUCE);
+    FoundInputFile known = lookedUp.get(request.build());
+    return whole(known == null ? find(request) : known, phase == Phase.REDUCE);
   }
 
   private FoundInputFile findInput(FindInputFile.Builder request) throws IOException {

@@ -1,32 +1,21 @@
 package roost.runner.task;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.StreamSupport;
 import roost.api.Bytes;
 import roost.api.Gatherer;
 import roost.api.Pipeline;
 import roost.api.Reducer;
 import roost.runner.attempt.Attempt;
-import roost.runner.attempt.ClusterFaults;
 import roost.runner.input.Poster;
-import roost.shuffle.records.KeyGroups;
-import roost.shuffle.records.SectionReader;
 import roost.wire.Layout;
 import roost.wire.proto.Fragment;
 import roost.wire.proto.ReadPartition;
 
 /** Runs the reducer or the gatherer over what the partitions' homes have merged for it. */
 final class ReduceTask {
-  private interface KeyConsumer<V> {
-    void accept(KeyGroups<V> key) throws IOException;
-  }
-
   /**
    * A kept pipeline's first reducers may take seconds to make, in which disks and links would idle.
    */
@@ -43,21 +32,15 @@ final class ReduceTask {
         attempt.launch().hasFragment()
             ? layout.readsOf(attempt.launch().getFragment())
             : layout.readsOf(attempt.id().getTask());
-    boolean early =
-        pipeline.keptVersion() != null && !attempt.job().hasMadeAReducer() && !reads.isEmpty();
-    try (Section first = early ? open(attempt, reads, 0, BYTES_AHEAD) : null) {
+    try (ReduceReader<K, V> input = new ReduceReader<>(attempt, pipeline, reads)) {
+      if (pipeline.keptVersion() != null && !attempt.job().hasMadeAReducer()) {
+        input.readAhead(BYTES_AHEAD);
+      }
       Reducer<K, V> reducer =
           attempt.create(Objects.requireNonNull(pipeline.reducer(), "The job has no reducer"));
       attempt.job().madeAReducer();
       attempt.progress().beginReducing();
-      int sections = reducer.needsInput() ? reads.size() : 0;
-      for (int i = 0; i < sections; i++) {
-        feed(
-            attempt,
-            pipeline,
-            reducer,
-            i == 0 && first != null ? first : open(attempt, reads, i, 0));
-      }
+      reducer.read(input);
       reducer.finish();
     }
     attempt.result().setDigest(attempt.launch().getDigest());
@@ -69,99 +52,42 @@ final class ReduceTask {
     List<Layout.Read> reads = attempt.job().layout().readsOf(fragment);
     EvenCuts cuts = new EvenCuts(fragment.getSurveyInto());
     for (int i = 0; i < reads.size(); i++) {
-      read(
-          attempt,
-          open(attempt, reads, i, 0),
-          Bytes::length,
-          key -> {
-            long bytes = 0;
-            for (int length : key) {
-              bytes += length;
-            }
-            cuts.add(key.key(), bytes);
-          });
+      Section.of(attempt, reads, i, 0)
+          .read(
+              Bytes::length,
+              key -> {
+                long bytes = 0;
+                for (int length : key) {
+                  bytes += length;
+                }
+                cuts.add(key.key(), bytes);
+                return true;
+              });
     }
     attempt.result().addAllSampledKeys(cuts.starts()).setDigest(attempt.launch().getDigest());
-  }
-
-  private static Section open(Attempt attempt, List<Layout.Read> reads, int index, int bytesAhead)
-      throws IOException {
-    return new Section(
-        attempt,
-        request(attempt, reads.get(index)),
-        bytesAhead,
-        fraction -> attempt.progress().reached((index + fraction) / reads.size()));
-  }
-
-  private static <K, V> void feed(
-      Attempt attempt, Pipeline<?, K, V> pipeline, Reducer<K, V> reducer, Section section)
-      throws IOException {
-    read(
-        attempt,
-        section,
-        value -> {
-          attempt.progress().advance();
-          return pipeline.values().decode(value);
-        },
-        key -> {
-          if (pipeline.keptVersion() != null) {
-            attempt.valuesComeFrom(key);
-          }
-          reducer.reduce(pipeline.keys().decode(key.key()), key);
-        });
   }
 
   static void gather(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException {
     Gatherer gatherer =
         attempt.create(Objects.requireNonNull(pipeline.gatherer(), "The job has no gatherer"));
-    ReadPartition request = request(attempt).setPartition(attempt.job().layout().notices()).build();
-    read(
-        attempt,
-        new Section(attempt, request, 0, attempt.progress()::reached),
-        Poster::decode,
-        notice -> {
-          Poster least =
-              StreamSupport.stream(notice.spliterator(), false).reduce(Poster.LEAST).orElseThrow();
-          attempt.inputFiles().learn(least.id(), least.path());
-          gatherer.gather(notice.key(), least.id());
-        });
+    ReadPartition request =
+        Section.request(attempt).setPartition(attempt.job().layout().notices()).build();
+    new Section(attempt, request, 0, attempt.progress()::reached)
+        .read(
+            Poster::decode,
+            notice -> {
+              Poster least =
+                  StreamSupport.stream(notice.spliterator(), false)
+                      .reduce(Poster.LEAST)
+                      .orElseThrow();
+              attempt.inputFiles().learn(least.id(), least.path());
+              gatherer.gather(notice.key(), least.id());
+              return true;
+            });
     gatherer.finish();
     attempt
         .result()
         .setDigest(request.getDigest())
         .setOpenedFiles(attempt.job().setup().getJob().hasKeptInput() && attempt.hasOpenedFiles());
-  }
-
-  private static ReadPartition.Builder request(Attempt attempt) {
-    return ReadPartition.newBuilder()
-        .setJob(attempt.id().getJob())
-        .setDigest(attempt.launch().getDigest());
-  }
-
-  private static ReadPartition request(Attempt attempt, Layout.Read read) {
-    ReadPartition.Builder request = request(attempt).setPartition(read.partition());
-    if (!read.keys().from().isEmpty()) {
-      request.setFromKey(read.keys().from());
-    }
-    Optional.ofNullable(read.keys().to()).ifPresent(request::setToKey);
-    return request.build();
-  }
-
-  private static <V> void read(
-      Attempt attempt, Section section, Function<Bytes, V> decode, KeyConsumer<V> keys)
-      throws IOException {
-    ClusterFaults faults = attempt.faults().ofShuffle();
-    try (section) {
-      InputStream bytes = section.bytes();
-      KeyGroups<V> groups =
-          new KeyGroups<>(
-              faults.call(() -> new SectionReader(bytes, section.identity, 0, faults::record)),
-              decode);
-      while (groups.nextKey()) {
-        attempt.progress().step();
-        keys.accept(groups);
-      }
-      bytes.transferTo(OutputStream.nullOutputStream());
-    }
   }
 }

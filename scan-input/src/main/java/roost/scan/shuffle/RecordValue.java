@@ -203,6 +203,13 @@ public final class RecordValue {
     return in.open(value).get() == FAILED_TRACE;
   }
 
+  /** Whether it has calls, and so is neither a trace nor what is left of a failed record. */
+  public static boolean isRecord(Bytes value, ByteReader in) {
+    return decodeTrace(value, in) == Origin.NONE
+        && !isFailedTrace(value, in)
+        && decodeFailed(value, in) == null;
+  }
+
   /** See {@link Variant#isKnownById}. */
   public static boolean isKnownById(Bytes value) {
     return (value.array()[value.offset()] & KNOWN_BY_ID) == KNOWN_BY_ID;

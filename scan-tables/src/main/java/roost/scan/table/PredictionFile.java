@@ -8,6 +8,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -145,10 +146,7 @@ public final class PredictionFile {
   }
 
   /** A reader serves only the attempt that opened it, and this outlives attempts. */
-  @FunctionalInterface
-  private interface Source {
-    Split open(TaskContext context) throws IOException;
-  }
+  private record Source(String path, boolean isPinned) {}
 
   private final Source source;
   private final long digest;
@@ -170,11 +168,11 @@ public final class PredictionFile {
   }
 
   static PredictionFile temporary(int phenotype, TaskContext context) throws IOException {
-    return new PredictionFile(each -> each.temporaryFile(nameOf(phenotype)), context);
+    return new PredictionFile(new Source(nameOf(phenotype), false), context);
   }
 
   public static PredictionFile ofModel(String path, TaskContext context) throws IOException {
-    return new PredictionFile(each -> each.pinnedFile(path), context);
+    return new PredictionFile(new Source(path, true), context);
   }
 
   private PredictionFile(Source source, TaskContext context) throws IOException {
@@ -201,8 +199,16 @@ public final class PredictionFile {
     lacking = BitSet.valueOf(file.read(lineEnd, (int) (end - lineEnd)));
   }
 
+  static void lookUp(List<PredictionFile> files, TaskContext context) throws IOException {
+    List<String> pinned = new ArrayList<>();
+    List<String> temporary = new ArrayList<>();
+    files.forEach(file -> (file.source.isPinned ? pinned : temporary).add(file.source.path));
+    context.lookUp(pinned, temporary);
+  }
+
   private StoredFile open(TaskContext context) throws IOException {
-    Split file = source.open(context);
+    Split file =
+        source.isPinned ? context.pinnedFile(source.path) : context.temporaryFile(source.path);
     return new StoredFile(file.path(), file.fileSize(), file::read);
   }
 

@@ -86,6 +86,17 @@ public final class Predictions {
       this.modelsSamples = modelsSamples;
     }
 
+    /** Spares the leader a request for each file, from every worker. */
+    void lookUp(List<String> phenotypes) throws IOException {
+      context.lookUp(
+          list.isModel() ? phenotypes.stream().map(this::modelsFile).toList() : List.of(),
+          phenotypes.stream().map(list.phenotypes()::indexOf).map(PredictionFile::nameOf).toList());
+    }
+
+    private String modelsFile(String phenotype) {
+      return list.beside(PredictionList.binaryName(phenotype));
+    }
+
     Predictions open(String phenotype) throws IOException {
       int place = list.phenotypes().indexOf(phenotype);
       String path = list.files().get(place);
@@ -93,8 +104,8 @@ public final class Predictions {
       List<Matched> matched = match(path, file);
       List<Part> parts = new ArrayList<>(List.of(new Part(file, matched.getFirst())));
       if (file.addsToModel()) {
-        String own = list.beside(PredictionList.binaryName(phenotype));
-        parts.add(new Part(PredictionFile.ofModel(own, context), matched.getLast()));
+        parts.add(
+            new Part(PredictionFile.ofModel(modelsFile(phenotype), context), matched.getLast()));
       }
       Predictions predictions = new Predictions(path, parts, ids.size());
       if (predictions.predicted.isEmpty()) {
@@ -183,14 +194,18 @@ public final class Predictions {
     }
   }
 
-  /** Refuses the first phenotype whose predictions lack a line. */
-  public static void requireLine(List<Phenotype> phenotypes, int number) throws BadInputException {
+  /** Finds the files for a line of all phenotypes, and refuses the first that lacks it. */
+  public static void prepareLine(List<Phenotype> phenotypes, int number, TaskContext context)
+      throws IOException {
+    List<PredictionFile> files = new ArrayList<>();
     for (Phenotype phenotype : phenotypes) {
       Predictions own = phenotype.predictions();
       if (own != null) {
         own.require(number);
+        own.parts.forEach(part -> files.add(part.file));
       }
     }
+    PredictionFile.lookUp(files, context);
   }
 
   private void require(int number) throws BadInputException {

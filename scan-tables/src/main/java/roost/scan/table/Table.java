@@ -188,6 +188,7 @@ public final class Table {
         each -> list.whyLacks(each.name()).ifPresent(why -> unlisted.put(each.name(), why)));
     leaveOut(unlisted);
     Predictions.Opener opener = new Predictions.Opener(list, ids, context, modelsSamples);
+    opener.lookUp(phenotypes.stream().map(Phenotype::name).toList());
     List<Predictions> opened = Lookups.each(phenotypes, each -> opener.open(each.name()));
     for (int i = 0; i < phenotypes.size(); i++) {
       phenotypes.set(i, phenotypes.get(i).with(opened.get(i)));

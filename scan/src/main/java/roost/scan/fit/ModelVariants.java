@@ -8,13 +8,19 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import roost.api.Bytes;
 import roost.api.Split;
+import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.LocusKey;
+import roost.scan.shuffle.RecordValue;
 import roost.scan.shuffle.VariantId;
+import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.Names;
 import roost.scan.text.SplitStream;
@@ -134,6 +140,49 @@ public final class ModelVariants {
   /** Whether any lies at the position of a {@link LocusKey}. */
   public boolean mayBeAt(Bytes key) {
     return Arrays.binarySearch(loci, locus(key)) >= 0;
+  }
+
+  /**
+   * Whether some files' records at a position give their samples the same calls of these variants,
+   * whatever other files have there. Those may show what a record without ALT stands for, which of
+   * two opposite indels is meant, and how a guessed REF is to be joined.
+   */
+  public boolean areUnderstoodAlone(Bytes key, List<Bytes> values) {
+    ByteReader in = new ByteReader();
+    Set<Alleles> all = new HashSet<>();
+    Set<Alleles> certain = new HashSet<>();
+    boolean guessed = false;
+    for (Bytes value : values) {
+      if (RecordValue.isKnownById(value)) {
+        return false;
+      }
+      if (RecordValue.isRecord(value, in)) {
+        RecordValue.Layout record = RecordValue.decode(value, in);
+        all.add(record.alleles());
+        guessed |= record.provisional();
+        if (!record.provisional()) {
+          certain.add(record.alleles());
+        }
+      }
+    }
+    String[] place = LocusKey.print(key, '\t', new ByteWriter()).view().toString().split("\t", -1);
+    for (Alleles alleles : all) {
+      Site site = new Site(place[0], place[1], VariantId.NONE, alleles.ref(), alleles.alt(), ".");
+      int own = numberOf(site);
+      int opposite = numberOf(site.swapped());
+      boolean isOnlySnp =
+          site.isSnp()
+              && (own == ABSENT) != (opposite == ABSENT)
+              && all.size() == (all.contains(alleles.turnedRound()) ? 2 : 1);
+      if (alleles.hasNoAlt()
+          || alleles.end() != NO_END
+          || (guessed && !isOnlySnp)
+          || (opposite != ABSENT && certain.contains(alleles))
+          || (own != ABSENT && !site.isSnp() && refOf(own) != Ref.KNOWN)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   int numberOf(Site site) {

@@ -112,6 +112,11 @@ public final class NewSamples {
     return lists.places().samples();
   }
 
+  /** The sample lists that have any of them. Not to be changed. */
+  public BitSet lists() {
+    return lists.used();
+  }
+
   /** The scan's other samples. */
   public int known() {
     return known;

@@ -37,6 +37,10 @@ public final class PlacedLists {
     return lists[list];
   }
 
+  BitSet used() {
+    return used;
+  }
+
   boolean hasNobody(int list) {
     return !used.get(list);
   }

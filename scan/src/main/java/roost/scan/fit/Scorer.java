@@ -55,6 +55,7 @@ final class Scorer {
   List<ContigSums> predict(List<Weights> weights, TaskContext context) throws IOException {
     List<ContigSums> sums = new ArrayList<>();
     weights.forEach(each -> sums.add(fromCovariates(each)));
+    context.lookUp(List.of(), calls.parts());
     CallBlock block = new CallBlock(places, Ridge.BLOCK);
     float[] strip = new float[Ridge.BLOCK * STRIP];
     float[] factors = new float[Ridge.BLOCK * AT_ONCE];

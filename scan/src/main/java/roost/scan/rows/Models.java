@@ -56,7 +56,7 @@ final class Models implements Residents.Sized {
     design = study.design();
     phenotypes = study.table().phenotypes();
     this.line = line;
-    Predictions.requireLine(phenotypes, line);
+    Predictions.prepareLine(phenotypes, line, context);
     int[] linear = indexesOf(Phenotype.Kind.LINEAR).toArray();
     long predictionBytes =
         line == 0

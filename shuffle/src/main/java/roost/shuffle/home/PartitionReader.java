@@ -5,10 +5,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.shuffle.records.KeyRange;
 import roost.shuffle.records.MergeCursor;
+import roost.shuffle.records.Origin;
 import roost.shuffle.records.RecordCursor;
 import roost.shuffle.records.SectionWriter;
 import roost.shuffle.task.SectionInput;
@@ -34,11 +37,13 @@ public final class PartitionReader {
   private final int partition;
   private final long identity;
   private final KeyRange range;
+  private final Set<Long> labels;
 
   PartitionReader(Lot lot, Selection selection, ReadPartition request) {
     this.lot = lot;
     this.selection = selection;
     partition = request.getPartition();
+    labels = Set.copyOf(request.getLabelsList());
     identity = SectionInput.identityOf(request);
     range =
         KeyRange.of(
@@ -89,6 +94,11 @@ public final class PartitionReader {
         return false;
       }
       List<Run.Span> spans = Run.spans(held.runs(), partition, range);
+      Predicate<Origin> wanted = selection;
+      if (!labels.isEmpty()) {
+        wanted = selection.and(origin -> labels.contains(origin.label()));
+        spans = Run.having(spans, wanted);
+      }
       List<RecordCursor> cursors = Run.open(spans, share, Traffic.FOREGROUND);
       cursors.addAll(Lot.sort(held.arrivals(), partition, range));
       long expected =
@@ -98,7 +108,7 @@ public final class PartitionReader {
       OutputStream out =
           new BufferedOutputStream(
               pieces(sink, piece), Math.clamp(expected, SectionWriter.BLOCK_BYTES, PIECE_BYTES));
-      SectionWriter.stream(new MergeCursor(cursors, selection, range), out, identity);
+      SectionWriter.stream(new MergeCursor(cursors, wanted, range), out, identity);
       out.flush();
       return true;
     }

@@ -106,13 +106,27 @@ record Run(RunIndex index, ShuffleFile file) {
   /** Whether all its records are of such origins. It reads only the tables, as background work. */
   boolean hasOnly(Predicate<Origin> origins) throws IOException {
     for (SectionIndex section : index.getSectionsList()) {
-      Span table = new Span(this, section, section.getRecordsStart(), section.getRecordsStart());
-      if (!table.open(TABLE_BUFFER_BYTES, 1, Traffic.REPAIR).get().origins().stream()
-          .allMatch(origins)) {
+      if (!originsOf(section, Traffic.REPAIR).stream().allMatch(origins)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Those whose sections have such an origin. It reads only the tables. */
+  static List<Span> having(List<Span> spans, Predicate<Origin> origins) throws IOException {
+    List<Span> found = new ArrayList<>();
+    for (Span span : spans) {
+      if (span.run.originsOf(span.section, Traffic.FOREGROUND).stream().anyMatch(origins)) {
+        found.add(span);
+      }
+    }
+    return found;
+  }
+
+  private List<Origin> originsOf(SectionIndex section, Traffic traffic) throws IOException {
+    Span table = new Span(this, section, section.getRecordsStart(), section.getRecordsStart());
+    return table.open(TABLE_BUFFER_BYTES, 1, traffic).get().origins();
   }
 
   private Span span(SectionIndex section, KeyRange range) {

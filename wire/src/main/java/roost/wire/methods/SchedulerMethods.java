@@ -18,6 +18,9 @@ import roost.wire.rpc.Method;
 
 /** What the metadata leader serves about jobs. Ids 40 to 49. */
 public final class SchedulerMethods {
+  /** By one call of {@link #FIND_INPUT_FILE}. */
+  public static final int MOST_FILES_FOUND = 500;
+
   /** A stream. */
   public static final Method<Attach, SchedulerOrder> ATTACH =
       new Method<>(40, Role.NODE, Attach::parser, SchedulerOrder::parser);
