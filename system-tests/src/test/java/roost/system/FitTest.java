@@ -34,8 +34,9 @@ class FitTest {
         JobClient jobs = new JobClient(client);
         long job = Long.parseLong(id);
         TestCluster.await(() -> jobs.status(job).getStage() == 1);
-        TestCluster.kill(victim);
+        victim.forEach(ProcessHandle::destroyForcibly);
         assertThat(client.exists("/troubled")).isFalse();
+        TestCluster.kill(victim); // Seeing them gone may take longer than the fit.
       }
       JsonObject troubled = cluster.ok("job", "wait", id, "--json").json();
       assertThat(troubled.get("reused_input_bytes").getAsLong()).isPositive();

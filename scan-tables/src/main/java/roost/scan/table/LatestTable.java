@@ -1,7 +1,7 @@
 package roost.scan.table;
 
 import java.io.IOException;
-import java.lang.ref.WeakReference;
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spares a job's later stages the parsing of its table, which takes a wide one a core-minute. The
- * latest table is remembered by its files' content, until the collector takes it. So it holds no
- * memory against anyone, and serves only a task that has the very same bytes.
+ * latest table is remembered by its files' content, until the heap is short. So it holds no memory
+ * against anyone, and serves only a task that has the very same bytes.
  */
 public final class LatestTable {
   private static final int BUFFER_BYTES = 1 << 18;
 
   private record Entry(
-      TableOptions options, TableRoom room, List<String> digests, WeakReference<Table> table) {}
+      TableOptions options, TableRoom room, List<String> digests, SoftReference<Table> table) {}
 
   private static volatile @Nullable Entry latest;
 
@@ -41,8 +41,9 @@ public final class LatestTable {
       TableOptions plain = options.with(null);
       Table table = known(plain, room, contents);
       if (table == null) {
+        latest = null;
         table = Table.read(files, plain, scratchFolder, room);
-        latest = new Entry(plain, room, digestsOf(contents), new WeakReference<>(table));
+        latest = new Entry(plain, room, digestsOf(contents), new SoftReference<>(table));
       }
       return table;
     } finally {
