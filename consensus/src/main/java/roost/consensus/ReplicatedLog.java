@@ -27,9 +27,16 @@ public interface ReplicatedLog {
   /**
    * A snapshot with every command that was committed before this call, on any member.
    *
-   * @throws RoostException with NOT_LEADER if this member can't establish that now
+   * @throws RoostException with NOT_LEADER if this member can't establish that now, or is a
+   *     follower that has fallen behind
    */
   View.Snapshot readLatest() throws RoostException;
+
+  /**
+   * For those who propose much. Waits, for a few seconds at most, while a quorum of the members is
+   * not within a second of this leader's state.
+   */
+  void awaitFollowers() throws InterruptedException;
 
   /** A snapshot of what this member has applied, which may be behind. */
   View.Snapshot readLocal();

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import roost.consensus.raft.Limits;
@@ -47,6 +48,9 @@ final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoClos
   /** How long it takes to take up a snapshot, as on a busy disk. */
   volatile Duration reloading = Duration.ZERO;
 
+  /** While it is taken, no command is applied, as on a machine that is short of cores. */
+  final Semaphore applying = new Semaphore(1);
+
   private final Rpc rpc = new Rpc(SECURITY);
 
   TestNode(MemberConfig config, Limits limits) throws IOException {
@@ -59,6 +63,8 @@ final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoClos
 
   @Override
   public byte[] apply(long term, long index, byte[] command, Transaction transaction) {
+    applying.acquireUninterruptibly();
+    applying.release();
     if (Arrays.equals(command, "fail".getBytes(UTF_8))) {
       throw new IllegalStateException("told to fail");
     }

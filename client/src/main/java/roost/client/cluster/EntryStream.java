@@ -88,7 +88,7 @@ public final class EntryStream implements AutoCloseable {
     meta.read(
         address -> {
           close();
-          exchange = meta.rpc().open(address, MetaMethods.LIST, request, MetaClient.MEMBER_TIMEOUT);
+          exchange = meta.rpc().open(address, MetaMethods.LIST, request, meta.readTimeout(address));
           try {
             turnPage();
           } catch (RoostException e) {

@@ -39,7 +39,10 @@ final class AdmissionDriver {
   private final Engine engine;
   private final Gate gate;
   private final Proposer proposer;
-  private final Arrears arrears = new Arrears();
+
+  /** However few it lacks, its link may carry heartbeats and nothing larger. */
+  private final Arrears arrears = new Arrears(Duration.ofSeconds(5));
+
   private volatile Set<String> excused = Set.of();
   private volatile Wait wait = new Wait("the other members to answer", false);
 
@@ -76,7 +79,7 @@ final class AdmissionDriver {
     ratis.movesAfter(position).forEach(move -> moves.put(move.getName(), move));
     boolean settled = standing.voter() && !role.leader().isEmpty();
     boolean caughtUp =
-        settled && gate.leaderCommit() - applied <= TOLERATED_LAG && !lacksOldEntries(ratis);
+        settled && gate.lag().leaderCommit() - applied <= TOLERATED_LAG && !lacksOldEntries(ratis);
     boolean leader = standing.voter() && role.proof() != null;
     Optional<Wait> stuck = stuckOn(role);
     boolean serves = (caughtUp || leader) && stuck.isEmpty();
@@ -102,7 +105,8 @@ final class AdmissionDriver {
   }
 
   private boolean lacksOldEntries(Ratis ratis) {
-    return arrears.areOverdue(ratis.lastEntry().getIndex(), gate.leaderCommit(), System.nanoTime());
+    return arrears.areOverdue(
+        ratis.lastEntry().getIndex(), gate.lag().leaderCommit(), System.nanoTime());
   }
 
   private static String entriesFrom(String leader) {

@@ -1,24 +1,33 @@
 package roost.consensus.raft;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
-/**
- * Tells whether a follower has long lacked an entry that is committed. However few it lacks, it is
- * then of no use to a quorum: its link may carry heartbeats and nothing larger. Thread-safe.
- */
+/** Tells whether a member has yet to reach an entry that was committed a while ago. Thread-safe. */
 final class Arrears {
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final int NOTES_PER_PATIENCE = 16;
 
-  private long owed = -1;
-  private long sinceNanos;
+  private record Note(long committed, long nanos) {}
 
-  /** Asked again and again. */
-  synchronized boolean areOverdue(long logged, long committed, long nowNanos) {
-    // A recovery can take the commit index back.
-    if (logged >= owed || committed < owed) {
-      owed = committed;
-      sinceNanos = nowNanos;
+  private final long patienceNanos;
+  private final Deque<Note> notYetDue = new ArrayDeque<>();
+  private long due = -1;
+
+  Arrears(Duration patience) {
+    patienceNanos = patience.toNanos();
+  }
+
+  /** Asked again and again. An entry's time runs from the first call that names it. */
+  synchronized boolean areOverdue(long reached, long committed, long nowNanos) {
+    while (!notYetDue.isEmpty() && nowNanos - notYetDue.getFirst().nanos > patienceNanos) {
+      due = notYetDue.removeFirst().committed;
     }
-    return nowNanos - sinceNanos > PATIENCE.toNanos();
+    if (notYetDue.isEmpty()
+        || nowNanos - notYetDue.getLast().nanos > patienceNanos / NOTES_PER_PATIENCE) {
+      notYetDue.addLast(new Note(committed, nowNanos));
+    }
+    // A recovery can take the commit index back.
+    return reached < Math.min(due, committed);
   }
 }

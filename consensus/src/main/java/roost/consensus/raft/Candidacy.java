@@ -12,6 +12,9 @@ final class Candidacy {
   /** Long enough for the others to elect one of themselves. */
   private static final Duration PAUSE_AFTER_BEING_STUCK = Duration.ofSeconds(5);
 
+  /** With the silence that ends a leader, it outlasts the others' first election. */
+  private static final Duration PAUSE_WHILE_BEHIND = Duration.ofSeconds(1);
+
   private long term = -1;
   private int leaderlessTerms;
   private long abstainUntilNanos = System.nanoTime();
@@ -33,8 +36,14 @@ final class Candidacy {
     abstainFor(PAUSE_AFTER_BEING_STUCK.toNanos());
   }
 
+  /** As leader it would serve nobody until it had applied all that it has logged. */
+  synchronized void isBehindItsLeader() {
+    abstainFor(PAUSE_WHILE_BEHIND.toNanos());
+  }
+
   private void abstainFor(long nanos) {
-    abstainUntilNanos = System.nanoTime() + nanos;
+    long now = System.nanoTime();
+    abstainUntilNanos = now + Math.max(nanos, abstainUntilNanos - now);
   }
 
   synchronized boolean abstains() {

@@ -81,7 +81,7 @@ final class FollowerLink {
             && standing.counts(proof.term(), member, answer);
     if (counts) {
       follower.updateLastRpcResponseTime();
-      proof.answered(member, round);
+      proof.answered(member, round, answer.getFarBehind());
       if (reply.getResult() == AppendResult.SUCCESS) {
         noteHeld(lastIndex(previous, entries));
       }

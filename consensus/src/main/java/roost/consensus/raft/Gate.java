@@ -23,19 +23,19 @@ final class Gate {
   private final Engine engine;
   private final HistoryCheck histories;
   private final Object appending = new Object();
-  private volatile long leaderCommit;
+  private final ApplyLag lag;
 
   Gate(Peers peers, Standing standing, Replica replica, Engine engine) {
     this.peers = peers;
     this.standing = standing;
     this.replica = replica;
     this.engine = engine;
+    lag = new ApplyLag(replica);
     histories = new HistoryCheck(peers, standing, engine);
   }
 
-  /** How far the leader had committed when it last wrote. */
-  long leaderCommit() {
-    return leaderCommit;
+  ApplyLag lag() {
+    return lag;
   }
 
   RaftAnswer vote(RaftCall call) throws IOException {
@@ -52,7 +52,7 @@ final class Gate {
   }
 
   RaftAnswer append(RaftCall call) throws IOException {
-    RaftAnswer.Builder answer = begin(call);
+    RaftAnswer.Builder answer = begin(call).setFarBehind(lag.isLong());
     AppendEntriesRequestProto request =
         AppendEntriesRequestProto.parseFrom(call.getBody().asReadOnlyByteBuffer());
     LeaderHistory leader = call.getRoute().getLeader();
@@ -70,7 +70,7 @@ final class Gate {
       }
       AppendEntriesReplyProto reply = engine.with(ratis -> ratis.append(request));
       if (reply.getResult() != AppendResult.NOT_LEADER) {
-        leaderCommit = call.getLeaderCommit();
+        lag.heard(call.getLeaderCommit());
       }
       return answer.setBody(Transport.wrap(reply)).build();
     }

@@ -26,7 +26,7 @@ final class LeaderProof {
   private boolean over;
   private volatile boolean deaf;
 
-  private record Answer(long round, long atNanos) {}
+  private record Answer(long round, long atNanos, boolean farBehind) {}
 
   LeaderProof(long term, int quorum) {
     this.term = term;
@@ -73,9 +73,10 @@ final class LeaderProof {
   }
 
   /** A follower whose word counts has accepted an append that was sent in this round. */
-  synchronized void answered(String follower, long sentInRound) {
-    Answer last = answers.getOrDefault(follower, new Answer(0, 0));
-    answers.put(follower, new Answer(Math.max(last.round(), sentInRound), System.nanoTime()));
+  synchronized void answered(String follower, long sentInRound, boolean farBehind) {
+    Answer last = answers.getOrDefault(follower, new Answer(0, 0, false));
+    answers.put(
+        follower, new Answer(Math.max(last.round(), sentInRound), System.nanoTime(), farBehind));
     notifyAll();
   }
 
@@ -85,6 +86,13 @@ final class LeaderProof {
     Predicate<Answer> confirms = answer -> answer.round() >= asked;
     Monitors.await(this, () -> over || quorum(confirms), patience);
     return quorum(confirms);
+  }
+
+  /** Waits while too few followers for a quorum have lately said that they keep up. */
+  void awaitQuorumKeepingUp(Duration patience) throws InterruptedException {
+    long since = System.nanoTime() - patience.toNanos();
+    Predicate<Answer> keepsUp = answer -> !answer.farBehind() && answer.atNanos() - since > 0;
+    Monitors.await(this, () -> over || quorum(keepsUp), patience);
   }
 
   boolean heardFromQuorum(Duration lately) {

@@ -150,6 +150,9 @@ public final class Member implements ReplicatedLog, AutoCloseable {
       engine.with(
           ratis -> {
             ratis.watchElections();
+            if (gate.lag().isLong() && followsALeader()) {
+              ratis.candidacy().isBehindItsLeader();
+            }
             return ratis.stepDownIfStuck(LONGEST_SILENCE);
           });
       driver.step();
@@ -211,6 +214,9 @@ public final class Member implements ReplicatedLog, AutoCloseable {
 
   @Override
   public View.Snapshot readLatest() throws RoostException {
+    if (gate.lag().delaysReads() && followsALeader()) {
+      throw notLeader();
+    }
     try {
       if (standing.voter() && replica.awaitApplied(readIndex.find(), ReadIndex.PATIENCE)) {
         return replica.snapshot();
@@ -221,6 +227,19 @@ public final class Member implements ReplicatedLog, AutoCloseable {
       LOG.debug("{} has no read index: {}", peers.self(), e.getMessage());
     }
     throw notLeader();
+  }
+
+  private boolean followsALeader() {
+    String leader = engine.role().leader();
+    return !leader.isEmpty() && !leader.equals(peers.self());
+  }
+
+  @Override
+  public void awaitFollowers() throws InterruptedException {
+    LeaderProof proof = engine.role().proof();
+    if (proof != null) {
+      proof.awaitQuorumKeepingUp(LONGEST_SILENCE);
+    }
   }
 
   @Override

@@ -94,6 +94,11 @@ public final class RaftMember implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
+  public void awaitFollowers() throws InterruptedException {
+    member.awaitFollowers();
+  }
+
+  @Override
   public View.Snapshot readLocal() {
     return member.readLocal();
   }

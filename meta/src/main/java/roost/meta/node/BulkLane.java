@@ -33,6 +33,7 @@ final class BulkLane {
     Proposer.Ready ready;
     roomToRehearse.acquire(files);
     try {
+      proposer.log().awaitFollowers();
       ready = proposer.prepare(term.checkHolders(command));
       roomInLog.acquire(files);
     } finally {

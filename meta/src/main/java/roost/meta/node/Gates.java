@@ -13,10 +13,11 @@ import roost.wire.rpc.RpcServer;
  * neither her closes nor her reads. What nodes, the scheduler and Raft ask passes no gate.
  */
 final class Gates {
-  private static final int READS_AT_ONCE = 32;
+  /** Beside a load, a read spends tens of milliseconds in its seat, waiting for the log. */
+  private static final int READS_AT_ONCE = 256;
 
   /** Closes that wait together share a log entry, so many at once are cheap. */
-  private static final int CLOSES_AT_ONCE = 128;
+  private static final int CLOSES_AT_ONCE = 256;
 
   private static final int LOADS_AT_ONCE = 8;
 

@@ -57,6 +57,9 @@ class ProposerTest implements ReplicatedLog {
   }
 
   @Override
+  public void awaitFollowers() {}
+
+  @Override
   public View.Snapshot readLocal() {
     return store.snapshot();
   }

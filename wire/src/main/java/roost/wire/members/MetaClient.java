@@ -94,7 +94,14 @@ public final class MetaClient {
   /** The same for a method that every member serves. */
   public <Q extends Message, R extends Message> R read(Method<Q, R> method, Q request)
       throws IOException {
-    return read(address -> rpc.call(address, method, request, MEMBER_TIMEOUT));
+    return read(address -> rpc.call(address, method, request, readTimeout(address)));
+  }
+
+  /** How long a member may stay silent in a {@link #read}. */
+  public Duration readTimeout(String address) {
+    return address.equals(current.address()) || !spread.uses(address)
+        ? MEMBER_TIMEOUT
+        : ReadSpread.SLOW;
   }
 
   /** As {@link #retry}, for a conversation that every member serves. */

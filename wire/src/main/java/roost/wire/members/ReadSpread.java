@@ -19,7 +19,9 @@ final class ReadSpread {
   /** A command that makes fewer would not gain what another handshake costs. */
   static final int READS_BEFORE_SPREADING = 32;
 
-  private static final Duration SLOW = Duration.ofMillis(250);
+  /** A member that takes this long is replaced, and one that is silent for so long is left. */
+  static final Duration SLOW = Duration.ofMillis(150);
+
   private static final Duration BETWEEN_SEARCHES = Duration.ofSeconds(5);
 
   private final Rpc rpc;
@@ -44,6 +46,10 @@ final class ReadSpread {
       Threads.start(() -> search(usual));
     }
     return member;
+  }
+
+  synchronized boolean uses(String address) {
+    return address.equals(member);
   }
 
   synchronized void answered(String address, Duration time) {

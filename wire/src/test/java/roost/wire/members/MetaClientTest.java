@@ -315,6 +315,21 @@ class MetaClientTest {
     assertThat(client.<String>read(address -> address)).isEqualTo(leader);
   }
 
+  @Test
+  @Timeout(60)
+  void aReadLeavesAFollowerThatFreezesSoonerThanItWouldALeader() throws Exception {
+    String leader = member(_ -> Reply.getDefaultInstance());
+    String follower = failing(ErrorCode.NOT_LEADER, leader);
+    servers.getLast().handle(MemberMethods.MOVED, _ -> MovedMembers.getDefaultInstance());
+    MetaClient client = new MetaClient(rpc, List.of(leader, follower));
+    client.mutate(Command.newBuilder());
+    while (!client.read(address -> address).equals(follower)) {
+      Thread.sleep(5);
+    }
+
+    assertThat(client.readTimeout(follower)).isLessThan(client.readTimeout(leader).dividedBy(10));
+  }
+
   private ErrorCode outcome(String... members) {
     MetaClient client = new MetaClient(rpc, List.of(members), Duration.ofMillis(500));
     return catchThrowableOfType(RoostException.class, () -> client.mutate(Command.newBuilder()))
