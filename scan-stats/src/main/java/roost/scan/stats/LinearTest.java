@@ -34,6 +34,11 @@ public final class LinearTest {
   private final double[] coefficients;
   private final CarrierLister lister = new CarrierLister();
 
+  /** What the equations were last made from. */
+  private final double[] factored;
+
+  private double factoredNoise = Double.NaN;
+
   /** The last row's Σg̃², and whether it came from its sums. */
   private double squares;
 
@@ -45,6 +50,7 @@ public final class LinearTest {
     this.progress = progress;
     adjusted = new Adjusted(covariates.design);
     noFloats = new FloatError(covariates.design.layout());
+    factored = Layout.allocate(covariates.design.layout().sampleSums());
     coefficients = adjusted.equations.newVector();
   }
 
@@ -90,7 +96,7 @@ public final class LinearTest {
   /** Returns whether it set the result. */
   private boolean fromSums(Subject subject, FloatError floats, Result result) {
     Equations equations = adjusted.equations;
-    equations.factorUnweighted(subject.samples(), floats);
+    factor(subject.samples(), floats);
     adjusted.set(subject);
     int freedom = subject.count() - equations.rank() - 1;
     double altSquares =
@@ -126,9 +132,21 @@ public final class LinearTest {
     return true;
   }
 
+  /** Where no call is missing, one phenotype's rows mostly have the same sums. */
+  private void factor(double[] sums, FloatError floats) {
+    if (floats.ofOneProduct() != factoredNoise || !Arrays.equals(sums, factored)) {
+      adjusted.equations.factorUnweighted(sums, floats);
+      System.arraycopy(sums, 0, factored, 0, factored.length);
+      factoredNoise = floats.ofOneProduct();
+    }
+  }
+
   /** The errors in U, V and what the fit leaves, each as a share of its size, added up. */
   private double ofFloats(
       Subject subject, FloatError floats, double beta, double left, double scale) {
+    if (floats.isNone()) {
+      return 0;
+    }
     Equations equations = adjusted.equations;
     double share = equations.shareOf(floats, subject.samples());
     equations.solve(adjusted.genotype, coefficients);

@@ -3,7 +3,6 @@ package roost.scan.sums;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the sums of a block of variants for one panel after another, and in each for one phenotype
@@ -11,22 +10,23 @@ import org.jspecify.annotations.Nullable;
  * corrects them by those of its {@link MinoritySums minority}. Not thread-safe.
  */
 public final class BlockSums {
+  private static final int LISTED_TILE_BYTES = 1 << 20;
+
   private final Design design;
   private final Layout layout;
 
-  private final Tiles tiles;
-  private final Uncalled uncalled;
+  private final TiledLists uncalled;
+
+  /** By variant: its carriers, or none if it is common. */
+  private final TiledLists listed;
+
   private final FloatRows rows;
   private final FloatMoments moments;
   private final DenseSums dense;
   private final CarrierSums carriers;
   private final PanelScores scores = new PanelScores();
   private final MinoritySums minority;
-  private final ResidualSums lone;
-  private final ResidualSums wide;
-
-  /** By variant: its carriers, or none if it is common. */
-  private List<Carriers> listed = List.of();
+  private final ResidualSums residuals;
 
   /** The common variants, and by variant its place among them, or −1. */
   private final List<Carriers> common = new ArrayList<>();
@@ -38,50 +38,56 @@ public final class BlockSums {
 
   private int width;
   private boolean hasShared;
-  private boolean sortedBySlot;
   private boolean minorityLacks;
 
   public BlockSums(Design design) {
     this.design = design;
 
     layout = design.layout();
-    tiles = new Tiles(design);
-    uncalled = new Uncalled(design);
-    rows = new FloatRows(layout.columns(), FloatRows.tileSlots(design));
+    int tileSlots = FloatRows.tileSlots(design);
+    uncalled = new TiledLists(design, tileSlots);
+    int doubles = Math.max(layout.columns() + 1, Panel.MAX_WIDTH);
+    listed = new TiledLists(design, Math.max(1, LISTED_TILE_BYTES / Double.BYTES / doubles));
+    rows = new FloatRows(FloatMoments.strideOf(layout), tileSlots);
     moments = new FloatMoments(layout);
     dense = new DenseSums(design);
     carriers = new CarrierSums(design);
-    minority = new MinoritySums(design, rows);
-    lone = new LoneResiduals(layout);
-    wide = new WideResiduals(layout);
+    minority = new MinoritySums(design, rows, uncalled, listed);
+    residuals = new ResidualSums(layout, rows, tileSlots);
   }
 
   /** About the most heap that it takes for each variant, beside copies of its lists. */
   public static long bytesPerVariant(Layout layout, int width) {
-    long ofLevels = (long) layout.levels() * (layout.rowStride() + Products.FEATURES_AT_ONCE);
-    long padded = layout.columns() + 2L * FloatMoments.ROWS_AT_ONCE;
-    return Double.BYTES * (width + 12L) * ofLevels + Float.BYTES * padded * padded;
+    return ResidualSums.bytesPerVariant(layout, width)
+        + 2 * (FloatMoments.bytesPerVariant(layout) + CarrierSums.bytesPerSet(layout))
+        + (long) Double.BYTES * width;
   }
 
-  /** Goes to a block of at most 65,536 variants, for so many phenotypes. */
-  public void take(List<Calls> block, int phenotypes) {
+  /** What those copies take. */
+  public static long copiedBytes(Calls calls) {
+    int listed = calls.carriers() instanceof Listed list ? list.size() : 0;
+    return Character.BYTES * (calls.missing().size() + 2L * listed);
+  }
+
+  /** Goes to a block of at most 65,536 variants. */
+  public void take(List<Calls> block) {
     common.clear();
-    listed = new ArrayList<>();
+    List<Listed> lists = new ArrayList<>();
     places = new int[block.size()];
     for (int i = 0; i < places.length; i++) {
       Carriers own = block.get(i).carriers();
-      boolean isCommon = DenseSums.takes(own, design, phenotypes);
+      boolean isCommon = DenseSums.takes(own, design);
       places[i] = isCommon ? common.size() : -1;
-      listed.add(isCommon ? Listed.NONE : own);
+      lists.add(isCommon ? Listed.NONE : (Listed) own);
       if (isCommon) {
         common.add(own);
       }
     }
+    listed.take(lists);
     uncalled.take(block.stream().map(Calls::missing).toList());
-    minority.take(listed);
+    minority.startBlock();
     dense.sum(List.of(), List.of(), () -> {});
     hasShared = false;
-    sortedBySlot = false;
   }
 
   /** How many panels of some width {@link #sumCommon} can take in so much heap. */
@@ -96,68 +102,59 @@ public final class BlockSums {
     panelNumber = -1;
   }
 
-  /** Goes to the next panel. The block's first one's passes also make what all share. */
-  public void start(Panel panel) {
+  /** Goes to the next panel, which has so many phenotypes. The first also makes what all share. */
+  public void start(Panel panel, int phenotypes) {
     width = panel.width();
     panelNumber++;
     if (width == 1 || !hasShared) {
-      sumCarriers(width == 1 ? panel.residuals() : null);
+      double[] lone = width == 1 ? panel.residuals() : null;
+      carriers.clear(listed.variants());
+      listed.visitAll((variant, list, from, to) -> carriers.add(variant, list, from, to, lone));
     }
     if (width > 1) {
-      scores.start(panel, listed.size());
-      tiles.visit(width, listed, scores::add);
+      scores.start(panel, listed.variants());
+      listed.visitAll(scores::add);
     }
-    if (!hasShared) {
-      moments.clear(listed.size());
-    }
-    residuals().clear(width, listed.size());
-    FloatRows outcomes = new FloatRows(width, FloatRows.tileSlots(design));
-    for (int tile = 0; tile < uncalled.tiles(); tile++) {
-      if (uncalled.start(tile, 0) < uncalled.start(tile + 1, 0)) {
-        rows.take(design.rows, uncalled.firstSlot(tile), uncalled.firstSlot(tile + 1));
-        outcomes.take(panel.residuals(), uncalled.firstSlot(tile), uncalled.firstSlot(tile + 1));
-        for (int variant = 0; variant < listed.size(); variant++) {
-          addUncalled(tile, variant, outcomes);
-        }
-      }
+    if (uncalled.total() > 0) {
+      sumUncalled(panel, phenotypes);
     }
     hasShared = true;
   }
 
-  private ResidualSums residuals() {
-    return width == 1 ? lone : wide;
-  }
-
-  private void sumCarriers(double @Nullable [] residuals) {
-    carriers.clear(listed.size());
-
-    tiles.visit(
-        layout.columns() + 1,
-        listed,
-        (i, list, from, to) -> carriers.add(i, list, from, to, residuals));
-  }
-
-  private void addUncalled(int tile, int variant, FloatRows outcomes) {
-    int level = design.level(uncalled.firstSlot(tile));
-    int end = uncalled.start(tile, variant + 1);
-    for (int from = uncalled.start(tile, variant), to; from < end; from = to) {
-      to = Math.min(end, from + Packed.ROWS);
-      residuals().add(variant, level, rows, outcomes, uncalled.places, from, to);
-      if (!hasShared) {
-        moments.add(variant, level, rows, uncalled.places, from, to);
+  private void sumUncalled(Panel panel, int phenotypes) {
+    if (!hasShared) {
+      moments.clear(uncalled.variants());
+    }
+    residuals.clear(width, phenotypes, uncalled.variants());
+    for (int tile = 0; tile < uncalled.tiles(); tile++) {
+      if (!uncalled.isEmpty(tile)) {
+        addUncalled(panel, tile);
       }
     }
+  }
+
+  private void addUncalled(Panel panel, int tile) {
+    int first = uncalled.firstSlot(tile);
+    int end = uncalled.firstSlot(tile + 1);
+    for (int slot = first; slot < end; slot++) {
+      rows.setCovariates(slot - first, design, slot);
+    }
+    residuals.takeTile(panel, first, end);
+    uncalled.visit(
+        tile,
+        (variant, list, from, to) -> {
+          residuals.add(variant, list.slots(), from, to);
+          if (!hasShared) {
+            moments.add(variant, design.level(first), rows, first, list.slots(), from, to);
+          }
+        });
   }
 
   /** Goes to one of the panel's phenotypes, which these slots have. */
   public void startPhenotype(long[] usable) {
     Minority fewer = Minority.of(usable, design.slots());
     minorityLacks = fewer.lacks();
-    if (!sortedBySlot && !fewer.slots().isEmpty()) {
-      uncalled.sortBySlot();
-      sortedBySlot = true;
-    }
-    minority.sum(fewer.slots(), uncalled);
+    minority.sum(fewer.slots());
   }
 
   /** Sets that phenotype's sums over a variant's carriers. */
@@ -177,10 +174,13 @@ public final class BlockSums {
   /** Takes a variant's uncalled samples out of that phenotype's sums, and says how well. */
   public void subtractUncalled(int variant, int lane, double[] samples, FloatError error) {
     error.clear();
+    if (uncalled.size(variant) == 0) {
+      return;
+    }
     if (minorityLacks) {
       moments.addTo(samples, -1, variant, error);
     }
     minority.moments.addTo(samples, minorityLacks ? 1 : -1, variant, error);
-    error.outcome = residuals().subtractFrom(samples, variant, lane);
+    error.outcome = residuals.subtractFrom(samples, variant, lane);
   }
 }

@@ -24,9 +24,9 @@ public record Calls(
     return called;
   }
 
-  /** The heap that it takes in a block, whose sums copy the uncalled slots and the bounds. */
+  /** The heap that it takes in a block, whose sums copy the bounds. */
   public long bytes() {
     long bounds = spans == null ? 0 : (long) Integer.BYTES * spans.bounds().length;
-    return lists.size() / Byte.SIZE + 2 * (missing.bytes() + bounds) + carriers.bytes();
+    return lists.size() / Byte.SIZE + missing.bytes() + 2 * bounds + carriers.bytes();
   }
 }

@@ -28,6 +28,9 @@ public final class DenseSums {
   /** A minority has few slots, and its sums are fetched once for so many. */
   private static final int LIST_TILE = 4096;
 
+  /** The minorities' sums for so many strips stay in the third cache. */
+  private static final int STRIPS_AT_ONCE = 4;
+
   private static final int[] IN_ORDER = IntStream.range(0, ROWS).toArray();
 
   /**
@@ -69,6 +72,7 @@ public final class DenseSums {
   private final Packed covariates;
   private final List<Packed> residuals = new ArrayList<>();
   private final double[] fetched = Layout.allocate(ROWS * Panel.MAX_WIDTH);
+  private final double[] unused = new double[2 * VARIANTS];
   private final DosageStrip strip;
   private final int[] chosen;
 
@@ -93,13 +97,9 @@ public final class DenseSums {
     chosen = new int[Math.min(LIST_TILE, design.slots())];
   }
 
-  /**
-   * Whether a variant's sums are made here. A lone phenotype's calls are quicker as lists, which
-   * give the same bits where there is one level.
-   */
-  static boolean takes(Carriers carriers, Design design, int phenotypes) {
-    boolean isLone = phenotypes == 1 && design.layout().levels() == 1;
-    return carriers instanceof Dosages || (!isLone && carriers.size() > design.slots() / COMMON);
+  /** Whether a variant's sums are made here. All others' carriers are lists. */
+  static boolean takes(Carriers carriers, Design design) {
+    return !(carriers instanceof Listed) || carriers.size() > design.slots() / COMMON;
   }
 
   private static int rowOfLevel(Layout layout, int level) {
@@ -127,10 +127,12 @@ public final class DenseSums {
       progress.run();
       addScores(panels, from, Math.min(SCORE_TILE, design.slots() - from));
     }
-    for (int from = 0, to; from < design.slots(); from = to) {
-      progress.run();
-      to = Math.min(design.endOfLevel(from), from + LIST_TILE);
-      addSubsets(from, to);
+    for (int first = 0; first < DosageStrip.count(common.size()); first += STRIPS_AT_ONCE) {
+      for (int from = 0, to; from < design.slots(); from = to) {
+        progress.run();
+        to = Math.min(design.endOfLevel(from), from + LIST_TILE);
+        addSubsets(first, from, to);
+      }
     }
   }
 
@@ -162,8 +164,9 @@ public final class DenseSums {
       strip.load(variants, number, from, count);
       for (int done = 0; done < count; done += ROWS) {
         int size = Math.min(ROWS, count - done);
-        genotypes.take(strip, IN_ORDER, 0, size, -done);
         for (int lane = 0; lane < lanesOf(number); lane += STRIP) {
+          genotypes.takeAndSum(
+              strip.units, VARIANTS, -done, IN_ORDER, 0, size, lane, unused, 0, VARIANTS);
           for (int panel = 0; panel < panels.size(); panel++) {
             double[] sums = scores[panel][number];
             residualsOf(panel, done)
@@ -191,7 +194,7 @@ public final class DenseSums {
     }
   }
 
-  private void addSubsets(int from, int to) {
+  private void addSubsets(int firstStrip, int from, int to) {
     for (Subset subset : subsets) {
       int count = 0;
       for (int slot = subset.slots.nextSetBit(from);
@@ -202,7 +205,8 @@ public final class DenseSums {
       subset.inTile = Arrays.copyOf(chosen, count);
     }
     int levelAt = rowOfLevel(layout, design.level(from)) * VARIANTS;
-    for (int number = 0; number < DosageStrip.count(variants.size()); number++) {
+    int endStrip = Math.min(firstStrip + STRIPS_AT_ONCE, DosageStrip.count(variants.size()));
+    for (int number = firstStrip; number < endStrip; number++) {
       strip.load(variants, number, from, to - from);
       for (Subset subset : subsets) {
         for (int done = 0; done < subset.inTile.length; done += ROWS) {
@@ -215,10 +219,10 @@ public final class DenseSums {
   private void addSlots(Subset subset, int number, int done, int firstSlot, int levelAt) {
     int size = Math.min(ROWS, subset.inTile.length - done);
     double[] sums = subset.sums[number];
-    genotypes.take(strip, subset.inTile, done, size, firstSlot);
     covariates.take(design.rows, layout.columns(), 1, subset.inTile, done, size);
     for (int lane = 0; lane < lanesOf(number); lane += STRIP) {
-      genotypes.addMoments(lane, size, sums, levelAt + lane, lane);
+      genotypes.takeAndSum(
+          strip.units, VARIANTS, firstSlot, subset.inTile, done, size, lane, sums, levelAt, 0);
       covariates.multiplyAll(
           layout.slopes(), genotypes, lane, size, sums, VARIANTS + lane, VARIANTS);
     }

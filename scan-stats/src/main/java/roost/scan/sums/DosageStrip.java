@@ -1,14 +1,14 @@
 package roost.scan.sums;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static roost.scan.genotype.Units.FLOATS;
+import static roost.scan.genotype.Units.SHORTS;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -18,27 +18,38 @@ import jdk.incubator.vector.VectorSpecies;
 public final class DosageStrip {
   public static final int VARIANTS = 32;
 
-  private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
+  /** A lane holds two slots' units. */
+  private static final VectorSpecies<Integer> PAIRS = FLOATS.withLanes(int.class);
 
-  /** So many slots are turned at once. */
+  private static final int STEP = SHORTS.length();
+
+  /** Takes lanes from two vectors in turns. It fills two, from their first halves and second. */
+  private static final int[] IN_TURNS =
+      IntStream.range(0, 2 * PAIRS.length()).map(i -> i / 2 + i % 2 * PAIRS.length()).toArray();
+
+  /** So many slots of each variant are fetched at once, and so many turned in the first cache. */
   private static final int PART = 1024;
+
+  private static final int TURNED = 128;
 
   /** With a little more than a power of two, the variants fall on different sets of the cache. */
   private static final int ROOM = PART + Carriers.OVERRUN + 32;
 
-  private static final int[] STARTS = IntStream.range(0, VARIANTS).map(i -> i * ROOM / 2).toArray();
-
   /** Or-ed into a small whole number, this makes it a float that is 2²³ larger. */
   private static final int TWO_TO_THE_23 = 0x4b000000;
 
-  /** Slot after slot. A few more may follow the last. */
+  /** Slot after slot. More may follow the last. */
   public final float[] units;
 
   private final char[] byVariant = new char[VARIANTS * ROOM];
-  private final int[] pairs = new int[byVariant.length / 2];
+
+  /** Eight rows of four variants each, and then two of sixteen. */
+  private final char[] fours = new char[VARIANTS * TURNED];
+
+  private final char[] sixteens = new char[VARIANTS * TURNED];
 
   public DosageStrip(int mostSlots) {
-    units = new float[(mostSlots + 8) * VARIANTS];
+    units = new float[(mostSlots + TURNED) * VARIANTS];
   }
 
   /** How many strips so many variants fill. */
@@ -55,32 +66,65 @@ public final class DosageStrip {
       for (int i = 0; i < variants; i++) {
         all.get(strip * VARIANTS + i).copyUnits(firstSlot + done, size, byVariant, i * ROOM);
       }
-      MemorySegment.copy(
-          MemorySegment.ofArray(byVariant),
-          JAVA_INT.withByteAlignment(Character.BYTES),
-          0,
-          pairs,
-          0,
-          pairs.length);
-      for (int lane = 0; lane < VARIANTS; lane += INTS.length()) {
-        turn(lane, Math.ceilDiv(size, 2), done * VARIANTS + lane);
+      for (int slot = 0; slot < size; slot += TURNED) {
+        turn(slot, (done + slot) * VARIANTS);
       }
     }
   }
 
-  private void turn(int lane, int count, int to) {
-    for (int pair = 0; pair < count; pair++) {
-      IntVector both = IntVector.fromArray(INTS, pairs, pair, STARTS, lane);
+  /** Each step interleaves rows that lie evenly apart. That is far quicker than gathering lanes. */
+  private void turn(int slot, int to) {
+    for (int row = 0; row < 8; row++) {
+      interleaveFour(byVariant, row * ROOM + slot, 8 * ROOM, TURNED, fours, row * 4 * TURNED);
+    }
+    for (int row = 0; row < 2; row++) {
+      interleaveFour(fours, row * 4 * TURNED, 8 * TURNED, 4 * TURNED, sixteens, row * 16 * TURNED);
+    }
+    interleaveLastTwo(0, to);
+    interleaveLastTwo(1, to + PAIRS.length());
+  }
+
+  private static void interleaveFour(
+      char[] rows, int from, int apart, int count, char[] into, int to) {
+    IntVector first = IntVector.fromArray(PAIRS, IN_TURNS, 0);
+    IntVector second = IntVector.fromArray(PAIRS, IN_TURNS, PAIRS.length());
+    for (int i = 0; i < count; i += STEP) {
+      IntVector a = pairs(rows, from + i);
+      IntVector b = pairs(rows, from + i + apart);
+      IntVector c = pairs(rows, from + i + 2 * apart);
+      IntVector d = pairs(rows, from + i + 3 * apart);
+      int at = to + 4 * i;
+      IntVector even = first.selectFrom(a, c);
+      IntVector odd = first.selectFrom(b, d);
+      first.selectFrom(even, odd).reinterpretAsShorts().intoCharArray(into, at);
+      second.selectFrom(even, odd).reinterpretAsShorts().intoCharArray(into, at + STEP);
+      even = second.selectFrom(a, c);
+      odd = second.selectFrom(b, d);
+      first.selectFrom(even, odd).reinterpretAsShorts().intoCharArray(into, at + 2 * STEP);
+      second.selectFrom(even, odd).reinterpretAsShorts().intoCharArray(into, at + 3 * STEP);
+    }
+  }
+
+  /** The two rows have 32 chars for each two slots, which get 64 floats. */
+  private void interleaveLastTwo(int half, int to) {
+    IntVector turns = IntVector.fromArray(PAIRS, IN_TURNS, half * PAIRS.length());
+    for (int i = 0; i < 16 * TURNED; i += STEP) {
+      IntVector both = turns.selectFrom(pairs(sixteens, i), pairs(sixteens, i + 16 * TURNED));
+      int at = to + 2 * i - (i & (VARIANTS - 1));
       both.and(Character.MAX_VALUE)
           .or(TWO_TO_THE_23)
           .reinterpretAsFloats()
           .sub(0x1p23f)
-          .intoArray(units, to + 2 * pair * VARIANTS);
+          .intoArray(units, at);
       both.lanewise(LSHR, Character.SIZE)
           .or(TWO_TO_THE_23)
           .reinterpretAsFloats()
           .sub(0x1p23f)
-          .intoArray(units, to + (2 * pair + 1) * VARIANTS);
+          .intoArray(units, at + VARIANTS);
     }
+  }
+
+  private static IntVector pairs(char[] rows, int at) {
+    return ShortVector.fromCharArray(SHORTS, rows, at).reinterpretAsInts();
   }
 }

@@ -52,6 +52,11 @@ public final class FloatError {
     roundings = 0;
   }
 
+  /** Whether nothing was summed in floats. */
+  public boolean isNone() {
+    return roundings == 0 && outcome == 0;
+  }
+
   /** The coefficients are the slopes, and then the intercepts. */
   public Reach reach(double[] coefficients) {
     double slopes = 0;

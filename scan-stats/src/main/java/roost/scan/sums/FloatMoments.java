@@ -5,83 +5,87 @@ import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Σxxᵀ over some samples of each variant of a block, in floats. A variant's sums lie in patches
- * that cover the lower triangle. Each chunk of samples is summed by itself and then added, which
- * keeps the {@link #roundings} few. Not thread-safe.
+ * Σxxᵀ over some samples of each variant of a block, in floats. Each chunk of samples is summed by
+ * itself and then added, which keeps the {@link #roundings} few. Not thread-safe.
  */
 final class FloatMoments {
-  static final int ROWS_AT_ONCE = 8;
-
+  private static final int CHUNK = 128;
+  private static final int ROWS_AT_ONCE = 8;
   private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
   private static final int LANES = FLOATS.length();
-  private static final int PATCH = ROWS_AT_ONCE * LANES;
 
   private final Layout layout;
-  private final int columns;
+  private final int slopes;
 
-  /** Where the patches start for each eight rows of the triangle, and then where they end. */
-  private final int[] bands;
+  /** A chunk's lower triangle, row after row. With the 1 last, Σx follows the slopes' part. */
+  private final float[] chunk;
 
-  /** With several levels, each keeps its Σx after the patches. */
+  /** A variant has the slopes' triangle, and then each level's Σx and number. */
   private final int levelsAt;
 
+  private final int levelLength;
   private final int length;
-  private final int[] levelPlaces;
-  private final int[] squarePlaces;
-  private final int[] trianglePlaces;
   private float[] sums = {};
+
+  /** By variant: how many chunks it has had, and the most samples in one. */
   private int[] chunks = {};
+
+  private int[] longest = {};
 
   FloatMoments(Layout layout) {
     this.layout = layout;
-    columns = layout.columns();
-    bands = new int[Math.ceilDiv(columns, ROWS_AT_ONCE) + 1];
-    for (int band = 1; band < bands.length; band++) {
-      bands[band] = bands[band - 1] + PATCH * Math.ceilDiv(band * ROWS_AT_ONCE, LANES);
-    }
-    levelsAt = bands[bands.length - 1];
-    length = levelsAt + (layout.levels() == 1 ? 0 : layout.levels() * columns);
-    levelPlaces = new int[columns];
-    Arrays.setAll(levelPlaces, a -> place(a, 0));
-    squarePlaces = new int[layout.slopes()];
-    Arrays.setAll(squarePlaces, a -> place(a + 1, a + 1));
-    trianglePlaces = layout.mapTriangle(this::place);
+    slopes = layout.slopes();
+    chunk = new float[rowAt(strideOf(layout)) + ROWS_AT_ONCE + 2 * LANES];
+    levelsAt = Products.roundUp(rowAt(slopes), LANES);
+    levelLength = Products.roundUp(layout.columns(), LANES);
+    length = levelsAt + layout.levels() * levelLength;
   }
 
-  private int place(int a, int b) {
-    return bands[a / ROWS_AT_ONCE] + b / LANES * PATCH + a % ROWS_AT_ONCE * LANES + b % LANES;
+  /** That of the rows which it takes. */
+  static int strideOf(Layout layout) {
+    return Products.roundUp(layout.columns(), ROWS_AT_ONCE);
   }
 
-  long bytesPerVariant() {
-    return (long) Float.BYTES * length;
+  static long bytesPerVariant(Layout layout) {
+    long level = Products.roundUp(layout.columns(), LANES);
+    return Float.BYTES * (rowAt(layout.slopes()) + LANES + layout.levels() * level);
+  }
+
+  private static int rowAt(int row) {
+    return row * (row + 1) / 2;
   }
 
   void clear(int variants) {
     if (chunks.length < variants) {
       sums = new float[variants * length];
       chunks = new int[variants];
-    } else {
-      Arrays.fill(sums, 0, variants * length, 0);
-      Arrays.fill(chunks, 0);
+      longest = new int[variants];
     }
+    Arrays.fill(chunks, 0);
+    Arrays.fill(longest, 0);
   }
 
-  /** Adds a chunk: at most {@link Packed#ROWS} rows of one level, by their places in a tile. */
-  void add(int variant, int level, FloatRows rows, char[] places, int from, int to) {
+  /** Adds samples of one level, by their rows in a tile whose first has the number {@code base}. */
+  void add(int variant, int level, FloatRows rows, int base, int[] numbers, int from, int to) {
     int first = variant * length;
-    for (int a = 0, at = first; a < columns; a += ROWS_AT_ONCE) {
-      for (int b = 0; b < a + ROWS_AT_ONCE; b += LANES, at += PATCH) {
-        addPatch(rows, places, from, to, a, b, at);
+    for (int start = from, end; start < to; start = end) {
+      end = Math.min(to, start + CHUNK);
+      if (chunks[variant]++ == 0) {
+        Arrays.fill(sums, first, first + length, 0);
       }
-    }
-    chunks[variant]++;
-    for (int a = 0; layout.levels() > 1 && a < columns; a++) {
-      sums[first + placeOfLevel(level, a)] += sums[first + levelPlaces[a]];
-      sums[first + levelPlaces[a]] = 0;
+      longest[variant] = Math.max(longest[variant], end - start);
+      // In this order, what a patch writes past the end of a row is written over by a later one.
+      for (int a = 0; a <= slopes; a += ROWS_AT_ONCE) {
+        for (int b = (a + ROWS_AT_ONCE - 1) / LANES * LANES; b >= 0; b -= LANES) {
+          setPatch(rows, base, numbers, start, end, a, b);
+        }
+      }
+      addChunk(0, levelsAt, first);
+      addChunk(rowAt(slopes), levelLength, first + levelsAt + level * levelLength);
     }
   }
 
-  private void addPatch(FloatRows rows, char[] places, int from, int to, int a, int b, int at) {
+  private void setPatch(FloatRows rows, int base, int[] numbers, int from, int to, int a, int b) {
     float[] x = rows.values;
     int stride = rows.stride;
     FloatVector s0 = FloatVector.zero(FLOATS);
@@ -93,7 +97,7 @@ final class FloatMoments {
     FloatVector s6 = s0;
     FloatVector s7 = s0;
     for (int i = from; i < to; i++) {
-      int row = places[i] * stride;
+      int row = (numbers[i] - base) * stride;
       FloatVector strip = FloatVector.fromArray(FLOATS, x, row + b);
       int factors = row + a;
       s0 = strip.fma(FloatVector.broadcast(FLOATS, x[factors]), s0);
@@ -105,48 +109,69 @@ final class FloatMoments {
       s5 = strip.fma(FloatVector.broadcast(FLOATS, x[factors + 5]), s5);
       s6 = strip.fma(FloatVector.broadcast(FLOATS, x[factors + 6]), s6);
     }
-    addTo(at, s0);
-    addTo(at + LANES, s1);
-    addTo(at + 2 * LANES, s2);
-    addTo(at + 3 * LANES, s3);
-    addTo(at + 4 * LANES, s4);
-    addTo(at + 5 * LANES, s5);
-    addTo(at + 6 * LANES, s6);
-    addTo(at + 7 * LANES, s7);
+    setRow(rowAt(a) + b, s0);
+    setRow(rowAt(a + 1) + b, s1);
+    setRow(rowAt(a + 2) + b, s2);
+    setRow(rowAt(a + 3) + b, s3);
+    setRow(rowAt(a + 4) + b, s4);
+    setRow(rowAt(a + 5) + b, s5);
+    setRow(rowAt(a + 6) + b, s6);
+    setRow(rowAt(a + 7) + b, s7);
   }
 
-  private void addTo(int at, FloatVector chunk) {
-    FloatVector.fromArray(FLOATS, sums, at).add(chunk).intoArray(sums, at);
+  /** Stored directly, a loop's sum may be of a class that the compiler can't see, and be boxed. */
+  private void setRow(int at, FloatVector part) {
+    FloatVector.zero(FLOATS).add(part).intoArray(chunk, at);
+  }
+
+  private void addChunk(int from, int count, int at) {
+    for (int i = 0; i < count; i += LANES) {
+      FloatVector.fromArray(FLOATS, sums, at + i)
+          .add(FloatVector.fromArray(FLOATS, chunk, from + i))
+          .intoArray(sums, at + i);
+    }
   }
 
   /** The most times that any term of a variant's sums has been rounded, its factors included. */
   private int roundings(int variant) {
-    return 2 + Packed.ROWS + chunks[variant];
-  }
-
-  private int placeOfLevel(int level, int a) {
-    return layout.levels() == 1 ? levelPlaces[a] : levelsAt + level * columns + a;
+    return 2 + longest[variant] + chunks[variant];
   }
 
   /**
    * Adds the count, the triangle and the weights to the usual layout, or with −1 subtracts them.
    */
   void addTo(double[] usual, double sign, int variant, FloatError error) {
-    int first = variant * length;
-    for (int i = 0; i < trianglePlaces.length; i++) {
-      usual[Layout.TRIANGLE + i] += sign * sums[first + trianglePlaces[i]];
+    if (chunks[variant] == 0) {
+      return;
     }
+    int first = variant * length;
+    addTriangle(usual, sign, first);
     for (int level = 0; level < layout.levels(); level++) {
-      float count = sums[first + placeOfLevel(level, 0)];
+      int from = first + levelsAt + level * levelLength;
+      int to = layout.weights(level);
+      float count = sums[from + slopes];
       usual[Layout.COUNT] += sign * count;
+      usual[to] += sign * count;
       error.counts[level] += count;
-      for (int a = 0, at = layout.weights(level); a < columns; a++) {
-        usual[at + a] += sign * sums[first + placeOfLevel(level, a)];
+      for (int slope = 0; slope < slopes; slope++) {
+        usual[to + 1 + slope] += sign * sums[from + slope];
       }
     }
-    for (int slope = 0; slope < squarePlaces.length; slope++) {
-      error.squares[slope] += sums[first + squarePlaces[slope]];
+    for (int slope = 0; slope < slopes; slope++) {
+      error.squares[slope] += sums[first + rowAt(slope) + slope];
     }
     error.roundings = Math.max(error.roundings, roundings(variant));
+  }
+
+  private void addTriangle(double[] usual, double sign, int first) {
+    int i = 0;
+    for (; i + Products.LANES <= rowAt(slopes); i += Products.LANES) {
+      Products.load(usual, Layout.TRIANGLE + i)
+          .add(Products.widened(sums, first + i).mul(sign))
+          .intoArray(usual, Layout.TRIANGLE + i);
+    }
+    for (; i < rowAt(slopes); i++) {
+      usual[Layout.TRIANGLE + i] += sign * sums[first + i];
+    }
   }
 }

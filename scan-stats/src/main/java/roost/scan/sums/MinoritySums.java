@@ -1,150 +1,133 @@
 package roost.scan.sums;
 
-import static roost.scan.genotype.Piece.UNITS_PER_COPY;
-
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 
 /**
  * A block's sums of the covariates over one phenotype's minority: the slots that lack it, or those
  * that have it if they are fewer. It takes tiles of those slots alone. Not thread-safe.
  */
 final class MinoritySums {
+  /** What so many slots need is fetched together, and stays in the first cache. */
+  private static final int FETCHED = 64;
+
   /** Over the minority's uncalled samples, and over its carriers. */
   final FloatMoments moments;
 
   final CarrierSums carriers;
 
   private final Design design;
+  private final TiledLists uncalledLists;
+  private final TiledLists carrierLists;
+  private final BySlot uncalled;
+  private final BySlot carrying;
   private final FloatRows rows;
+  private boolean isTurned;
 
   /** Those of the tile in hand. */
   private final int[] slots;
 
-  private List<Carriers> listed = List.of();
-  private int size;
-  private long[] members = {};
-
   /** By variant: the places in the tile of its uncalled samples, and where they end. */
-  private char[] places = {};
+  private int[] places = {};
 
   private int[] ends = {};
 
-  /** How many of each variant's listed carriers come before the tile. */
-  private int[] passed = {};
+  /** Keeps the reads of rows that are only fetched from being optimised away. */
+  @SuppressWarnings("unused")
+  private long fetched;
 
-  /** Room for the carriers of a list that are in the tile. */
-  private final Listed chosen;
-
-  MinoritySums(Design design, FloatRows rows) {
+  MinoritySums(Design design, FloatRows rows, TiledLists uncalledLists, TiledLists carrierLists) {
     this.design = design;
-    this.rows = rows;
+    this.uncalledLists = uncalledLists;
+    this.carrierLists = carrierLists;
+    uncalled = new BySlot(design.slots(), false);
+    carrying = new BySlot(design.slots(), true);
     moments = new FloatMoments(design.layout());
     carriers = new CarrierSums(design);
+    this.rows = rows;
     slots = new int[FloatRows.tileSlots(design)];
-    chosen = new Listed(new int[slots.length + 1], new char[slots.length + 1], 0, slots.length);
   }
 
-  /** Takes lists and bits. */
-  void take(List<Carriers> carriers) {
-    listed = carriers;
+  /** The lists have taken another block. */
+  void startBlock() {
+    isTurned = false;
+    ends = new int[uncalledLists.variants()];
   }
 
-  void sum(BitSet minority, Uncalled uncalled) {
-    moments.clear(listed.size());
-    carriers.clear(listed.size());
-    members = minority.toLongArray();
-    ends = new int[listed.size()];
-    passed = new int[listed.size()];
+  void sum(BitSet minority) {
+    moments.clear(ends.length);
+    carriers.clear(ends.length);
+    if (!isTurned && !minority.isEmpty()) {
+      uncalled.take(uncalledLists);
+      carrying.take(carrierLists);
+      isTurned = true;
+    }
     for (int slot = minority.nextSetBit(0); slot >= 0; ) {
       int end = design.endOfLevel(slot);
-      for (size = 0; size < slots.length && slot >= 0 && slot < end; size++) {
+      int size = 0;
+      for (; size < slots.length && slot >= 0 && slot < end; size++) {
         slots[size] = slot;
         slot = minority.nextSetBit(slot + 1);
       }
-      listUncalled(uncalled);
-      addUncalled();
-      addCarriers();
+      addTile(size);
     }
   }
 
-  private void addCarriers() {
-    for (int i = 0; i < listed.size(); i++) {
-      Listed among =
-          listed.get(i) instanceof CarrierBits bits
-              ? inTile(bits)
-              : inTile(i, (Listed) listed.get(i));
-      if (among.size() > 0) {
-        carriers.add(i, among, 0, among.size(), null);
+  private void addTile(int size) {
+    Arrays.fill(ends, 0);
+    for (int from = 0; from < size; from += FETCHED) {
+      int to = Math.min(size, from + FETCHED);
+      fetched = design.fetch(slots, from, to);
+      if (!carrying.isEmpty()) {
+        carrying.fetch(slots, from, to);
+        carriers.addSlots(carrying, slots, from, to);
+      }
+      if (!uncalled.isEmpty()) {
+        uncalled.fetch(slots, from, to);
+        countUncalled(from, to);
+      }
+    }
+    if (!uncalled.isEmpty()) {
+      listUncalled(size);
+      int level = design.level(slots[0]);
+      for (int variant = 0, from = 0; variant < ends.length; from = ends[variant++]) {
+        moments.add(variant, level, rows, 0, places, from, ends[variant]);
       }
     }
   }
 
-  private void listUncalled(Uncalled uncalled) {
-    int[] bounds = uncalled.slotBounds;
-    char[] variants = uncalled.variantsBySlot;
+  private void countUncalled(int from, int to) {
+    int[] bounds = uncalled.bounds;
+    char[] variants = uncalled.variants;
     int[] ends = this.ends;
-    Arrays.fill(ends, 0);
-    for (int place = 0; place < size; place++) {
+    for (int place = from; place < to; place++) {
+      rows.setCovariates(place, design, slots[place]);
       for (int i = bounds[slots[place]], end = bounds[slots[place] + 1]; i < end; i++) {
         ends[variants[i]]++;
       }
     }
+  }
+
+  private void listUncalled(int size) {
+    int[] bounds = uncalled.bounds;
+    char[] variants = uncalled.variants;
+    int[] ends = this.ends;
     int total = 0;
     for (int variant = 0; variant < ends.length; variant++) {
       total += ends[variant];
       ends[variant] = total - ends[variant];
     }
     if (places.length < total) {
-      places = new char[total + total / 8];
+      places = new int[total + total / 8];
     }
-    char[] places = this.places;
+    int[] places = this.places;
     for (int place = 0; place < size; place++) {
+      if (place % FETCHED == 0) {
+        uncalled.fetch(slots, place, Math.min(size, place + FETCHED));
+      }
       for (int i = bounds[slots[place]], end = bounds[slots[place] + 1]; i < end; i++) {
-        places[ends[variants[i]]++] = (char) place;
+        places[ends[variants[i]]++] = place;
       }
     }
-  }
-
-  private void addUncalled() {
-    rows.take(design.rows, slots, size);
-    int level = design.level(slots[0]);
-    for (int variant = 0, from = 0; variant < ends.length; from = ends[variant++]) {
-      for (; from < ends[variant]; from += Packed.ROWS) {
-        moments.add(
-            variant, level, rows, places, from, Math.min(ends[variant], from + Packed.ROWS));
-      }
-    }
-  }
-
-  private Listed inTile(int variant, Listed list) {
-    int from = list.from() + passed[variant];
-    int to = list.firstAtLeast(from, slots[size - 1] + 1);
-    passed[variant] = to - list.from();
-
-    int[] all = list.slots();
-    int[] found = chosen.slots();
-    int count = 0;
-    for (int i = from; i < to; i++) {
-      found[count] = i;
-      count += (int) (members[all[i] >>> 6] >>> all[i]) & 1;
-    }
-    for (int i = 0; i < count; i++) {
-      chosen.units()[i] = list.units()[found[i]];
-      found[i] = all[found[i]];
-    }
-    return new Listed(found, chosen.units(), 0, count);
-  }
-
-  private Listed inTile(CarrierBits bits) {
-    int count = 0;
-    for (int place = 0; place < size; place++) {
-      int copies = bits.copies(slots[place]);
-      chosen.slots()[count] = slots[place];
-      chosen.units()[count] = (char) (copies * UNITS_PER_COPY);
-      count += (copies + 1) / 2;
-    }
-    return new Listed(chosen.slots(), chosen.units(), 0, count);
   }
 }

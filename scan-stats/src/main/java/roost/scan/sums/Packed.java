@@ -33,10 +33,10 @@ final class Packed {
     return column / STRIP * STRIP * ROWS + column % STRIP;
   }
 
-  /** Copies some of a tile's rows. */
-  void take(FloatRows tile, int columns, char[] places, int from, int count) {
+  /** Copies some slots' rows from a tile. */
+  void take(FloatRows tile, int columns, int firstSlot, int[] slots, int from, int count) {
     for (int column = 0; column < columns; column += LANES) {
-      takeVector(tile, column, places, from, count);
+      takeVector(tile, column - firstSlot * tile.stride, start(column), slots, from, count);
     }
   }
 
@@ -50,33 +50,49 @@ final class Packed {
     }
   }
 
-  /** Copies some slots' units, with a column for each variant. */
-  void take(DosageStrip strip, int[] slots, int from, int count, int firstSlot) {
-    for (int column = 0; column < DosageStrip.VARIANTS; column += STRIP) {
-      takeUnits(
-          strip.units,
-          column - firstSlot * DosageStrip.VARIANTS,
-          start(column),
-          slots,
-          from,
-          count);
+  /**
+   * Copies a strip of some slots' rows from a tile. It also adds each column, and its squares, to
+   * their places in two rows of sums.
+   */
+  void takeAndSum(
+      float[] tile,
+      int stride,
+      int firstSlot,
+      int[] slots,
+      int from,
+      int count,
+      int strip,
+      double[] sums,
+      int totalsAt,
+      int squaresAt) {
+    DoubleVector lowTotal = load(sums, totalsAt + strip);
+    DoubleVector highTotal = load(sums, totalsAt + strip + LANES);
+    DoubleVector lowSquares = load(sums, squaresAt + strip);
+    DoubleVector highSquares = load(sums, squaresAt + strip + LANES);
+    double[] values = this.values;
+    int first = strip - firstSlot * stride;
+    int to = start(strip);
+    for (int i = 0; i < count; i++) {
+      int at = slots[from + i] * stride + first;
+      DoubleVector low = Products.widened(tile, at);
+      DoubleVector high = Products.widened(tile, at + LANES);
+      low.intoArray(values, to + i * STRIP);
+      high.intoArray(values, to + i * STRIP + LANES);
+      lowTotal = lowTotal.add(low);
+      highTotal = highTotal.add(high);
+      lowSquares = low.fma(low, lowSquares);
+      highSquares = high.fma(high, highSquares);
     }
+    lowTotal.intoArray(sums, totalsAt + strip);
+    highTotal.intoArray(sums, totalsAt + strip + LANES);
+    lowSquares.intoArray(sums, squaresAt + strip);
+    highSquares.intoArray(sums, squaresAt + strip + LANES);
   }
 
-  private void takeUnits(float[] units, int first, int to, int[] slots, int from, int count) {
+  private void takeVector(FloatRows tile, int first, int to, int[] slots, int from, int count) {
     double[] values = this.values;
     for (int i = 0; i < count; i++) {
-      int at = slots[from + i] * DosageStrip.VARIANTS + first;
-      Products.widened(units, at).intoArray(values, to + i * STRIP);
-      Products.widened(units, at + LANES).intoArray(values, to + i * STRIP + LANES);
-    }
-  }
-
-  private void takeVector(FloatRows tile, int first, char[] places, int from, int count) {
-    double[] values = this.values;
-    int to = start(first);
-    for (int i = 0; i < count; i++) {
-      Products.widened(tile.values, places[from + i] * tile.stride + first)
+      Products.widened(tile.values, slots[from + i] * tile.stride + first)
           .intoArray(values, to + i * STRIP);
     }
   }
@@ -123,28 +139,6 @@ final class Packed {
     for (; column < columns; column += FEATURES_AT_ONCE) {
       multiply(column, other, strip, count, sums, at + column * stride, stride);
     }
-  }
-
-  /** Adds each column of a strip to one sum, and its squares to another. */
-  void addMoments(int strip, int count, double[] sums, int totalsAt, int squaresAt) {
-    DoubleVector lowTotal = load(sums, totalsAt);
-    DoubleVector highTotal = load(sums, totalsAt + LANES);
-    DoubleVector lowSquares = load(sums, squaresAt);
-    DoubleVector highSquares = load(sums, squaresAt + LANES);
-    double[] values = this.values;
-    int first = start(strip);
-    for (int i = 0; i < count * STRIP; i += STRIP) {
-      DoubleVector low = load(values, first + i);
-      DoubleVector high = load(values, first + i + LANES);
-      lowTotal = lowTotal.add(low);
-      highTotal = highTotal.add(high);
-      lowSquares = low.fma(low, lowSquares);
-      highSquares = high.fma(high, highSquares);
-    }
-    lowTotal.intoArray(sums, totalsAt);
-    highTotal.intoArray(sums, totalsAt + LANES);
-    lowSquares.intoArray(sums, squaresAt);
-    highSquares.intoArray(sums, squaresAt + LANES);
   }
 
   /**

@@ -1,50 +1,133 @@
 package roost.scan.sums;
 
+import static roost.scan.sums.Packed.STRIP;
+import static roost.scan.sums.Products.DOUBLES;
+import static roost.scan.sums.Products.LANES;
+import static roost.scan.sums.Products.load;
+import static roost.scan.sums.Products.widened;
+
+import jdk.incubator.vector.DoubleVector;
+
 /**
  * For each variant of a block and phenotype of a panel: Σr² and each level's Σrx over the uncalled
- * samples. The factors are floats, so their products are exact. Both kinds add those as doubles in
- * the order of the slots, and so give the same bits. Not thread-safe.
+ * samples. The factors are floats, so their products are exact. Those are added as doubles in the
+ * order of the slots, with vectors across a wide panel or across a lone phenotype's covariates, to
+ * the same bits. Not thread-safe.
  */
-abstract sealed class ResidualSums permits LoneResiduals, WideResiduals {
-  final Layout layout;
+final class ResidualSums {
+  private static final int LONE_STEP = 3 * LANES;
 
-  /** By variant, sum and lane. Σr² is the first sum. */
-  double[] sums = {};
+  private final Layout layout;
+  private final FloatRows rows;
+  private final int tileSlots;
+  private final Packed packedRows;
+  private final Packed packedResiduals = new Packed(Panel.MAX_WIDTH);
 
-  int width;
+  /** By variant, sum and lane. Σr² is the first sum, and each level has Σr and then the slopes. */
+  private double[] sums = {};
 
-  private final int levelLength;
+  private FloatRows residuals = new FloatRows(0, 0);
+  private int width;
+  private int lanes;
+  private int firstSlot;
+  private int level;
 
-  /** Takes how many columns are summed at once. */
-  ResidualSums(Layout layout, int step) {
+  /** Takes the tile that will hold the covariates, and its capacity. */
+  ResidualSums(Layout layout, FloatRows rows, int tileSlots) {
     this.layout = layout;
-    levelLength = Products.roundUp(layout.columns(), step);
+    this.rows = rows;
+    this.tileSlots = tileSlots;
+    packedRows = new Packed(layout.slopes());
+  }
+
+  private static int levelLength(Layout layout, int width) {
+    int step = width == 1 ? LONE_STEP : Products.FEATURES_AT_ONCE;
+    return (1 + Products.roundUp(layout.slopes(), step)) * width;
+  }
+
+  static long bytesPerVariant(Layout layout, int width) {
+    return Double.BYTES * (width + (long) layout.levels() * levelLength(layout, width));
   }
 
   private int levelAt(int level) {
-    return (1 + level * levelLength) * width;
+    return width + level * levelLength(layout, width);
   }
 
   private int variantAt(int variant) {
     return variant * levelAt(layout.levels());
   }
 
-  final void clear(int width, int variants) {
+  /** For a panel with so many phenotypes. */
+  void clear(int width, int lanes, int variants) {
     this.width = width;
+    this.lanes = lanes;
     sums = Layout.cleared(sums, variantAt(variants));
+    if (residuals.stride != width) {
+      residuals = new FloatRows(width, tileSlots);
+    }
   }
 
-  /** Adds at most {@link Packed#ROWS} samples of one level, by their places in a tile. */
-  final void add(
-      int variant, int level, FloatRows x, FloatRows r, char[] places, int from, int to) {
-    add(x, r, places, from, to, variantAt(variant), variantAt(variant) + levelAt(level));
+  /** Goes to the slots whose covariates are in the tile. */
+  void takeTile(Panel panel, int from, int to) {
+    residuals.take(panel, from, to);
+    firstSlot = from;
+    level = panel.design().level(from);
   }
 
-  abstract void add(
-      FloatRows x, FloatRows r, char[] places, int from, int to, int squaresAt, int levelAt);
+  /** Adds some of those. */
+  void add(int variant, int[] slots, int from, int to) {
+    int squaresAt = variantAt(variant);
+    int at = squaresAt + levelAt(level);
+    if (width == 1) {
+      addLone(slots, from, to, squaresAt, at);
+      return;
+    }
+    for (int start = from, count; start < to; start += count) {
+      count = Math.min(to - start, Packed.ROWS);
+      packedRows.take(rows, layout.slopes(), firstSlot, slots, start, count);
+      for (int lane = 0; lane < lanes; lane += STRIP) {
+        packedResiduals.takeAndSum(
+            residuals.values, width, firstSlot, slots, start, count, lane, sums, at, squaresAt);
+        packedRows.multiplyAll(
+            layout.slopes(), packedResiduals, lane, count, sums, at + width + lane, width);
+      }
+    }
+  }
+
+  private void addLone(int[] slots, int from, int to, int squaresAt, int at) {
+    double total = sums[at];
+    double squares = sums[squaresAt];
+    for (int i = from; i < to; i++) {
+      double residual = residuals.values[slots[i] - firstSlot];
+      total += residual;
+      squares += residual * residual;
+    }
+    sums[at] = total;
+    sums[squaresAt] = squares;
+    for (int slope = 0; slope < layout.slopes(); slope += LONE_STEP) {
+      addLoneSlopes(slots, from, to, slope, at + 1 + slope);
+    }
+  }
+
+  private void addLoneSlopes(int[] slots, int from, int to, int first, int at) {
+    DoubleVector a = load(sums, at);
+    DoubleVector b = load(sums, at + LANES);
+    DoubleVector c = load(sums, at + 2 * LANES);
+    for (int i = from; i < to; i++) {
+      int place = slots[i] - firstSlot;
+      int row = place * rows.stride + first;
+      DoubleVector factor = DoubleVector.broadcast(DOUBLES, (double) residuals.values[place]);
+      a = widened(rows.values, row).fma(factor, a);
+      b = widened(rows.values, row + LANES).fma(factor, b);
+      c = widened(rows.values, row + 2 * LANES).fma(factor, c);
+    }
+    a.intoArray(sums, at);
+    b.intoArray(sums, at + LANES);
+    c.intoArray(sums, at + 2 * LANES);
+  }
 
   /** Takes them from sums of the usual layout, and returns Σr². */
-  final double subtractFrom(double[] usual, int variant, int lane) {
+  double subtractFrom(double[] usual, int variant, int lane) {
     int first = variantAt(variant) + lane;
     usual[Layout.OUTCOME] -= sums[first];
     for (int level = 0; level < layout.levels(); level++) {

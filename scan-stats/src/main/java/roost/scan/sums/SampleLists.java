@@ -113,6 +113,12 @@ public final class SampleLists {
     return allInOrder || ascend(chosen);
   }
 
+  /** Whether no slot is in two of some lists. */
+  boolean areDisjoint(BitSet chosen) {
+    return areInOrder(chosen)
+        || slotsOf(chosen).cardinality() == chosen.stream().mapToLong(this::slotCount).sum();
+  }
+
   private boolean ascend(BitSet chosen) {
     int reached = -1;
     for (int list = chosen.nextSetBit(0); list >= 0; list = chosen.nextSetBit(list + 1)) {

@@ -82,7 +82,7 @@ public final class SpanSums {
     }
   }
 
-  static void add(double[] total, double sign, double[] part) {
+  private static void add(double[] total, double sign, double[] part) {
     for (int i = 0; i < total.length; i++) {
       total[i] += sign * part[i];
     }

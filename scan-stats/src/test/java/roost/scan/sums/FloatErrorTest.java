@@ -38,9 +38,9 @@ class FloatErrorTest {
     new NarrowSums(design).sumSamples(panel, 0, missing, errors);
     BlockSums sums = new BlockSums(design);
     sums.take(
-        List.of(new Calls(new BitSet(), null, SLOTS - missing.size(), missing, Listed.NONE, false)),
-        1);
-    sums.start(panel);
+        List.of(
+            new Calls(new BitSet(), null, SLOTS - missing.size(), missing, Listed.NONE, false)));
+    sums.start(panel, 1);
     sums.startPhenotype(usable.toLongArray());
     FloatError bound = new FloatError(layout);
     sums.subtractUncalled(0, 0, errors, bound);

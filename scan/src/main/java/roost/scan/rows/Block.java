@@ -9,6 +9,7 @@ import roost.scan.output.RowOutput;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Trait;
+import roost.scan.sums.BlockSums;
 
 /**
  * Some of one reducer's variants, and their rows. Cores fill those in, each for other phenotypes,
@@ -22,9 +23,9 @@ final class Block implements Passes.Load<Block> {
    * What one pass can hold.
    *
    * @param spanned the variants that have spans
-   * @param missingBytes of their lists of uncalled slots, which its sums copy
+   * @param copiedBytes of their lists
    */
-  record Room(long variants, long spanned, long missingBytes) {}
+  record Room(long variants, long spanned, long copiedBytes) {}
 
   /** One variant. */
   final class Entry {
@@ -62,7 +63,7 @@ final class Block implements Passes.Load<Block> {
   private final long mostRows;
   private final List<Entry> entries = new ArrayList<>();
   private int spanned;
-  private long missingBytes;
+  private long copiedBytes;
   private volatile boolean closed;
 
   Block(Models models, RowFilters filters, List<Part> parts, Room room, long rowBytes) {
@@ -86,7 +87,7 @@ final class Block implements Passes.Load<Block> {
   void add(Variant variant) {
     entries.add(new Entry(variant));
     spanned += variant.calls().spans() == null ? 0 : 1;
-    missingBytes += variant.calls().missing().bytes();
+    copiedBytes += BlockSums.copiedBytes(variant.calls());
   }
 
   int size() {
@@ -101,7 +102,7 @@ final class Block implements Passes.Load<Block> {
   public double weight() {
     return Math.max(
         (double) size() / room.variants(),
-        Math.max((double) spanned / room.spanned(), (double) missingBytes / room.missingBytes()));
+        Math.max((double) spanned / room.spanned(), (double) copiedBytes / room.copiedBytes()));
   }
 
   @Override

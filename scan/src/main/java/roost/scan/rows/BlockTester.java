@@ -54,16 +54,17 @@ final class BlockTester {
   void test(Core.Task task, List<TraitGroup> groups) {
     List<Calls> calls = task.calls();
     SpanSums.Stops stops = new SpanSums.Stops(calls);
-    sums.take(calls, groups.stream().mapToInt(group -> group.traits().size()).sum());
+    ListSums.Routes routes = new ListSums.Routes(study.lists(), calls);
+    sums.take(calls);
     int atOnce = sums.panelsFitting(groups.getFirst().width(), study.budget().sums());
     for (int first = 0; first < groups.size(); first += atOnce) {
       List<TraitGroup> some = groups.subList(first, Math.min(groups.size(), first + atOnce));
       sums.sumCommon(some.stream().map(this::sourceOf).toList(), progress);
       for (TraitGroup group : some) {
-        test(task.entries(), stops, group);
+        test(task.entries(), stops, routes, group);
       }
     }
-    sums.take(List.of(), 0); // This tester may outlive the block's reducer.
+    sums.take(List.of()); // This tester may outlive the block's reducer.
   }
 
   private DenseSums.Source sourceOf(TraitGroup group) {
@@ -71,44 +72,42 @@ final class BlockTester {
         group.width(), group.residuals(), group.traits().stream().map(study::usableSlots).toList());
   }
 
-  private void test(List<Block.Entry> block, SpanSums.Stops stops, TraitGroup group) {
+  private void test(
+      List<Block.Entry> block, SpanSums.Stops stops, ListSums.Routes routes, TraitGroup group) {
     Panel panel = group.panel(buffer);
-    sums.start(panel);
+    sums.start(panel, group.traits().size());
     for (int lane = 0; lane < group.traits().size(); lane++) {
       spanSums.sum(stops, summer.running(panel, lane));
-      test(block, group, panel, lane);
+      test(block, routes, group, panel, lane);
     }
   }
 
-  private void test(List<Block.Entry> block, TraitGroup group, Panel panel, int lane) {
+  private void test(
+      List<Block.Entry> block, ListSums.Routes routes, TraitGroup group, Panel panel, int lane) {
     Trait trait = group.traits().get(lane);
-    ListSums.Totals totals = group.listSums().get(lane).start();
+    ListSums.Totals totals = group.listSums().get(lane).start(routes, panel, lane, summer);
     tails.take(group.shapes().get(lane).orElse(null));
     sums.startPhenotype(study.usableSlots(trait));
     for (int i = 0; i < block.size(); i++) {
       progress.run();
       Block.Entry entry = block.get(i);
       Variant variant = entry.variant;
+      double[] covered = variant.calls().spans() == null ? totals.of(i) : spanSums.of(i);
       if (variant.repeated()) {
         entry.setRepeated(trait);
         continue;
       }
-      double[] covered =
-          variant.calls().spans() == null
-              ? totals.of(variant.calls().lists(), panel, lane, summer)
-              : spanSums.of(i);
-      System.arraycopy(covered, 0, samples, 0, covered.length);
+      System.arraycopy(covered, 0, samples, 0, design.layout().sampleSums());
       sums.subtractUncalled(i, lane, samples, floats);
       sums.pickCarriers(i, lane, carriers);
       Subject subject = new Subject(trait, variant.calls(), panel, lane, samples, carriers);
       test(entry, subject, () -> sumInDoubles(subject, covered));
     }
-    totals.finish();
   }
 
   private void sumInDoubles(Subject subject, double[] covered) {
     summer.sumSamples(subject.panel(), subject.lane(), subject.calls().missing(), samples);
-    for (int sum = 0; sum < covered.length; sum++) {
+    for (int sum = 0; sum < design.layout().sampleSums(); sum++) {
       samples[sum] = covered[sum] - samples[sum];
     }
   }
