@@ -1,6 +1,7 @@
 package roost.scan.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.EnumMap;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.column.ParquetProperties;
@@ -41,6 +43,9 @@ final class GroupWriter {
             .withAllocator(PROPERTIES.getAllocator())
             .build();
     store = PROPERTIES.newColumnWriteStore(schema, pages);
+    for (ColumnDescriptor column : schema.getColumns()) {
+      writers.put(Column.valueOf(column.getPath()[0]), store.getColumnWriter(column));
+    }
   }
 
   private static ParquetProperties properties() {
@@ -123,7 +128,7 @@ final class GroupWriter {
   }
 
   private ColumnWriter writer(Column column) {
-    return writers.computeIfAbsent(column, _ -> store.getColumnWriter(column.descriptor()));
+    return requireNonNull(writers.get(column));
   }
 
   int rows() {
