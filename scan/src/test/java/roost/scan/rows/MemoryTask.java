@@ -32,6 +32,7 @@ final class MemoryTask {
                 switch (method.getName()) {
                   case "startsPart" -> true;
                   case "task" -> task;
+                  case "lookUp" -> null;
                   case "settingUp" -> ((TaskContext.Builder<?>) args[0]).build();
                   case "workFolder" -> folder;
                   case "status", "progress" -> {
