@@ -588,3 +588,5 @@ Each file describes the code of its time. The manual lists the [known issues](..
 
 - [`each --stdout` saved a cut file](each-cuts-stdout.md)
 - [A listing through the mount ended early, without an error](mount-listing-ends-early.md)
+- [`--against` called a new locus `kept`](hit-in-the-wrong-locus.md)
+- [A night succeeded on part of the cohort, and nobody was told](night-without-its-files.md)

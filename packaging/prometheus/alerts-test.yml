@@ -4,6 +4,7 @@ tests:
     input_series:
       - { series: 'roost_label_spare_seconds{owner="a",label="n"}', values: "60 -60 60 60 -60x5" }
       - { series: 'roost_label_failed{owner="a",label="n"}', values: "1x9" }
+      - { series: 'roost_label_problems{owner="a",label="n"}', values: "0x8 2" }
       - { series: 'roost_label_running{owner="a",label="n"}', values: "1x8 0" }
       - { series: 'roost_label_success_age_seconds{owner="a",label="n"}', values: "87000x8 90001" }
     promql_expr_test:
@@ -13,4 +14,5 @@ tests:
         exp_samples:
           - { labels: '{alertname="RoostNightLate"}', value: 1 }
           - { labels: '{alertname="RoostNightFailed"}', value: 1 }
+          - { labels: '{alertname="RoostNightIncomplete"}', value: 1 }
           - { labels: '{alertname="RoostNightMissed"}', value: 1 }

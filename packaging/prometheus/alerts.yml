@@ -80,6 +80,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The last job labelled {{ $labels.label }} failed, and no other is running."
+      - alert: RoostNightIncomplete
+        expr: max by (owner, label) (roost_label_problems) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The last job labelled {{ $labels.label }} left files out. roost job status names them."
       # The hour over a day lets one night take longer than the one before.
       - alert: RoostNightMissed
         expr: min by (owner, label) (roost_label_success_age_seconds) > 25 * 3600

@@ -1,5 +1,6 @@
 package roost.buckets;
 
+import roost.client.tree.Bucket;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,7 +53,7 @@ final class ResumingStream extends InputStream {
       } catch (IOException | SdkException e) {
         close();
         if (breaks == MOST_BREAKS_IN_A_ROW || Thread.currentThread().isInterrupted()) {
-          throw new IOException("reading it broke off again and again: " + e.getMessage(), e);
+          throw new Bucket.Outage("Reading an object broke off again and again: " + e.getMessage());
         }
       }
     }

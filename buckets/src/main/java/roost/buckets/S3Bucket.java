@@ -1,5 +1,7 @@
 package roost.buckets;
 
+import java.util.Set;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 import static java.util.Objects.requireNonNullElse;
@@ -86,7 +88,11 @@ final class S3Bucket implements Bucket {
   }
 
   private ListObjectsV2Response pageOf(ListObjectsV2Request.Builder request) throws IOException {
-    return ask("Cannot list " + url() + ": ", () -> client.listObjectsV2(request.build()));
+    try {
+      return client.listObjectsV2(request.build());
+    } catch (SdkException e) {
+      throw outage("Cannot list " + url(), e);
+    }
   }
 
   /** The SDK's own pager would take a cut listing without a token for a whole one. */
@@ -112,7 +118,7 @@ final class S3Bucket implements Bucket {
       if (e instanceof S3Exception answer && answer.statusCode() == HTTP_NOT_FOUND) {
         return false;
       }
-      throw failure("Cannot look for " + url() + key + ": ", e);
+      throw outage("Cannot look for " + url() + key, e);
     }
   }
 
@@ -123,17 +129,22 @@ final class S3Bucket implements Bucket {
 
   private ResponseInputStream<GetObjectResponse> get(Item item, long start) throws IOException {
     @Nullable String version = item.version().isEmpty() ? null : item.version();
-    ResponseInputStream<GetObjectResponse> body =
-        ask(
-            "",
-            () ->
-                client.getObject(
-                    request ->
-                        request
-                            .bucket(bucket)
-                            .key(prefix + item.key())
-                            .ifMatch(version)
-                            .range(start == 0 ? null : "bytes=" + start + "-")));
+    ResponseInputStream<GetObjectResponse> body;
+    try {
+      body =
+          client.getObject(
+              request ->
+                  request
+                      .bucket(bucket)
+                      .key(prefix + item.key())
+                      .ifMatch(version)
+                      .range(start == 0 ? null : "bytes=" + start + "-"));
+    } catch (SdkException e) {
+      if (e instanceof S3Exception answer && isAboutTheObject(answer)) {
+        throw new IOException(answer.statusCode() == HTTP_PRECON_FAILED ? CHANGED : told(answer));
+      }
+      throw outage("Cannot read " + url() + item.key(), e);
+    }
     // Some stores ignore a condition or a range.
     GetObjectResponse found = body.response();
     if (!Long.valueOf(item.size() - start).equals(found.contentLength())
@@ -148,26 +159,27 @@ final class S3Bucket implements Bucket {
     return tag.replace("\"", "");
   }
 
-  private static <T> T ask(String context, Supplier<T> request) throws IOException {
-    try {
-      return request.get();
-    } catch (SdkException e) {
-      throw failure(context, e);
-    }
+  /** It has changed or gone, or is archived or closed to these keys. */
+  private static boolean isAboutTheObject(S3Exception answer) {
+    return switch (answer.statusCode()) {
+      case HTTP_NOT_FOUND, HTTP_PRECON_FAILED -> !codeOf(answer).equals("NoSuchBucket");
+      case HTTP_FORBIDDEN -> Set.of("AccessDenied", "InvalidObjectState").contains(codeOf(answer));
+      default -> false;
+    };
+  }
+
+  private static Outage outage(String failed, SdkException cause) {
+    return new Outage(
+        failed + ": " + (cause instanceof S3Exception answer ? told(answer) : cause.getMessage()));
   }
 
   /** A store's own words may quote the request with its keys, so only its code is passed on. */
-  private static IOException failure(String context, SdkException cause) {
-    if (!(cause instanceof S3Exception answer)) {
-      return new IOException(context + cause.getMessage());
-    }
-    String code = answer.awsErrorDetails() == null ? null : answer.awsErrorDetails().errorCode();
-    return new IOException(
-        answer.statusCode() == HTTP_PRECON_FAILED
-            ? CHANGED
-            : "%sthe store answered %d %s"
-                .formatted(context, answer.statusCode(), requireNonNullElse(code, ""))
-                .strip());
+  private static String told(S3Exception answer) {
+    return "the store answered %d %s".formatted(answer.statusCode(), codeOf(answer)).strip();
+  }
+
+  private static String codeOf(S3Exception answer) {
+    return answer.awsErrorDetails() == null ? "" : requireNonNullElse(answer.awsErrorDetails().errorCode(), "");
   }
 
   @Override

@@ -1,5 +1,6 @@
 package roost.scheduler;
 
+import roost.wire.JobProblems;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,6 +118,7 @@ final class JobQueries {
     figures
         .getReportBuilder()
         .clearCounters()
+        .addAllCounters(JobProblems.counterIn(job.getReport()))
         .clearSummary()
         .clearStatuses()
         .clearWaiting()

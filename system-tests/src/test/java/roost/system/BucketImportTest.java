@@ -1,5 +1,6 @@
 package roost.system;
 
+import roost.system.watch.Http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -129,6 +130,17 @@ class BucketImportTest {
   }
 
   @Test
+  void aStoreThatGivesNoObjectFailsTheImport() {
+    put("a", "x");
+    bucket.keysHaveExpired = true;
+
+    Outcome outage = importAs(ann, "/ann/outage", "--json");
+
+    assertThat(outage.out()).contains("\"state\":\"failed\"");
+    assertThat(outage.err()).contains("Cannot read s3://b/in/a: the store answered 400 ExpiredToken");
+  }
+
+  @Test
   void withoutKeysOfHerOwnAnAnalystIsNobody() {
     put("public", "x");
 
@@ -140,8 +152,8 @@ class BucketImportTest {
   }
 
   @Test
-  void updateAndDeleteTouchOnlyWhatThisSourceStored() throws IOException {
-    Stream.of("same", "changed", "emptied", "gone", "hidden", "purged")
+  void updateAndDeleteTouchOnlyWhatThisSourceStored() throws Exception {
+    Stream.of("same", "changed", "emptied", "gone", "hidden", "purged", "moving")
         .forEach(name -> put(name, "one"));
     assertThat(importAs(ann, "/ann/t").exitCode()).isZero();
     Path hers = Files.writeString(scratch.resolve("hers"), "hers");
@@ -151,11 +163,16 @@ class BucketImportTest {
     put("changed", "two");
     put("emptied", "");
     put("clash", "theirs");
+    put("moving", "two ".repeat(50_000));
+    bucket.changing.put("in/moving", "new ".repeat(50_000).getBytes(UTF_8));
     bucket.objects.remove("in/gone");
     bucket.unlisted.add("in/hidden");
 
-    Outcome night = importAs(ann, "/ann/t", "--update", "--delete");
+    Outcome night = importAs(ann, "/ann/t", "--update", "--delete", "--label=import");
 
+    String metrics = cluster.ok("status").out().replaceFirst("(?s).*?(http://[\\d.:]+/).*", "$1metrics");
+    assertThat(Http.get(metrics, cluster.ok("token", "--metrics").out().strip()).body())
+        .contains("roost_label_problems{label=\"import\",owner=\"ann\"} 3");
     assertThat(night.err())
         .contains("Replaced 2 that had changed, and removed 1", "clash: it has changed")
         .contains("purged: it was purged");
@@ -163,7 +180,7 @@ class BucketImportTest {
         .isEqualTo(
             Map.of(
                 "same", "one", "changed", "two", "emptied", "", "hidden", "one", "hers", "hers",
-                "clash", "hers"));
+                "clash", "hers", "moving", "one"));
     assertThat(ann.ok("trash").out()).contains("/ann/t/changed", "/ann/t/gone");
     assertThat(cluster.ok("audit", "--path=/ann/t/gone", "--who=ann").out()).contains("remove");
   }

@@ -33,6 +33,7 @@ final class MadeUpBucket implements AutoCloseable {
   final Set<String> unlisted = ConcurrentHashMap.newKeySet();
   final Set<String> signers = ConcurrentHashMap.newKeySet();
   volatile boolean forgetsTokens;
+  volatile boolean keysHaveExpired;
 
   private final HttpServer server;
 
@@ -95,6 +96,8 @@ final class MadeUpBucket implements AutoCloseable {
     String wanted = exchange.getRequestHeaders().getFirst("If-Match");
     if (exchange.getRequestMethod().equals("HEAD")) {
       exchange.sendResponseHeaders(bytes == null ? 404 : 200, -1);
+    } else if (keysHaveExpired) {
+      answer(exchange, 400, "<Error><Code>ExpiredToken</Code></Error>");
     } else if (busy.remove(key)) {
       answer(exchange, 503, "<Error><Code>SlowDown</Code></Error>");
     } else if (wanted != null && !wanted.equals(tagOf(bytes))) {

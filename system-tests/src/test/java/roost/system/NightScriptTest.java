@@ -27,16 +27,19 @@ class NightScriptTest {
     Files.writeString(source.resolve("pheno.tsv"), table);
     deliver(source, "1");
     try (TestCluster cluster = TestCluster.start(scratch, "--racks=3", "--workers-per-rack=1")) {
-      run(cluster, source, "2030-01-01");
+      Path bad = Files.writeString(source.resolve("vcf/bad.vcf"), "");
+      run(cluster, source, "2030-01-01", 1);
+      Files.delete(bad);
+      run(cluster, source, "2030-01-01", 0);
       deliver(source, "2");
       Files.delete(source.resolve("vcf/1.vcf"));
-      run(cluster, source, "2030-01-02");
-      run(cluster, source, "2030-01-02");
+      run(cluster, source, "2030-01-02", 0);
+      run(cluster, source, "2030-01-02", 0);
 
       assertThat(Files.readAllLines(scratch.resolve("loci-2030-01-02.tsv")))
           .map(line -> line.replaceAll("^\\w+\t(\\w+)\t.*\t(\\w+)$", "$1 $2"))
           .containsExactly("CHROM CHANGE", "1 unscanned", "2 new");
-      assertThat(cluster.ok("job", "list", "--label=night").out()).hasLineCount(2);
+      assertThat(cluster.ok("job", "list", "--label=night").out()).hasLineCount(3);
     }
   }
 
@@ -51,7 +54,7 @@ class NightScriptTest {
     Files.writeString(source.resolve("vcf/" + contig + ".vcf"), vcf.append("\n"));
   }
 
-  private void run(TestCluster cluster, Path source, String night) throws Exception {
+  private void run(TestCluster cluster, Path source, String night, int exitCode) throws Exception {
     Path log = scratch.resolve("night.log");
     ProcessBuilder script =
         new ProcessBuilder(TestCluster.CHECKOUT.resolve("packaging/night").toString())
@@ -78,6 +81,6 @@ class NightScriptTest {
                 "06:30",
                 "NIGHT",
                 night));
-    assertThat(script.start().waitFor()).as(Files.readString(log)).isZero();
+    assertThat(script.start().waitFor()).as(Files.readString(log)).isEqualTo(exitCode);
   }
 }

@@ -1,5 +1,6 @@
 package roost.web;
 
+import roost.wire.JobProblems;
 import static roost.web.Scrape.flag;
 
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -98,6 +99,11 @@ final class JobMetrics {
             "label_failed",
             "1 if the last one to end failed.",
             job -> flag(job.getState() == JobState.FAILED));
+    of(labels, LabelledJobs::lastSuccess)
+        .gauge(
+            "label_problems",
+            "How many files the last successful one left out, if it was an import.",
+            job -> (double) JobProblems.in(job.getReport()));
     of(labels, LabelledJobs::lastSuccess)
         .gauge(
             "label_duration_seconds",

@@ -1,5 +1,6 @@
 package roost.cli.jobs;
 
+import roost.wire.JobProblems;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -70,7 +71,6 @@ final class JobWait {
 
   private static boolean isFlawedImport(JobRecord job) {
     return job.getSpec().getName().equals(ImportCommand.NAME)
-        && job.getReport().getCountersList().stream()
-            .anyMatch(counter -> counter.getName().equals(ImportJob.PROBLEMS));
+        && JobProblems.in(job.getReport()) > 0;
   }
 }

@@ -14,6 +14,15 @@ public interface Bucket extends Closeable {
    */
   record Item(String key, long size, Instant modified, String version) {}
 
+  /** A failure of the store, the way to it or the keys. It says nothing of one object. */
+  final class Outage extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public Outage(String message) {
+      super(message);
+    }
+  }
+
   /** Takes objects. */
   interface Visitor {
     void accept(Item item) throws IOException;

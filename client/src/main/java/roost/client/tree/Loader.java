@@ -36,8 +36,12 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
       this.reason = reason;
     }
 
+    /** Throws what is no fault of one file's. */
     static Unreadable from(IOException cause) throws IOException {
       Pause.failIfInterrupted();
+      if (cause instanceof Bucket.Outage) {
+        throw cause;
+      }
       return new Unreadable(Skips.reason(cause));
     }
   }

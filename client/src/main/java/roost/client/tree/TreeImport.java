@@ -262,6 +262,11 @@ public final class TreeImport {
     }
   }
 
+  /** How many changed files it has stored in place of older ones. */
+  public long filesReplaced() {
+    return unstored.replaced();
+  }
+
   /** Counts look-ups and commits as calls, and only those copies that ran to their end. */
   public Usage usage() {
     return Usage.newBuilder()

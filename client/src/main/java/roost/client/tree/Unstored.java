@@ -52,6 +52,7 @@ final class Unstored {
   private final String path;
   private final Skips skips;
   private final AtomicLong lookUps = new AtomicLong();
+  private final AtomicLong replaced = new AtomicLong();
   private volatile boolean withPurged;
   private volatile boolean updates;
 
@@ -92,8 +93,8 @@ final class Unstored {
         skips.add(local, entry.changed());
       }
     } catch (IOException e) {
-      Pause.failIfInterrupted();
-      skips.add(local, "it could not be compared with " + entry.target() + ": " + Skips.reason(e));
+      String reason = Loader.Unreadable.from(e).reason;
+      skips.add(local, "it could not be compared with " + entry.target() + ": " + reason);
     }
   }
 
@@ -186,6 +187,7 @@ final class Unstored {
   private void replace(Batch batch, NamedFile file, CreateFiles.Builder create) throws IOException {
     try {
       commit(batch, List.of(file), create.clone().setUpdatesImport(true));
+      replaced.incrementAndGet();
     } catch (RoostException e) {
       if (e.code() != ErrorCode.DENIED) {
         throw e;
@@ -198,6 +200,10 @@ final class Unstored {
       throws IOException {
     batch.commit(
         files, named -> Command.newBuilder().setCreateFiles(create.clone().addAllFiles(named)));
+  }
+
+  long replaced() {
+    return replaced.get();
   }
 
   long lookUps() {

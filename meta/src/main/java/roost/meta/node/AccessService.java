@@ -1,5 +1,6 @@
 package roost.meta.node;
 
+import roost.wire.JobProblems;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -267,6 +268,7 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
                 .setDeadlineMillis(job.getSpec().getDeadlineMillis()))
         .setReport(
             JobReport.newBuilder()
+                .addAllCounters(JobProblems.counterIn(report))
                 .setMaps(report.getMaps())
                 .setMapsDone(report.getMapsDone())
                 .setReduces(report.getReduces())

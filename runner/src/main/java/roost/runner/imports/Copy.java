@@ -1,5 +1,6 @@
 package roost.runner.imports;
 
+import roost.wire.JobProblems;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -64,8 +65,12 @@ final class Copy implements Reducer<Bytes, Finding>, AutoCloseable {
                 })
             .iterator();
     progress.run(
-        importer ->
-            importer.copy(share, attempt.id().getTask(), order.reduces(), attempt.id().getJob()));
+        importer -> {
+          importer.copy(share, attempt.id().getTask(), order.reduces(), attempt.id().getJob());
+          if (importer.filesReplaced() > 0) {
+            attempt.context().count(ImportJob.FILES_CHANGED, importer.filesReplaced());
+          }
+        });
   }
 
   @Override
@@ -81,7 +86,7 @@ final class Copy implements Reducer<Bytes, Finding>, AutoCloseable {
   private synchronized void report(String problem) throws IOException {
     byte[] line = (problem.replace("\n", "\\n").replace("\r", "\\r") + "\n").getBytes(UTF_8);
     attempt.context().output().write(line);
-    attempt.context().count(ImportJob.PROBLEMS, 1);
+    attempt.context().count(JobProblems.COUNTER, 1);
     if (firstProblems.size() < MOST_NOTE_BYTES) {
       firstProblems.write(line);
     }

@@ -92,7 +92,6 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
       @Override
       public void addChanged(int share, ImportEntry entry) throws IOException {
         hand(share, entry, out);
-        attempt.context().count(ImportJob.FILES_CHANGED, 1);
       }
 
       @Override

@@ -1,5 +1,6 @@
 package roost.runner.imports;
 
+import roost.wire.JobProblems;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -20,9 +21,6 @@ import roost.runner.attempt.Attempt;
  * problems.
  */
 public final class ImportJob implements Job {
-  /** Counts the files that were left out, or differ from what is stored. */
-  public static final String PROBLEMS = "problems";
-
   static final String FILES_FOUND = "files found";
   static final String FILES_NEW = "files new";
   static final String FILES_CHANGED = "files changed";
@@ -63,7 +61,7 @@ public final class ImportJob implements Job {
               changed,
               removed));
     }
-    long problems = totals.getOrDefault(PROBLEMS, 0L);
+    long problems = totals.getOrDefault(JobProblems.COUNTER, 0L);
     if (problems > 0) {
       List<String> shown =
           results.notes().stream()

@@ -1,5 +1,10 @@
 package roost.scan.results;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Objects;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,9 +20,9 @@ import roost.scan.text.Place;
  */
 final class Clumper {
   /** A lead's row, and the positions of its first and last hits. */
-  record Locus(Place lead, String row, long first, long last) {
+  record Locus(Place lead, double score, String row, long first, long last) {
     Locus with(long position) {
-      return new Locus(lead, row, Math.min(first, position), Math.max(last, position));
+      return new Locus(lead, score, row, Math.min(first, position), Math.max(last, position));
     }
 
     boolean isWithin(long window, Locus other) {
@@ -33,7 +38,11 @@ final class Clumper {
       Comparator.comparingDouble(Hit::score).reversed();
 
   private final long window;
-  private final List<Locus> loci = new ArrayList<>();
+  private final NavigableMap<Place, Locus> loci = new TreeMap<>();
+
+  /** Hits that are no longer open, but that a better lead further on may still reach. */
+  private final Queue<Place> untaken = new ArrayDeque<>();
+
   private List<Hit> open = new ArrayList<>();
   private @Nullable Hit best;
 
@@ -55,29 +64,46 @@ final class Clumper {
     while (best != null) {
       settle(best);
     }
-    return loci;
+    untaken.forEach(this::take);
+    return List.copyOf(loci.values());
   }
 
   private boolean reaches(Hit lead, Place later) {
     return lead.place.sharesContig(later) && later.position() - lead.place.position() <= window;
   }
 
-  /** No later hit reaches this lead, and so none can change what lies before it. */
+  /** No later hit reaches this lead, and so none can change which leads lie before it. */
   private void settle(Hit lead) {
-    NavigableMap<Long, Locus> found = new TreeMap<>();
-    List<Hit> settled =
-        open.stream().takeWhile(hit -> reaches(lead, hit.place)).sorted(BEST_FIRST).toList();
-    for (Hit hit : settled) {
-      long position = hit.place.position();
-      Map.Entry<Long, Locus> near = found.ceilingEntry(position - window);
-      if (near != null && near.getKey() <= position + window) {
-        found.put(near.getKey(), near.getValue().with(position));
-      } else {
-        found.put(position, new Locus(hit.place, hit.row, position, position));
+    List<Hit> settled = open.stream().takeWhile(hit -> reaches(lead, hit.place)).toList();
+    for (Hit hit : settled.stream().sorted(BEST_FIRST).toList()) {
+      if (bestNear(hit.place) == null) {
+        long position = hit.place.position();
+        loci.put(hit.place, new Locus(hit.place, hit.score, hit.row, position, position));
       }
     }
-    loci.addAll(found.values());
+    settled.forEach(hit -> untaken.add(hit.place));
+    while (!untaken.isEmpty() && !lead.place.isBefore(untaken.element())) {
+      take(untaken.remove());
+    }
     open = new ArrayList<>(open.subList(settled.size(), open.size()));
     best = open.stream().min(BEST_FIRST).orElse(null);
+  }
+
+  private void take(Place hit) {
+    Locus locus = requireNonNull(bestNear(hit));
+    loci.put(locus.lead, locus.with(hit.position()));
+  }
+
+  /** Leads are more than a window apart, so only the next on each side can reach a place. */
+  private @Nullable Locus bestNear(Place place) {
+    return Stream.of(loci.floorEntry(place), loci.higherEntry(place))
+        .filter(Objects::nonNull)
+        .map(Map.Entry::getValue)
+        .filter(
+            locus ->
+                locus.lead.sharesContig(place)
+                    && Math.abs(locus.lead.position() - place.position()) <= window)
+        .reduce((left, right) -> right.score > left.score ? right : left)
+        .orElse(null);
   }
 }

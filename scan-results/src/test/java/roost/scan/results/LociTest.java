@@ -23,7 +23,7 @@ class LociTest {
   private record Hit(Place place, double score) {}
 
   @Test
-  void leadsAreThoseOfTakingTheBestHitAgainAndAgain() {
+  void lociAreThoseOfTakingTheBestHitAgainAndAgain() {
     Random random = new Random(1);
     for (int trial = 0; trial < 500; trial++) {
       int window = random.nextInt(30);
@@ -36,18 +36,21 @@ class LociTest {
       Clumper clumper = new Clumper(window);
       hits.forEach(hit -> clumper.add(hit.place, hit.score, ""));
 
-      List<Place> leads = new ArrayList<>();
-      for (Hit hit :
-          hits.stream().sorted(Comparator.comparingDouble(each -> -each.score)).toList()) {
-        if (leads.stream()
-            .filter(hit.place::sharesContig)
-            .allMatch(lead -> Math.abs(lead.position() - hit.place.position()) > window)) {
-          leads.add(hit.place);
-        }
+      List<Clumper.Locus> loci = new ArrayList<>();
+      hits.sort(Comparator.comparingDouble(each -> -each.score));
+      while (!hits.isEmpty()) {
+        Hit lead = hits.getFirst();
+        List<Hit> taken =
+            hits.stream()
+                .filter(hit -> hit.place.sharesContig(lead.place))
+                .filter(hit -> Math.abs(lead.place.position() - hit.place.position()) <= window)
+                .toList();
+        var span = taken.stream().mapToLong(hit -> hit.place.position()).summaryStatistics();
+        loci.add(new Clumper.Locus(lead.place, lead.score, "", span.getMin(), span.getMax()));
+        hits.removeAll(taken);
       }
-      assertThat(clumper.finish())
-          .extracting(Clumper.Locus::lead)
-          .isEqualTo(leads.stream().sorted().toList());
+      loci.sort(Comparator.comparing(Clumper.Locus::lead));
+      assertThat(clumper.finish()).isEqualTo(loci);
     }
   }
 

@@ -19,14 +19,14 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /** What Prometheus and scripts do. */
-final class Http {
+public final class Http {
   private Http() {}
 
   static HttpRequest.Builder request(String url, String token) {
     return HttpRequest.newBuilder(URI.create(url)).header("Authorization", "Bearer " + token);
   }
 
-  static HttpResponse<String> get(String url, String token) throws Exception {
+  public static HttpResponse<String> get(String url, String token) throws Exception {
     return send(request(url, token));
   }
 

@@ -79,9 +79,11 @@ final class MadeUpCluster implements AutoCloseable {
     JobRecord.Builder lastNight =
         job.toBuilder().setId(6).setState(JobState.FAILED).clearExpectedEnd();
     lastNight.setEndedMillis(job.getSubmittedMillis());
+    JobRecord.Builder earlier = lastNight.clone().setId(5).setState(JobState.SUCCEEDED);
+    earlier.setEndedMillis(job.getSubmittedMillis() - MINUTE);
     server.handle(
         SchedulerMethods.LIST_JOBS,
-        _ -> JobList.newBuilder().addJobs(lastNight).addJobs(job).build());
+        _ -> JobList.newBuilder().addJobs(earlier).addJobs(lastNight).addJobs(job).build());
     server.handle(SchedulerMethods.JOB_STATUS, _ -> job);
     server.handle(WatchMethods.TIMELINE, request -> timeline((int) request.getFrom()));
     server.handle(
