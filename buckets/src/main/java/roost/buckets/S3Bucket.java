@@ -1,5 +1,7 @@
 package roost.buckets;
 
+import java.util.Optional;
+import java.io.ByteArrayInputStream;
 import java.util.Set;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
@@ -27,11 +29,13 @@ final class S3Bucket implements Bucket {
       "it changed during the import, and was left for the next one";
 
   private final S3Client client;
+  private final SmallObjects small;
   private final String endpoint;
   private final String bucket;
   private final String prefix;
 
-  S3Bucket(S3Client client, String endpoint, String url) {
+  S3Bucket(S3Client client, SmallObjects small, String endpoint, String url) {
+    this.small = small;
     this.client = client;
     this.endpoint = endpoint;
     String whole = url.substring("s3://".length()) + (url.endsWith("/") ? "" : "/");
@@ -124,7 +128,9 @@ final class S3Bucket implements Bucket {
 
   @Override
   public InputStream read(Item item, long start) {
-    return new ResumingStream(item.size(), start, position -> get(item, position));
+    return (start == 0 ? small.fetch(prefix + item.key(), item) : Optional.<byte[]>empty())
+        .<InputStream>map(ByteArrayInputStream::new)
+        .orElseGet(() -> new ResumingStream(item.size(), start, position -> get(item, position)));
   }
 
   private ResponseInputStream<GetObjectResponse> get(Item item, long start) throws IOException {
@@ -148,15 +154,15 @@ final class S3Bucket implements Bucket {
     // Some stores ignore a condition or a range.
     GetObjectResponse found = body.response();
     if (!Long.valueOf(item.size() - start).equals(found.contentLength())
-        || (version != null && !unquoted(version).equals(unquoted("" + found.eTag())))) {
+        || (version != null && !isVersion(item, "" + found.eTag()))) {
       body.abort();
       throw new IOException(CHANGED);
     }
     return body;
   }
 
-  private static String unquoted(String tag) {
-    return tag.replace("\"", "");
+  static boolean isVersion(Item item, String tag) {
+    return item.version().replace("\"", "").equals(tag.replace("\"", ""));
   }
 
   /** It has changed or gone, or is archived or closed to these keys. */
@@ -185,5 +191,6 @@ final class S3Bucket implements Bucket {
   @Override
   public void close() {
     client.close();
+    small.close();
   }
 }

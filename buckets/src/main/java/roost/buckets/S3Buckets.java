@@ -1,5 +1,6 @@
 package roost.buckets;
 
+import software.amazon.awssdk.http.SdkHttpClient;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -113,15 +114,19 @@ public final class S3Buckets implements Bucket.Provider {
     keys.load(new ByteArrayInputStream(bytes));
     String endpoint = keys.getProperty(ENDPOINT, "");
     Region region = Region.of(keys.getProperty(REGION, Region.US_EAST_1.id()));
+    AwsCredentialsProvider credentials = providerOf(keys);
+    SdkHttpClient connections = Apache5HttpClient.builder().socketTimeout(LONGEST_SILENCE).build();
+    SmallObjects small = new SmallObjects(connections, credentials.resolveCredentials());
     S3ClientBuilder client =
         S3Client.builder()
             .region(region)
             .defaultsMode(DefaultsMode.LEGACY)
-            .credentialsProvider(providerOf(keys))
-            .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(LONGEST_SILENCE))
+            .credentialsProvider(credentials)
+            .httpClient(connections)
             .overrideConfiguration(
                 settings ->
                     settings
+                        .addExecutionInterceptor(small)
                         .defaultProfileFile(ProfileFile.aggregator().build())
                         .retryStrategy(
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
@@ -133,7 +138,7 @@ public final class S3Buckets implements Bucket.Provider {
     } else {
       client.endpointOverride(URI.create(endpoint)).forcePathStyle(true);
     }
-    return new S3Bucket(client.build(), endpoint, url);
+    return new S3Bucket(client.build(), small, endpoint, url);
   }
 
   private static AwsCredentialsProvider providerOf(Properties keys) {
