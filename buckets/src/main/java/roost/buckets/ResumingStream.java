@@ -1,10 +1,10 @@
 package roost.buckets;
 
-import roost.client.tree.Bucket;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
+import roost.client.tree.Bucket;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 

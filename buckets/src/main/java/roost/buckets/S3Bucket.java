@@ -1,16 +1,15 @@
 package roost.buckets;
 
-import java.util.Optional;
-import java.io.ByteArrayInputStream;
-import java.util.Set;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 import static java.util.Objects.requireNonNullElse;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.function.Supplier;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.client.tree.Bucket;
 import software.amazon.awssdk.core.ResponseInputStream;
@@ -185,7 +184,9 @@ final class S3Bucket implements Bucket {
   }
 
   private static String codeOf(S3Exception answer) {
-    return answer.awsErrorDetails() == null ? "" : requireNonNullElse(answer.awsErrorDetails().errorCode(), "");
+    return answer.awsErrorDetails() == null
+        ? ""
+        : requireNonNullElse(answer.awsErrorDetails().errorCode(), "");
   }
 
   @Override

@@ -70,8 +70,15 @@ final class SmallObjects implements ExecutionInterceptor {
       Optional<String> signature = done.httpRequest().firstMatchingHeader("Authorization");
       Matcher scope = SCOPE.matcher(signature.orElse(""));
       SdkHttpRequest bucket =
-          done.httpRequest().toBuilder().clearQueryParameters().clearHeaders().method(SdkHttpMethod.GET).build();
-      route = scope.find() ? new Route(bucket, scope.group(1)) : signature.isEmpty() ? new Route(bucket, null) : null;
+          done.httpRequest().toBuilder()
+              .clearQueryParameters()
+              .clearHeaders()
+              .method(SdkHttpMethod.GET)
+              .build();
+      route =
+          scope.find()
+              ? new Route(bucket, scope.group(1))
+              : signature.isEmpty() ? new Route(bucket, null) : null;
     }
   }
 
@@ -82,13 +89,15 @@ final class SmallObjects implements ExecutionInterceptor {
       return Optional.empty();
     }
     ExecutableHttpRequest call =
-        connections.prepareRequest(HttpExecuteRequest.builder().request(requestFor(key, known)).build());
+        connections.prepareRequest(
+            HttpExecuteRequest.builder().request(requestFor(key, known)).build());
     try {
       HttpExecuteResponse answer = call.call();
       AbortableInputStream body = answer.responseBody().orElse(null);
       if (body != null && isOf(item, answer.httpResponse())) {
         byte[] bytes = new byte[(int) item.size()];
-        if (body.readNBytes(bytes, 0, bytes.length) == bytes.length && fits(bytes, answer.httpResponse())) {
+        if (body.readNBytes(bytes, 0, bytes.length) == bytes.length
+            && fits(bytes, answer.httpResponse())) {
           body.close();
           return Optional.of(bytes);
         }
@@ -103,7 +112,9 @@ final class SmallObjects implements ExecutionInterceptor {
   private SdkHttpRequest requestFor(String key, Route known) {
     SdkHttpRequest plain =
         known.bucket.toBuilder()
-            .encodedPath(SdkHttpUtils.appendUri(known.bucket.encodedPath(), SdkHttpUtils.urlEncodeIgnoreSlashes(key)))
+            .encodedPath(
+                SdkHttpUtils.appendUri(
+                    known.bucket.encodedPath(), SdkHttpUtils.urlEncodeIgnoreSlashes(key)))
             .putHeader("x-amz-checksum-mode", "ENABLED")
             .build();
     String region = known.region;
@@ -123,7 +134,9 @@ final class SmallObjects implements ExecutionInterceptor {
 
   private static boolean isOf(Bucket.Item item, SdkHttpResponse answer) {
     return answer.statusCode() == HTTP_OK
-        && answer.firstMatchingHeader("Content-Length").equals(Optional.of(Long.toString(item.size())))
+        && answer
+            .firstMatchingHeader("Content-Length")
+            .equals(Optional.of(Long.toString(item.size())))
         && S3Bucket.isVersion(item, answer.firstMatchingHeader("ETag").orElse(""));
   }
 

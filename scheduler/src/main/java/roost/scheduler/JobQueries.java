@@ -1,6 +1,5 @@
 package roost.scheduler;
 
-import roost.wire.JobProblems;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.figures.Excerpts;
 import roost.scheduler.plan.Plan;
 import roost.wire.Frames;
+import roost.wire.JobProblems;
 import roost.wire.JobTotals;
 import roost.wire.RoostException;
 import roost.wire.Runs;

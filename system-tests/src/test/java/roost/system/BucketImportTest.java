@@ -1,6 +1,5 @@
 package roost.system;
 
-import roost.system.watch.Http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.client.ListedFile;
 import roost.client.RoostClient;
 import roost.system.TestCluster.Outcome;
+import roost.system.watch.Http;
 
 /** Imports from S3, and imports that follow their source's changes. */
 class BucketImportTest {
@@ -137,7 +137,8 @@ class BucketImportTest {
     Outcome outage = importAs(ann, "/ann/outage", "--json");
 
     assertThat(outage.out()).contains("\"state\":\"failed\"");
-    assertThat(outage.err()).contains("Cannot read s3://b/in/a: the store answered 400 ExpiredToken");
+    assertThat(outage.err())
+        .contains("Cannot read s3://b/in/a: the store answered 400 ExpiredToken");
   }
 
   @Test
@@ -170,7 +171,8 @@ class BucketImportTest {
 
     Outcome night = importAs(ann, "/ann/t", "--update", "--delete", "--label=import");
 
-    String metrics = cluster.ok("status").out().replaceFirst("(?s).*?(http://[\\d.:]+/).*", "$1metrics");
+    String metrics =
+        cluster.ok("status").out().replaceFirst("(?s).*?(http://[\\d.:]+/).*", "$1metrics");
     assertThat(Http.get(metrics, cluster.ok("token", "--metrics").out().strip()).body())
         .contains("roost_label_problems{label=\"import\",owner=\"ann\"} 3");
     assertThat(night.err())

@@ -1,6 +1,5 @@
 package roost.web;
 
-import roost.wire.JobProblems;
 import static roost.web.Scrape.flag;
 
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import roost.wire.JobProblems;
 import roost.wire.SpaceUses;
 import roost.wire.proto.JobList;
 import roost.wire.proto.JobRecord;

@@ -12,7 +12,9 @@ public final class JobProblems {
 
   /** That counter alone, or none. Lists of jobs keep it for the alerts. */
   public static List<Counter> counterIn(JobReport report) {
-    return report.getCountersList().stream().filter(each -> each.getName().equals(COUNTER)).toList();
+    return report.getCountersList().stream()
+        .filter(each -> each.getName().equals(COUNTER))
+        .toList();
   }
 
   public static long in(JobReport report) {

@@ -1,6 +1,5 @@
 package roost.cli.jobs;
 
-import roost.wire.JobProblems;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -10,7 +9,7 @@ import roost.cli.terminal.ExitCodes;
 import roost.cli.terminal.ProgressLine;
 import roost.cli.terminal.Terminal;
 import roost.client.jobs.JobClient;
-import roost.runner.imports.ImportJob;
+import roost.wire.JobProblems;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;

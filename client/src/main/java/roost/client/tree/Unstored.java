@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import roost.client.cluster.Namespace;
-import roost.client.cluster.Pause;
 import roost.client.io.Progress;
 import roost.client.write.Batch;
 import roost.wire.RoostException;

@@ -1,6 +1,5 @@
 package roost.meta.node;
 
-import roost.wire.JobProblems;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,7 @@ import roost.meta.namespace.Rights;
 import roost.meta.namespace.Sight;
 import roost.meta.namespace.Snapshots;
 import roost.meta.reads.ReadRecorder;
+import roost.wire.JobProblems;
 import roost.wire.RoostException;
 import roost.wire.Runs;
 import roost.wire.access.AnalystIdentity;

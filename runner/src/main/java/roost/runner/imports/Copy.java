@@ -1,6 +1,5 @@
 package roost.runner.imports;
 
-import roost.wire.JobProblems;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -11,6 +10,7 @@ import roost.api.Bytes;
 import roost.api.Reducer;
 import roost.client.tree.ImportEntry;
 import roost.runner.attempt.Attempt;
+import roost.wire.JobProblems;
 
 /**
  * The import's reducer: copies one share, removes what has vanished, and writes a line of its part

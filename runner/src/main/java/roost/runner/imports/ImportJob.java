@@ -1,6 +1,5 @@
 package roost.runner.imports;
 
-import roost.wire.JobProblems;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import roost.api.InputFormat;
 import roost.api.Job;
 import roost.api.Pipeline;
 import roost.runner.attempt.Attempt;
+import roost.wire.JobProblems;
 
 /**
  * Copies a bucket, or a folder that all workers mount. One map lists it, and each reduce copies a

@@ -9,6 +9,7 @@ import roost.scan.ploidy.Ploidy;
 import roost.scan.rows.RowFilters;
 import roost.scan.rows.VariantSink;
 import roost.scan.rows.WholeCalls;
+import roost.scan.sums.Carriers;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 
@@ -37,7 +38,7 @@ public final class JoinedVariants implements VariantSink {
         writer == null && filters.equals(RowFilters.NONE)
             ? null
             : new WholeCalls(columns.slots.lists(), filters.quality(), context);
-    units = new char[columns.count()];
+    units = new char[columns.count() + Carriers.OVERRUN];
   }
 
   public static VariantSink counting(TaskContext context, Columns columns, RowFilters filters) {

@@ -84,10 +84,9 @@ final class PgenWriter implements Form.Writer {
   @Override
   public void write(Site site, char[] units, BitSet haploid) throws IOException {
     byte[] bytes = record.array();
-    Arrays.fill(bytes, 0, callBytes, (byte) 0);
     int[] slots = columns.slotOfColumn;
-    for (int column = 0; column < slots.length; column++) {
-      bytes[column >>> 2] |= (byte) (WrittenCalls.of(units[slots[column]]) << (2 * (column & 3)));
+    for (int i = 0; i < callBytes; i++) {
+      bytes[i] = (byte) WrittenCalls.ofFour(units, slots, 4 * i);
     }
     for (int column = 0; dosages && column < slots.length; column++) {
       int own = units[slots[column]];

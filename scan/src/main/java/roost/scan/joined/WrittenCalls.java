@@ -21,4 +21,19 @@ final class WrittenCalls {
   static int of(char units) {
     return BY_UNITS[units];
   }
+
+  /** The calls of four columns from one on, at two bits each. Past the last column they are 0. */
+  static int ofFour(char[] units, int[] slots, int column) {
+    if (column + 4 <= slots.length) {
+      return of(units[slots[column]])
+          | of(units[slots[column + 1]]) << 2
+          | of(units[slots[column + 2]]) << 4
+          | of(units[slots[column + 3]]) << 6;
+    }
+    int calls = 0;
+    for (int last = slots.length - 1; last >= column; last--) {
+      calls = calls << 2 | of(units[slots[last]]);
+    }
+    return calls;
+  }
 }

@@ -2,6 +2,7 @@ package roost.scan.rows;
 
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
+import java.util.BitSet;
 import roost.scan.sums.CarrierBits;
 import roost.scan.sums.Carriers;
 import roost.scan.sums.Dosages;
@@ -25,6 +26,14 @@ final class Haploids {
 
   boolean has(int slot) {
     return (slots[slot >>> 6] >>> slot & 1) != 0;
+  }
+
+  BitSet toBits() {
+    return BitSet.valueOf(slots);
+  }
+
+  long units(Carriers carriers) {
+    return unitsAmong(slots, carriers);
   }
 
   int count() {

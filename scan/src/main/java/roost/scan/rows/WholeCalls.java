@@ -6,9 +6,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
+import roost.scan.genotype.Units;
 import roost.scan.ploidy.Ploidy;
 import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierLister;
+import roost.scan.sums.Carriers;
 import roost.scan.sums.Listed;
 import roost.scan.sums.SampleLists;
 import roost.scan.text.ByteReader;
@@ -98,7 +100,8 @@ public final class WholeCalls {
   /**
    * Ends the variant, and returns whether it passes the filters, judged on all slots.
    *
-   * @param units takes each slot's g, in which a haploid call is doubled, or {@link #NO_CALL}
+   * @param units takes each slot's g, in which a haploid call is doubled, or {@link #NO_CALL}. It
+   *     needs {@link Carriers#OVERRUN} to spare
    * @param haploid takes the slots with one copy
    */
   public boolean endBySlot(boolean halved, RowFilters filters, char[] units, BitSet haploid) {
@@ -106,33 +109,28 @@ public final class WholeCalls {
     Haploids haploids = builder.takeHaploids();
     boolean sound = quality.judge(calls, haploids, halved, 0) == QualityCheck.Verdict.SOUND;
     BitSet called = calls.calledSlots(lists);
-    Arrays.fill(units, (char) 0);
-    for (int slot = called.nextClearBit(0);
-        slot < units.length;
-        slot = called.nextClearBit(slot + 1)) {
+    int slots = lists.slots();
+    calls.carriers().copyUnits(0, slots, units, 0);
+    long counted = Units.total(units, slots);
+    for (int slot = 0; calls.countsRef() && slot < slots; slot++) {
+      units[slot] = (char) (Units.BOTH_COPIES - units[slot]);
+    }
+    for (int slot = called.nextClearBit(0); slot < slots; slot = called.nextClearBit(slot + 1)) {
       units[slot] = NO_CALL;
     }
     haploid.clear();
     if (halved) {
-      haploid.set(0, units.length);
+      haploid.set(0, slots);
     } else if (haploids != null) {
-      called.stream().filter(haploids::has).forEach(haploid::set);
+      haploid.or(haploids.toBits());
     }
-    long total = 0;
-    long inHaploids = 0;
-    Listed alt = ofAlt(calls);
-    for (int i = alt.from(); i < alt.to(); i++) {
-      char own = alt.units()[i];
-      units[alt.slots()[i]] = own;
-      total += own;
-      inHaploids += haploid.get(alt.slots()[i]) ? own : 0;
-    }
+    long inHaploids = halved || haploids == null ? 0 : haploids.units(calls.carriers());
     builder.release();
     long[] lacking = builder.ploidies().lacking();
     int expected =
-        units.length
-            - (lacking == null ? 0 : BitSet.valueOf(lacking).get(0, units.length).cardinality());
-    Alleles alleles = new Alleles(expected, called.cardinality(), total, false, halved);
+        slots - (lacking == null ? 0 : BitSet.valueOf(lacking).get(0, slots).cardinality());
+    Alleles alleles =
+        new Alleles(expected, called.cardinality(), counted, calls.countsRef(), halved);
     return sound
         && Part.filter(
                 filters, halved ? alleles : alleles.withHaploids(haploid.cardinality(), inHaploids))
