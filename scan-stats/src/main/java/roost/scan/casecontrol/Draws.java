@@ -2,6 +2,8 @@ package roost.scan.casecontrol;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
+import roost.scan.support.Indexes;
 
 /**
  * Nested random draws of a disease's samples, each twice the size of the last. A sample's chance
@@ -79,25 +81,40 @@ record Draws(int[] ends, float[] members) {
     SampleSquares squares = new SampleSquares(samples);
     BitSet sound = new BitSet();
     boolean[] wanted = new boolean[all.size];
+    // Most members are never sure to be drawn, so their weights only halve from draw to draw.
+    Information unsure = new Information(samples);
+    IntPredicate mayBeSure = i -> (SMALLEST << (ends.length - 1)) * members[2 * i + 1] >= 1;
+    int[] others = Indexes.below(members.length / 2, mayBeSure);
     for (int draw = 0; draw < ends.length; draw++) {
+      squares.start(unsure);
+      for (int i = draw == 0 ? 0 : ends[draw - 1]; i < ends[draw]; i++) {
+        if (!mayBeSure.test(i)) {
+          add(i, 0, weights, squares);
+        }
+      }
+      squares.finish();
       Solver surplus = new Solver(samples);
+      surplus.matrix.add(Math.scalb(1.0, -draw), unsure);
       surplus.matrix.add(-1, all);
       for (int i = 0; i < all.size; i++) {
         wanted[i] = all.diagonal(i) > 0;
         surplus.matrix.addToDiagonal(i, SlotSums.ROUNDING / 10 * all.diagonal(i));
       }
       squares.start(surplus.matrix);
-      for (int i = 0; i < ends[draw]; i++) {
-        int slot = Float.floatToRawIntBits(members[2 * i]);
-        double chance = (SMALLEST << draw) * members[2 * i + 1];
-        double weight = weights[slot] / (chance < 1 ? FAIR_SHARE * chance : 1);
-        squares.add(slot, weight, 0);
+      for (int i = 0; i < others.length && others[i] < ends[draw]; i++) {
+        add(others[i], draw, weights, squares);
       }
       squares.finish();
       surplus.factor(wanted);
       sound.set(draw, surplus.keepsAll(wanted, 0));
     }
     return sound;
+  }
+
+  private void add(int member, int draw, float[] weights, SampleSquares squares) {
+    int slot = Float.floatToRawIntBits(members[2 * member]);
+    double chance = (SMALLEST << draw) * members[2 * member + 1];
+    squares.add(slot, weights[slot] / (chance < 1 ? FAIR_SHARE * chance : 1), 0);
   }
 
   private static float[] chances(float[] weights, float[] spreads) {

@@ -3,6 +3,7 @@ package roost.scan.exact;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import roost.scan.exact.Pass.Largest;
 import roost.scan.exact.Pass.Product;
 import roost.scan.exact.Pass.Sum;
@@ -42,6 +43,9 @@ final class Climb {
 
   /** No step moves any log odds further. */
   private static final double MOST_MOVE = 4;
+
+  /** A start is near if its first step moves the log odds by no greater mean square. */
+  private static final double NEAR_START = 0.05;
 
   /** The matrix is summed again if any log odds may have moved further since. */
   private static final double STALE = 0.1;
@@ -143,6 +147,18 @@ final class Climb {
     Climb climb = new Climb(samples, goal);
     Arrays.fill(climb.pass.step, samples.tiles.slopes, climb.pass.step.length, samples.level());
     return climb;
+  }
+
+  /**
+   * Starts from the difference between the cases' and the controls' covariates, which is the peak
+   * itself if those are normal, and takes one pass. Null if that shows the start to be far off.
+   */
+  static @Nullable Climb fromMeans(FitSamples samples, Sweeper sweeper) {
+    Climb climb = new Climb(samples, Goal.DISEASE);
+    samples.discriminate(climb.pass.step);
+    sweeper.run(List.of(climb.pass));
+    climb.advance();
+    return climb.state != State.LOST && climb.rise <= NEAR_START * climb.weight ? climb : null;
   }
 
   /** The covariates that are surely not redundant at the samples' present weights. */

@@ -42,7 +42,18 @@ public final class DiseaseFitter {
     Sweeper sweeper = new Sweeper(tiles, progress);
     samples.take(outcomes, offsets);
     Census census = new Census(samples);
-    Climb climb = Climb.fromLevel(samples, Goal.DISEASE);
+    Climb climb = Climb.fromMeans(samples, sweeper);
+    if (climb == null) {
+      samples = new FitSamples(tiles);
+      samples.take(outcomes, offsets);
+      census = new Census(samples);
+      climb = Climb.fromLevel(samples, Goal.DISEASE);
+    }
+    return finish(climb, census, sweeper);
+  }
+
+  private Optional<WholeFit> finish(Climb climb, Census census, Sweeper sweeper) {
+    FitSamples samples = climb.pass.samples;
     Climb.runTogether(List.of(climb), sweeper);
     if (!climb.hasArrived() || climb.weight < FloatRow.LEAST_WEIGHT) {
       return Optional.empty();

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.FloatVector;
+import roost.scan.stats.Vectors;
 
 /** What one fit knows of each slot. It is reused. */
 final class FitSamples {
@@ -79,6 +80,32 @@ final class FitSamples {
       controls += Math.max(0, -mark);
     }
     return StrictMath.log((cases + 0.5) / (controls + 0.5));
+  }
+
+  /** Gives Fisher's discriminant for the slopes and levels, as if the design were orthonormal. */
+  void discriminate(double[] into) {
+    double level = level();
+    double share = 1 / (1 + StrictMath.exp(-level));
+    float[] factors = new float[marks.length];
+    float ofCase = (float) (1 / share);
+    float ofControl = (float) (1 / (1 - share));
+    double offsets = 0;
+    int count = 0;
+    for (int slot = 0; slot < marks.length; slot++) {
+      if (varies(slot)) {
+        factors[slot] = Math.max(0, marks[slot]) * ofCase + Math.min(0, marks[slot]) * ofControl;
+        offsets += Math.abs(factors[slot]) * logOdds[slot];
+        count++;
+      }
+    }
+    double[] differences = Arrays.copyOf(tiles.sum(factors), tiles.slopes);
+    double each = 1.0 / Math.max(1, count);
+    double squares = Vectors.dot(differences, differences) * each * each;
+    double within = Math.max(0.5, 1 - share * (1 - share) * squares);
+    Arrays.fill(into, level - (0.5 - share) * squares / within - offsets * each / 2);
+    for (int j = 0; j < differences.length; j++) {
+      into[j] = differences[j] * each / within;
+    }
   }
 
   /** By slot, as {@link Odds} has them. Those whose outcome is certain need setting. */

@@ -1,7 +1,6 @@
 package roost.scan.stats;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import roost.scan.sums.Design;
 import roost.scan.sums.FloatError;
 import roost.scan.sums.Layout;
@@ -28,9 +27,7 @@ public final class LinearFit {
   public static int removeCovariates(RawCovariates covariates, int[] usable, double[] values) {
     Design design = covariates.design;
     double[] sums = matrixOf(covariates, usable);
-    double[] own = new double[usable.length];
-    Arrays.setAll(own, i -> values[usable[i]]);
-    new NarrowSums(design).addResiduals(usable, own, sums);
+    new NarrowSums(design).addResiduals(usable, Indexes.pick(values, usable), sums);
     Equations equations = new Equations(design);
     equations.factorUnweighted(sums, new FloatError(design.layout()));
     double[] whitened = equations.newVector();
@@ -53,11 +50,13 @@ public final class LinearFit {
     if (2 * slots.length < design.slots()) {
       return plainMatrix(design, slots);
     }
-    BitSet others = new BitSet();
-    others.set(0, design.slots());
-    Arrays.stream(slots).forEach(others::clear);
+    boolean[] chosen = new boolean[design.slots()];
+    for (int slot : slots) {
+      chosen[slot] = true;
+    }
+    int[] others = Indexes.below(chosen.length, slot -> !chosen[slot]);
     double[] sums = covariates.plainMatrix().clone();
-    Vectors.addScaled(sums, -1, plainMatrix(design, Indexes.of(others)));
+    Vectors.addScaled(sums, -1, plainMatrix(design, others));
     return sums;
   }
 
@@ -99,11 +98,20 @@ public final class LinearFit {
   public static double spread(
       RawCovariates covariates, double[] values, int rank, Runnable progress) {
     int[] usable = Indexes.below(values.length, slot -> !Double.isNaN(values[slot]));
-    double[] y = Arrays.stream(usable).mapToDouble(slot -> values[slot]).toArray();
-    double mean = Arrays.stream(y).average().orElse(0);
-    double unit = Math.sqrt(Arrays.stream(y).map(v -> (v - mean) * (v - mean)).average().orElse(0));
+    double[] y = Indexes.pick(values, usable);
+    double mean = 0;
+    for (double value : y) {
+      mean += (value - y[0]) / y.length;
+    }
+    mean += y.length == 0 ? 0 : y[0];
     double[] left = new double[values.length];
-    Arrays.stream(usable).forEach(slot -> left[slot] = (values[slot] - mean) / unit);
+    for (int slot : usable) {
+      left[slot] = values[slot] - mean;
+    }
+    double unit = Math.sqrt(Vectors.dot(left, left) / Math.max(1, y.length));
+    for (int slot = 0; slot < left.length; slot++) {
+      left[slot] /= unit;
+    }
     if (unit > 0 && removeCovariates(covariates, usable, left) >= rank) {
       double squares = Vectors.dot(left, left);
       if (squares > LEAST_LEFT * y.length) {

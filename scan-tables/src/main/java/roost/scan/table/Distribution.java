@@ -37,10 +37,11 @@ public final class Distribution {
       quantiles[count] = Math.rint(quantile * QUANTILE_SCALE) / QUANTILE_SCALE;
       distinct[count++] = distinct[from];
     }
-    int end = count;
-    return Arrays.stream(values)
-        .map(value -> quantiles[Arrays.binarySearch(distinct, 0, end, value)])
-        .toArray();
+    double[] ranked = new double[values.length];
+    for (int i = 0; i < values.length; i++) {
+      ranked[i] = quantiles[Arrays.binarySearch(distinct, 0, count, values[i])];
+    }
+    return ranked;
   }
 
   private static boolean exceeds(double found, double most, double variance) {

@@ -26,13 +26,15 @@ public final class PredictedSamples {
     boolean mostAreIids =
         !areFull
             && 2 * names.stream().filter(ids::hasIid).count() > Math.min(names.size(), ids.size());
-    int[] rows = new int[names.size()];
+    int[] rows =
+        SampleIds.inParallel(
+            names.size(),
+            i -> {
+              int row = mostAreIids ? Table.NO_ROW : ids.rowOfFull(names.get(i));
+              return row == Table.NO_ROW && !areFull ? ids.rowOf(names.get(i)) : row;
+            });
     BitSet taken = new BitSet();
     for (int i = 0; i < rows.length; i++) {
-      rows[i] = mostAreIids ? Table.NO_ROW : ids.rowOfFull(names.get(i));
-      if (rows[i] == Table.NO_ROW && !areFull) {
-        rows[i] = ids.rowOf(names.get(i));
-      }
       if (rows[i] != Table.NO_ROW) {
         if (taken.get(rows[i])) {
           throw new BadInputException(

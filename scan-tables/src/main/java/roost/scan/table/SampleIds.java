@@ -243,6 +243,32 @@ final class SampleIds {
     return found;
   }
 
+  /** Finds the row of one of some samples. */
+  @FunctionalInterface
+  interface Search {
+    int rowOf(int sample) throws BadInputException;
+  }
+
+  /** Every reducer waits for this, and each look-up misses the cache, so all cores share it. */
+  static int[] inParallel(int samples, Search search) throws BadInputException {
+    int failed = Integer.MIN_VALUE;
+    int[] rows = new int[samples];
+    Arrays.parallelSetAll(
+        rows,
+        sample -> {
+          try {
+            return search.rowOf(sample);
+          } catch (BadInputException _) {
+            return failed;
+          }
+        });
+    // The first fault is named, whichever thread met one first.
+    for (int sample = 0; sample < samples; sample++) {
+      rows[sample] = rows[sample] == failed ? search.rowOf(sample) : rows[sample];
+    }
+    return rows;
+  }
+
   private boolean isInFamily(int row, String family) {
     String known = family(row);
     return known != null ? known.equals(family) : isFiller(family, id(row));

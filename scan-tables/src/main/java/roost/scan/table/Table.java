@@ -452,22 +452,7 @@ public final class Table {
             .map(raw -> SampleName.decode(Cells.decode(raw.getBytes(ISO_8859_1), 0, raw.length())))
             .toList();
     BatchSamples batch = new BatchSamples(ids, samples, path);
-    int[] rows = new int[samples.size()];
-    try {
-      // Every reducer waits for this, and each look-up misses the cache, so all cores share it.
-      Arrays.parallelSetAll(
-          rows,
-          column -> {
-            try {
-              return rowOf(samples.get(column), batch);
-            } catch (BadInputException e) {
-              throw new UncheckedIOException(e);
-            }
-          });
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
-    return rows;
+    return SampleIds.inParallel(samples.size(), column -> rowOf(samples.get(column), batch));
   }
 
   private int rowOf(SampleName sample, BatchSamples batch) throws BadInputException {

@@ -1,8 +1,7 @@
 package roost.scan.fit;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import roost.scan.stats.Vectors;
+import roost.scan.support.Indexes;
 import roost.scan.table.Distribution;
 
 /**
@@ -14,20 +13,21 @@ public record Agreement(int samples, double correlation) {
   private static final double ERRORS_IN_ANY_SAMPLES = 4;
 
   static Agreement of(double[] values, double[] predictions) {
-    int[] both =
-        IntStream.range(0, values.length)
-            .filter(i -> !Double.isNaN(predictions[i] + values[i]))
-            .toArray();
-    double[] ranks =
-        centred(Distribution.rankNormal(Arrays.stream(both).mapToDouble(i -> values[i]).toArray()));
-    double[] predicted = centred(Arrays.stream(both).mapToDouble(i -> predictions[i]).toArray());
+    int[] both = Indexes.below(values.length, i -> !Double.isNaN(predictions[i] + values[i]));
+    double[] ranks = centred(Distribution.rankNormal(Indexes.pick(values, both)));
+    double[] predicted = centred(Indexes.pick(predictions, both));
     double spread = Math.sqrt(Vectors.dot(ranks, ranks) * Vectors.dot(predicted, predicted));
     return new Agreement(both.length, spread > 0 ? Vectors.dot(ranks, predicted) / spread : 0);
   }
 
+  /** In place. Equal values all become 0. */
   private static double[] centred(double[] values) {
-    double mean = Arrays.stream(values).average().orElse(0);
-    return Arrays.stream(values).map(value -> value - mean).toArray();
+    double first = values.length == 0 ? 0 : values[0];
+    double mean = first + Extent.sumOfPowers(values, first, 1) / values.length;
+    for (int i = 0; i < values.length; i++) {
+      values[i] -= mean;
+    }
+    return values;
   }
 
   /** How far it lies above another correlation, in standard errors. */

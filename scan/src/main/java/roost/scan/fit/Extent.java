@@ -5,6 +5,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.stream.DoubleStream;
+import roost.scan.support.Indexes;
 
 /**
  * Where a column's values lie. Outliers are pulled in, so that correcting one changes little.
@@ -17,7 +18,8 @@ record Extent(double low, double high, double mean, double deviation, double rea
   private static final double TAIL = 0.025;
 
   static Extent of(double[] column) {
-    double[] sorted = present(column).sorted().toArray();
+    double[] sorted = presentValues(column);
+    Arrays.sort(sorted);
     if (sorted.length == 0) {
       return new Extent(0, 0, 0, 1, Double.POSITIVE_INFINITY);
     }
@@ -26,13 +28,18 @@ record Extent(double low, double high, double mean, double deviation, double rea
     double margin = bulk > 0 ? bulk / 2 : Double.POSITIVE_INFINITY;
     double low = sorted[tail] - margin;
     double high = sorted[tail] + bulk + margin;
-    double[] pulled = Arrays.stream(sorted).map(v -> Math.clamp(v, low, high)).toArray();
-    double mean = Arrays.stream(pulled).sum() / pulled.length;
-    double squares = Arrays.stream(pulled).map(v -> (v - mean) * (v - mean)).sum();
+    double[] pulled = new Extent(low, high, 0, 1, 0).standard(sorted);
+    double mean = sumOfPowers(pulled, pulled[0], 1) / pulled.length + pulled[0];
+    double squares = sumOfPowers(pulled, mean, 2);
     double deviation = squares > 0 ? Math.sqrt(squares / pulled.length) : 1;
     double furthest = Math.max(mean - sorted[0], sorted[sorted.length - 1] - mean);
     return new Extent(
         low, high, mean, deviation, 2 * deviation * Math.floor(1.5 + furthest / deviation));
+  }
+
+  /** A new array with the values that are present. */
+  static double[] presentValues(double[] column) {
+    return Indexes.pick(column, Indexes.below(column.length, i -> !Double.isNaN(column[i])));
   }
 
   static DoubleStream present(double[] column) {

@@ -45,8 +45,8 @@ sealed interface FittedPhenotype {
    */
   record Summed(boolean linear, double withOwnRanks, GroupSums sums) implements FittedPhenotype {
     static Summed of(boolean linear, double[] values, Random secret) {
-      Agreement own = Agreement.of(values, Extent.of(values).standard(values));
-      return new Summed(linear, own.correlation(), GroupSums.of(values, secret));
+      GroupSums sums = GroupSums.of(values, secret);
+      return new Summed(linear, Agreement.of(values, sums.standard(values)).correlation(), sums);
     }
 
     @Override
@@ -76,7 +76,7 @@ sealed interface FittedPhenotype {
     }
 
     private static double[] standardRanks(double[] values) {
-      double[] ranks = Distribution.rankNormal(Extent.present(values).toArray());
+      double[] ranks = Distribution.rankNormal(Extent.presentValues(values));
       double[] column = values.clone();
       for (int sample = 0, next = 0; sample < column.length; sample++) {
         if (!Double.isNaN(column[sample])) {

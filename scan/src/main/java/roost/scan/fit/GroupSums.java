@@ -76,7 +76,12 @@ final class GroupSums {
 
   /** As large as the values that make up most of the variance: one case, for a rare disease. */
   private static double noiseFor(double[] standard) {
-    return Math.sqrt(Extent.present(standard).map(z -> z * z * z * z).average().orElse(1));
+    int count = Extent.count(standard);
+    return count == 0 ? 1 : Math.sqrt(Extent.sumOfPowers(standard, 0, 4) / count);
+  }
+
+  double[] standard(double[] column) {
+    return extent.standard(column);
   }
 
   /** Each sample is added or subtracted. Its group and sign depend only on its number. */

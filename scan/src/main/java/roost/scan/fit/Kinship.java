@@ -44,10 +44,14 @@ record Kinship(long samples, float[] bySample, double meanSquare, Map<String, Do
       out.writeLong(FittedTable.digestOf(names));
       Binary.writeFloats(bySample, out);
       out.writeInt(phenotypes.size());
-      for (Phenotype phenotype : phenotypes) {
-        double[] own = among(bySample, sample -> phenotype.usable().get(rows[sample]));
-        out.writeUTF(phenotype.name());
-        out.writeDouble(Arrays.stream(own).average().orElse(0));
+      double[] means =
+          phenotypes.parallelStream()
+              .map(each -> among(bySample, sample -> each.usable().get(rows[sample])))
+              .mapToDouble(own -> Arrays.stream(own).average().orElse(0))
+              .toArray();
+      for (int i = 0; i < means.length; i++) {
+        out.writeUTF(phenotypes.get(i).name());
+        out.writeDouble(means[i]);
       }
     }
   }

@@ -51,7 +51,7 @@ final class Outcome {
   }
 
   int samples() {
-    return (int) Extent.present(values).count();
+    return Extent.count(values);
   }
 
   /**

@@ -11,6 +11,7 @@ import roost.scan.stats.Trait;
 import roost.scan.sums.Grid;
 import roost.scan.sums.Panel;
 import roost.scan.support.DoubleStore;
+import roost.scan.support.Indexes;
 import roost.scan.table.Predictions;
 import roost.scan.tails.Shape;
 import roost.scan.tails.StrataFinder;
@@ -98,7 +99,7 @@ final class NullModel {
     if (study.table().studentP()) {
       return null;
     }
-    double[] own = Arrays.stream(usable).mapToDouble(slot -> residuals[slot]).toArray();
+    double[] own = Indexes.pick(residuals, usable);
     if (!isFitted) {
       LinearFit.removeRawCovariates(study.covariates(), usable, progress, own);
     }
