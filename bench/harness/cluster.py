@@ -15,8 +15,10 @@ from typing import Any
 from harness.devices import Counts
 from harness.shell import run
 from harness.team import Team
+from harness.timeline import Mark, read_marks
 
 Result = dict[str, Any]
+LAST_MARKS_SECONDS = 1
 
 
 class Cluster(ABC):
@@ -32,6 +34,9 @@ class Cluster(ABC):
     def __init__(self, options: argparse.Namespace, team: Team, conf: Path):
         self.options, self.team, self.is_driver = options, team, team.is_driver
         self.folder: Path = options.dir / "roost"
+        self.certificate: Path | None = None
+        self.paces: dict[str, float] = {}
+        """Of each worker's cores, beside the median's."""
         self.saved: Path = options.dir / "saved"
         self.env = dict(os.environ, ROOST_CONF=str(conf))
         # Earlier versions have neither a trash to pass by, nor `du`.
@@ -61,14 +66,18 @@ class Cluster(ABC):
         """Until the next start, a machine's workers have only this share of its disk and cores."""
         raise SystemExit("A slow worker needs separate machines")
 
+    def busiest_machine(self) -> int:
+        """The one whose nodes have used the most CPU. Only the driver learns it."""
+        raise SystemExit("The busiest machine needs separate machines")
+
     def written_bytes(self) -> int:
         """What the workers' disks have written so far, where machines can say."""
         return 0
 
     @contextmanager
-    def watching(self) -> Iterator[list[list[Counts]]]:
-        """Afterwards the driver's list has each worker's counts, step by step, where machines can give them."""
-        yield []
+    def watching(self) -> Iterator[dict[str, list[Counts]]]:
+        """Afterwards the driver has each workers' machine's counts, step by step, where machines can give them."""
+        yield {}
 
     def close(self) -> None:
         self.stop()
@@ -114,6 +123,11 @@ class Cluster(ABC):
             if node["state"] == "leader":
                 return node
         raise SystemExit("No metadata node leads")
+
+    def marks(self, job: object) -> list[Mark]:
+        """The last ones are logged after the job's end."""
+        time.sleep(LAST_MARKS_SECONDS)
+        return read_marks(self.leader()["address"], self.roost("token").strip(), job, self.certificate)
 
     def timed(self, *args: object) -> float:
         start = time.monotonic()

@@ -2,6 +2,7 @@
 
 import os
 import threading
+import time
 from collections import defaultdict, deque
 from contextlib import suppress
 from pathlib import Path
@@ -12,6 +13,7 @@ from harness.limits import device_of
 Counts = dict[str, float]
 STEP_SECONDS = 2
 SECTOR_BYTES = 512
+LOOP_STEPS = 5_000_000
 EVICTIONS = 3
 """The first starts the write-back, and a later one drops the pages."""
 
@@ -28,8 +30,10 @@ class Watch:
         self.thread.start()
 
     def read(self) -> Counts:
-        user, nice, system, _, _, irq, soft = map(int, Path("/proc/stat").read_text().split()[1:8])
-        return disk_counts(self.disks) | {"cpu_seconds": (user + nice + system + irq + soft) / os.sysconf("SC_CLK_TCK")} | self.firewall.counts()
+        seconds = [int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in Path("/proc/stat").read_text().split()[1:9]]
+        user, nice, system, _, _, irq, soft, stolen = seconds
+        cores = {"cpu_seconds": user + nice + system + irq + soft, "stolen_seconds": stolen, "core_seconds": os.cpu_count() * time.monotonic()}
+        return disk_counts(self.disks) | cores | self.firewall.counts()
 
     def follow(self) -> None:
         start = os.times().elapsed
@@ -58,7 +62,15 @@ class Watch:
 def disk_counts(folders: list[Path]) -> Counts:
     disks = [Path(f"/sys/dev/block/{device_of(folder)}/stat").read_text().split() for folder in folders]
     total = [sum(map(int, column)) for column in zip(*disks)]
-    return {"read": total[2] * SECTOR_BYTES, "written": total[6] * SECTOR_BYTES, "operations": total[0] + total[4]}
+    return {"read": total[2] * SECTOR_BYTES, "written": total[6] * SECTOR_BYTES, "operations": total[0] + total[4],
+            "disk_seconds": total[9] / 1000 / len(disks)}
+
+
+def loop_seconds() -> float:
+    """How long this machine takes over a fixed piece of computing."""
+    start = time.monotonic()
+    sum(number * number for number in range(LOOP_STEPS))
+    return time.monotonic() - start
 
 
 def scratch_files(folder: Path) -> list[Path]:

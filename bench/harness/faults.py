@@ -26,6 +26,10 @@ def one_in_another_rack_dies(cluster: Cluster) -> None:
     cluster.silence([cluster.machines // 2])
 
 
+def busiest_dies(cluster: Cluster) -> None:
+    cluster.silence([cluster.team.announce(cluster.busiest_machine())])
+
+
 def two_die(cluster: Cluster) -> None:
     """They are in different racks."""
     cluster.silence([0, -1])

@@ -10,6 +10,7 @@ from itertools import zip_longest
 from harness.cluster import Cluster, Result
 from harness.devices import STEP_SECONDS, Counts
 from harness.faults import Fault
+from harness.spent import spent
 
 
 def time_job(cluster: Cluster, command: list[object], fault: Fault | None = None) -> Result:
@@ -20,6 +21,8 @@ def time_job(cluster: Cluster, command: list[object], fault: Fault | None = None
         elif fault:
             cluster.team.announce()
             fault.strike(cluster)
+    if job := result.get("report", {}).get("id"):
+        result |= spent(cluster, job, counts)
     return result | summary(counts) | {"machines_lost": list(cluster.team.lost)}
 
 
@@ -56,6 +59,9 @@ def follow(cluster: Cluster, command: list[object], fault: Fault | None) -> Resu
 
 
 def progress(job: Result) -> float:
+    """Through its last stage."""
+    if job.get("stage") != job.get("stages"):
+        return 0
     if job.get("reduce_share"):
         return 1 + job["reduce_share"]
     return job.get("maps_done", 0) / max(1, job.get("maps", 1))
@@ -66,9 +72,9 @@ def running_job(cluster: Cluster) -> Result:
     return next((job for job in jobs if job["state"] == "running" and not job["output"].startswith("/bystander/")), {})
 
 
-def summary(workers: list[list[Counts]]) -> Result:
+def summary(machines: dict[str, list[Counts]]) -> Result:
     """Totals, each worker's, and a timeline in megabytes, operations and CPU seconds for each step."""
-    if not workers:
+    if not (workers := list(machines.values())):
         return {}
     keys = list(workers[0][0])
     totals = [{key: round(sum(step[key] for step in steps)) for key in keys} for steps in workers]
@@ -76,7 +82,7 @@ def summary(workers: list[list[Counts]]) -> Result:
 
     def timeline(key: str) -> list[int]:
         sums = [sum(step[key] for step in steps if step) for steps in zip_longest(*workers)]
-        unit = 1 if key in ("operations", "cpu_seconds") else 1e6
+        unit = 1 if key.endswith(("operations", "seconds")) else 1e6
         return [round(sum(sums[first:first + merged]) / unit) for first in range(0, len(sums), merged)]
 
     return {"devices": {key: sum(total[key] for total in totals) for key in keys},

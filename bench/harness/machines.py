@@ -9,13 +9,15 @@ import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from statistics import median
 
 from harness.cluster import Cluster
-from harness.devices import Counts, Watch, disk_counts, drop_page_cache
+from harness.devices import Counts, Watch, disk_counts, drop_page_cache, loop_seconds
 from harness.firewall import Firewall
 from harness.limits import capped_disks, loop_disk, slowed
 from harness.links import capped
-from harness.shell import signal_family, wait_until
+from harness.pinned import cpu_seconds
+from harness.shell import family, signal_family, wait_until
 from harness.team import Team
 
 FIRST_META_PORT, FIRST_WORKER_PORT, TEAM_PORT = 7001, 7100, 7200
@@ -43,6 +45,13 @@ class Machines(Cluster):
         self.firewall = Firewall(near, self.far)
         self.folder.mkdir(exist_ok=True)
         self.share_keys()
+        self.certificate = self.keys / "roost.crt"
+        self.measure_paces()
+
+    def measure_paces(self) -> None:
+        took = dict.fromkeys(map(self.name_of, self.own_workers()), loop_seconds())
+        seconds = {worker: each for machine in self.team.gather(took) for worker, each in machine.items()}
+        self.paces = {worker: round(median(seconds.values()) / each, 2) for worker, each in seconds.items()}
 
     def share_keys(self) -> None:
         if self.is_driver and not self.keys.exists():
@@ -60,7 +69,7 @@ class Machines(Cluster):
         for name in (f"meta{number}" for number, host in enumerate(self.metas, 1) if host == self.host):
             self.launch(name, "meta", f"--name={name}", f"--dir={self.folder / name}", *self.options.meta_flags, *meta_flags)
         for port, name in enumerate(self.own_workers(), FIRST_WORKER_PORT):
-            self.launch(name, "worker", f"--name={self.host}{name.removeprefix('worker')}", f"--rack={self.rack_of[self.host]}",
+            self.launch(name, "worker", f"--name={self.name_of(name)}", f"--rack={self.rack_of[self.host]}",
                         f"--address={self.host}:{port}", *(f"--dir={folder}" for folder in self.folders_of(name)), *self.options.worker_flags)
         if self.is_driver:
             wait_until(self.serves, "the nodes to start")
@@ -101,6 +110,9 @@ class Machines(Cluster):
     def own_workers(self) -> list[str]:
         return [f"worker{-number or ''}" for number in range(self.options.workers_per_machine) if self.is_worker]
 
+    def name_of(self, worker: str) -> str:
+        return self.host + worker.removeprefix("worker")
+
     def folders_of(self, worker: str) -> list[Path]:
         return [disk / worker for disk in self.loop_disks or [self.folder]]
 
@@ -127,12 +139,16 @@ class Machines(Cluster):
         if self.host == self.hosts[machine]:
             self.slowness.enter_context(slowed(self.pids(), self.own_disks, self.options.disk_mib_s, share))
 
+    def busiest_machine(self) -> int:
+        used = self.is_worker and (cpu_seconds([each for pid in self.pids() for each in family(pid)]), self.hosts.index(self.host))
+        return max(filter(None, self.team.gather(used)), default=(0, 0))[1]
+
     def written_bytes(self) -> int:
         return sum(self.team.gather(disk_counts(self.own_disks)["written"] if self.is_worker else 0))
 
     @contextmanager
-    def watching(self) -> Iterator[list[list[Counts]]]:
-        counts: list[list[Counts]] = []
+    def watching(self) -> Iterator[dict[str, list[Counts]]]:
+        counts: dict[str, list[Counts]] = {}
         if self.is_worker:
             drop_page_cache()
         with ExitStack() as caps:
@@ -144,7 +160,7 @@ class Machines(Cluster):
             watch = Watch(self.own_disks, self.firewall) if self.is_worker else None
             yield counts
             self.team.announce()
-        counts += filter(None, self.team.gather(watch and watch.stop()))
+        counts.update(filter(None, self.team.gather(watch and (self.host, watch.stop()))))
         exited = self.team.gather([f"{name} on {self.host}" for name, node in self.nodes.items() if node.poll() is not None])
         if any(exited):
             raise SystemExit(f"The run is void, since nodes exited by themselves: {sum(exited, [])}. See their logs.")

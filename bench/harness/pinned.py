@@ -27,11 +27,12 @@ def cpu_seconds(pids: list[int]) -> float:
 class Pinned:
     def __init__(self, options: argparse.Namespace):
         self.options, self.folder = options, options.dir / "cluster"
+        self.env = os.environ | {"ROOST_CONF": str(self.folder / "client.conf")}
         self.metas: list[int] = []
         self.workers: list[int] = []
 
     def roost(self, *arguments: object) -> str:
-        return run(self.options.roost, *arguments, env=os.environ | {"ROOST_CONF": str(self.folder / "client.conf")})
+        return run(self.options.roost, *arguments, env=self.env)
 
     def start(self) -> None:
         self.metas, self.workers = [], []
@@ -63,7 +64,7 @@ class Pinned:
         return {"seconds": time.monotonic(), "runner_cpu_seconds": cpu_seconds(runners), "worker_cpu_seconds": cpu_seconds(self.workers),
                 "cpu_seconds": sum(os.times()[2:4]) + cpu_seconds([*self.metas, *self.workers, *runners])}
 
-    def phases(self, job: object) -> dict[str, dict[str, float]]:
+    def phases(self, job: object) -> dict[str, dict[str, Any]]:
         meta = next(node for node in self.nodes() if node["role"] == "meta")
         return phases(read_marks(meta["address"], self.roost("token").strip(), job))
 

@@ -2,7 +2,9 @@
 
 import random
 import time
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness.bystander import Bystander
@@ -16,7 +18,7 @@ from scenarios.overhead import fresh
 
 WARM_UP_SECONDS, IDLE_SECONDS, AFTER_A_DEATH_SECONDS = 20, 30, 20
 AT_THE_PEAK = 0.3
-GENES = 1000
+GENES, CHECKS_AT_ONCE = 1000, 2
 LOADED_FILES_PER_WORKER, LOADED_BYTES_PER_WORKER = 25_000, 40_000_000
 BEST_CLIENTS, CROWD_FACTOR, CROWD_SECONDS = 64, 10, 20
 
@@ -41,7 +43,8 @@ def analysts(cluster: Cluster) -> Iterator[Result]:
         sitting.measure(lambda: nights.scan(cohort, title, Fault(strike, AT_THE_PEAK), *cluster.no_reuse) | rest(title, AFTER_A_DEATH_SECONDS))
     results = sitting.end()
     sitting.check_nights(cohort)
-    right = cluster.is_driver and follow_ups.are_right()
+    follow_ups.read_rows()
+    right = follow_ups.are_right()
     return (result | {"right": result["right"] and right} for result in results)
 
 
@@ -86,13 +89,20 @@ class FollowUps:
         self.cohort, self.night = cohort, night
         self.draw = random.Random(cohort.options.seed)
         self.genes: list[tuple[str, int]] = []
-        self.done: list[tuple[str, str, int]] = []
+        self.rows: dict[tuple[str, int], list[str]] = defaultdict(list)
+        self.done: deque[tuple[str, str, int]] = deque()
 
-    def rows(self) -> list[str]:
-        return rows_of("".join(part.read_text() for part in sorted((self.cohort.options.dir / "rows").glob("part-*"))))
+    def read_rows(self) -> list[str]:
+        """Keeps them by contig and stretch."""
+        rows = rows_of("".join(part.read_text() for part in sorted((self.cohort.options.dir / "rows").glob("part-*"))))
+        self.rows.clear()
+        for row in rows:
+            contig, position, _ = row.split("\t", 2)
+            self.rows[contig, int(position) // REGION_BASES].append(row)
+        return rows
 
     def choose_genes(self) -> None:
-        places = (row.split("\t")[:2] for row in self.draw.choices(self.rows(), k=GENES))
+        places = (row.split("\t")[:2] for row in self.draw.choices(self.read_rows(), k=GENES))
         self.genes = [(contig, max(1, int(position) - REGION_BASES // 2)) for contig, position in places]
 
     def run(self, output: str) -> bool:
@@ -103,9 +113,13 @@ class FollowUps:
         return True
 
     def are_right(self) -> bool:
-        rows = self.rows()
-        return all(rows_of(self.cohort.cluster.roost("cat", output)) == [row for row in rows if is_inside(row, contig, first)]
-                   for output, contig, first in self.done)
+        """Those that have ended since the last call."""
+        with ThreadPoolExecutor(CHECKS_AT_ONCE) as pool:
+            return all(list(pool.map(lambda done: self.is_right(*done), [self.done.popleft() for _ in range(len(self.done))])))
+
+    def is_right(self, output: str, contig: str, first: int) -> bool:
+        near = self.rows[contig, first // REGION_BASES] + self.rows[contig, first // REGION_BASES + 1]
+        return rows_of(self.cohort.cluster.roost("cat", output)) == [row for row in near if is_inside(row, contig, first)]
 
 
 def rest(name: str, seconds: float) -> Result:

@@ -6,7 +6,7 @@ import random
 import shutil
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
 from harness.bystander import Bystander
@@ -17,14 +17,15 @@ from harness.jobs import disk_seconds, time_job
 from harness.machines import Machines
 from harness.shell import run
 from scenarios import mixed, nights
+from scenarios.analysts import AT_THE_PEAK, IDLE_SECONDS, FollowUps, rest
 from scenarios.cohort import Cohort
-from scenarios.overhead import ONE_FILE, REFERENCE_DISK_SECONDS, read_everywhere
+from scenarios.overhead import REFERENCE_DISK_SECONDS, read_everywhere
 
 IMPORT_SOURCE = Path("/dev/shm/roost-bench-import")
 IMPORT_FILES_PER_MACHINE, IMPORT_MEAN_BYTES, IMPORT_SIGMA, IMPORT_FILES_COMPARED = 150, 2_000_000, 1.0, 3
 CROWD_FILES_PER_MACHINE, CROWD_BYTES_PER_MACHINE = 15_000, 100_000_000
 SLOWEST_CALL_SECONDS = 10
-STEPS = "load", "nights", "again", "mixed", "reference", "import", "deaths", "decode", "late-death", "leader", "crowd", "small-buffer"
+STEPS = "load", "nights", "follow-ups", "again", "mixed", "reference", "import", "deaths", "decode", "late-death", "leader", "early-leader", "crowd", "small-buffer"
 SMALL_BUFFER = "--shuffle-memory=32m"
 
 
@@ -39,11 +40,11 @@ def full(cluster: Cluster) -> Iterator[Result]:
     try:
         for step in sitting.steps():
             sitting.measure(step)
-            yield from sitting.checked(wait=False)
+            yield from sitting.checked(all_of_them=False)
     finally:
-        yield from sitting.checked(wait=True)
+        yield from sitting.checked(all_of_them=True)
     if sitting.bystander:
-        sitting.bystander.close()
+        yield {"run": "the bystander's files", "right": sitting.bystander.close()}
 
 
 class Sitting:
@@ -52,6 +53,7 @@ class Sitting:
     def __init__(self, cluster: Machines):
         self.cluster, self.cohort = cluster, Cohort(cluster)
         self.bystander = Bystander(cluster) if cluster.is_driver else None
+        self.follow_ups: FollowUps | None = None
         self.checker = ThreadPoolExecutor(1)
         self.results: list[Future[Result]] = []
         self.large_job_flags, cluster.options.job_flags = cluster.options.job_flags, []
@@ -63,7 +65,6 @@ class Sitting:
             yield self.load
             cohort.deliver_next()
         cohort.warm_up()
-        self.start_small_jobs()
         for name in options.steps:
             yield from self.runs_of(name)
 
@@ -73,6 +74,9 @@ class Sitting:
             case "nights":
                 yield lambda: self.night("first night")
                 yield lambda: self.cohort.advance() | self.night("later night")
+            case "follow-ups":
+                self.start_follow_ups()
+                yield lambda: rest("idle", IDLE_SECONDS)
             case "again":
                 yield lambda: self.night("later night, nothing new")
             case "mixed":
@@ -92,6 +96,8 @@ class Sitting:
                 yield lambda: self.night("first night, a death at the end", Fault(one_in_a_further_rack_dies, AT_THE_LAST_MAPS), "--no-reuse")
             case "leader":
                 yield lambda: self.night("later night, the leader dies", Fault(leader_dies, AT_THE_LAST_MAPS))
+            case "early-leader":
+                yield lambda: self.night("first night, the leader dies", Fault(leader_dies, AT_THE_PEAK), "--no-reuse")
             case "crowd":
                 yield self.crowd
             case "small-buffer":
@@ -125,23 +131,26 @@ class Sitting:
         if output := result.pop("output", None):
             result |= {"right": False} if "failure" in result else self.cohort.check(result["night"], output)
         time.sleep(max(0, end + SLOWEST_CALL_SECONDS - time.time()))
+        if self.follow_ups and not self.follow_ups.are_right():
+            result |= {"right": False, "follow_ups": "wrong"}
         return result | {"bystander": self.bystander.figures(start, end)}
 
-    def checked(self, wait: bool) -> Iterator[Result]:
-        while self.results and (wait or self.results[0].done()):
+    def checked(self, all_of_them: bool) -> Iterator[Result]:
+        while self.results and (all_of_them or self.results[0].done()):
             yield self.results.pop(0).result()
 
     def load(self) -> Result:
         return {"run": "load"} | self.cohort.load_running()
 
-    def start_small_jobs(self) -> None:
+    def start_follow_ups(self) -> None:
+        """They go on beside all later steps, and must have the rows of the last night."""
+        night = self.cohort.night()
         if self.bystander:
-            folder, path = self.cluster.options.dir / "small", f"/bystander/4/{time.time_ns()}"
-            shutil.rmtree(folder, ignore_errors=True)
-            flags = run(self.cluster.options.generator, "generate", folder, *ONE_FILE).split()
-            self.cluster.roost("put", folder, path)
-            scan = "scan", f"--input={path}/vcf", f"--pheno={path}/pheno.tsv", "--no-reuse", *flags
-            self.bystander.start_jobs(lambda output: self.cluster.attempt(*scan, f"--output={output}").returncode == 0)
+            wait(self.results)
+            self.follow_ups = FollowUps(self.cohort, night)
+            self.follow_ups.choose_genes()
+            self.bystander.start_jobs(self.follow_ups.run)
+        self.cluster.team.gather()
 
     def night(self, name: str, fault: Fault | None = None, *flags: str) -> Result:
         return nights.scan(self.cohort, name, fault, *self.large_job_flags, *flags)

@@ -1,82 +1,48 @@
 """A slice of the real night: two sizes of one cohort on a local cluster, saved as it is before their second night."""
 
 import argparse
-import gzip
 import json
 import os
-import re
 import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from dataclasses import asdict, dataclass
-from functools import partial
+from dataclasses import asdict
 from pathlib import Path
 
 from harness.cluster import Result
 from harness.pinned import Pinned, cpu_seconds
-from harness.shell import family, run, signal_family
-from scenarios.phenome import DEATH_AT, count_rows, names, save_as_text, shares
+from harness.shell import family, signal_family
+from scenarios.biobank import SHAPES, TABLE, Biobank, Setting
+from scenarios.phenome import DEATH_AT
 
 SIZES = {"small": 0.2, "large": 1.0}
 """The smaller has some of the larger's variants. They share the table and the model."""
-SHAPES = {"calls": ("biobank", 0.225), "imputed": ("imputed", 1.0)}
-"""With the share of variants that reach --min-mac."""
-MIN_MAC, HIT = "--min-mac=20", "--max-p=1e-5"
-TABLE, MODEL, ROWS = "/pheno.tsv.gz", "/model", "/rows"
-CROWDED_REGION = "6", 28_500_000, 33_500_000
 FEWEST_TESTED = 200
 LINKED_FROM_BYTES = 1 << 20
-
-
-@dataclass
-class Setting:
-    slice: str
-    samples: int
-    phenotypes: int
-    rows: int
-    model: bool
-    seed: int
 
 
 class Slice(Pinned):
     def __init__(self, options: argparse.Namespace, setting: Setting):
         super().__init__(options)
-        self.setting, self.names = setting, names("mixed", setting.phenotypes)
-        self.saved, self.record, self.table = (options.dir / name for name in ("saved", "saved.json", "table"))
+        self.setting = setting
+        self.biobank = Biobank(self, setting, self.variants("small"))
+        self.saved, self.record = options.dir / "saved", options.dir / "saved.json"
         self.table_hits = ""
-        self.study: list[str] = []
         self.checked: dict[str, Result] = {}
 
     def variants(self, size: str) -> int:
-        """A multiple of the generator's 200 blocks."""
-        return 200 * max(1, round(SIZES[size] * self.setting.rows / self.setting.phenotypes / SHAPES[self.setting.slice][1] / 200))
-
-    def generate(self, folder: Path, size: str, *flags: str) -> None:
-        setting = self.setting
-        shutil.rmtree(folder, ignore_errors=True)
-        self.study = run(self.options.generator, "generate", folder, f"--shape={SHAPES[setting.slice][0]}", f"--samples={setting.samples}",
-                         f"--variants={self.variants(size)}", f"--seed={setting.seed}", "--phenome",
-                         *(f"--{kind}={count}" for kind, count in shares("mixed", setting.phenotypes).items()), *flags).split()
-        # An older version takes a BGEN's first allele for REF without being told.
-        if "--ref-first" not in run(self.options.roost, "scan", "--help"):
-            self.study = [flag for flag in self.study if flag != "--ref-first"]
+        return self.setting.variants(SIZES[size] * self.setting.rows)
 
     def load(self, size: str, night: int) -> None:
         folder = self.options.dir / "genotypes"
-        self.generate(folder, size, f"--night={night}", "--part=1/1")
+        self.biobank.generate(folder, self.variants(size), f"--night={night}", "--part=1/1")
         self.roost("put", folder / "vcf", f"/{size}/night{night}")
         shutil.rmtree(folder)
 
-    def write_table(self, *flags: str) -> None:
-        """The cluster gets it in gzip, since it holds three copies, and each worker one more."""
-        self.generate(self.table, "small", "--part=0/1", *flags)
-        with (self.table / "pheno.tsv").open("rb") as plain, (self.table / TABLE[1:]).open("wb") as packed, ThreadPoolExecutor() as pool:
-            packed.writelines(pool.map(partial(gzip.compress, compresslevel=4, mtime=0), iter(partial(plain.read, 16 << 20), b"")))
-
     def new_table(self, hits: str) -> None:
         if self.table_hits != hits:
-            self.write_table("--night=2", f"--hits={hits}")
+            self.biobank.write_table("--night=2", f"--hits={hits}")
             self.table_hits = hits
 
     def timed(self, *command: str) -> Result:
@@ -102,23 +68,20 @@ class Slice(Pinned):
         self.options.dir.mkdir(parents=True, exist_ok=True)
         start, steps = time.monotonic(), {}
         self.start()
-        self.write_table()
-        self.roost("put", self.table / TABLE[1:], TABLE)
+        self.biobank.write_table()
+        self.biobank.put_table()
         for size in SIZES:
             self.load(size, 1)
-            job = [f"--input=/{size}", f"--pheno={TABLE}", *self.study[1:]]
-            steps[f"first night, {size}"] = self.timed("scan", *job, "--pheno-name=CASE2", MIN_MAC, f"--output=/first/{size}")["seconds"]
+            steps[f"first night, {size}"] = self.timed(*self.biobank.first_scan(f"/{size}"))["seconds"]
             if size == "small" and self.setting.model:
-                self.roost("put", self.table / "array.txt", "/first/array.txt")
-                lean = ["--no-loco"] * ("--no-loco" in self.roost("fit", "--help"))
-                steps["fit"] = self.timed("fit", *job, self.study[0], "--extract=/first/array.txt", *lean, f"--output={MODEL}")["seconds"]
+                steps["fit"] = self.timed(*self.biobank.fit("/small"))["seconds"]
         for path in "/first", TABLE:
             self.roost("rm", "-r", "--purge", path)
         self.new_table("crowded")
         for size in SIZES:
             self.load(size, 2)
-            for folder in (self.table / "withdrawn.txt").read_text().split():
-                self.roost("rm", "-r", "--purge", f"/{size}/night1/{Path(folder).name}")
+            for folder in self.biobank.withdrawn():
+                self.roost("rm", "-r", "--purge", f"/{size}/night1/{folder}")
         self.await_deletions()
         self.stop()
         self.folder.rename(self.saved)
@@ -150,12 +113,11 @@ class Slice(Pinned):
         self.new_table(hits)
         self.rewind()
         self.start()
-        self.roost("put", self.table / TABLE[1:], TABLE)
-        command = ["scan", f"--input=/{size}", f"--pheno={TABLE}", *self.study, *[f"--model={MODEL}"] * self.setting.model, MIN_MAC,
-                   "--format=parquet", f"--output={ROWS}"]
+        self.biobank.put_table()
+        command = self.biobank.scan(f"/{size}")
         result = self.with_death(command) if death else self.timed(*command)
         report = result.pop("report")
-        result |= {"rows": count_rows(self, ROWS, report["counters"]["variants"] * len(self.names)), "reused_input_bytes": report.get("reused_input_bytes")}
+        result |= {"rows": self.biobank.count_rows(report["counters"]["variants"]), "reused_input_bytes": report.get("reused_input_bytes")}
         result |= self.check(size) | {"phases": self.phases(report["id"])}
         self.stop()
         shutil.rmtree(self.folder)
@@ -186,32 +148,10 @@ class Slice(Pinned):
 
     def check(self, size: str) -> Result:
         """Bytes that have passed once are not checked again."""
-        local = self.options.dir / "rows"
-        shutil.rmtree(local, ignore_errors=True)
-        digest = self.fetch(ROWS, local)
-        shutil.rmtree(local)
+        digest = self.biobank.digest()
         if digest not in self.checked:
-            self.checked[digest] = {"digest": digest, "hits": self.count_hits(), "check": self.verify(size, local)}
-            shutil.rmtree(local)
+            self.checked[digest] = {"digest": digest, "hits": self.biobank.count_hits(), "check": self.biobank.verify(self.variants(size), self.options.refits)}
         return self.checked[digest]
-
-    def count_hits(self) -> dict[str, int]:
-        hits = [line.split("\t", 3) for line in self.roost("results", ROWS, HIT).splitlines()[1:]]
-        diseases = [(contig, int(position)) for name, contig, position, _ in hits if name.startswith("CASE")]
-        own, start, end = CROWDED_REGION
-        return {"all": len(hits), "diseases": len(diseases), "in_region": sum(contig == own and start <= at < end for contig, at in diseases)}
-
-    def verify(self, size: str, local: Path) -> str:
-        """A linear phenotype, a disease with hits in the crowded region, and a rare one of one sex."""
-        checked = [name for name in ("PHENO1", "CASE1", "CASE10") if name in self.names]
-        for name in checked:
-            save_as_text(self, ROWS, name, local)
-        for name in ["design.bin", "variants.tsv", *(f"{each}.weights" for each in checked)] * self.setting.model:
-            self.roost("get", f"{MODEL}/{name}", local / "model" / name)
-        recipe = self.table / "cohort.properties"
-        recipe.write_text(re.sub("variants=.*", f"variants={self.variants(size)}", recipe.read_text()))
-        return run(self.options.generator, "verify", self.table, local, f"--pheno-name={','.join(checked)}", MIN_MAC, f"--rows={self.options.refits}",
-                   *[f"--model={local / 'model'}"] * self.setting.model).strip()
 
 
 def is_linked(file: Path, cluster: Path) -> bool:

@@ -1,0 +1,33 @@
+"""Where a job's time went: its phases, beside what the machines' kernels counted meanwhile."""
+
+import gzip
+import json
+import math
+from statistics import fmean
+
+from harness.cluster import Cluster, Result
+from harness.devices import STEP_SECONDS, Counts
+from harness.timeline import causes, phases
+
+
+def spent(cluster: Cluster, job: object, machines: dict[str, list[Counts]]) -> Result:
+    """All that it was worked out from is saved beside the nodes' logs."""
+    marks = cluster.marks(job)
+    with gzip.open(cluster.options.logs / f"job{job}.json.gz", "wt") as saved:
+        json.dump({"marks": marks, "machines": machines, "paces": cluster.paces}, saved)
+    found = phases(marks)
+    for phase in found.values():
+        first, last = int(phase["from"] / STEP_SECONDS), math.ceil(phase["ninety"] / STEP_SECONDS)
+        if steps := [use(cluster, step) for steps in machines.values() for step in steps[first:last]]:
+            phase["use"] = {name: round(fmean(step[name] for step in steps), 2) for name in steps[0]}
+        for worker in phase["last_workers"]:
+            worker["pace"] = cluster.paces.get(worker["worker"])
+    return {"phases": found, "causes": causes(marks)}
+
+
+def use(cluster: Cluster, step: Counts) -> Counts:
+    """The share of a step for which each of a machine's devices was busy. The machine waited for as long as its busiest was not."""
+    link = cluster.options.link_mib_s
+    busy = {"cores": step["cpu_seconds"] / step["core_seconds"], "disk": step["disk_seconds"] / STEP_SECONDS,
+            "link": max(step["cross_rack"], step["cross_rack_arrived"]) / (link * 2**20 * STEP_SECONDS) if link else 0}
+    return busy | {"waiting": max(0, 1 - max(busy.values())), "stolen": step["stolen_seconds"] / step["core_seconds"]}

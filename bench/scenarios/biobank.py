@@ -1,0 +1,110 @@
+"""The real night's cohort: its genotypes and table, the commands that fit and scan it, and the check of its rows."""
+
+import gzip
+import hashlib
+import json
+import re
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from harness.cluster import Cluster
+from harness.pinned import Pinned
+from harness.shell import run
+from scenarios.phenome import count_rows, names, save_as_text, shares
+
+SHAPES = {"calls": ("biobank", 0.225), "imputed": ("imputed", 1.0)}
+"""With the share of variants that reach --min-mac."""
+MIN_MAC, HIT = "--min-mac=20", "--max-p=1e-5"
+TABLE, MODEL, ROWS = "/pheno.tsv.gz", "/model", "/rows"
+CROWDED_REGION = "6", 28_500_000, 33_500_000
+
+
+@dataclass
+class Setting:
+    slice: str
+    samples: int
+    phenotypes: int
+    rows: int
+    model: bool
+    seed: int
+
+    def variants(self, rows: float) -> int:
+        """A multiple of the generator's 200 blocks. Fewer variants are always among more, and share their table."""
+        return 200 * max(1, round(rows / self.phenotypes / SHAPES[self.slice][1] / 200))
+
+
+class Biobank:
+    def __init__(self, cluster: Cluster | Pinned, setting: Setting, model_variants: int):
+        self.cluster, self.options, self.setting, self.model_variants = cluster, cluster.options, setting, model_variants
+        self.names, self.table = names("mixed", setting.phenotypes), self.options.dir / "table"
+        self.study: list[str] = []
+
+    def generate(self, folder: Path, variants: int, *flags: str) -> None:
+        setting = self.setting
+        shutil.rmtree(folder, ignore_errors=True)
+        self.study = run(self.options.generator, "generate", folder, f"--shape={SHAPES[setting.slice][0]}", f"--samples={setting.samples}",
+                         f"--variants={variants}", f"--seed={setting.seed}", "--phenome",
+                         *(f"--{kind}={count}" for kind, count in shares("mixed", setting.phenotypes).items()), *flags, env=self.cluster.env).split()
+        # An older version takes a BGEN's first allele for REF without being told.
+        if "--ref-first" not in run(self.options.roost, "scan", "--help"):
+            self.study = [flag for flag in self.study if flag != "--ref-first"]
+
+    def write_table(self, *flags: str) -> None:
+        """The cluster gets it in gzip, since it holds three copies, and each worker one more."""
+        self.generate(self.table, self.model_variants, "--part=0/1", *flags)
+        with (self.table / "pheno.tsv").open("rb") as plain, (self.table / TABLE[1:]).open("wb") as packed, ThreadPoolExecutor() as pool:
+            packed.writelines(pool.map(partial(gzip.compress, compresslevel=4, mtime=0), iter(partial(plain.read, 16 << 20), b"")))
+
+    def put_table(self) -> None:
+        self.cluster.roost("put", self.table / TABLE[1:], TABLE)
+
+    def withdrawn(self) -> list[str]:
+        return [Path(folder).name for folder in (self.table / "withdrawn.txt").read_text().split()]
+
+    def first_scan(self, genotypes: str) -> list[str]:
+        """Of one disease. It leaves the genotypes decoded."""
+        return ["scan", f"--input={genotypes}", f"--pheno={TABLE}", *self.study[1:], "--pheno-name=CASE2", MIN_MAC, f"--output=/first{genotypes}"]
+
+    def fit(self, genotypes: str) -> list[str]:
+        self.cluster.roost("put", self.table / "array.txt", "/first/array.txt")
+        lean = ["--no-loco"] * ("--no-loco" in self.cluster.roost("fit", "--help"))
+        return ["fit", f"--input={genotypes}", f"--pheno={TABLE}", *self.study, "--extract=/first/array.txt", *lean, f"--output={MODEL}"]
+
+    def scan(self, genotypes: str) -> list[str]:
+        return ["scan", f"--input={genotypes}", f"--pheno={TABLE}", *self.study, *[f"--model={MODEL}"] * self.setting.model, MIN_MAC,
+                "--format=parquet", f"--output={ROWS}"]
+
+    def count_rows(self, variants: int) -> int:
+        return count_rows(self.cluster, ROWS, variants * len(self.names))
+
+    def digest(self) -> str:
+        """Of the stored checksums of all but the summary."""
+        entries = map(json.loads, self.cluster.roost("ls", "-lR", ROWS, "--json").splitlines())
+        files = [(entry["path"], entry["size"], entry["crc32c"]) for entry in entries if entry["type"] == "file" and "/_" not in entry["path"]]
+        if not files or any(checksum is None for _, _, checksum in files):
+            raise SystemExit(f"{ROWS} lacks checksums")
+        return hashlib.sha256(repr(files).encode()).hexdigest()[:16]
+
+    def count_hits(self) -> dict[str, int]:
+        hits = [line.split("\t", 3) for line in self.cluster.roost("results", ROWS, HIT).splitlines()[1:]]
+        diseases = [(contig, int(position)) for name, contig, position, _ in hits if name.startswith("CASE")]
+        own, start, end = CROWDED_REGION
+        return {"all": len(hits), "diseases": len(diseases), "in_region": sum(contig == own and start <= at < end for contig, at in diseases)}
+
+    def verify(self, variants: int, refits: int) -> str:
+        """A linear phenotype, a disease with hits in the crowded region, and a rare one of one sex."""
+        checked, local = [name for name in ("PHENO1", "CASE1", "CASE10") if name in self.names], self.options.dir / "rows"
+        shutil.rmtree(local, ignore_errors=True)
+        for name in checked:
+            save_as_text(self.cluster, ROWS, name, local)
+        for name in ["design.bin", "variants.tsv", *(f"{each}.weights" for each in checked)] * self.setting.model:
+            self.cluster.roost("get", f"{MODEL}/{name}", local / "model" / name)
+        recipe = self.table / "cohort.properties"
+        recipe.write_text(re.sub("variants=.*", f"variants={variants}", recipe.read_text()))
+        verdict = run(self.options.generator, "verify", self.table, local, f"--pheno-name={','.join(checked)}", MIN_MAC, f"--rows={refits}",
+                      *[f"--model={local / 'model'}"] * self.setting.model)
+        shutil.rmtree(local)
+        return verdict.strip()
