@@ -62,8 +62,7 @@ class Watch:
 def disk_counts(folders: list[Path]) -> Counts:
     disks = [Path(f"/sys/dev/block/{device_of(folder)}/stat").read_text().split() for folder in folders]
     total = [sum(map(int, column)) for column in zip(*disks)]
-    return {"read": total[2] * SECTOR_BYTES, "written": total[6] * SECTOR_BYTES, "operations": total[0] + total[4],
-            "disk_seconds": total[9] / 1000 / len(disks)}
+    return {"read": total[2] * SECTOR_BYTES, "written": total[6] * SECTOR_BYTES, "operations": total[0] + total[4]}
 
 
 def loop_seconds() -> float:

@@ -26,8 +26,10 @@ def spent(cluster: Cluster, job: object, machines: dict[str, list[Counts]]) -> R
 
 
 def use(cluster: Cluster, step: Counts) -> Counts:
-    """The share of a step for which each of a machine's devices was busy. The machine waited for as long as its busiest was not."""
-    link = cluster.options.link_mib_s
-    busy = {"cores": step["cpu_seconds"] / step["core_seconds"], "disk": step["disk_seconds"] / STEP_SECONDS,
-            "link": max(step["cross_rack"], step["cross_rack_arrived"]) / (link * 2**20 * STEP_SECONDS) if link else 0}
+    """The share of a step for which each of a machine's devices was busy, by its cap. The machine waited for as long as its busiest was not."""
+    def of_cap(mib_s: float | None, *ways: str) -> float:
+        return min(1, max(step[way] for way in ways) / (mib_s * 2**20 * STEP_SECONDS)) if mib_s else 0
+
+    busy = {"cores": step["cpu_seconds"] / step["core_seconds"], "disk": of_cap(cluster.options.disk_mib_s, "read", "written"),
+            "link": of_cap(cluster.options.link_mib_s, "cross_rack", "cross_rack_arrived")}
     return busy | {"waiting": max(0, 1 - max(busy.values())), "stolen": step["stolen_seconds"] / step["core_seconds"]}
