@@ -41,6 +41,8 @@ final class FakeWorker implements AutoCloseable {
     MATE_FAILS,
     HANGS_UP,
     STALLS,
+    /** Is late once, by more than a new reader's patience. */
+    HESITATES,
     /** Says nothing for longer than a death takes to tell, as over a lossy link, and goes on. */
     LAGS
   }
@@ -228,8 +230,8 @@ final class FakeWorker implements AutoCloseable {
 
   private void strike(Exchange exchange) throws IOException, InterruptedException {
     bytesToFault.set(Long.MAX_VALUE);
-    if (fault == Fault.LAGS) {
-      Thread.sleep(4500);
+    if (fault == Fault.LAGS || fault == Fault.HESITATES) {
+      Thread.sleep(fault == Fault.LAGS ? 4500 : 1500);
       return;
     }
     if (fault == Fault.MATE_FAILS) {

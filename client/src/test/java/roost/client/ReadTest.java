@@ -245,6 +245,19 @@ class ReadTest extends ClusterTestBase {
   }
 
   @Test
+  @Timeout(12)
+  void goesBackToTheNearestHolderOnceItHasFinishedASmallReadThatItLost() throws IOException {
+    write(client, "/f", bytes(1000));
+    worker(5).close();
+    worker(3).failAfter(0, Fault.HESITATES);
+    RoostClient reader = cluster.client("w5");
+    while (worker(3).reads.size() < 2) {
+      assertThat(read(reader, "/f")).isEqualTo(bytes(1000));
+    }
+    assertThat(worker(0).reads.size() + worker(1).reads.size()).isPositive();
+  }
+
+  @Test
   void asksNoSecondHolderWhileASlowOneAnswersPings() throws IOException {
     write(client, "/f", CONTENT);
     worker(5).close();

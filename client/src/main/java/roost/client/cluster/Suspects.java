@@ -15,6 +15,10 @@ public final class Suspects {
     sinceNanos.put(worker, System.nanoTime());
   }
 
+  public void remove(String worker) {
+    sinceNanos.remove(worker);
+  }
+
   /** The time since the last was added. */
   public long ageMillis() {
     long now = System.nanoTime();

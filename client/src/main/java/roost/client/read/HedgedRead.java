@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -43,6 +44,8 @@ final class HedgedRead {
 
   /** A worker that fetches shows life even when it is cut off from every holder. */
   private static final int WAITS_FOR_A_FETCH = 5;
+
+  private static final int WAITS_FOR_A_LOSER = 4;
 
   private sealed interface Event {
     Stream stream();
@@ -171,7 +174,7 @@ final class HedgedRead {
     }
     for (Stream loser : running) {
       if (loser != winner) {
-        loser.stop();
+        loser.lose();
         waiting.addLast(loser.source);
       }
     }
@@ -223,6 +226,7 @@ final class HedgedRead {
     final Source source;
     final FutureTask<?> receiving;
     final Semaphore consumed = new Semaphore(0);
+    private volatile boolean lost;
 
     Stream(Source source, long start) {
       this.source = source;
@@ -233,9 +237,32 @@ final class HedgedRead {
       receiving.cancel(true);
     }
 
+    /**
+     * A small read's loser is most likely just late. If it ends soon, it keeps its connection, and
+     * its holder is suspected no longer.
+     */
+    void lose() {
+      if (isSmallFromAHolder()) {
+        lost = true;
+        consumed.release(Short.MAX_VALUE);
+        long nanos = WAITS_FOR_A_LOSER * source.hedgeAfter().toNanos();
+        CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, Runnable::run)
+            .execute(this::stop);
+      } else {
+        stop();
+      }
+    }
+
+    private boolean isSmallFromAHolder() {
+      return HolderReader.isSmall(request) && source.method().equals(StoreMethods.READ);
+    }
+
     private void receiveFrom(long start) {
       try {
         receiveAll(start);
+        if (lost) {
+          suspects.remove(source.worker().getName());
+        }
       } catch (RoostException | InterruptedException | RuntimeException | Error e) {
         events.add(new Failed(this, e));
       }

@@ -159,6 +159,7 @@ public final class Jobs {
   /** It goes on from its recorded results. Its workers keep what they have for it. */
   private void planAgain(Job job, JobRecord record) {
     planned.remove(job.id);
+    job.followUp.leave();
     given.remove(job.id);
     context.act(new Action.Release(job.plan));
     List<Deferred> steps = new ArrayList<>();
@@ -180,6 +181,7 @@ public final class Jobs {
     Job job = planned.remove(id);
     if (job != null) {
       job.tasks.stop();
+      job.followUp.leave();
       job.chronicle.close(job.figures());
       job.shuffle.briefings.dismissAll();
       context.act(new Action.Release(job.plan));

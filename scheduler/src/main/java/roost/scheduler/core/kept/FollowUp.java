@@ -1,12 +1,12 @@
 package roost.scheduler.core.kept;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.tasks.Task;
 import roost.scheduler.core.tasks.TaskTable;
 import roost.scheduler.core.workers.Crew;
@@ -25,6 +25,14 @@ import roost.wire.proto.JobRecord;
  */
 public final class FollowUp {
 
+  /** As many as a worker has places beside its slots. */
+  private static final int SEATS = 2;
+
+  private final long id;
+
+  /** The size of the largest reference, which tells most tables apart. */
+  private final long tableKey;
+
   private final Roster roster;
   private final TaskTable tasks;
   private final Crew crew;
@@ -34,9 +42,13 @@ public final class FollowUp {
   private final SortedSet<Integer> partitions = new TreeSet<>();
 
   private final boolean keysTravel;
+  private @Nullable Worker seatBeside;
 
   public FollowUp(
       JobRecord job, Plan plan, Roster roster, Crew crew, TaskTable tasks, KeptSurvey kept) {
+    id = job.getId();
+    tableKey =
+        job.getStagedList().stream().mapToLong(file -> file.getData().getSize()).max().orElse(0);
     this.roster = roster;
     this.tasks = tasks;
     this.crew = crew;
@@ -79,35 +91,53 @@ public final class FollowUp {
         switch (task.phase) {
           case SAMPLE ->
               keysTravel
-                  ? leastBusyBeside(roster.findAll(holders), task)
+                  ? takeSeatBeside(roster.findAll(holders), task)
                   : Optional.ofNullable(kept.bestHomes().get(partitions.first()));
           case REDUCE -> tasks.samples.warmth.first().filter(_ -> keysTravel);
           case JOIN, FINISH -> tasks.reduces.warmth.first();
           default -> Optional.empty();
         };
-    return seat.filter(
-        worker ->
-            worker.attached()
-                && crew.employs(worker)
-                && !roster.isWithdrawn(worker.name())
-                && task.clusterFailures == 0);
+    return seat.filter(worker -> isUsable(worker) && task.clusterFailures == 0);
   }
 
-  /** Tables that were stored together have the same holders, so their rack mates must help. */
-  private Optional<Worker> leastBusyBeside(List<Worker> holders, Task check) {
-    List<String> racks = holders.stream().map(Worker::rack).toList();
-    List<Worker> near =
-        crew.inService().stream().filter(worker -> racks.contains(worker.rack())).toList();
-    Map<String, Integer> excess = new HashMap<>();
-    for (Worker worker : near) {
-      excess.merge(worker.info().getMachine(), worker.attempts() - worker.slots(), Integer::sum);
+  /** Once the job has ended, or is planned again. */
+  public void leave() {
+    if (seatBeside != null) {
+      seatBeside.seatedJobs.remove(id);
     }
-    return near.stream()
-        .filter(check::suits)
+  }
+
+  private boolean isUsable(Worker worker) {
+    return worker.attached() && crew.employs(worker) && !roster.isWithdrawn(worker.name());
+  }
+
+  private Optional<Worker> takeSeatBeside(List<Worker> holders, Task check) {
+    if (seatBeside == null || !isUsable(seatBeside) || !check.suits(seatBeside)) {
+      leave();
+      seatBeside = warmestBeside(holders, check);
+      if (seatBeside != null) {
+        seatBeside.seatedJobs.add(id);
+      }
+    }
+    return Optional.ofNullable(seatBeside);
+  }
+
+  /**
+   * All stages and jobs with the same references try the workers in the same order, so they mostly
+   * find those copied and parsed, and the code compiled. How busy the slots are doesn't count, as
+   * there are places beside them. Tables that were stored together have the same holders, so their
+   * rack mates must help.
+   */
+  private @Nullable Worker warmestBeside(List<Worker> holders, Task check) {
+    List<String> racks = holders.stream().map(Worker::rack).toList();
+    return crew.inService().stream()
+        .filter(worker -> racks.contains(worker.rack()) && isUsable(worker) && check.suits(worker))
         .min(
             Comparator.comparingInt(
-                    (Worker worker) -> excess.getOrDefault(worker.info().getMachine(), 0))
-                .thenComparingInt(worker -> worker.attempts())
-                .thenComparing(worker -> !holders.contains(worker)));
+                    (Worker worker) -> worker.seatedJobs.size() / Math.min(SEATS, worker.slots()))
+                .thenComparing(worker -> !holders.contains(worker))
+                .thenComparingLong(
+                    worker -> new SplittableRandom(tableKey + worker.name().hashCode()).nextLong()))
+        .orElse(null);
   }
 }

@@ -1,5 +1,7 @@
 package roost.scheduler.core.workers;
 
+import java.util.HashSet;
+import java.util.Set;
 import roost.scheduler.slots.Lane;
 import roost.scheduler.slots.Occupant;
 import roost.scheduler.slots.Slots;
@@ -13,6 +15,9 @@ public final class Worker {
 
   final Vitals vitals;
   public final Slots lanes = new Slots();
+
+  /** The follow-ups that have their seat here, whether or not one of their tasks runs. */
+  public final Set<Long> seatedJobs = new HashSet<>();
 
   private WorkerInfo info;
   private long session = NO_SESSION;

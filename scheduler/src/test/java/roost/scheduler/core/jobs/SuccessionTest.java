@@ -32,6 +32,7 @@ import roost.wire.proto.GenerationSummary;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
 import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.KeptInput;
 import roost.wire.proto.KeptLayout;
@@ -61,6 +62,7 @@ class SuccessionTest {
   private final List<NamedFile> staged = new ArrayList<>();
   private List<String> answering = WORKERS;
   private String checker = "";
+  private long id = Script.JOB;
   private JobRecord job = JobRecord.getDefaultInstance();
 
   @Test
@@ -123,6 +125,29 @@ class SuccessionTest {
 
     script.kill("b2");
     assertThat(script.running(Phase.FINISH)).anyMatch(run -> !run.worker().equals("b2"));
+  }
+
+  @Test
+  void followUpsOfOneTableTakeAWorkerEachAndTheNextOneGoesWhereTheTableHasBeen()
+      throws IOException {
+    script.groups.put(3, List.of("a1", "b1", "b2"));
+    staged.add(Inputs.file("table", Inputs.extent(3, 1, 0, 1 << 20)));
+    JobSpec.Builder followUp =
+        spec().setReduces(1).addReferences("table").addAllKeyRanges(keys("c", "d"));
+    List<String> seats = new ArrayList<>();
+    for (id = 1; id <= 2; id++) {
+      submitAndCheck(followUp, true);
+      seats.add(checker);
+    }
+    assertThat(seats).doesNotHaveDuplicates();
+
+    script.groups.put(4, List.of(seats.getFirst()));
+    JobRecord first = job.toBuilder().setId(1).setState(JobState.SUCCEEDED).build();
+    script.on(new Event.JobChanged(first));
+    script.submit(
+        9, spec().setMaps(1).setReduces(0), Inputs.file("/busy", Inputs.extent(4, 1, 0, 1L << 30)));
+    submitAndCheck(followUp, true);
+    assertThat(checker).isEqualTo(seats.getFirst());
   }
 
   @Test
@@ -297,7 +322,7 @@ class SuccessionTest {
     script.groups.put(2, List.of("a2", "b1", "b2"));
     KeptInput.Builder input =
         KeptInput.newBuilder().setFiles(2 * HALF.getFiles()).setBytes(2 * HALF.getBytes());
-    job = Inputs.job(Script.JOB, spec).toBuilder().setKeptInput(input).addAllStaged(staged).build();
+    job = Inputs.job(id, spec).toBuilder().setKeptInput(input).addAllStaged(staged).build();
     GenerationSummary.Builder summary =
         GenerationSummary.newBuilder()
             .setDigest(DIGEST)
@@ -310,11 +335,11 @@ class SuccessionTest {
     script.on(new Event.JobChanged(job));
     script.on(
         new Event.Planned(
-            Script.JOB,
+            id,
             plan(unchanged ? summary.build() : null),
             unchanged ? List.of(gathered.build()) : List.of()));
     for (String worker : answering) {
-      KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(Script.JOB);
+      KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(id);
       answer
           .addShufflesBuilder()
           .setLayout(LAYOUT)
