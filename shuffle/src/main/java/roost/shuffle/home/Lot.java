@@ -265,7 +265,7 @@ public final class Lot {
   }
 
   /** About how much a reader of this range will get. What has no run yet counts whole. */
-  synchronized long bytesIn(int partition, KeyRange range) {
+  public synchronized long bytesIn(int partition, KeyRange range) {
     return runBytesIn(partition, range)
         + arrivals.stream().mapToLong(batch -> batch.bytesFor(partition)).sum();
   }

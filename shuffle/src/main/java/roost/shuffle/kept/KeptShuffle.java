@@ -24,6 +24,7 @@ import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Lot;
 import roost.shuffle.home.Lots;
 import roost.shuffle.records.BitSets;
+import roost.shuffle.records.KeyRange;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
 import roost.shuffle.source.Shelf;
@@ -310,7 +311,11 @@ public final class KeptShuffle {
             .setMirroredProbes(BitSets.bytes(mirrored));
     for (Lot lot : lots.all()) {
       int whole = (int) lot.bookmarks().values().stream().filter(Bookmark::getWhole).count();
-      lot.partitions().forEach(partition -> holding.putOutputsByPartition(partition, whole));
+      for (int partition : lot.partitions()) {
+        holding
+            .putOutputsByPartition(partition, whole)
+            .putBytesByPartition(partition, lot.bytesIn(partition, KeyRange.ALL));
+      }
     }
     return holding.build();
   }

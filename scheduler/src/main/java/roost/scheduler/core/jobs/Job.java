@@ -382,7 +382,9 @@ public final class Job {
   void advance() {
     if (started && !recorder.ending() && !succession.isAbandoning()) {
       tasks.samples.setOpen(needsBoundaries());
-      if (needsBoundaries()) {
+      if (needsBoundaries() && ranges.findsBaseCrowded()) {
+        abandonBase("one of its kept partitions has grown crowded");
+      } else if (needsBoundaries()) {
         ranges.glance();
       } else if (partsDone() || shuffle.kept.settled()) {
         advancePastSample();

@@ -29,8 +29,21 @@ record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long
    *
    * @param coveredBytes all the input that it has map output for
    * @param sharedBytes how much of this job's input it has, to judge by the plan's probes
+   * @param crowded whether later input has filled one partition so that a new shuffle may be
+   *     quicker
    */
-  record Candidate(KeptLayout layout, long coveredBytes, long sharedBytes) {}
+  record Candidate(KeptLayout layout, long coveredBytes, long sharedBytes, boolean crowded) {}
+
+  /**
+   * Whether the homes' disks would share the reading, or the fullest partition would at least be
+   * read before all workers could have mapped the input again.
+   *
+   * @param fullest its share of the output
+   */
+  static boolean isEvenEnough(
+      double fullest, long readers, double outputBytes, double inputBytesPerWorker) {
+    return fullest * readers <= MOST_CROWDING || fullest * outputBytes <= inputBytesPerWorker;
+  }
 
   /**
    * At least so many partitions, and as many for each worker, since the fullest home ends the job.
@@ -57,7 +70,7 @@ record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long
   Optional<KeptLayout> ofTheSameInput(int partitions) {
     return candidates.stream()
         .filter(each -> each.sharedBytes >= inputBytes && each.coveredBytes / 2 <= inputBytes)
-        .filter(each -> hasEnoughPartitions(each, partitions))
+        .filter(each -> hasEnoughPartitions(each, partitions) && !each.crowded)
         .min(Comparator.comparingLong(Candidate::coveredBytes))
         .map(Candidate::layout);
   }
@@ -78,10 +91,6 @@ record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long
         .map(Candidate::layout);
   }
 
-  /**
-   * Whether its homes' disks would share the job's reading, or its fullest partition would at least
-   * be read before all workers could have mapped its input again.
-   */
   private boolean spreads(Candidate kept, Boundaries parts, double outputBytes) {
     int reduces = parts.getKeysCount() + 1;
     long busy = Math.min(reduces, workers);
@@ -96,8 +105,8 @@ record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long
       }
     }
     int most = Arrays.stream(partsWithin).max().orElseThrow();
-    boolean even = most * busy <= (long) MOST_CROWDING * reduces;
-    boolean quicker = outputBytes * most / reduces <= (double) kept.sharedBytes / workers;
-    return hasEnoughPartitions(kept, reduces) && (even || quicker);
+    return hasEnoughPartitions(kept, reduces)
+        && isEvenEnough(
+            (double) most / reduces, busy, outputBytes, (double) kept.sharedBytes / workers);
   }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -156,15 +157,39 @@ public final class KeptSurvey {
   }
 
   private KeptChoice.Candidate candidate(KeptLayout layout, long input) {
-    long covered =
-        holdingsOf(layout.getId()).values().stream()
-            .flatMap(holding -> holding.getInputBytesByGroupMap().values().stream())
-            .mapToLong(Long::longValue)
-            .sum();
+
     BitSet found = found(layout.getId(), KeptHolding::getProbes);
     found.or(found(layout.getId(), KeptHolding::getMirroredProbes));
     double share = (double) found.cardinality() / Math.max(1, probes.size());
-    return new KeptChoice.Candidate(layout, covered, (long) Math.ceil(share * input));
+    return new KeptChoice.Candidate(
+        layout, coveredBytes(layout.getId()), (long) Math.ceil(share * input), isCrowded(layout));
+  }
+
+  private long coveredBytes(long id) {
+    return holdingsOf(id).values().stream()
+        .flatMap(holding -> holding.getInputBytesByGroupMap().values().stream())
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
+  /** By its homes' word. It takes all the partitions to tell. */
+  public boolean isCrowded(KeptLayout layout) {
+    Map<Integer, Long> sizes = new HashMap<>();
+    for (KeptHolding holding : holdingsOf(layout.getId()).values()) {
+      holding
+          .getBytesByPartitionMap()
+          .forEach((partition, bytes) -> sizes.merge(partition, bytes, Math::max));
+    }
+    LongSummaryStatistics bytes =
+        sizes.values().stream().mapToLong(Long::longValue).summaryStatistics();
+    int workers = Math.max(1, crew.inService().size());
+    return sizes.size() > layout.getKeysCount()
+        && bytes.getSum() > 0
+        && !KeptChoice.isEvenEnough(
+            (double) bytes.getMax() / bytes.getSum(),
+            Math.min(sizes.size(), workers),
+            (double) bytes.getSum(),
+            (double) coveredBytes(layout.getId()) / workers);
   }
 
   private BitSet found(long id, Function<KeptHolding, ByteString> bits) {

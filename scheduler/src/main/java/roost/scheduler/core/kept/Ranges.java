@@ -43,6 +43,7 @@ public final class Ranges {
   private boolean checkPlaced;
   private boolean surveyed;
   private boolean glanced;
+  private boolean baseWeighed;
 
   /** The kept shuffle of the job's base, or one that a glance found to suit it. */
   private @Nullable KeptLayout suiting;
@@ -102,6 +103,13 @@ public final class Ranges {
    */
   public boolean needs(Task sample) {
     return sample.index == 0 ? checkPlaced : suiting == null && (surveyed || !followUp);
+  }
+
+  /** True once, if the base's partitions have grown so uneven that only a sample can choose. */
+  public boolean findsBaseCrowded() {
+    boolean due = !baseWeighed && !followUp && kept.settled();
+    baseWeighed |= due;
+    return due && plan.start().filter(base -> kept.isCrowded(base.layout())).isPresent();
   }
 
   /** Drops the rest of the sample as soon as a kept shuffle is seen to suit. */

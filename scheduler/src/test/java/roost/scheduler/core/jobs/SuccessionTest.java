@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Script;
@@ -61,6 +62,7 @@ class SuccessionTest {
   private final List<Base.Gone> gone = new ArrayList<>();
   private final List<NamedFile> staged = new ArrayList<>();
   private List<String> answering = WORKERS;
+  private KeptLayout layout = LAYOUT;
   private String checker = "";
   private long id = Script.JOB;
   private JobRecord job = JobRecord.getDefaultInstance();
@@ -211,7 +213,7 @@ class SuccessionTest {
   void aLaterNightRunsOneMapForEachGroupHoweverManyTheFirstAskedFor() throws IOException {
     int groups = 300;
     Generation.Builder generation =
-        Generation.newBuilder().setLayout(LAYOUT).setPartitionsWanted(4);
+        Generation.newBuilder().setLayout(layout).setPartitionsWanted(4);
     for (int map = 0; map < 3 * groups; map++) {
       generation.addMapsBuilder().setOutput(map).setGroup(1 + map % groups).setInput(HALF);
     }
@@ -265,6 +267,29 @@ class SuccessionTest {
     assertThat(script.runs).isEmpty();
     assertThat(requireNonNull(script.core.report(Script.JOB)).getWaitingList())
         .containsExactly("Planning");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, false", "3000, true"})
+  void aPartitionThatTakesLongerToReadThanAllInputToMapEndsTheBase(long bytes, boolean ends)
+      throws IOException {
+    layout = LAYOUT.toBuilder().addAllKeys(keys("h", "j")).build();
+    List<String> all = List.of("a1", "a2", "b1", "b2", "c1", "c2");
+    all.stream().skip(WORKERS.size()).forEach(name -> script.attach(Script.hello(name)));
+    answering = List.of();
+    submitAndCheck(spec(), false);
+
+    for (String worker : all) {
+      KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(Script.JOB);
+      answer
+          .addShufflesBuilder()
+          .setLayout(layout)
+          .putBytesByPartition(all.indexOf(worker), worker.equals("a1") ? bytes : 100)
+          .putInputBytesByGroup(1, 2000);
+      script.say(worker, WorkerEvent.newBuilder().setKept(answer));
+    }
+
+    assertThat(script.proposed.element().getLogGeneration().getAbandonBase()).isEqualTo(ends);
   }
 
   @Test
@@ -353,7 +378,7 @@ class SuccessionTest {
 
   private Plan plan(@Nullable GenerationSummary summary) throws IOException {
     Generation.Builder generation =
-        Generation.newBuilder().setLayout(LAYOUT).setPartitionsWanted(4);
+        Generation.newBuilder().setLayout(layout).setPartitionsWanted(4);
     for (int group = 1; group <= 2; group++) {
       generation.addMapsBuilder().setOutput(group).setGroup(group).setInput(HALF);
     }

@@ -155,7 +155,9 @@ class KeptShuffleTest extends KeptScenario {
     KeptLayout wide = layout(1, "b", "d", "f", "h", "j", "l", "n", "p", "r", "t", "v");
     KeptLayout close = layout(2, "m12", "m15", "m18", "m21", "m24", "m27");
     var candidates =
-        List.of(new KeptChoice.Candidate(wide, 9, 9), new KeptChoice.Candidate(close, 5, 5));
+        List.of(
+            new KeptChoice.Candidate(wide, 9, 9, false),
+            new KeptChoice.Candidate(close, 5, 5, false));
 
     assertThat(new KeptChoice(candidates, 10, 12, 3).choose(parts, 1)).isEqualTo(close);
   }
