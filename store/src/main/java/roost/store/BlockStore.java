@@ -305,6 +305,7 @@ public final class BlockStore implements AutoCloseable {
     diskSpeeds.forEach((disk, speed) -> heartbeat.addDisks(speed.addTo(disk.report())));
     garbageBytes.ifPresent(heartbeat::setGarbageBytes);
     reconciler.report(heartbeat);
+    localWorker.throttle().reportLinks(heartbeat);
     ids.report(heartbeat);
     if (heartbeat.getRemembered().getIndex() <= guard.revocations().getIndex()) {
       heartbeat.clearRemembered();
@@ -323,6 +324,7 @@ public final class BlockStore implements AutoCloseable {
     }
     lastReply = reply;
     guard.hear(reply);
+    localWorker.throttle().obey(reply);
     ids.known().learnRevocations(guard.revocations());
     reconciler.assign(reply.getAssignmentsList(), reply.getRepairReserveBytes());
     writes.retireSealed(reply.getSealedBlocksList());

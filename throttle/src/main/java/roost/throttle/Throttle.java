@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import roost.wire.RackBudget;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.Traffic;
 
 /**
@@ -212,6 +214,20 @@ public final class Throttle implements RackBudget {
 
   public long bookReceive(Traffic traffic, long bytes) {
     return bookTransfer(inbound, traffic, bytes);
+  }
+
+  public void reportLinks(Heartbeat.Builder report) {
+    if (outbound != null && inbound != null) {
+      report.setOutbound(outbound.use()).setInbound(inbound.use());
+    }
+  }
+
+  /** Holds repair to the leader's grants. */
+  public void obey(HeartbeatReply reply) {
+    if (outbound != null && inbound != null) {
+      outbound.grantRepair(reply.getRepairOutbound());
+      inbound.grantRepair(reply.getRepairInbound());
+    }
   }
 
   /** Whether foreground work wants this disk, so that work that can wait should. */

@@ -3,7 +3,9 @@ package roost.throttle;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import roost.wire.proto.LinkUse;
 import roost.wire.proto.Traffic;
 
 /**
@@ -11,10 +13,14 @@ import roost.wire.proto.Traffic;
  *
  * <p>Foreground work queues in its {@link Budget}. While it wants the link, repair goes ahead of
  * that queue, but spaces its transfers out to a fixed share. Otherwise repair queues like it. Where
- * no limit says how fast the link is, only repair waits, for its {@link RepairPace}.
+ * no limit says how fast the link is, only repair waits: for its {@link RepairPace}, which knows
+ * this worker's jobs, and for the rate that the leader grants, who knows the whole rack's.
  */
 final class Uplink {
   static final int BYTES = Budget.BYTES;
+
+  /** So that a grant which rises soon takes effect. */
+  private static final long LONGEST_WAIT_NANOS = 10_000_000_000L;
 
   // In the gaps between the budget's numbers.
   private static final int LAST_USED = 16;
@@ -28,6 +34,9 @@ final class Uplink {
 
   /** Not shared, since only the worker's own process repairs. */
   private final RepairPace pace = new RepairPace();
+
+  private final AtomicLong grantedTurn = new AtomicLong(Long.MIN_VALUE);
+  private volatile long grantedBytesPerSecond;
 
   Uplink(ByteBuffer memory, LongSupplier wallMillis) {
     numbers = new SharedNumbers(memory);
@@ -64,7 +73,8 @@ final class Uplink {
     boolean urgent = traffic == Traffic.URGENT_REPAIR;
     if (!budget.isLimited()) {
       long wallNanos = MILLISECONDS.toNanos(wallMillis.getAsLong());
-      return pace.book(bytes, urgent, budget.foregroundBytes(), now, wallNanos);
+      long paced = pace.book(bytes, urgent, budget.foregroundBytes(), now, wallNanos);
+      return urgent ? paced : Math.max(paced, takeGranted(bytes, now));
     }
     if (numbers.get(WANTED_UNTIL) <= now) {
       return budget.book(traffic, cost, now).end();
@@ -74,6 +84,28 @@ final class Uplink {
     long nextTurn =
         numbers.advance(urgent ? URGENT_TURN : REPAIR_TURN, now, spacing, Long.MAX_VALUE);
     return nextTurn - spacing + cost;
+  }
+
+  /** 0 is no limit. */
+  void grantRepair(long bytesPerSecond) {
+    grantedBytesPerSecond = bytesPerSecond;
+  }
+
+  private long takeGranted(long bytes, long now) {
+    long rate = grantedBytesPerSecond;
+    if (rate <= 0) {
+      grantedTurn.set(now);
+      return now;
+    }
+    long spacing = (long) (1e9 * bytes / rate);
+    long turn =
+        grantedTurn.updateAndGet(next -> Math.clamp(next, now, now + LONGEST_WAIT_NANOS) + spacing);
+    return turn - spacing;
+  }
+
+  LinkUse use() {
+    long jobs = budget.foregroundBytes();
+    return LinkUse.newBuilder().setJobs(jobs).setRepair(budget.bytes() - jobs).build();
   }
 
   /** Repair's turns take the link as they pass. Charged when booked, they would come as a burst. */

@@ -60,6 +60,19 @@ class UplinkTest {
   }
 
   @Test
+  void theLeadersGrantSpacesRepairOutButNotALastCopy() {
+    link.configure(0, START);
+    link.grantRepair(10 * MIB);
+
+    assertThat(link.book(REPAIR, MIB, START)).isEqualTo(START);
+    assertThat(link.book(REPAIR, MIB, START)).isEqualTo(START + 100 * MILLI);
+    assertThat(link.book(URGENT_REPAIR, MIB, START)).isEqualTo(START);
+    assertThat(link.use().getRepair()).isEqualTo(3 * MIB);
+    link.grantRepair(0);
+    assertThat(link.book(REPAIR, MIB, START)).isEqualTo(START);
+  }
+
+  @Test
   void repairTakesAnIdleLinkAndWhatATrickleLeaves() {
     assertThat(race(10, 0, REPAIR, 4, 0)[1]).isCloseTo(10, within(0.2));
     assertThat(race(10, 1, REPAIR, 4, 10 * SECOND)[1]).isGreaterThan(8);

@@ -34,6 +34,7 @@ import roost.meta.repair.Deal;
 import roost.meta.repair.Moves;
 import roost.meta.repair.RoomNeeds;
 import roost.meta.repair.Sizes;
+import roost.meta.repair.Uplinks;
 import roost.meta.stored.GroupRecord;
 import roost.scheduler.space.Outlook;
 import roost.wire.Frames;
@@ -102,6 +103,7 @@ public final class Controller {
   private final Moves moves;
   private final PeerList peers;
   private final Derived<Boolean> anyIsAwaited;
+  private final Uplinks uplinks = new Uplinks();
 
   public Controller(
       Topology topology, Settings settings, LongSupplier monotonicMillis, RandomGenerator random) {
@@ -136,6 +138,7 @@ public final class Controller {
         HeartbeatReply.newBuilder()
             .setRepairReserveBytes(roster.space.repairReserveBytes())
             .setShunned(placement.shuns(beat.getWorker()));
+    uplinks.grant(beat, topology.info(beat.getWorker()).getRack(), roster.nowMillis(), reply);
     groups.forEach(group -> reply.addAssignments(moves.assignment(beat.getWorker(), group)));
     beat.getOpenBlocksList().stream()
         .filter(block -> commits.refuses(block) || mayBreak(block))
