@@ -75,6 +75,8 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Key ranges](key-ranges.md) | `--region` reads only its keys | Stands |
 | [Follow-ups](follow-ups.md) | Where they run, and their fixed cost | Stands |
 | [Follow-ups with predictions](follow-ups-with-predictions.md) | Later stages start from the catalogue too | Stands |
+| [Excerpts](excerpts.md) | A follow-up without its home has the sources pick its keys out of their logs | Stands |
+| [Crowded partitions](crowded-partitions.md) | Start afresh when that is quicker, and split nothing | Stands |
 
 ## The shuffle
 
@@ -144,6 +146,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 |---|---|---|
 | [Several disks](disks.md) | A worker outlives the loss of one | Stands |
 | [The I/O scheduler](io-scheduler.md) | Budgets in shared memory | Stands for uplinks; disks have [a queue](disk-queue.md) |
+| [Repair on full links](repair-on-full-links.md) | The leader keeps a fifth of each uplink free while jobs use it | Stands |
 | [The disk queue](disk-queue.md) | Each disk has one queue, which measures it | Stands |
 | [Slow disks and scrubbing](slow-disks-and-scrubbing.md) | Each disk has a measured speed, and a scrubber with a deadline | Stands |
 | [Jobs and full disks](full-disks.md) | Shares tell a job that is too big from one that should wait | Estimates replaced by [space-ledger](space-ledger.md) |

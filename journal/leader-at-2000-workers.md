@@ -23,4 +23,6 @@ The worst of these was not in the review: a lost rack would have held every hear
 
 **Cost.** The repairs of a whole rack take about 20 s to start. A group that only needs a second rack may wait a minute for the sweep.
 
-**Left.** A drain or a rebalancing still adds up all groups each second, about 0.2 s by the figures above. `fsck` and each scrape of the metrics visit all groups. A heartbeat still lists all of its worker's groups.
+A drain or a rebalancing added up all groups each second, about 0.2 s by the figures above. It now does so at intervals that grow with them: every 8 s at this size, and every 2 s with the 16,000 groups that 2,000 workers form.
+
+**Left.** `fsck` and each scrape of the metrics visit all groups. A heartbeat lists all of its worker's groups, but [those stay 24](stand-ins.md) whatever it stores.

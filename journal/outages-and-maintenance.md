@@ -79,8 +79,23 @@ In two runs, all 79 scans and 108 saves succeeded, and nothing was repaired. In 
 | Both | A write stalled for 21 and 31 s, and in the second a read for 29, where 20 are allowed | Not known. Cutting the links took some 10 s under that load, and calls had taken 10 s just before |
 | The second | 20 groups were repaired | The fault counted its looks and not its seconds, so it held the rack silent for 24 s, where the excuse was 16. It now goes by the clock, and has not run since |
 
+## A later night beside a wave
+
+A wave takes homes and sources together, and a mirror covers only a worker's slices of its own partitions. So filling the wave's partitions elsewhere decoded all of its input again, a twentieth of the cohort, and so did each later wave.
+
+| Option | Verdict |
+|---|---|
+| Mirror the slices of all homes of one class | No. 5% more disk, and each wave would still rewrite a twentieth of the runs |
+| Hold the roll until the night ends | No. Together they take over two hours |
+| **Keep the partitions for their homes** | Chosen. The maps adopt from the mirrors, which have every cell's notes, and the other homes reduce meanwhile |
+
+A job with nothing else to do waits as long as that decoding would take, and then does it. One worker alone is not waited for, since its mirror is quicker than a reboot.
+A wave of 30 among 600 would have held 1.5 workers together with their mirrors, and each such pair costs a plan of the whole input. The plan of waves now keeps them apart.
+
+Not yet measured on real processes.
+
 ## Left
 
-- A wave takes several workers' kept genotypes at once, and a mirror covers only one. A scan that runs then decodes their share again. Waiting for the wave would be cheaper, if its homes were served last.
+- A follow-up whose home is in the wave waits for it: both copies of some of its records are off.
 - A rack that loses its power is given up by jobs after the minute, though its kept files return with it.
 - New blocks still go to a rack that flaps, while it is up.

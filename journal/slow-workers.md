@@ -37,7 +37,33 @@ The probe has six workers with disks of 2 MiB/s, and 41 MiB of kept runs. One ru
 | At a sixteenth, just restarted and not yet measured | 148 | 53, of which 22 to find it | 12 |
 | At a quarter, likewise, before the last rule for sources | 36 | 32, with all alike at 35 under that load | |
 
-**So it still costs more than a death here.** After the slow worker is left out, the job decodes 65 MiB again, where it decodes 28 after a death. I don't know why. Its output may also still be written through the slow disk.
+That probe was unfair to the slow worker. Its cases ran one after another, so the death came when the partitions had moved already, and a sixteenth had been decoded again.
+Each case now starts from the same stored cluster, the dead worker falls silent as the job starts, and all decode the same 61 MiB:
+
+| One run each | Seconds |
+|---|---|
+| Dead | 24 |
+| At a sixteenth, known beforehand | 26 |
+| At a sixteenth, not yet measured | 33, of which 18 to find it |
+
+## Writes, reads and repair
+
+The fault `slow-home` failed although the job left the worker out: its output went through the same disk. Jobs alone knew who was slow.
+
+| Option for a write under way | Verdict |
+|---|---|
+| Let it finish its block | No. 256 MiB at 1 MB/s is four minutes |
+| The writer times its pipeline | No. It can't tell which member is slow, or whether the others are any quicker |
+| **The leader tells the slow worker, which breaks off and takes the blame** | Chosen. Every released client already goes round a member that it is told to blame |
+
+The leader *shuns* a slow worker only while the sound ones have three machines, and two racks if those are needed. So a cluster of three still writes, and no write is broken off twice.
+Repair only prefers others, since for one group the slow worker may be the only choice. In the simulation a machine may stay slow for good, and the cluster must still heal.
+
+Three things hid a slow disk from its own measurement:
+
+- **No usual speed.** Quick disks with small requests are never measured, so there was no median. They now count with what they are seen to move.
+- **Long turns.** Copying a job's table was one request of 16 s. Turns now last about a second on any disk.
+- **Only finished requests counted.** On a disk at a 256th, eight of them take 80 s. One that has run for a second now gives a bound. So a stall of eight seconds counts as slow, where it was one sample.
 
 ## What the probe taught
 
@@ -52,4 +78,4 @@ The probe has six workers with disks of 2 MiB/s, and 41 MiB of kept runs. One ru
 
 ## Left
 
-A home that slows down unnoticed is found only once other reduces have ended. That delay is what the probe still pays over a death that is known beforehand.
+A measured speed turns after eight busy seconds, where a silence takes three. A shorter memory would move partitions for every stall. A stand-in or joiner that slows down after it was chosen is not replaced.

@@ -2,6 +2,8 @@ package roost.throttle;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import roost.wire.proto.Traffic;
 
 /**
@@ -19,12 +21,19 @@ final class Device {
   /** A turn is booked in pieces, so that a short request waits for two of them at most. */
   static final int PIECE_BYTES = 1 << 20;
 
+  private static final long LONG_TURN_NANOS = 1_000_000_000;
+
   private final Budget budget;
   private final DiskTurns turns;
   private final DiskTurns writeTurns;
   private final DiskQueue queue;
   private final DiskQueue writeQueue;
   private final CacheAllowance allowance;
+
+  private record Turn(long bytes, long startNanos) {}
+
+  /** This process's, that have the disk now. */
+  private final Set<Turn> running = ConcurrentHashMap.newKeySet();
 
   Device(ByteBuffer memory, Throttle.Limits limits) {
     budget = new Budget(next(memory, Budget.BYTES));
@@ -82,8 +91,18 @@ final class Device {
     return turns.bytesIn(nanos);
   }
 
+  /**
+   * On a very slow disk few requests end. One that still runs shows how quick it can be at most.
+   */
   long takeSpeed() {
-    return turns.takeSpeed();
+    long finished = turns.takeSpeed();
+    long now = System.nanoTime();
+    return finished > 0
+        ? finished
+        : running.stream()
+            .filter(turn -> now - turn.startNanos >= LONG_TURN_NANOS)
+            .mapToLong(turn -> (long) (1e9 * turn.bytes / (now - turn.startNanos)))
+            .sum();
   }
 
   long bytes() {
@@ -100,13 +119,18 @@ final class Device {
     boolean queued = traffic != Traffic.FOREGROUND || bytes >= SHORT_BYTES;
     long lease = queued ? lane.enter(traffic, bytes) : DiskTurns.FREE;
     long nanos = 0;
+    long start = System.nanoTime();
+    Turn turn = new Turn(bytes, start);
     try {
-      long start = System.nanoTime();
+      if (queued) {
+        running.add(turn);
+      }
       request.run();
       nanos = System.nanoTime() - start;
       nanos = Math.max(nanos, charge(traffic, fileId, offset, bytes, start));
     } finally {
       if (queued) {
+        running.remove(turn);
         lane.leave(lease, traffic, bytes, nanos);
       } else {
         turns.noteDemand(System.nanoTime(), nanos);

@@ -38,6 +38,23 @@ class ThrottleTest {
   }
 
   @Test
+  void aRequestThatStillRunsBoundsTheDisksSpeed() throws IOException {
+    Throttle disk = Throttle.create(folder.resolve("disk"), DISKS, null, Limits.OFF, 1 << 30);
+
+    disk.inTurn(
+        FOREGROUND,
+        1,
+        0,
+        1 << 20,
+        () -> {
+          Throttle.awaitTime(System.nanoTime() + 1_000_000_000);
+          assertThat(disk.takeDiskSpeed()).isBetween(1L, 1L << 20);
+        });
+
+    assertThat(disk.takeDiskSpeed()).isZero();
+  }
+
+  @Test
   void eachDiskHasItsOwnBudgetInMemoryThatRunnersShare() throws IOException {
     SharedMemory memory = SharedMemory.create();
     Throttle worker = Throttle.create(memory.path(), DISKS, null, ONE_MIB, 1 << 30);

@@ -33,6 +33,9 @@ public final class Moves {
    */
   private static final int GROUPS_WEIGHED_PER_MILLI = 2;
 
+  /** While some is, adding the groups up takes the same share of the time at any size. */
+  private static final int TIMES_AS_OFTEN_WHILE_MOVING = 4;
+
   private final Topology topology;
   private final Roster roster;
   private final Copies copies;
@@ -119,7 +122,10 @@ public final class Moves {
     if (roster.nowMillis() >= nextChoiceMillis
         && !comeback.isUnderWay()
         && !roster.awaitsAny(Vitals.FIRST_CONTACT_MILLIS)) {
-      nextChoiceMillis = roster.nowMillis() + BETWEEN_CHOICES_MILLIS;
+      nextChoiceMillis =
+          roster.nowMillis()
+              + Math.max(
+                  BETWEEN_CHOICES_MILLIS, betweenBalancesMillis() / TIMES_AS_OFTEN_WHILE_MOVING);
       if (roster.nowMillis() >= nextBalanceMillis || isRelieving(round)) {
         startReliefs(round);
       }
@@ -139,7 +145,11 @@ public final class Moves {
     Shares shares = new Shares(round);
     drainBlockers = Evacuation.plan(round, shares);
     rebalancing.plan(round, shares);
-    nextBalanceMillis = roster.nowMillis() + topology.groups().size() / GROUPS_WEIGHED_PER_MILLI;
+    nextBalanceMillis = roster.nowMillis() + betweenBalancesMillis();
+  }
+
+  private long betweenBalancesMillis() {
+    return topology.groups().size() / GROUPS_WEIGHED_PER_MILLI;
   }
 
   /** Whether a group's repair may take more than its usual share. */

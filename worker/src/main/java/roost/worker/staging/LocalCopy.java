@@ -88,8 +88,9 @@ final class LocalCopy {
    */
   private void writeBack() throws IOException {
     QueuedFile file = new QueuedFile(path, fileId(), throttle, FileWork.Threads.CALLERS);
-    for (long at = 0; at < data.getSize() && Files.exists(path); at += CHUNK_BYTES) {
-      file.writeBack(Traffic.FOREGROUND, at, Math.min(data.getSize(), at + CHUNK_BYTES));
+    long unit = Math.min(CHUNK_BYTES, file.unitBytes());
+    for (long at = 0; at < data.getSize() && Files.exists(path); at += unit) {
+      file.writeBack(Traffic.FOREGROUND, at, Math.min(data.getSize(), at + unit));
     }
   }
 

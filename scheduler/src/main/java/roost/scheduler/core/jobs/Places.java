@@ -52,7 +52,11 @@ public final class Places {
         usable.size() < holders.size()
             && roster.findAll(usable).isEmpty()
             && !roster.findAll(holders).isEmpty();
-    return remote ? List.of() : usable;
+    List<String> quick = usable.stream().filter(name -> !roster.speeds().isSlow(name)).toList();
+    if (remote) {
+      return List.of();
+    }
+    return roster.findAll(quick).isEmpty() ? usable : quick;
   }
 
   private static List<String> bestHolders(GroupLocation location) {
