@@ -1,13 +1,9 @@
 package roost.scan.casecontrol;
 
-import static jdk.incubator.vector.FloatVector.fromArray;
-import static roost.scan.casecontrol.Floats.FLOATS;
-import static roost.scan.casecontrol.Floats.LANES;
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import jdk.incubator.vector.FloatVector;
 import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Carriers;
 import roost.scan.sums.Dosages;
@@ -29,7 +25,6 @@ final class Baseline {
   private final ListProducts products;
   private final char[] units = new char[GROUP + Carriers.OVERRUN];
   private final int[] slots = new int[GROUP];
-  private final int[] starts = new int[GROUP];
   private final float[] amounts = new float[GROUP];
 
   Baseline(Samples samples) {
@@ -107,25 +102,16 @@ final class Baseline {
 
   /** What some coefficients predict at each slot of a list. */
   float[] predict(double[] coefficients, Listed list) {
-    float[] predicted = new float[Floats.roundUp(list.size(), GROUP)];
-    for (int from = 0; from < list.size(); from += GROUP) {
-      for (int i = 0; i < Math.min(GROUP, list.size() - from); i++) {
-        int slot = list.slots()[list.from() + from + i];
-        starts[i] = slot * samples.slopes;
-        predicted[from + i] = (float) coefficients[samples.slopes + 1 + samples.design.level(slot)];
-      }
-      for (int j = 0; j < samples.slopes; j++) {
-        addColumn(j, (float) coefficients[j], predicted, from);
-      }
+    float[] predicted = new float[list.size()];
+    float[] slopes = new float[Floats.roundUp(samples.slopes, Floats.STRIP)];
+    for (int j = 0; j < samples.slopes; j++) {
+      slopes[j] = (float) coefficients[j];
+    }
+    for (int i = 0; i < predicted.length; i++) {
+      int slot = list.slots()[list.from() + i];
+      float intercept = (float) coefficients[samples.slopes + 1 + samples.design.level(slot)];
+      predicted[i] = intercept + products.dot(slot, slopes);
     }
     return predicted;
-  }
-
-  private void addColumn(int column, float slope, float[] into, int at) {
-    for (int i = 0; i < GROUP; i += LANES) {
-      fromArray(FLOATS, samples.covariates, column, starts, i)
-          .fma(FloatVector.broadcast(FLOATS, slope), fromArray(FLOATS, into, at + i))
-          .intoArray(into, at + i);
-    }
   }
 }

@@ -1,10 +1,8 @@
 package roost.scan.casecontrol;
 
-import static roost.scan.casecontrol.Floats.DOUBLES;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import jdk.incubator.vector.DoubleVector;
 import org.jspecify.annotations.Nullable;
 import roost.scan.exact.Odds;
 import roost.scan.sums.Grid;
@@ -25,8 +23,6 @@ final class ListTotals {
   private static final int CASES = 3;
   private static final int BESIDE_SLOPES = 4;
 
-  private static final int LANES = DOUBLES.length();
-  private static final int AT_ONCE = 4 * LANES;
 
   /** A list that would take more for each of its samples is summed whenever it is needed. */
   private static final int MOST_KEPT_EACH = 16;
@@ -44,12 +40,6 @@ final class ListTotals {
 
   private final double[] sums;
   private final int[] starts;
-  private final double[] part = new double[AT_ONCE];
-
-  /** Where the sums start that are being added, and their signs. */
-  private int[] firsts = {};
-
-  private double[] signs = {};
 
   /** Made when a list is first summed. */
   private @Nullable SampleSquares squares;
@@ -90,7 +80,7 @@ final class ListTotals {
 
   /** Makes the kept sums, on a grid that must hold all totals. */
   Source sumEachList(float[] odds, Grid grid) {
-    float[] kept = new float[starts[starts.length - 1] + AT_ONCE + Floats.STRIP];
+    float[] kept = new float[starts[starts.length - 1]];
     for (int list = 0; list < samples.cells.length; list++) {
       if (starts[list + 1] > starts[list]) {
         sumList(list, odds, grid, kept, starts[list]);
@@ -187,49 +177,18 @@ final class ListTotals {
 
   /** Adds those of some lists that are wanted, and takes away the others. */
   void change(int[] lists, BitSet wanted, Source source) {
-    if (firsts.length < lists.length) {
-      firsts = new int[samples.cells.length];
-      signs = new double[firsts.length];
-    }
-    int kept = 0;
     for (int list : lists) {
-      double sign = wanted.get(list) ? 1 : -1;
-      if (starts[list + 1] > starts[list]) {
-        firsts[kept] = starts[list];
-        signs[kept++] = sign;
-        addCells(list, sign, source.kept(), starts[list]);
-      } else {
-        float[] own = new float[levelAt(samples.cells[list].length)];
+      float[] values = source.kept();
+      int first = starts[list];
+      if (starts[list + 1] == first) {
+        values = new float[levelAt(samples.cells[list].length)];
+        first = 0;
         ofOneList = ofOneList == null ? new ListTotals(samples) : ofOneList;
-        ofOneList.sumList(list, source.odds(), source.grid(), own, 0);
-        Floats.addWidened(sums, 0, sign, own, 0, Math.min(own.length, alike));
-        addCells(list, sign, own, 0);
+        ofOneList.sumList(list, source.odds(), source.grid(), values, 0);
       }
-    }
-    for (int from = 0; kept > 0 && from < alike; from += AT_ONCE) {
-      addAlike(source.kept(), kept, from);
-    }
-  }
-
-  private void addAlike(float[] values, int lists, int from) {
-    DoubleVector a = DoubleVector.zero(DOUBLES);
-    DoubleVector b = a;
-    DoubleVector c = a;
-    DoubleVector d = a;
-    for (int i = 0; i < lists; i++) {
-      DoubleVector sign = DoubleVector.broadcast(DOUBLES, signs[i]);
-      int at = firsts[i] + from;
-      a = Floats.widened(values, at).fma(sign, a);
-      b = Floats.widened(values, at + LANES).fma(sign, b);
-      c = Floats.widened(values, at + 2 * LANES).fma(sign, c);
-      d = Floats.widened(values, at + 3 * LANES).fma(sign, d);
-    }
-    a.intoArray(part, 0);
-    b.intoArray(part, LANES);
-    c.intoArray(part, 2 * LANES);
-    d.intoArray(part, 3 * LANES);
-    for (int i = 0; i < Math.min(AT_ONCE, alike - from); i++) {
-      sums[from + i] += part[i];
+      double sign = wanted.get(list) ? 1 : -1;
+      Floats.addWidened(sums, 0, sign, values, first, Math.min(values.length, alike));
+      addCells(list, sign, values, first);
     }
   }
 

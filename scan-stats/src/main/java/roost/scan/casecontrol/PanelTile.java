@@ -32,9 +32,9 @@ final class PanelTile {
   static final int ROW = 4 * STRIP;
 
   /** The most floats that the slots of a part may bring into the second cache. */
-  private static final int PART_FLOATS = 240_000;
+  private static final int PART_FLOATS = 120_000;
 
-  private static final int PARTS = 3;
+  private static final int PARTS = 6;
 
   /** So many slots are turned and converted while they are in the first cache. */
   private static final int TURNED = Transposer.LENGTH;
