@@ -3,35 +3,29 @@ package roost.scan.exact;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import roost.scan.exact.Pass.Largest;
 import roost.scan.exact.Pass.Product;
 import roost.scan.exact.Pass.Sum;
 import roost.scan.stats.Equations;
 import roost.scan.stats.Vectors;
-import roost.scan.sums.NarrowSums;
 
 /**
  * Newton's method, a pass at a time. The gradient is always exact, so the peak is. The matrix only
  * steers, and is summed again once the log odds have moved. The last step is not taken on the
  * samples: the results allow for it to the first order, and the error figure for the rest.
  */
-final class Climb {
-  /** What is fitted. */
-  enum Goal {
-    /** The likelihood, with the genotype's effect held at 0. */
-    NULL_FIT,
-    /** Firth's likelihood, with the effect. */
-    EFFECT,
-    /** The same without a genotype, and only roughly. */
-    SOFT_FIT,
-    /** The likelihood without a genotype. */
-    DISEASE;
-
-    boolean hasPenalty() {
-      return this == EFFECT || this == SOFT_FIT;
-    }
-  }
+abstract sealed class Climb permits DiseaseClimb, NullClimb, PenalisedClimb {
+  /**
+   * The next step.
+   *
+   * @param move the most that it moves any log odds
+   * @param slopesMove the same without the effect
+   * @param explained how much of Σwa² the covariates still explain
+   * @param staleSpreads how far the log odds have moved since the matrix of the pass's spreads
+   * @param shrinking its length over that of the step before
+   */
+  record Step(
+      double move, double slopesMove, double explained, double staleSpreads, double shrinking) {}
 
   private enum State {
     GOING,
@@ -44,49 +38,17 @@ final class Climb {
   /** No step moves any log odds further. */
   private static final double MOST_MOVE = 4;
 
-  /** A start is near if its first step moves the log odds by no greater mean square. */
-  private static final double NEAR_START = 0.05;
-
   /** The matrix is summed again if any log odds may have moved further since. */
-  private static final double STALE = 0.1;
+  static final double STALE = 0.1;
 
   /** The same where it gives no leverages. */
-  private static final double DRIFTED = 0.4;
-
-  /** About twice the share of the curvature that the penalty may have. */
-  private static final double GREAT_SPREAD = 0.2;
+  static final double DRIFTED = 0.4;
 
   /** The most that floats do to the matrix, as a share of its largest entry. */
   private static final double ROUNDING = 2e-6;
 
   /** The most that this may do to it in any direction, as a share. */
   private static final double SOUND = 0.05;
-
-  /** A null fit's last step moves no log odds further. */
-  private static final double LAST_MOVE = 0.01;
-
-  /** Nor does a stale matrix leave that step further from the true one. */
-  private static final double LAST_MISS = 1e-3;
-
-  /** A disease's last step, which is taken, moves none further. Its rows correct what is left. */
-  private static final double SETTLED = 0.035;
-
-  /** The share of Σwa² that the covariates may still explain then. */
-  private static final double LAST_EXPLAINED = 1e-6;
-
-  /** The largest error figure of the effect, in standard errors. The stated accuracy is 0.25. */
-  private static final double EFFECT_ERROR = 0.03;
-
-  /**
-   * Steps that shrink slowly have far to go. Those that shrink more slowly than this are rounding.
-   */
-  private static final double SLOWEST = 0.98;
-
-  /** Where the penalty takes more of the curvature, there may be a ridge in place of a peak. */
-  private static final double LEAST_CURVATURE = 0.5;
-
-  /** In standard errors: what samples of great leverage, who may have two peaks, can do. */
-  private static final double MOST_LEVERED = 0.1;
 
   final Pass pass;
 
@@ -114,24 +76,24 @@ final class Climb {
   /** No log odds have moved further since then. */
   double staleness;
 
-  private final Tiles tiles;
-  private final Goal goal;
+  /** The slope along the next step, which is its squared length in standard errors. */
+  double rise;
+
+  double leastPivot;
+
+  final Tiles tiles;
   private State state = State.GOING;
   private int passes;
   private Whitener whitener;
-  private double leastPivot;
-  private double largestSpread;
 
   /** The last step that moved any log odds, and the slope along it before it was taken. */
   private double[] lastStep;
 
   private double lastEffectStep;
   private double lastMove;
-  private double rise;
 
   /** Its first step may be set in the pass. */
-  Climb(FitSamples samples, Goal goal) {
-    this.goal = goal;
+  Climb(FitSamples samples) {
     tiles = samples.tiles;
     pass = new Pass(samples);
     pass.sumsMatrix = true;
@@ -140,33 +102,6 @@ final class Climb {
     coefficients = tiles.newVector();
     lastStep = tiles.newVector();
     matrix = new double[pass.matrix.length];
-  }
-
-  /** Starts by giving all samples their share of cases, beside their offsets. */
-  static Climb fromLevel(FitSamples samples, Goal goal) {
-    Climb climb = new Climb(samples, goal);
-    Arrays.fill(climb.pass.step, samples.tiles.slopes, climb.pass.step.length, samples.level());
-    return climb;
-  }
-
-  /**
-   * Starts from the difference between the cases' and the controls' covariates, which is the peak
-   * itself if those are normal, and takes one pass. Null if that shows the start to be far off.
-   */
-  static @Nullable Climb fromMeans(FitSamples samples, Sweeper sweeper) {
-    Climb climb = new Climb(samples, Goal.DISEASE);
-    samples.discriminate(climb.pass.step);
-    sweeper.run(List.of(climb.pass));
-    climb.advance();
-    return climb.state != State.LOST && climb.rise <= NEAR_START * climb.weight ? climb : null;
-  }
-
-  /** The covariates that are surely not redundant at the samples' present weights. */
-  static int slopesAt(FitSamples samples, Sweeper sweeper) {
-    Climb climb = new Climb(samples, Goal.DISEASE);
-    sweeper.run(List.of(climb.pass));
-    double[] sums = climb.pass.matrix;
-    return climb.factor(sums, climb.noiseOf(sums)) ? climb.equations.keptSlopes() : 0;
   }
 
   /** No result depends on which of them run together. */
@@ -180,9 +115,24 @@ final class Climb {
     }
   }
 
+  /** Whether to end with the next step. */
+  abstract boolean isNear(Step step);
+
+  /** Chooses the sums of the next pass, from the most that its step moves. */
+  abstract void plan(double move);
+
+  /** Starts by giving all samples their share of cases, beside their offsets. */
+  void startLevel() {
+    Arrays.fill(pass.step, tiles.slopes, pass.step.length, pass.samples.level());
+  }
+
   /** Gives the next pass leverages from the present matrix. */
   void useLeverages() {
     pass.whitener = whitener;
+  }
+
+  boolean isLost() {
+    return state == State.LOST;
   }
 
   boolean hasArrived() {
@@ -196,7 +146,7 @@ final class Climb {
     staleness = distance;
   }
 
-  private void advance() {
+  void advance() {
     double moved = pass.get(Largest.MOVE);
     if (++passes > MOST_PASSES || Double.isNaN(moved)) {
       state = State.LOST;
@@ -208,7 +158,7 @@ final class Climb {
       double staleSpreads = staleness;
       if (pass.sumsMatrix && !factor(pass.matrix, noiseOf(pass.matrix))) {
         state = State.LOST;
-      } else if (goal.hasPenalty() && pass.whitener == null && pass.evenSpread == 0) {
+      } else if (!hasGradient()) {
         regress();
         plan(0);
       } else if (lastMove > STALE && rise > 0 && slopeAlongLastStep() < -rise / 2) {
@@ -219,12 +169,16 @@ final class Climb {
     }
   }
 
-  private void noteStep(double moved) {
+  /** Whether the last pass has summed all that the gradient needs. */
+  boolean hasGradient() {
+    return true;
+  }
+
+  void noteStep(double moved) {
     Vectors.addScaled(coefficients, 1, pass.step);
     effect += pass.effectStep;
     staleness += moved;
     pass.evenSpread = passes == 1 ? pass.evenSpread : 0;
-    largestSpread = pass.whitener == null ? largestSpread : pass.get(Largest.SPREAD);
     if (moved > 0) {
       lastStep = pass.step.clone();
       lastEffectStep = pass.effectStep;
@@ -250,8 +204,8 @@ final class Climb {
   }
 
   /** What the genotype's part of the penalty is multiplied by. */
-  private double inverseOf(double information) {
-    return goal == Goal.EFFECT ? 1 / information : 0;
+  double inverseOf(double information) {
+    return 0;
   }
 
   private double[] gradient(double inverse) {
@@ -285,33 +239,14 @@ final class Climb {
     double inverse = inverseOf(variance);
     double[] gradient = gradient(inverse);
     score = slopeOfEffect(inverse) - Vectors.dot(pass.regression, gradient);
-    double curvature = curvature(inverse);
     double riseBefore = rise;
     rise = solve(steering(), gradient, pass.step);
     double slopesMove = boundOnMove();
-    if (goal == Goal.EFFECT) {
-      pass.effectStep = score / Math.max(curvature, LEAST_CURVATURE * variance);
-      rise += pass.effectStep * score;
-    }
+    addEffectStep();
     double move = slopesMove + Math.abs(pass.effectStep) * pass.get(Largest.ADJUSTED);
     double shrinking = riseBefore > 0 ? Math.sqrt(rise / riseBefore) : 0;
-    boolean isNear =
-        switch (goal) {
-          case NULL_FIT ->
-              move <= LAST_MOVE
-                  && staleness <= DRIFTED
-                  && move * staleness <= LAST_MISS
-                  && explained <= LAST_EXPLAINED * variance;
-          case EFFECT ->
-              pass.whitener != null
-                  && move <= STALE / 2
-                  && errorOfEffect(staleSpreads + move, slopesMove, explained)
-                      <= EFFECT_ERROR * (1 - Math.min(SLOWEST, shrinking));
-          case SOFT_FIT -> move <= STALE;
-          case DISEASE -> staleness + move <= SETTLED;
-        };
-    if (isNear) {
-      arrive(curvature);
+    if (isNear(new Step(move, slopesMove, explained, staleSpreads, shrinking))) {
+      arrive();
     } else if (Double.isNaN(move) || variance < 0) {
       state = State.LOST;
     } else {
@@ -320,29 +255,12 @@ final class Climb {
     }
   }
 
-  /**
-   * Chooses the sums of the next pass, from the most that its step moves. Where the penalty
-   * matters, as in a group without cases, leverages from the matrix of a step ago would make the
-   * fit swing. Then each step has one pass for the matrix, and another for the leverages.
-   */
-  private void plan(double move) {
-    boolean swings = move > 0 && (largestSpread > GREAT_SPREAD || move > 1);
-    pass.sumsMatrix =
-        switch (goal) {
-          case NULL_FIT -> staleness + move > DRIFTED;
-          case DISEASE -> true;
-          case EFFECT, SOFT_FIT ->
-              swings || staleness + move > STALE || staleness > 2 * move + LAST_MOVE / 3;
-        };
-    pass.whitener = goal.hasPenalty() && !swings ? whitener : null;
-  }
-
   /** What floats may have done to a matrix that a pass has summed. */
   double noiseOf(double[] sums) {
     return ROUNDING * equations.largestOf(sums);
   }
 
-  private boolean factor(double[] sums, double noise) {
+  boolean factor(double[] sums, double noise) {
     System.arraycopy(sums, 0, matrix, 0, matrix.length);
     leastPivot = noise / SOUND / 2;
     equations.factorAbove(matrix, leastPivot);
@@ -355,35 +273,19 @@ final class Climb {
     return weight > 0 && noise * whitener.trace <= SOUND;
   }
 
-  /** The penalty doubles the curvature at a sample whose leverage is 1. */
-  private Equations steering() {
-    if (pass.levered.isEmpty()) {
-      return equations;
-    }
-    double[] sums = new double[matrix.length];
-    new NarrowSums(tiles.design)
-        .sumWeights(
-            pass.levered.stream().mapToInt(Pass.Levered::slot).toArray(),
-            pass.levered.stream().mapToDouble(Pass.Levered::weight).toArray(),
-            sums);
-    Vectors.addScaled(sums, 1, matrix);
-    Equations stiffer = new Equations(tiles.design);
-    stiffer.factorAbove(sums, leastPivot);
-    return stiffer.rank() == equations.rank() ? stiffer : equations;
+  /** The matrix that chooses the step. */
+  Equations steering() {
+    return equations;
   }
+
+  /** Unless the effect is held at 0. */
+  void addEffectStep() {}
 
   /** Gives H⁻¹v, and returns vᵀH⁻¹v. It changes v. */
   private static double solve(Equations equations, double[] vector, double[] into) {
     equations.whiten(vector);
     equations.solve(vector, into);
     return Vectors.dot(vector, vector);
-  }
-
-  /** Along the effect, with the penalty's. */
-  private double curvature(double inverse) {
-    double skew = 2 * inverse * pass.get(Sum.SKEW);
-    double kurtosis = inverse * (pass.get(Sum.FOURTHS) - 6 * pass.get(Sum.WEIGHTED_FOURTHS));
-    return variance + (skew * skew - kurtosis) / 2;
   }
 
   /** By the step of the slopes and levels. */
@@ -402,26 +304,12 @@ final class Climb {
         : Math.min(bound, Math.sqrt(2 * rise * pass.get(Largest.SPREAD)));
   }
 
-  /**
-   * In standard errors. A move of the log odds changes every weight and leverage by at most that
-   * share, and the penalty's curvature is at most the largest spread times the likelihood's.
-   */
-  private double errorOfEffect(double drift, double slopesMove, double explained) {
-    double length = Math.sqrt(rise);
-    double root = Math.sqrt(variance);
-    return StrictMath.expm1(drift) * (length + pass.get(Sum.LEVERED) / root / 2)
-        + Math.min(1, largestSpread) * Math.abs(pass.effectStep) * root
-        + (slopesMove * (largestSpread > GREAT_SPREAD ? 2 : 0.5) + Math.sqrt(explained) / root)
-            * pass.get(Largest.ADJUSTED)
-            / root;
+  boolean isPeak() {
+    return true;
   }
 
-  private void arrive(double curvature) {
-    boolean isPeak =
-        goal != Goal.EFFECT
-            || (curvature >= LEAST_CURVATURE * variance
-                && pass.get(Sum.HEAVILY_LEVERED) <= MOST_LEVERED * Math.sqrt(variance));
-    state = isPeak ? State.ARRIVED : State.LOST;
+  private void arrive() {
+    state = isPeak() ? State.ARRIVED : State.LOST;
     Vectors.addScaled(coefficients, 1, pass.step);
     effect += pass.effectStep;
     variance +=

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
-import roost.scan.exact.Climb.Goal;
 import roost.scan.stats.Exponential;
 import roost.scan.stats.LogisticFit;
 import roost.scan.stats.LogisticFit.Fitted;
@@ -42,12 +41,13 @@ public final class DiseaseFitter {
     Sweeper sweeper = new Sweeper(tiles, progress);
     samples.take(outcomes, offsets);
     Census census = new Census(samples);
-    Climb climb = Climb.fromMeans(samples, sweeper);
+    Climb climb = DiseaseClimb.fromMeans(samples, sweeper);
     if (climb == null) {
       samples = new FitSamples(tiles);
       samples.take(outcomes, offsets);
       census = new Census(samples);
-      climb = Climb.fromLevel(samples, Goal.DISEASE);
+      climb = new DiseaseClimb(samples);
+      climb.startLevel();
     }
     return finish(climb, census, sweeper);
   }
@@ -101,7 +101,7 @@ public final class DiseaseFitter {
   /** A matrix with even weights mostly shows that it is as many as can be. */
   private int slopesWithCertain(FitSamples samples, Sweeper sweeper, int most) {
     samples.restart(_ -> 0);
-    return Climb.slopesAt(samples, sweeper) == most ? most : slopesAmong(this::isUsable);
+    return DiseaseClimb.slopesAt(samples, sweeper) == most ? most : slopesAmong(this::isUsable);
   }
 
   private boolean isUsable(int slot) {

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import roost.scan.exact.Climb.Goal;
 import roost.scan.exact.Pass.Largest;
 import roost.scan.exact.Pass.Product;
 import roost.scan.stats.Called;
@@ -84,7 +83,7 @@ final class FloatRow {
 
   /** Where few samples have no call, the row's matrix is the disease's less theirs. */
   private Climb startNullFit(BitSet called) {
-    Climb fit = new Climb(samples, Goal.NULL_FIT);
+    Climb fit = new NullClimb(samples);
     int slots = tiles.design.slots();
     double[] whole = disease.matrix();
     if (whole.length == 0
@@ -189,7 +188,7 @@ final class FloatRow {
   }
 
   private void startFirth(Climb fit, double effect, Sweeper sweeper) {
-    Climb firth = new Climb(samples, Goal.EFFECT);
+    Climb firth = new EffectClimb(samples);
     double[] step = firth.pass.step;
     firth.pass.effectStep = effect;
     double[] skew = fit.pass.get(Product.SKEW).clone();

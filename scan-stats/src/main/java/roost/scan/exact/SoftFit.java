@@ -26,7 +26,8 @@ public final class SoftFit {
     all.set(0, tiles.design.slots());
     samples.take(disease, all);
     samples.restart(disease.offsets());
-    Climb climb = Climb.fromLevel(samples, Climb.Goal.SOFT_FIT);
+    Climb climb = new PenalisedClimb(samples);
+    climb.startLevel();
     Climb.runTogether(List.of(climb), sweeper);
     return climb.hasArrived() ? climb.coefficients : new double[0];
   }

@@ -1,0 +1,72 @@
+package roost.scan.exact;
+
+import roost.scan.exact.Pass.Largest;
+import roost.scan.exact.Pass.Sum;
+
+/** Firth's fit of all coefficients, with the genotype's effect. */
+final class EffectClimb extends PenalisedClimb {
+  /** The largest error figure of the effect, in standard errors. The stated accuracy is 0.25. */
+  private static final double EFFECT_ERROR = 0.03;
+
+  /**
+   * Steps that shrink slowly have far to go. Those that shrink more slowly than this are rounding.
+   */
+  private static final double SLOWEST = 0.98;
+
+  /** Where the penalty takes more of the curvature, there may be a ridge in place of a peak. */
+  private static final double LEAST_CURVATURE = 0.5;
+
+  /** In standard errors: what samples of great leverage, who may have two peaks, can do. */
+  private static final double MOST_LEVERED = 0.1;
+
+  EffectClimb(FitSamples samples) {
+    super(samples);
+  }
+
+  @Override
+  double inverseOf(double information) {
+    return 1 / information;
+  }
+
+  @Override
+  void addEffectStep() {
+    pass.effectStep = score / Math.max(curvature(), LEAST_CURVATURE * variance);
+    rise += pass.effectStep * score;
+  }
+
+  @Override
+  boolean isNear(Step step) {
+    return pass.whitener != null
+        && step.move() <= STALE / 2
+        && errorOfEffect(step.staleSpreads() + step.move(), step.slopesMove(), step.explained())
+            <= EFFECT_ERROR * (1 - Math.min(SLOWEST, step.shrinking()));
+  }
+
+  @Override
+  boolean isPeak() {
+    return curvature() >= LEAST_CURVATURE * variance
+        && pass.get(Sum.HEAVILY_LEVERED) <= MOST_LEVERED * Math.sqrt(variance);
+  }
+
+  /** Along the effect, with the penalty's. */
+  private double curvature() {
+    double inverse = 1 / variance;
+    double skew = 2 * inverse * pass.get(Sum.SKEW);
+    double kurtosis = inverse * (pass.get(Sum.FOURTHS) - 6 * pass.get(Sum.WEIGHTED_FOURTHS));
+    return variance + (skew * skew - kurtosis) / 2;
+  }
+
+  /**
+   * In standard errors. A move of the log odds changes every weight and leverage by at most that
+   * share, and the penalty's curvature is at most the largest spread times the likelihood's.
+   */
+  private double errorOfEffect(double drift, double slopesMove, double explained) {
+    double length = Math.sqrt(rise);
+    double root = Math.sqrt(variance);
+    return StrictMath.expm1(drift) * (length + pass.get(Sum.LEVERED) / root / 2)
+        + Math.min(1, largestSpread) * Math.abs(pass.effectStep) * root
+        + (slopesMove * (largestSpread > GREAT_SPREAD ? 2 : 0.5) + Math.sqrt(explained) / root)
+            * pass.get(Largest.ADJUSTED)
+            / root;
+  }
+}
