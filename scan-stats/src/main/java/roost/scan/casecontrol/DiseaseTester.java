@@ -133,6 +133,7 @@ public final class DiseaseTester {
         int to = Math.min(variants.size(), from + CallBits.VARIANTS);
         tester.bits.set(variants.subList(from, to));
         for (int place = 0; place < lanes.size(); place++) {
+          progress.run();
           for (int variant = from; variant < to; variant++) {
             offer(variant, place, rows);
             if (place == lanes.size() - 1) {
@@ -170,7 +171,6 @@ public final class DiseaseTester {
     }
 
     private void offer(int variant, int place, Rows rows) throws IOException {
-      progress.run();
       Row row = row(variant, place);
       RowTester.Source source = source(variant, place);
       tester.count(source);

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +20,7 @@ import roost.scan.stats.Result.Tier;
  */
 class FirstStepTest {
   private static final int SAMPLES = Integer.getInteger("samples", 20_000);
+  private static final int VARIANTS = Integer.getInteger("variants", 24);
 
   @TempDir Path folder;
 
@@ -28,12 +32,59 @@ class FirstStepTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("seeds")
   void designsNearTheLimits(long seed) throws IOException {
-    Cohort cohort = new NearlyWholeDesign(seed, SAMPLES, Integer.getInteger("variants", 24)).cohort;
+    Cohort cohort = new NearlyWholeDesign(seed, SAMPLES, VARIANTS).cohort;
     TierCheck check = TiersTest.check(cohort, folder);
-    if (Long.getLong("designs") != null) {
-      System.out.printf("Design %d: %s, worst step %.3f%n", seed, check.tiers, check.worstStep);
-    }
+    report(seed, check);
     assertThat(check.worstStep).isLessThanOrEqualTo(1);
+  }
+
+  /** Half of the batches list only what they carry, so most rows need the second step. */
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("seeds")
+  void rareVariantsThatManyBatchesLack(long seed) throws IOException {
+    Cohort cohort = new Cohort(SAMPLES, new Random(seed).nextLong());
+    int size = SAMPLES / 100;
+    cohort.batches(IntStream.rangeClosed(1, 100).map(batch -> batch * size).toArray());
+    double ofOwnSites = cohort.random.nextGaussian() / 10;
+    double level = Math.log(cohort.logUniform(1000.0 / SAMPLES, 1));
+    double[] risk = cohort.draw(i -> level + ofOwnSites * (i / size % 2));
+    for (int j = cohort.random.nextInt(2, 8); j > 0; j--) {
+      boolean skewed = cohort.random.nextInt(4) == 0;
+      double[] x =
+          cohort.covariate(
+              "C" + j,
+              _ -> skewed ? cohort.random.nextExponential() - 1 : cohort.random.nextGaussian());
+      double slope = cohort.random.nextGaussian() / 3;
+      Arrays.setAll(risk, i -> risk[i] + slope * x[i]);
+    }
+    double[] y =
+        cohort.phenotype("CASE", i -> cohort.sometimesMissing(0.03, cohort.isCase(risk[i])));
+    for (int variant = 0; variant < VARIANTS; variant++) {
+      double frequency = cohort.logUniform(3, 60) / SAMPLES;
+      double ofCases = cohort.logUniform(1, 3);
+      double[] calls = cohort.draw(i -> cohort.call(frequency * (y[i] == 1 ? ofCases : 1)));
+      double missing = cohort.logUniform(0.003, 0.05);
+      boolean[] lists = new boolean[100];
+      IntStream.range(0, 100 * size)
+          .forEach(i -> lists[i / size] |= calls[i] > 0 || i / size % 2 == 0);
+      cohort.variant(
+          i ->
+              i < 100 * size && lists[i / size]
+                  ? cohort.sometimesMissing(y[i] == 1 ? ofCases * missing : missing, calls[i])
+                  : Double.NaN);
+    }
+    TierCheck check = TiersTest.check(cohort, folder);
+    report(seed, check);
+    assertThat(check.tiers).containsKey(Tier.STEP);
+    assertThat(check.worstStep).isLessThanOrEqualTo(1);
+  }
+
+  private static void report(long seed, TierCheck check) {
+    if (Long.getLong("designs") != null) {
+      System.out.printf(
+          "Design %d: %s, worst step %.3f, worst %.3f%n",
+          seed, check.tiers, check.worstStep, check.worst);
+    }
   }
 
   @Test
