@@ -1,6 +1,5 @@
 package roost.scan.casecontrol;
 
-
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,6 @@ final class ListTotals {
   private static final int COUNT = 2;
   private static final int CASES = 3;
   private static final int BESIDE_SLOPES = 4;
-
 
   /** A list that would take more for each of its samples is summed whenever it is needed. */
   private static final int MOST_KEPT_EACH = 16;

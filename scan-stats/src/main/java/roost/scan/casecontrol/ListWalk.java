@@ -1,6 +1,5 @@
 package roost.scan.casecontrol;
 
-import static roost.scan.casecontrol.PanelTile.WIDTH;
 import static roost.scan.casecontrol.SlotSums.RUN;
 
 import java.util.Arrays;
@@ -30,11 +29,15 @@ final class ListWalk {
     /** The walks' floats in the order of their visits, so that the processor fetches ahead. */
     private float[] recent = {};
 
-    Shared(Samples samples, PanelTile tile) {
+    Shared(Samples samples, PanelTile tile, int mostLanes) {
       design = samples.design;
-      summer = new RunSummer(samples, tile);
+      summer = new RunSummer(samples, tile, mostLanes);
       kinds = SlotSums.KINDS + samples.slopes;
-      room = floatsEach(samples);
+      room = kinds * summer.stride;
+    }
+
+    long bytesPerWalk() {
+      return (long) Float.BYTES * room;
     }
 
     /** Makes room for so many walks. */
@@ -79,10 +82,6 @@ final class ListWalk {
     this.into = into;
     slots = list instanceof Listed listed ? listed.slots() : new int[0];
     next = list instanceof Listed listed ? listed.from() : 0;
-  }
-
-  static int floatsEach(Samples samples) {
-    return (SlotSums.KINDS + samples.slopes) * WIDTH;
   }
 
   /** Takes its place among the walks. */
@@ -162,9 +161,7 @@ final class ListWalk {
       case CARRIERS -> Floats.convert(listed.units(), from, count, summer.amounts);
       case BASELINE -> System.arraycopy(baseline, from - listed.from(), summer.amounts, 0, count);
     }
-    summer.sum(listed.slots(), from, count, role == Role.RESIDUALS);
-    // In a loop of its own, many lines are fetched at once.
-    Floats.add(shared.recent, at, summer.sums, shared.room);
+    summer.add(listed.slots(), from, count, role == Role.RESIDUALS, shared.recent, at);
   }
 
   /** Must follow the last visit. */
@@ -175,9 +172,10 @@ final class ListWalk {
   }
 
   private void move(int firstKind, int endKind) {
+    int stride = shared.summer.stride;
     for (int kind = firstKind; kind < endKind; kind++) {
-      into.add(kind, level, shared.recent, at + kind * WIDTH);
+      into.add(kind, level, shared.recent, at + kind * stride);
     }
-    Arrays.fill(shared.recent, at + firstKind * WIDTH, at + endKind * WIDTH, 0);
+    Arrays.fill(shared.recent, at + firstKind * stride, at + endKind * stride, 0);
   }
 }

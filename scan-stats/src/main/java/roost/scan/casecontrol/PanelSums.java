@@ -58,12 +58,11 @@ final class PanelSums {
     this.samples = samples;
     this.width = width;
     tile = new PanelTile(samples, width);
-    shared = new ListWalk.Shared(samples, tile);
+    shared = new ListWalk.Shared(samples, tile, width);
   }
 
   long bytesPerVariant() {
-    long recent = (long) Float.BYTES * ListWalk.floatsEach(samples);
-    return 4 * (new SlotSums(samples, width).bytes() + recent);
+    return 4 * (new SlotSums(samples, width).bytes() + shared.bytesPerWalk());
   }
 
   OfVariant of(int variant) {

@@ -19,6 +19,9 @@ final class RunProducts {
   /** So many covariates are summed at once. Their rows of sums need room for a multiple of it. */
   static final int COLUMNS = 10;
 
+  /** Up to so many lanes are quicker one by one, which gives the same bits. */
+  static final int NARROW = 3;
+
   /** Processors with narrower vectors also have too few registers for two of them. */
   private static final boolean TAKES_TWO = LANES == Floats.STRIP;
 
@@ -27,15 +30,26 @@ final class RunProducts {
 
   private final float[] covariates;
   private final int slopes;
+  private final ListProducts narrow;
   private final int[] starts = new int[RUN];
 
   RunProducts(Samples samples) {
     covariates = samples.covariates;
     slopes = samples.slopes;
+    narrow = new ListProducts(samples);
   }
 
   /** Sets the first lanes of a row of sums for each covariate. */
   void multiply(int[] slots, int from, int count, int width, float[] into, int at) {
+    if (width <= NARROW) {
+      for (int lane = 0; lane < width; lane++) {
+        float[] sums = narrow.ofRun(slots, from, count, factors, lane, WIDTH);
+        for (int j = 0; j < slopes; j++) {
+          into[at + j * WIDTH + lane] = sums[j];
+        }
+      }
+      return;
+    }
     for (int i = 0; i < count; i++) {
       starts[i] = slots[from + i] * slopes;
     }

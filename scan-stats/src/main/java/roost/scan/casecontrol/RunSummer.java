@@ -21,21 +21,26 @@ final class RunSummer {
   /** The caller sets each slot's g, unless r is the factor. */
   final float[] amounts = new float[SlotSums.RUN];
 
-  /** A row of lanes for each kind of {@link SlotSums}, and then for each covariate. */
-  final float[] sums;
+  /** How far apart the kinds lie in a walk's floats. */
+  final int stride;
 
+  /** A row of lanes for each kind of {@link SlotSums}, and then for each covariate. */
+  private final float[] sums;
+
+  private final int kinds;
   private final PanelTile tile;
   private final RunProducts products;
 
-  RunSummer(Samples samples, PanelTile tile) {
+  RunSummer(Samples samples, PanelTile tile, int mostLanes) {
     this.tile = tile;
+    stride = mostLanes <= RunProducts.NARROW ? mostLanes : WIDTH;
+    kinds = SlotSums.KINDS + samples.slopes;
     products = new RunProducts(samples);
-    sums =
-        new float[(SlotSums.KINDS + Floats.roundUp(samples.slopes, RunProducts.COLUMNS)) * WIDTH];
+    sums = new float[(kinds + RunProducts.COLUMNS) * WIDTH];
   }
 
-  /** The factor is r, or else wg. */
-  void sum(int[] slots, int from, int count, boolean byResidual) {
+  /** Adds the sums to a walk's floats. The factor is r, or else wg. */
+  void add(int[] slots, int from, int count, boolean byResidual, float[] into, int at) {
     for (int lane = 0; lane < tile.width; lane += LANES) {
       int base = tile.originOf(lane);
       if (byResidual) {
@@ -45,6 +50,16 @@ final class RunSummer {
       }
     }
     products.multiply(slots, from, count, tile.width, sums, SlotSums.KINDS * WIDTH);
+    // In a loop of its own, many lines are fetched at once.
+    if (stride == WIDTH) {
+      Floats.add(into, at, sums, kinds * WIDTH);
+      return;
+    }
+    for (int lane = 0; lane < stride; lane++) {
+      for (int kind = 0; kind < kinds; kind++) {
+        into[at + kind * stride + lane] += sums[kind * WIDTH + lane];
+      }
+    }
   }
 
   /** Sets the factors to r, and the sums that the uncalled need beside. */
