@@ -147,7 +147,7 @@ final class Peer {
     if (smallPacketsOnly || shutAt != LONG_AGO) {
       return isOutOfReach();
     }
-    if (now - heardAt < DOUBT_NANOS && now - doubtedAt >= BETWEEN_TRIALS_NANOS) {
+    if (now - heardAt < DOUBT_NANOS && now - doubtedAt >= BETWEEN_TRIALS_NANOS && !pinger.isCrowded(now)) {
       doubtedAt = now;
       trySoon();
     }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import roost.wire.access.Credential;
 import roost.wire.access.Security;
 
@@ -16,6 +17,9 @@ import roost.wire.access.Security;
 final class Ping {
   /** It stays when the protocol rises, or nodes of two builds would take each other for dead. */
   private static final int LAYOUT = 5;
+
+  /** Stands for the layout in an answer, where no caller of any build reads it as one. */
+  private static final int CROWDED = -LAYOUT;
 
   private static final int NONCE_AT = 4;
   private static final int TIME_AT = NONCE_AT + Nonces.BYTES;
@@ -33,13 +37,28 @@ final class Ping {
 
   /** Empty unless the ping proves a credential that the node accepts. */
   static Optional<ByteBuffer> answer(ByteBuffer ping, Security node) {
+    return answer(ping, node, () -> false);
+  }
+
+  /** The same, with a word on whether the caller should put off its {@link Trial}. */
+  static Optional<ByteBuffer> answer(ByteBuffer ping, Security node, BooleanSupplier crowded) {
     if (ping.remaining() != BYTES || ping.getInt(0) != LAYOUT) {
       return Optional.empty();
     }
     String identity = new String(part(ping, IDENTITY_AT, PROOF_AT), UTF_8).trim();
     return node.expected(identity)
         .filter(caller -> isSigned(ping, caller, "ping"))
-        .map(caller -> signed(caller, "pong", part(ping, 0, PROOF_AT)));
+        .map(
+            caller -> {
+              ByteBuffer body = ByteBuffer.wrap(part(ping, 0, PROOF_AT));
+              body.putInt(crowded.getAsBoolean() ? CROWDED : LAYOUT);
+              return signed(caller, "pong", body.array());
+            });
+  }
+
+  /** For a true answer. */
+  static boolean saysCrowded(ByteBuffer pong) {
+    return pong.getInt(0) == CROWDED;
   }
 
   /** When the ping was sent, if this is a true answer to one with that nonce. */

@@ -20,6 +20,9 @@ final class Pinger implements Watchdog.Watched {
   /** Longer than the period of any caller that looks at a silent node again and again. */
   private static final long ASKING_LASTS_NANOS = 300_000_000;
 
+  /** Longer than the time between two answers to a caller that keeps waiting. */
+  private static final long CROWD_LASTS_NANOS = 2_000_000_000;
+
   private static final long LISTENING_LASTS_NANOS = 10_000_000_000L;
 
   private final Credential credential;
@@ -31,6 +34,7 @@ final class Pinger implements Watchdog.Watched {
   private @Nullable InetSocketAddress node;
   private byte[] nonce = {};
   private long askedAt;
+  private volatile long crowdedUntil;
   private long sentAt = -EVERY_NANOS;
 
   Pinger(Credential credential, Runnable onAnswer) {
@@ -55,6 +59,11 @@ final class Pinger implements Watchdog.Watched {
     look(askedAt);
   }
 
+  /** Whether the node's latest answer told of a {@link Crowd}. */
+  boolean isCrowded(long now) {
+    return now < crowdedUntil;
+  }
+
   @Override
   public synchronized void look(long now) {
     if (channel == null || now - askedAt > LISTENING_LASTS_NANOS) {
@@ -67,6 +76,7 @@ final class Pinger implements Watchdog.Watched {
         OptionalLong sent = Ping.askedAt(pong.flip(), credential, nonce);
         if (sent.isPresent()) {
           RoundTrips.record(now - sent.getAsLong(), now);
+          crowdedUntil = Ping.saysCrowded(pong) ? now + CROWD_LASTS_NANOS : 0;
           onAnswer.run();
         }
       }

@@ -44,10 +44,11 @@ record Port(ServerSocketChannel calls, DatagramChannel pings) implements Closeab
   /** Runs until the port is closed. It waits for nothing else, so no load can silence it. */
   void answerPings(Security node) {
     ByteBuffer ping = ByteBuffer.allocate(Ping.BYTES + 1);
+    Crowd crowd = new Crowd();
     while (pings.isOpen()) {
       try {
         SocketAddress caller = pings.receive(ping.clear());
-        Optional<ByteBuffer> pong = Ping.answer(ping.flip(), node);
+        Optional<ByteBuffer> pong = Ping.answer(ping.flip(), node, () -> crowd.join(Watchdog.now()));
         if (pong.isPresent()) {
           pings.send(pong.get(), caller);
         }

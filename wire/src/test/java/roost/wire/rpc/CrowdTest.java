@@ -1,70 +1,45 @@
 package roost.wire.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static roost.wire.rpc.EchoServer.ECHO;
-import static roost.wire.rpc.EchoServer.SECRET;
-import static roost.wire.rpc.EchoServer.WORDS;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import roost.wire.access.Security;
+import roost.wire.access.Tls;
 
-/** More of one caller's threads than a lobby has seats turn to a node at once. */
-@Timeout(120)
+@Timeout(60)
 class CrowdTest {
-  private static final int THREADS = Lobby.SEATS + 500;
+  private static final long SECOND = 1_000_000_000;
 
   @Test
-  void theyDoNotFillItsLobbyAndAllGiveUpIfItStaysSilent() throws Exception {
-    List<Socket> seated = new CopyOnWriteArrayList<>();
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-        ServerSocket silent = new ServerSocket(0, THREADS, InetAddress.getLoopbackAddress());
-        Rpc rpc = new Rpc(SECRET)) {
-      var _ =
-          threads.submit(
-              () -> {
-                while (true) {
-                  seated.add(silent.accept());
-                }
-              });
-      String address = "127.0.0.1:" + silent.getLocalPort();
-      Callable<Object> call = () -> rpc.call(address, ECHO, WORDS, Rpc.SILENCE);
+  void aFewCallersMayAlwaysTryANodeAndThousandsTakeTurns() {
+    assertThat(trialsInAMinute(8)).isEqualTo(8 * 60);
+    assertThat(trialsInAMinute(2000)).isBetween(600L, 700L);
+  }
 
-      for (Future<Object> result : threads.invokeAll(Collections.nCopies(THREADS, call))) {
-        assertThatThrownBy(result::get).hasMessageContaining("Cannot reach");
-      }
-
-      assertThat(seated.size()).isLessThan(Lobby.SEATS);
-    } finally {
-      for (Socket socket : seated) {
-        socket.close();
-      }
-    }
+  private static long trialsInAMinute(int pingsPerSecond) {
+    Crowd crowd = new Crowd();
+    return LongStream.range(0, 60L * pingsPerSecond)
+        .filter(ping -> !crowd.join(ping * SECOND / pingsPerSecond))
+        .count();
   }
 
   @Test
-  void allAreServed() throws Exception {
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-        RpcServer server = new RpcServer("127.0.0.1:0", SECRET);
-        Rpc rpc = new Rpc(SECRET)) {
-      server.handle(ECHO, words -> words);
-      server.start();
-      Callable<Object> call = () -> rpc.call(server.address(), ECHO, WORDS, Duration.ofMinutes(1));
-
-      for (Future<Object> result : threads.invokeAll(Collections.nCopies(THREADS, call))) {
-        assertThat(result.get()).isEqualTo(WORDS);
+  void callersHearOfTheCrowdInAnswersThatStillShowLife() throws Exception {
+    Security node = new Security(EchoServer.SECRET, Tls.OFF, List.of());
+    try (EchoServer server = new EchoServer(node)) {
+      List<Pinger> callers =
+          Stream.generate(() -> new Pinger(node.credential(), () -> {})).limit(60).toList();
+      while (callers.stream().noneMatch(caller -> caller.isCrowded(Watchdog.now()))) {
+        callers.forEach(caller -> caller.ask(Addresses.resolve(server.address())));
+        Thread.sleep(20);
       }
     }
+    byte[] nonce = Nonces.next();
+    var pong = Ping.answer(Ping.ask(node.credential(), nonce, 7), node, () -> true).orElseThrow();
+    assertThat(Ping.askedAt(pong, node.credential(), nonce)).hasValue(7);
   }
 }
