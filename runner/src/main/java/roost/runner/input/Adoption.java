@@ -128,9 +128,13 @@ public final class Adoption {
     cells.forEach(cell -> ranges.add(cell.block(), cell.offset()));
     boolean noMirrors =
         launch.getNoMirrors() || attempt.job().setup().getJob().getSpec().hasMends();
+    FindKept.Builder question =
+        FindKept.newBuilder()
+            .addAllRanges(ranges.toList())
+            .setBytesAtStake(cells.stream().mapToLong(Cell::bytes).sum());
     Adoption all =
         new Adoption(
-            KeptSources.ask(attempt, FindKept.newBuilder().addAllRanges(ranges.toList())).stream()
+            KeptSources.ask(attempt, question).stream()
                 .filter(output -> !output.getMirror() || !noMirrors)
                 .toList());
     return launch.getMendsNothing() ? all : all.leaveSomeToMend(cells, otherBytes);
@@ -150,8 +154,9 @@ public final class Adoption {
     BitSet adopted = new BitSet();
     for (Map<Integer, Integer> places : placesByOutput.values()) {
       Earlier any = Objects.requireNonNull(earlier(cells.get(places.values().iterator().next())));
+      long bytes = places.values().stream().mapToLong(place -> cells.get(place).bytes()).sum();
       try (Exchange worker =
-          attempt.faults().ofShuffle().call(() -> openNotes(attempt, any.output))) {
+          attempt.faults().ofShuffle().call(() -> openNotes(attempt, any.output, bytes))) {
         NotesInput input = new NotesInput(worker, attempt.job().layout());
         for (Optional<NotesInput.Noted> next = next(attempt, input);
             next.isPresent();
@@ -172,12 +177,14 @@ public final class Adoption {
         .toList();
   }
 
-  private static Exchange openNotes(Attempt attempt, FoundOutput output) throws IOException {
+  private static Exchange openNotes(Attempt attempt, FoundOutput output, long bytesAtStake)
+      throws IOException {
     ReadNotes request =
         ReadNotes.newBuilder()
             .setJob(attempt.id().getJob())
             .setSource(output.getSource())
             .setOutput(output.getOutput())
+            .setBytesAtStake(bytesAtStake)
             .build();
     return attempt.machine().openShuffle(RunnerMethods.READ_NOTES, request);
   }

@@ -86,7 +86,9 @@ public record Carried(List<Bundle> whole, List<Claim> claims, List<InputSplit> l
     if (outputs.isEmpty() || outputs.size() > MOST_OUTPUTS) {
       return Map.of();
     }
-    return KeptSources.ask(attempt, FindKept.newBuilder().addAllOutputs(outputs)).stream()
+    FindKept.Builder question =
+        FindKept.newBuilder().addAllOutputs(outputs).setBytesAtStake(cellBytesOf(bundles));
+    return KeptSources.ask(attempt, question).stream()
         .filter(found -> !found.getMirror())
         .collect(Collectors.toMap(FoundOutput::getOutput, FoundOutput::getSource, (a, _) -> a));
   }
@@ -151,6 +153,10 @@ public record Carried(List<Bundle> whole, List<Claim> claims, List<InputSplit> l
 
   /** Of the input that the whole bundles' records came from. */
   public long cellBytes() {
-    return whole.stream().mapToLong(bundle -> bundle.getInput().getCellBytes()).sum();
+    return cellBytesOf(whole);
+  }
+
+  private static long cellBytesOf(List<Bundle> bundles) {
+    return bundles.stream().mapToLong(bundle -> bundle.getInput().getCellBytes()).sum();
   }
 }

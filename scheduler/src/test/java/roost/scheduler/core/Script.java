@@ -27,6 +27,7 @@ import roost.wire.proto.AttemptProgress;
 import roost.wire.proto.Command;
 import roost.wire.proto.Counter;
 import roost.wire.proto.GroupLocation;
+import roost.wire.proto.Heartbeat;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.JobSpec;
@@ -191,6 +192,10 @@ public final class Script {
     workerBySession.add(attach.getWorker().getName());
     speaking.put(attach.getWorker().getName(), session);
     on(new Event.Attached(session, attach.build()));
+  }
+
+  public void report(Heartbeat.Builder report) {
+    health.of(info(report.getWorker())).hearReport(report.build(), health.advance(now));
   }
 
   public void silence(String worker) {

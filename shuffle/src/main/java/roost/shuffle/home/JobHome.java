@@ -278,10 +278,19 @@ public final class JobHome implements AutoCloseable {
             }
           }
         });
+    long now = System.nanoTime();
+    ready.addAllLastSources(
+        plans.values().stream()
+            .flatMap(plan -> plan.lastSources(now).stream())
+            .distinct()
+            .toList());
     List<Records> distinct = whole.values().stream().distinct().toList();
     distinct.forEach(records -> records.lot().expectReaders());
     whole.keySet().removeIf(partition -> !isReported(partition));
     if (!ready.addAllPartitions(whole.keySet()).build().equals(reported)) {
+      if (!ready.getLastSourcesList().equals(reported.getLastSourcesList())) {
+        LOG.info("Job {}: the late sources are now {}", job, ready.getLastSourcesList());
+      }
       reported = ready.build();
       listener.send(WorkerEvent.newBuilder().setReady(withSizes(ready, whole)).build());
       distinct.forEach(records -> listener.adopted(records.selection().outputs()));

@@ -186,6 +186,11 @@ public final class PullPlan {
     return goesByOutline() && (wantsList || unfinished.isEmpty());
   }
 
+  /** The few sources for which alone the lot has been waiting for a while, if it is so. */
+  public List<String> lastSources(long now) {
+    return named == null || unsettled.isEmpty() ? List.of() : rounds.last(now);
+  }
+
   private boolean goesByOutline() {
     return named != null && named.hasOutline() && !unsettled.isEmpty();
   }

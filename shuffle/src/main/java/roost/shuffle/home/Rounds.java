@@ -29,6 +29,9 @@ final class Rounds {
   private static final long RETRY = 500 * MILLIS;
   private static final long UNREACHABLE_AFTER = 1000 * MILLIS;
 
+  private static final int FEW = 8;
+  private static final long LAST_AFTER = 1000 * MILLIS;
+
   private static final class Source {
     final String name;
     final int rank;
@@ -59,6 +62,8 @@ final class Rounds {
   private final NavigableSet<Source> failing = new TreeSet<>(BY_TURN);
 
   private Set<String> listed = Set.of();
+  private final Set<String> withTurns = new TreeSet<>();
+  private long turnsChangedAt;
   private int lanesInUse;
 
   /** The seed differs between homes, so that they don't all turn to one source at once. */
@@ -160,6 +165,13 @@ final class Rounds {
     lanesInUse -= source.failures == 0 ? 1 : 0;
   }
 
+  /** Those that still have turns, if they have been the same few for a while. */
+  List<String> last(long now) {
+    return withTurns.size() <= FEW && now - turnsChangedAt >= LAST_AFTER
+        ? List.copyOf(withTurns)
+        : List.of();
+  }
+
   boolean isFailing(String name) {
     Source source = sources.get(name);
     return source != null && source.failures > 0;
@@ -178,7 +190,11 @@ final class Rounds {
     Source source = sources.computeIfAbsent(name, _ -> new Source(name, rank, now));
     queueOf(source).remove(source);
     change.accept(source);
-    if (source.wanted && !source.busy && listed.contains(name)) {
+    boolean hasTurns = source.wanted && listed.contains(name);
+    if (hasTurns ? withTurns.add(name) : withTurns.remove(name)) {
+      turnsChangedAt = now;
+    }
+    if (hasTurns && !source.busy) {
       queueOf(source).add(source);
     }
   }

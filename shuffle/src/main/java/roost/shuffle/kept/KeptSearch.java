@@ -1,12 +1,16 @@
 package roost.shuffle.kept;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,18 +50,9 @@ public final class KeptSearch {
     return answer.build();
   }
 
-  /** Leaves out those that don't answer, and the mirrors of outputs whose sources do. */
+  /** Leaves out those that don't answer in time, and the mirrors of outputs whose sources do. */
   public static FoundKept ask(Rpc rpc, FindKept request) {
-    FindKept question = request.toBuilder().clearSources().build();
-    List<CompletableFuture<FoundKept>> answers =
-        request.getSourcesList().stream()
-            .map(
-                source ->
-                    CompletableFuture.supplyAsync(
-                        () -> askOne(rpc, source, question), Thread::startVirtualThread))
-            .toList();
-    List<FoundOutput> found =
-        answers.stream().flatMap(answer -> answer.join().getOutputsList().stream()).toList();
+    List<FoundOutput> found = collect(rpc, request);
     Set<Long> whole =
         found.stream()
             .filter(output -> !output.getMirror())
@@ -67,6 +62,43 @@ public final class KeptSearch {
         found.stream()
             .filter(output -> !output.getMirror() || !whole.contains(output.getOutput()))
             .toList());
+  }
+
+  /** Most of the sources have nothing for a map, so a late one must not hold it up. */
+  private static List<FoundOutput> collect(Rpc rpc, FindKept request) {
+    FindKept question = request.toBuilder().clearSources().build();
+    BlockingQueue<FoundKept> answers = new LinkedBlockingQueue<>();
+    for (WorkerInfo source : request.getSourcesList()) {
+      Thread.startVirtualThread(() -> answers.add(askOne(rpc, source, question)));
+    }
+    long patience =
+        request.getBytesAtStake() == 0
+            ? Long.MAX_VALUE
+            : Patience.forInput(request.getBytesAtStake()).toNanos();
+    long began = System.nanoTime();
+    List<FoundOutput> found = new ArrayList<>();
+    try {
+      for (int left = request.getSourcesCount(); left > 0 && !settles(request, found); left--) {
+        FoundKept answer = answers.poll(patience - (System.nanoTime() - began), NANOSECONDS);
+        if (answer == null) {
+          break;
+        }
+        found.addAll(answer.getOutputsList());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return found;
+  }
+
+  /** Whether no other answer could be better. A mirror's inventory is as good as its source's. */
+  private static boolean settles(FindKept request, List<FoundOutput> found) {
+    return request.getOutputsCount() > 0
+        && found.stream()
+            .filter(output -> request.getInventories() || !output.getMirror())
+            .map(FoundOutput::getOutput)
+            .collect(Collectors.toSet())
+            .containsAll(request.getOutputsList());
   }
 
   /** By output, the worker that has it, or else its mirror. */
@@ -92,7 +124,7 @@ public final class KeptSearch {
   private static FoundKept askOne(Rpc rpc, WorkerInfo source, FindKept question) {
     try {
       return rpc.call(source.getAddress(), ShuffleMethods.FIND_KEPT, question, Rpc.SILENCE);
-    } catch (RoostException e) {
+    } catch (RoostException | RuntimeException e) {
       LOG.warn("Cannot ask {} for kept map output: {}", source.getName(), e.getMessage());
       return FoundKept.getDefaultInstance();
     }

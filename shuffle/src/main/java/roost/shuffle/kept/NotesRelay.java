@@ -17,9 +17,6 @@ import roost.wire.rpc.Rpc;
 
 /** Passes the notes of kept outputs from their sources on to one job's runners. Thread-safe. */
 public final class NotesRelay {
-  /** Mapping the cells again is better than waiting for a disk that may have hung. */
-  private static final Duration LONGEST_STALL = Duration.ofSeconds(20);
-
   /** So that the job's maps don't each wait for it in turn. */
   private static final Duration SHUNNED_FOR = Duration.ofMinutes(2);
 
@@ -34,6 +31,7 @@ public final class NotesRelay {
 
   public void relay(ReadNotes request, int partition, WorkerInfo source, Exchange runner)
       throws RoostException {
+    Duration patience = Patience.forInput(request.getBytesAtStake());
     long heard = System.nanoTime();
     stalledAt.values().removeIf(at -> System.nanoTime() - at > SHUNNED_FOR.toNanos());
     if (stalledAt.containsKey(source.getName())) {
@@ -49,7 +47,7 @@ public final class NotesRelay {
             .setAdopting(true)
             .build();
     try (Exchange from = rpc.open(source.getAddress(), ShuffleMethods.PULL, pull, Rpc.SILENCE)) {
-      from.timeout(Rpc.SILENCE, LONGEST_STALL);
+      from.timeout(Rpc.SILENCE, patience);
       Pulled message;
       do {
         heard = System.nanoTime();
@@ -58,7 +56,7 @@ public final class NotesRelay {
       } while (!message.hasLast());
       from.finish();
     } catch (RoostException e) {
-      if (System.nanoTime() - heard >= LONGEST_STALL.toNanos()) {
+      if (System.nanoTime() - heard >= patience.toNanos()) {
         stalledAt.put(source.getName(), System.nanoTime());
       }
       throw e;

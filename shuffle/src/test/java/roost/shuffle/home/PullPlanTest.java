@@ -139,6 +139,20 @@ class PullPlanTest {
   }
 
   @Test
+  void theLastSourceIsNamedOnceItHasBeenAloneForAWhile() {
+    plan.mappers(Set.of("a", "b"), 0);
+    name();
+    PullPlan.Order order = plan.next(0);
+    assertThat(plan.next(0)).isNull();
+
+    assertThat(plan.lastSources(0)).isEmpty();
+    assertThat(plan.lastSources(SECOND)).containsExactly("a");
+    deliver(order, 10, OutputEnd.newBuilder().setDigest(5));
+    assertThat(plan.next(SECOND)).isNull();
+    assertThat(plan.lastSources(9 * SECOND)).isEmpty();
+  }
+
+  @Test
   void aSilentSourceIsReportedAfterASecondFailureAndHoldsNoLane() {
     plan.mappers(Set.of("a"), 0);
     name();

@@ -147,7 +147,9 @@ final class Peer {
     if (smallPacketsOnly || shutAt != LONG_AGO) {
       return isOutOfReach();
     }
-    if (now - heardAt < DOUBT_NANOS && now - doubtedAt >= BETWEEN_TRIALS_NANOS && !pinger.isCrowded(now)) {
+    if (now - heardAt < DOUBT_NANOS
+        && now - doubtedAt >= BETWEEN_TRIALS_NANOS
+        && !pinger.isCrowded(now)) {
       doubtedAt = now;
       trySoon();
     }

@@ -48,7 +48,8 @@ record Port(ServerSocketChannel calls, DatagramChannel pings) implements Closeab
     while (pings.isOpen()) {
       try {
         SocketAddress caller = pings.receive(ping.clear());
-        Optional<ByteBuffer> pong = Ping.answer(ping.flip(), node, () -> crowd.join(Watchdog.now()));
+        Optional<ByteBuffer> pong =
+            Ping.answer(ping.flip(), node, () -> crowd.join(Watchdog.now()));
         if (pong.isPresent()) {
           pings.send(pong.get(), caller);
         }

@@ -1,10 +1,9 @@
 package roost.scheduler.core.jobs;
 
-import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeSet;
 import roost.scheduler.core.tasks.Attempt;
@@ -27,19 +26,25 @@ final class SlowWorkers {
   /** A partition that moves is read from the sources' logs, and written, before it is read. */
   private static final int PASSES_TO_MOVE = 2;
 
-  /** For the maps that adopt what is kept, and the homes' round of their sources. */
+  /** For the maps that adopt what is kept. */
   private static final double SECONDS_TO_MOVE = 5;
 
-  private static final long LEAST_ADOPTING_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final int SLOWNESS = 3;
+  /** What each source adds to a new home's round. */
+  private static final double SECONDS_PER_SOURCE = 0.015;
+
   private static final double NANOS_PER_SECOND = 1e9;
+
+  /** The job waits this long for its shuffle before it does without the worker. */
+  private record Spared(long at, double patienceSeconds) {}
 
   private final Context context;
   private final Roster roster;
   private final Job job;
 
-  /** By spared worker, how long the job may wait for its shuffle before it does without that. */
-  private final Map<Worker, Double> patienceSeconds = new LinkedHashMap<>();
+  private final Map<Worker, Spared> spared = new LinkedHashMap<>();
+
+  /** Since when each has seemed slow at every review. */
+  private final Map<String, Long> suspectSince = new HashMap<>();
 
   /** Those that only this job has found slow. It spares them to its end. */
   private final Set<String> starving = new TreeSet<>();
@@ -57,7 +62,12 @@ final class SlowWorkers {
     Speeds speeds = roster.speeds();
     Set<String> slow = new TreeSet<>(speeds.slow());
     job.crew.stopSparingAllBut(name -> slow.contains(name) || starving.contains(name));
-    patienceSeconds.keySet().removeIf(each -> !job.crew.spares(each.name()) || !job.crew.has(each));
+    spared.keySet().removeIf(each -> !job.crew.spares(each.name()) || !job.crew.has(each));
+    Map<Worker, Double> starved = StarvingHomes.pacesIn(job, context.now());
+    Set<String> suspects = new TreeSet<>(slow);
+    starved.keySet().forEach(home -> suspects.add(home.name()));
+    suspectSince.keySet().retainAll(suspects);
+    suspects.forEach(name -> suspectSince.putIfAbsent(name, context.now()));
     double diskSpeed = (double) speeds.usualDiskBytesPerSecond();
     for (Worker worker : diskSpeed > 0 ? roster.findAll(List.copyOf(slow)) : List.<Worker>of()) {
       weigh(
@@ -66,17 +76,12 @@ final class SlowWorkers {
           job.shuffle.reads.unreadBytesAt(worker) / diskSpeed,
           inputAhead(worker) / diskSpeed);
     }
-    StarvingHomes.pacesIn(job, context.now())
-        .forEach(
-            (home, pace) -> {
-              if (weigh(home, pace, usualSecondsAt(home), 0)) {
-                starving.add(home.name());
-              }
-            });
-    slow.addAll(starving);
-    if (!slow.isEmpty()) {
-      stopAdoptingFrom(roster.findAll(List.copyOf(slow)));
-    }
+    starved.forEach(
+        (home, pace) -> {
+          if (weigh(home, pace, usualSecondsAt(home), 0)) {
+            starving.add(home.name());
+          }
+        });
     stopWaitingForSources();
   }
 
@@ -88,10 +93,15 @@ final class SlowWorkers {
    */
   private boolean weigh(Worker worker, double pace, double atHome, double forMaps) {
     double usual = Math.max(atHome, forMaps);
-    double toMove = PASSES_TO_MOVE * usual + SECONDS_TO_MOVE;
     int others = job.crew.inService().size() - 1;
+    double round = others * SECONDS_PER_SOURCE;
+    double toMove = PASSES_TO_MOVE * usual + SECONDS_TO_MOVE + round;
+    // Among hundreds, some always seem slow for a moment. Waiting out a round at most doubles one.
+    boolean lasts =
+        secondsSince(suspectSince.getOrDefault(worker.name(), context.now())) >= (long) round;
     if (!job.crew.employs(worker)
         || others < 1
+        || !lasts
         || usual / pace <= Math.max(toMove, secondsOfCores(worker))) {
       return false;
     }
@@ -104,7 +114,7 @@ final class SlowWorkers {
     if (asSource > usual / PASSES_TO_MOVE + secondsToMapAgain()) {
       doWithout(worker);
     } else {
-      patienceSeconds.put(worker, toMove + asSource + secondsToMapAgain());
+      spared.put(worker, new Spared(context.now(), toMove + asSource + secondsToMapAgain()));
       job.attemptsOn(worker).forEach(attempt -> attempt.taskSet.kill(attempt));
       job.shuffle.evict(worker);
       job.tasks.sets.forEach(taskSet -> taskSet.backlog.refileWithout(worker));
@@ -127,41 +137,33 @@ final class SlowWorkers {
     return costAhead(reduces, home) * reduces.nanosPerCost() / home.slots() / NANOS_PER_SECOND;
   }
 
-  /** A map that adopts reads notes from its group's sources, and a backup would read the same. */
-  private void stopAdoptingFrom(List<Worker> slow) {
-    TaskSet maps = job.tasks.maps;
-    for (Worker source : maps.nanosPerCost() > 0 ? slow : List.<Worker>of()) {
-      if (maps.running().stream()
-          .anyMatch(
-              map ->
-                  isAdopting(map, source)
-                      && map.elapsed(context.now())
-                          > LEAST_ADOPTING_NANOS
-                              + SLOWNESS * maps.nanosPerCost() * map.task.cost)) {
-        doWithout(source);
-      }
-    }
-  }
-
+  /** A home may wait for its own link, or for a map that runs again, so it must name the source. */
   private void stopWaitingForSources() {
-    if (patienceSeconds.isEmpty() || !job.tasks.maps.complete() || !job.shuffle.reads.isAwaited()) {
+    if (spared.isEmpty() || !job.tasks.maps.complete() || !job.shuffle.reads.isAwaited()) {
       unhinderedAt = context.now();
+      return;
     }
-    double waited = (context.now() - unhinderedAt) / NANOS_PER_SECOND;
-    patienceSeconds.forEach(
-        (worker, patience) -> {
-          if (waited > patience) {
+    Set<String> named = job.shuffle.reads.holdingUp(job.crew.spared());
+    spared.forEach(
+        (worker, since) -> {
+          if (named.contains(worker.name())
+              && secondsSince(Math.max(unhinderedAt, since.at)) > since.patienceSeconds) {
             doWithout(worker);
           }
         });
   }
 
-  /** Its maps would run side by side on their other holders. */
+  private double secondsSince(long nanos) {
+    return (context.now() - nanos) / NANOS_PER_SECOND;
+  }
+
+  /** Its maps would run side by side on their other holders, and have nothing to adopt. */
   private double secondsToMapAgain() {
     TaskSet maps = job.tasks.maps;
-    return maps.nanosPerCost()
-        * maps.tasks.stream().mapToLong(map -> map.cost).max().orElse(0)
-        / NANOS_PER_SECOND;
+    long largest = maps.tasks.stream().mapToLong(map -> map.cost).max().orElse(0);
+    return Math.max(
+        maps.nanosPerCost() * largest / NANOS_PER_SECOND,
+        job.adopts(maps) ? largest / roster.mapBytesPerSecond() : 0);
   }
 
   /** Maps that adopt read only some of their input, and those that run say how much. */
@@ -194,23 +196,8 @@ final class SlowWorkers {
     context.note(
         "Job %s goes on without %s, which is too slow a source"
             .formatted(Runs.name(job.id), worker.name()));
-    List<Attempt> adopters =
-        job.tasks.maps.running().stream()
-            .filter(map -> !map.worker.equals(worker) && isAdopting(map, worker))
-            .toList();
     job.crew.spare(worker);
     job.crew.exclude(worker);
     job.doWithout(List.of(worker));
-    adopters.forEach(job.tasks.maps::kill);
-  }
-
-  /** Until it has adopted all that it can, a map knows of nothing that it must read. */
-  private boolean isAdopting(Attempt map, Worker source) {
-    return map.readShare().equals(OptionalDouble.of(0))
-        && job.shuffle
-            .kept
-            .sourcesByGroup()
-            .getOrDefault(map.task.group(), List.of())
-            .contains(source.info());
   }
 }

@@ -36,6 +36,11 @@ final class Homes {
   private final Map<Integer, Long> readyDigests = new HashMap<>();
   private final Map<Worker, Map<Integer, Long>> bytesByReduce = new HashMap<>();
   private final Map<Worker, Long> bytesByHome = new HashMap<>();
+  private final Map<Worker, List<String>> lastSources = new HashMap<>();
+
+  /** The partitions that each machine was given after the first round. */
+  private final Map<String, Integer> refillsByMachine = new HashMap<>();
+
   private int notices;
   private @Nullable Worker[] homes = {};
 
@@ -80,8 +85,14 @@ final class Homes {
     return bytesByHome.getOrDefault(home, 0L);
   }
 
+  /** The few sources for which alone it waits, if it has said so. */
+  List<String> lastSourcesOf(Worker home) {
+    return lastSources.getOrDefault(home, List.of());
+  }
+
   /** Replaces what the home last said. */
   void setReady(Worker home, PartitionsReady ready) {
+    lastSources.put(home, ready.getLastSourcesList());
     bytesByReduce.put(home, ready.getBytesByReduceMap());
     bytesByHome.put(
         home, ready.getBytesByReduceMap().values().stream().mapToLong(Long::longValue).sum());
@@ -128,9 +139,12 @@ final class Homes {
    */
   void house(List<Integer> partitions, List<Worker> workers) {
     List<Integer> large = partitions.stream().filter(partition -> partition < notices).toList();
-    List<Worker> turns = emptiestFirst(workers);
+    List<Worker> turns = idlestLinkFirst(emptiestFirst(workers));
     List<Worker> takers = new ArrayList<>();
     IntStream.range(0, large.size()).forEach(i -> takers.add(turns.get(i % turns.size())));
+    if (!isEmpty()) {
+      takers.forEach(each -> refillsByMachine.merge(each.info().getMachine(), 1, Integer::sum));
+    }
     takers.sort(Comparator.comparing(Worker::rack).thenComparing(Worker::name));
     IntStream.range(0, large.size()).forEach(i -> move(large.get(i), takers.get(i)));
     if (partitions.contains(notices)) {
@@ -158,6 +172,17 @@ final class Homes {
       }
       move(partition.get(), turns.getFirst());
     }
+  }
+
+  /** A machine's workers share its link, and a second refill would wait there for the first. */
+  private List<Worker> idlestLinkFirst(List<Worker> turns) {
+    Map<String, Integer> refills = new HashMap<>(refillsByMachine);
+    Map<Worker, Integer> places = new HashMap<>();
+    turns.forEach(
+        each -> places.put(each, refills.merge(each.info().getMachine(), 1, Integer::sum)));
+    return turns.stream()
+        .sorted(Comparator.comparingInt(each -> places.getOrDefault(each, 0)))
+        .toList();
   }
 
   /** Equals take turns by rack. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import roost.scheduler.core.tasks.Attempt;
 import roost.scheduler.core.tasks.Divisions;
@@ -144,6 +145,15 @@ public final class Reads {
   /** Whether all maps are done, and some task still waits for their output. */
   public boolean isAwaited() {
     return sources.digest().isPresent() && !awaitedHomes().isEmpty();
+  }
+
+  /** Those of these sources for which some home waits, while it waits for no other. */
+  public Set<String> holdingUp(Set<String> sources) {
+    return awaitedHomes().stream()
+        .map(homes::lastSourcesOf)
+        .filter(sources::containsAll)
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
   }
 
   public List<Worker> awaitedHomes() {

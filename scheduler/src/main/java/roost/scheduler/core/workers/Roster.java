@@ -135,10 +135,13 @@ public final class Roster {
 
   /** With all live workers. */
   public long millisToMap(long bytes) {
+    return (long) (1000 * (bytes / mapBytesPerSecond()) / Math.max(1, inNameOrder.size()));
+  }
+
+  /** About what one map decodes. */
+  public double mapBytesPerSecond() {
     long disk = health.speeds().usualDiskBytesPerSecond();
-    double perSecond =
-        disk == 0 ? MAP_BYTES_PER_SECOND : Math.min((double) disk, MAP_BYTES_PER_SECOND);
-    return (long) (1000 * (bytes / perSecond) / Math.max(1, inNameOrder.size()));
+    return disk == 0 ? MAP_BYTES_PER_SECOND : Math.min((double) disk, MAP_BYTES_PER_SECOND);
   }
 
   /** The workers that stop together for maintenance, unless that is only one. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
 import roost.scheduler.core.events.Event;
+import roost.wire.proto.Attach;
 import roost.wire.proto.Counter;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.OutputsMissing;
@@ -43,6 +44,31 @@ class LossTest {
     assertThat(script.lastOrder("a2", KindCase.SETUP).getSetup().getHomesList())
         .extracting(home -> home.getWorker().getName())
         .containsOnly("a2", "b1");
+  }
+
+  @Test
+  void noMachineRefillsASecondPartitionWhileOthersHaveNone() {
+    Script machines = new Script();
+    for (int i = 0; i < 36; i++) {
+      Attach.Builder hello = hello("a%02d".formatted(i));
+      hello.getWorkerBuilder().setMachine("m" + i / 3);
+      machines.attach(hello);
+    }
+    machines.pass(Duration.ofSeconds(3));
+    machines.submit(spec().clearInput().setMaps(36).setReduces(4 * 36));
+
+    machines.kill("a30");
+    machines.kill("a31");
+
+    assertThat(machines.setupOf("a00").getHomesList())
+        .filteredOn(home -> partitionsOf(home) > 4)
+        .extracting(home -> home.getWorker().getMachine())
+        .hasSize(8)
+        .doesNotHaveDuplicates();
+  }
+
+  private static long partitionsOf(PartitionHome home) {
+    return home.getPartitionsList().stream().filter(partition -> partition < 4 * 36).count();
   }
 
   @Test
