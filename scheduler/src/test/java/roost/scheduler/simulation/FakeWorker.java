@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import roost.scheduler.plan.PlannedTask;
 import roost.wire.Amendments;
+import roost.wire.KeptAnswers;
 import roost.wire.Layout;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
@@ -188,7 +189,10 @@ final class FakeWorker {
             case KEPT -> {
               KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(order.getKept().getJob());
               kept.values().forEach(answer::addShuffles);
-              send(WorkerEvent.newBuilder().setKept(answer));
+              boolean bare = order.getKept().getWithoutKeys();
+              send(
+                  WorkerEvent.newBuilder()
+                      .setKept(bare ? KeptAnswers.withoutKeys(answer.build()) : answer.build()));
             }
             case FORGET_JOB -> forget(order.getForgetJob());
             default -> {}

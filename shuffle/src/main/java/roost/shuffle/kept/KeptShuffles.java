@@ -25,6 +25,7 @@ import roost.shuffle.files.Disks;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.home.HomeMemory;
 import roost.shuffle.source.Outputs;
+import roost.wire.KeptAnswers;
 import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundKept;
 import roost.wire.proto.KeptAnswer;
@@ -168,7 +169,7 @@ public final class KeptShuffles {
     all().stream()
         .filter(shuffle -> shuffle.form.equals(question.getForm()))
         .forEach(shuffle -> answer.addShuffles(shuffle.holding(question.getProbesList())));
-    return answer.build();
+    return question.getWithoutKeys() ? KeptAnswers.withoutKeys(answer.build()) : answer.build();
   }
 
   public FoundKept find(FindKept request, String self) {

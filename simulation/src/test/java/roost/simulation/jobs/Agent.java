@@ -12,6 +12,7 @@ import roost.simulation.store.Machines;
 import roost.simulation.world.Node;
 import roost.simulation.world.RarePath;
 import roost.wire.Amendments;
+import roost.wire.KeptAnswers;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptId;
@@ -96,7 +97,10 @@ final class Agent implements SchedulerLink.Party {
             .filter(shuffle -> shuffle.form.equals(order.getKept().getForm()))
             .forEach(
                 shuffle -> answer.addShuffles(shuffle.holding(order.getKept().getProbesList())));
-        link.send(WorkerEvent.newBuilder().setKept(answer));
+        boolean bare = order.getKept().getWithoutKeys();
+        link.send(
+            WorkerEvent.newBuilder()
+                .setKept(bare ? KeptAnswers.withoutKeys(answer.build()) : answer.build()));
       }
       case KEEP -> known(order.getKeep().getJob()).keep(order.getKeep().getOutputsList());
       case FORGET_JOB -> {

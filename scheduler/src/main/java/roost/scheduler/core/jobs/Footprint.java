@@ -16,6 +16,9 @@ final class Footprint {
   private static final long BYTES_FOR_A_TASK = 500;
   private static final long BYTES_FOR_A_KEY = 80;
 
+  /** Its key, its home, and its share of what the workers say that they have kept. */
+  private static final long BYTES_FOR_A_KEPT_PARTITION = 1000;
+
   /** A name is in its phase's totals, and in the last report and the next. */
   private static final long COPIES_OF_A_COUNTER = 8;
 
@@ -24,7 +27,9 @@ final class Footprint {
   static long ofTasks(Plan plan) {
     long recalledKeys =
         plan.start().map(Plan.Start::summary).map(GenerationSummary::getSampledKeysCount).orElse(0);
+    long keptPartitions = plan.start().map(start -> start.layout().getKeysCount()).orElse(0);
     return plan.reduces() * BYTES_FOR_A_TASK
+        + keptPartitions * BYTES_FOR_A_KEPT_PARTITION
         + recalledKeys * BYTES_FOR_A_KEY
         + Stream.concat(plan.maps().stream(), plan.sample().tasks().stream())
             .mapToLong(task -> BYTES_FOR_A_TASK + task.heldBytes())

@@ -24,6 +24,7 @@ import roost.scheduler.core.workers.Worker;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.PlannedTask;
 import roost.wire.JobTrust;
+import roost.wire.KeptAnswers;
 import roost.wire.proto.FileStart;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.KeptAnswer;
@@ -47,6 +48,11 @@ public final class KeptSurvey {
   private final JobRecord job;
   private final Set<Worker> awaited = new LinkedHashSet<>();
   private final Map<Worker, KeptAnswer> answers = new TreeMap<>(Comparator.comparing(Worker::name));
+
+  /** Each is asked of one worker, and only by a job that has no base and so must choose. */
+  private final Map<Long, KeptLayout> layouts = new TreeMap<>();
+
+  private final boolean chooses;
   private final List<FileStart> probes;
   private final boolean baseLeansOnMirrors;
   private long chosen;
@@ -60,6 +66,7 @@ public final class KeptSurvey {
     this.roster = roster;
     this.crew = crew;
     probes = plan.probes();
+    chooses = plan.start().isEmpty();
     chosen = plan.start().map(start -> start.layout().getId()).orElse(0L);
     baseLeansOnMirrors =
         plan.start().filter(start -> start.input().getLeansOnMirrors()).isPresent();
@@ -86,20 +93,38 @@ public final class KeptSurvey {
 
   public void ask(Worker worker) {
     if (wanted()) {
-      awaited.add(worker);
-      KeptQuestion.Builder question =
-          KeptQuestion.newBuilder()
-              .setJob(job.getId())
-              .setForm(JobTrust.keptForm(job))
-              .addAllProbes(probes);
-      context.send(worker, SchedulerOrder.newBuilder().setKept(question));
+      send(worker, KeptQuestion.newBuilder().setWithoutKeys(true));
     }
+  }
+
+  private void send(Worker worker, KeptQuestion.Builder question) {
+    awaited.add(worker);
+    question.setJob(job.getId()).setForm(JobTrust.keptForm(job)).addAllProbes(probes);
+    context.send(worker, SchedulerOrder.newBuilder().setKept(question));
+  }
+
+  /** Of the first worker whose answer names a layout that nobody has sent yet. */
+  private void askForKeys() {
+    answers.entrySet().stream()
+        .filter(each -> each.getKey().live && namesUnknownLayout(each.getValue()))
+        .findFirst()
+        .ifPresent(each -> send(each.getKey(), KeptQuestion.newBuilder()));
+  }
+
+  private boolean namesUnknownLayout(KeptAnswer answer) {
+    return answer.getShufflesList().stream()
+        .anyMatch(holding -> !layouts.containsKey(holding.getLayout().getId()));
   }
 
   public void answered(Worker worker, KeptAnswer answer) {
     awaited.remove(worker);
     if (crew.has(worker)) {
-      answers.put(worker, answer);
+      if (chooses && !answer.getWithoutKeys()) {
+        answer
+            .getShufflesList()
+            .forEach(holding -> layouts.put(holding.getLayout().getId(), holding.getLayout()));
+      }
+      answers.put(worker, KeptAnswers.withoutKeys(answer));
       sourcesByGroup = null;
     }
   }
@@ -111,11 +136,15 @@ public final class KeptSurvey {
 
   /** Whether the answers after {@link #askAll} are in. Later ones still count where they can. */
   public boolean settled() {
-    settled =
-        settled
-            || context.now() >= patientUntil
-            || awaited.stream().noneMatch(worker -> worker.live);
+    if (!settled && chooses && allHaveAnswered()) {
+      askForKeys();
+    }
+    settled = settled || context.now() >= patientUntil || allHaveAnswered();
     return settled;
+  }
+
+  private boolean allHaveAnswered() {
+    return awaited.stream().noneMatch(worker -> worker.live);
   }
 
   /** Whether it has been asked, and may yet answer. */
@@ -143,10 +172,6 @@ public final class KeptSurvey {
       return new KeptChoice(List.of(), 0, crew.inService().size(), 0);
     }
     long input = plan.maps().stream().mapToLong(PlannedTask::cost).sum();
-    Map<Long, KeptLayout> layouts = new TreeMap<>();
-    answers.values().stream()
-        .flatMap(answer -> answer.getShufflesList().stream())
-        .forEach(holding -> layouts.putIfAbsent(holding.getLayout().getId(), holding.getLayout()));
     // The time tells this job from one that had its id before the metadata was restored.
     long newId = new SplittableRandom(job.getSubmittedMillis() << 20 ^ job.getId()).nextLong() | 1;
     return new KeptChoice(

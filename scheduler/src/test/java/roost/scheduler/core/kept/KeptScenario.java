@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
+import roost.wire.KeptAnswers;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
@@ -72,6 +73,11 @@ abstract class KeptScenario {
   void answer(String worker) {
     KeptAnswer.Builder answer = answers.getOrDefault(worker, KeptAnswer.newBuilder());
     script.say(worker, WorkerEvent.newBuilder().setKept(answer.setJob(JOB)));
+  }
+
+  void answerWithoutKeys(String worker) {
+    KeptAnswer answer = answers.getOrDefault(worker, KeptAnswer.newBuilder()).setJob(JOB).build();
+    script.say(worker, WorkerEvent.newBuilder().setKept(KeptAnswers.withoutKeys(answer)));
   }
 
   void source(String worker, KeptLayout layout, long bytes) {

@@ -61,6 +61,48 @@ class KeptShuffleTest extends KeptScenario {
   }
 
   @Test
+  void onlyOneWorkerSendsALayoutsKeys() {
+    KeptLayout layout = keptByAllAndNamedWithoutKeys();
+    assertThat(askedForKeys()).containsExactly("a1");
+    assertThat(script.proposed).isEmpty();
+
+    answer("a1");
+
+    assertThat(log().getKept()).isEqualTo(layout);
+    assertThat(askedForKeys()).containsExactly("a1");
+  }
+
+  @Test
+  void anotherSendsTheKeysIfTheFirstDies() {
+    KeptLayout layout = keptByAllAndNamedWithoutKeys();
+
+    script.silence("a1");
+    script.pass(Duration.ofSeconds(5));
+    assertThat(askedForKeys()).containsExactly("a1", "a2");
+    answer("a2");
+
+    assertThat(log().getKept()).isEqualTo(layout);
+  }
+
+  private KeptLayout keptByAllAndNamedWithoutKeys() {
+    KeptLayout layout = layout(1, "b", "d", "f");
+    WORKERS.forEach(worker -> source(worker, layout, GIB / 5));
+    job = script.submit(kept(4));
+    WORKERS.forEach(this::answerWithoutKeys);
+    finishSample();
+    return layout;
+  }
+
+  private List<String> askedForKeys() {
+    return WORKERS.stream()
+        .filter(
+            worker ->
+                script.ordersTo(worker).stream()
+                    .anyMatch(order -> order.hasKept() && !order.getKept().getWithoutKeys()))
+        .toList();
+  }
+
+  @Test
   void aLargerShuffleOfOtherFilesInTheSameGroupsIsNotChosen() {
     holding("a1", layout(1, "b", "d", "f")).putInputBytesByGroup(1, 2 * GIB);
     source("a1", layout(2, "b", "d", "f"), GIB / 2);
