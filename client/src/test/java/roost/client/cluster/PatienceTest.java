@@ -17,7 +17,7 @@ class PatienceTest {
   @Test
   void itOutlastsTransfersThatAreAllSlow() {
     after(1);
-    assertThat(after(2000, 2500)).isGreaterThan(ofMillis(5000));
+    assertThat(after(2000, 2500)).isGreaterThan(Duration.ofSeconds(5));
   }
 
   private Duration after(long... millis) {
