@@ -37,9 +37,6 @@ import roost.wire.proto.FoundInputFile;
  * is a copy, and a large one is a mounted file, bound to its name in a namespace of the program's.
  */
 final class RunFolder implements AutoCloseable {
-  /** Copying this much takes about as long as making the namespace. */
-  private static final long LARGEST_COPY_BYTES = 4 << 20;
-
   private static final String SHOW = Supervisors.script(RunFolder.class, "show.sh");
   private static final Set<PosixFilePermission> READ_ONLY =
       PosixFilePermissions.fromString("r--r--r--");
@@ -67,7 +64,9 @@ final class RunFolder implements AutoCloseable {
   void addInput(String name, FoundInputFile file, Split bytes) throws IOException {
     Path place = path.resolve(name);
     Optional<MountedInputs> mount =
-        bytes.fileSize() > LARGEST_COPY_BYTES ? MountedInputs.ofThisRunner() : Optional.empty();
+        bytes.fileSize() > EachJobs.LARGEST_COPY_BYTES
+            ? MountedInputs.ofThisRunner()
+            : Optional.empty();
     if (mount.isEmpty()) {
       copies.add(InputCopy.at(bytes, place, submitted));
       Files.setPosixFilePermissions(place, READ_ONLY);

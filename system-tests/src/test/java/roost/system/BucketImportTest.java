@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -130,15 +131,19 @@ class BucketImportTest {
   }
 
   @Test
-  void aStoreThatGivesNoObjectFailsTheImport() {
+  void aStoreThatGivesNoObjectFailsTheImportAndNothingIsRemoved() throws IOException {
+    IntStream.range(0, 12).forEach(i -> put("old" + i, "x"));
+    assertThat(importAs(ann, "/ann/outage").exitCode()).isZero();
+    bucket.objects.clear();
     put("a", "x");
     bucket.keysHaveExpired = true;
 
-    Outcome outage = importAs(ann, "/ann/outage", "--json");
+    Outcome outage = importAs(ann, "/ann/outage", "--delete", "--json");
 
     assertThat(outage.out()).contains("\"state\":\"failed\"");
     assertThat(outage.err())
         .contains("Cannot read s3://b/in/a: the store answered 400 ExpiredToken");
+    assertThat(stored("/ann/outage")).hasSize(12);
   }
 
   @Test
@@ -169,7 +174,8 @@ class BucketImportTest {
     bucket.objects.remove("in/gone");
     bucket.unlisted.add("in/hidden");
 
-    Outcome night = importAs(ann, "/ann/t", "--update", "--delete", "--label=import");
+    Outcome night =
+        importAs(ann, "/ann/t", "--update", "--delete", "--label=import", "--report=/ann/report");
 
     String metrics =
         cluster.ok("status").out().replaceFirst("(?s).*?(http://[\\d.:]+/).*", "$1metrics");
@@ -183,6 +189,9 @@ class BucketImportTest {
             Map.of(
                 "same", "one", "changed", "two", "emptied", "", "hidden", "one", "hers", "hers",
                 "clash", "hers", "moving", "one"));
+    assertThat(ann.ok("cat", "/ann/report").out())
+        .hasLineCount(3)
+        .contains("purged: it was purged");
     assertThat(ann.ok("trash").out()).contains("/ann/t/changed", "/ann/t/gone");
     assertThat(cluster.ok("audit", "--path=/ann/t/gone", "--who=ann").out()).contains("remove");
   }

@@ -14,6 +14,9 @@ public final class EachJobs {
    */
   public static final String RECORDS = ".roost-runs";
 
+  /** Larger files are read on demand. Copying this much takes about as long as showing one so. */
+  public static final long LARGEST_COPY_BYTES = 4 << 20;
+
   private EachJobs() {}
 
   /** Tells by a file's whole path whether it gets a run. */

@@ -126,10 +126,9 @@ public final class ImportCommand implements Callable<Integer> {
               .setName(NAME)
               .setJobClass(ImportJob.class.getName())
               .addAllArgs(order.toArgs())
-              .setOutput(report)
-              .setMaps(1)
-              .setReduces(order.reduces())
-              .setHasFinisher(true);
+              .setOutput(report);
+      ImportJob job = new ImportJob();
+      Shapes.addTo(spec, job, job.stages(order.toArgs()));
       return submission.follow(
           client,
           submission.submit(client, spec.build(), List.of(), keys.toArray(MemoryFile[]::new)));

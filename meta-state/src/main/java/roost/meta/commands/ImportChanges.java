@@ -14,6 +14,7 @@ import roost.meta.rules.Outcome;
 import roost.meta.stored.Link;
 import roost.meta.stored.RunningJob;
 import roost.wire.RoostException;
+import roost.wire.Runs;
 import roost.wire.proto.AuditEntry;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.ErrorCode;
@@ -56,7 +57,8 @@ final class ImportChanges {
   }
 
   /** Other changes by tasks are left to their job's own entry. */
-  static List<AuditEntry> audit(Outcome outcome, long job, List<AuditEntry.Builder> deeds) {
+  static List<AuditEntry> audit(Outcome outcome, long run, List<AuditEntry.Builder> deeds) {
+    long job = Runs.jobOf(run);
     RunningJob running = new JobRecords(outcome.state()).findRunning(job);
     return running == null || outcome.isRefusal()
         ? outcome.bySender(deeds)

@@ -1,8 +1,5 @@
 package roost.runner.imports;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.stream.StreamSupport;
@@ -10,23 +7,19 @@ import roost.api.Bytes;
 import roost.api.Reducer;
 import roost.client.tree.ImportEntry;
 import roost.runner.attempt.Attempt;
-import roost.wire.JobProblems;
+import roost.runner.imports.ImportOrder.Flag;
 
-/**
- * The import's reducer: copies one share, removes what has vanished, and writes a line of its part
- * for each problem.
- */
+/** The import's reducer: copies one share, and finds what has vanished. */
 final class Copy implements Reducer<Bytes, Finding>, AutoCloseable {
-  private static final int MOST_NOTE_BYTES = 4 << 10;
-
   private final ImportOrder order;
   private final Attempt attempt;
   private final TaskProgress progress;
-  private final ByteArrayOutputStream firstProblems = new ByteArrayOutputStream();
+  private final Report report;
 
   Copy(ImportOrder order, Attempt attempt) {
     this.order = order;
     this.attempt = attempt;
+    report = new Report(attempt.context());
     progress = new TaskProgress(attempt, order, this::report);
   }
 
@@ -34,20 +27,11 @@ final class Copy implements Reducer<Bytes, Finding>, AutoCloseable {
   public void reduce(Bytes key, Iterable<Finding> findings) throws IOException {
     if (key.length() == 0) {
       copy(findings);
-    } else {
-      removeUnlessPresent(findings);
+      return;
     }
-  }
-
-  /** The map tells of the source's files before the stored ones. */
-  private void removeUnlessPresent(Iterable<Finding> findings) throws IOException {
-    if (findings.iterator().next() instanceof Finding.Stored(String path)) {
-      progress.run(
-          importer -> {
-            if (importer.removeIfVanished(path, attempt.id().getJob())) {
-              attempt.context().count(ImportJob.FILES_REMOVED, 1);
-            }
-          });
+    // The map tells of the source's files before the stored ones.
+    if (findings.iterator().next() instanceof Finding.Stored vanished) {
+      handOn(vanished);
     }
   }
 
@@ -74,8 +58,8 @@ final class Copy implements Reducer<Bytes, Finding>, AutoCloseable {
   }
 
   @Override
-  public synchronized void finish() {
-    attempt.context().note(firstProblems.toByteArray());
+  public void finish() {
+    report.leaveNote();
   }
 
   @Override
@@ -83,12 +67,15 @@ final class Copy implements Reducer<Bytes, Finding>, AutoCloseable {
     progress.close();
   }
 
-  private synchronized void report(String problem) throws IOException {
-    byte[] line = (problem.replace("\n", "\\n").replace("\r", "\\r") + "\n").getBytes(UTF_8);
-    attempt.context().output().write(line);
-    attempt.context().count(JobProblems.COUNTER, 1);
-    if (firstProblems.size() < MOST_NOTE_BYTES) {
-      firstProblems.write(line);
+  private void report(String problem) throws IOException {
+    if (order.has(Flag.DELETE)) {
+      handOn(new Finding.Problem(problem));
+    } else {
+      report.add(problem);
     }
+  }
+
+  private synchronized void handOn(Finding finding) throws IOException {
+    FindingFiles.write(finding, attempt.context().output());
   }
 }

@@ -12,6 +12,7 @@ import roost.api.Finisher;
 import roost.api.InputFormat;
 import roost.api.Job;
 import roost.api.Pipeline;
+import roost.api.Stage;
 import roost.runner.attempt.Attempt;
 import roost.wire.JobProblems;
 
@@ -33,12 +34,32 @@ public final class ImportJob implements Job {
 
   @Override
   public Pipeline<Bytes, Bytes, Finding> define(List<String> args) {
+    return copying(ImportOrder.of(args)).finish((_, results) -> summarize(results));
+  }
+
+  @Override
+  public List<Stage> stages(List<String> args) {
     ImportOrder order = ImportOrder.of(args);
+    if (!order.has(ImportOrder.Flag.DELETE)) {
+      return List.of(new Stage("", define(args), order.reduces()).maps(1));
+    }
+    Pipeline<Finding, Bytes, Bytes> removal =
+        Pipeline.<Finding, Bytes, Bytes>map(
+                new FindingFiles(),
+                Codec.BYTES,
+                Codec.BYTES,
+                context -> new Removal(order, Attempt.of(context)))
+            .finish((_, results) -> summarize(results));
+    return List.of(
+        new Stage("copy", copying(order), order.reduces()).reading(Stage.Input.NOTHING).maps(1),
+        new Stage("remove", removal).maps(order.reduces()));
+  }
+
+  private static Pipeline<Bytes, Bytes, Finding> copying(ImportOrder order) {
     InputFormat<Bytes> nothing = (_, _) -> {};
     return Pipeline.<Bytes, Bytes, Finding>map(
             nothing, Codec.BYTES, Finding.CODEC, context -> new Deal(order, Attempt.of(context)))
-        .reduce(context -> new Copy(order, Attempt.of(context)))
-        .finish((_, results) -> summarize(results));
+        .reduce(context -> new Copy(order, Attempt.of(context)));
   }
 
   private static String summarize(Finisher.Results results) {

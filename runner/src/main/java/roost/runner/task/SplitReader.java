@@ -14,6 +14,7 @@ import roost.runner.attempt.InputSelection;
 import roost.runner.attempt.Progress;
 import roost.runner.attempt.StoredSplit;
 import roost.runner.input.FileHead;
+import roost.wire.EachJobs;
 import roost.wire.proto.InputSplit;
 
 /** Runs a pipeline's input format and mapper over a map's splits, in order and reading ahead. */
@@ -31,16 +32,21 @@ final class SplitReader<R, K, V> implements AutoCloseable {
     this.pipeline = pipeline;
     this.splits = splits;
     total = Math.max(1, splits.stream().mapToLong(SplitReader::length).sum());
-    List<FileRange> ranges =
-        splits.stream()
-            .map(
-                split -> new FileRange(split.getFile().getData(), split.getStart(), split.getEnd()))
-            .toList();
+    List<FileRange> ranges = splits.stream().map(this::readAheadOf).toList();
     scan =
         attempt
             .machine()
             .client()
             .scan(ranges, attempt.launch().getLocationsList(), attempt.inputBytes());
+  }
+
+  /** A program of {@code roost each} reads a large file through a mount, and only what it needs. */
+  private FileRange readAheadOf(InputSplit split) {
+    boolean mounted =
+        attempt.job().setup().getJob().getSpec().hasEach()
+            && length(split) > EachJobs.LARGEST_COPY_BYTES;
+    return new FileRange(
+        split.getFile().getData(), split.getStart(), mounted ? split.getStart() : split.getEnd());
   }
 
   /** Makes the mapper, whose set-up thus overlaps the first reads. */
