@@ -103,8 +103,14 @@ final class Baseline {
   /** What some coefficients predict at each slot of a list. */
   float[] predict(double[] coefficients, Listed list) {
     float[] predicted = new float[list.size()];
+    float[] slopes = new float[Floats.roundUp(samples.slopes, Floats.STRIP)];
+    for (int j = 0; j < samples.slopes; j++) {
+      slopes[j] = (float) coefficients[j];
+    }
     for (int i = 0; i < predicted.length; i++) {
-      predicted[i] = (float) samples.predict(list.slots()[list.from() + i], coefficients);
+      int slot = list.slots()[list.from() + i];
+      float intercept = (float) coefficients[samples.slopes + 1 + samples.design.level(slot)];
+      predicted[i] = intercept + products.dot(slot, slopes);
     }
     return predicted;
   }

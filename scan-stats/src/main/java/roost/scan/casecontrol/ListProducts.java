@@ -35,6 +35,19 @@ final class ListProducts {
     }
   }
 
+  /** One slot's covariates times some slopes, which zeros must follow up to a whole strip. */
+  float dot(int slot, float[] slopes) {
+    for (int lane = 0; lane < Floats.STRIP; lane += LANES) {
+      FloatVector sum = FloatVector.zero(FLOATS);
+      for (int j = lane; j < slopes.length; j += Floats.STRIP) {
+        FloatVector x = fromArray(FLOATS, samples.covariates, slot * samples.slopes + j);
+        sum = x.fma(fromArray(FLOATS, slopes, j), sum);
+      }
+      FloatVector.zero(FLOATS).add(sum).intoArray(room, lane);
+    }
+    return Floats.total(room, 0);
+  }
+
   /** How many of the slots that are left are summed at once. They have one level. */
   int runLength(int[] slots, int from, int left) {
     int size = Math.min(RUN, left);
