@@ -28,8 +28,7 @@ public final class Limits {
 
   public static void check(Table table, Budget budget) throws BadInputException {
     Covariates covariates = table.covariates();
-    Covariates.Factor factor = Slots.absorbed(covariates);
-    int levels = factor == null ? 1 : factor.levels();
+    int levels = Absorbed.of(covariates, table.rows()).levels();
     Layout layout = new Layout(covariates.columns() - (levels - 1), levels);
     int rows = covariates.complete().cardinality();
     long shared = designBytes(layout, rows) * (budget.machine() / budget.design());

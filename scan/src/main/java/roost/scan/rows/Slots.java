@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import roost.scan.stats.Basis;
 import roost.scan.stats.RawCovariates;
 import roost.scan.sums.Design;
@@ -19,10 +18,8 @@ import roost.scan.table.Table;
  * the sample lists have them. No phenotype, and no order of files, plays a part.
  */
 public final class Slots {
-  /** With fewer levels, indicators cost less than an intercept for each. */
-  private static final int LEAST_ABSORBED_LEVELS = 5;
-
   private final Covariates covariates;
+  private final Absorbed absorbed;
   private final BitSet chosen;
   private final int[] rows;
   private final char[] levels;
@@ -32,8 +29,8 @@ public final class Slots {
     covariates = table.covariates();
     chosen = new BitSet(table.rows());
     int[] met = rowsAsMet(sampleLists);
-    Covariates.Factor factor = absorbed(covariates);
-    int[] levelOfRow = factor == null ? new int[table.rows()] : factor.levelOfRow();
+    absorbed = Absorbed.of(covariates, table.rows());
+    int[] levelOfRow = absorbed.levelOfRow();
     rows =
         IntStream.range(0, met.length)
             .mapToLong(i -> (long) levelOfRow[met[i]] << Integer.SIZE | i)
@@ -77,12 +74,6 @@ public final class Slots {
         .toList();
   }
 
-  /** The categorical covariate that has intercepts in place of columns. */
-  static Covariates.@Nullable Factor absorbed(Covariates covariates) {
-    Covariates.Factor factor = covariates.largestFactor();
-    return factor != null && factor.levels() >= LEAST_ABSORBED_LEVELS ? factor : null;
-  }
-
   /** The table's row for each slot. */
   public int[] rows() {
     return rows;
@@ -92,13 +83,10 @@ public final class Slots {
     return lists;
   }
 
-  /** The covariates' columns, but for those of the absorbed one. */
+  /** The covariates' columns, but for the absorbed ones. */
   List<RawCovariates.Column> columns() {
-    Covariates.Factor factor = absorbed(covariates);
-    int first = factor == null ? 0 : factor.firstColumn();
-    int end = factor == null ? 0 : first + factor.levels() - 1;
     return IntStream.range(0, covariates.columns())
-        .filter(column -> column < first || column >= end)
+        .filter(column -> !absorbed.replaces(column))
         .<RawCovariates.Column>mapToObj(column -> slots -> covariates.column(column, rowsOf(slots)))
         .toList();
   }

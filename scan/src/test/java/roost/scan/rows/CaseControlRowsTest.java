@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.scan.rows.Reduction.Row;
+import roost.scan.sums.Layout;
 
 /** Holds each row to the tolerances of docs/statistics.md, against fits on its called samples. */
 class CaseControlRowsTest {
@@ -332,6 +333,22 @@ class CaseControlRowsTest {
                 .sum());
     assertThat(new Reduction(cohort, folder).run().rows("Y").getFirst().log10P())
         .isCloseTo(exact, within(0.1));
+  }
+
+  /** The last two columns share samples with the others, and so stay columns. */
+  @Test
+  void indicatorsOfBatchesBecomeLevels() throws IOException {
+    people(3000);
+    IntStream.range(0, 6).forEach(j -> cohort.covariate("B" + j, i -> i / 300 == j ? 1 : 0));
+    cohort.covariate("SMOKES", i -> i % 3 == 0 ? 1 : 0);
+    cohort.covariate("DRINKS", i -> i % 3 == 1 ? 1 : 0);
+    disease(i -> i < 300 ? -30 : i / 300 % 2 - 2.5);
+    cohort.batches(600, 3000);
+    variants(20, 0.02, false, _ -> true);
+    variants(10, 0.02, false, i -> i >= 600);
+    assertRowsMatch();
+    Layout layout = new Reduction(cohort, folder).run().study().design().layout();
+    assertThat(List.of(layout.slopes(), layout.levels())).containsExactly(5, 7);
   }
 
   private void assertRowsMatch() throws IOException {

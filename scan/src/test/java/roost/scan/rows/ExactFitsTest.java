@@ -87,6 +87,7 @@ class ExactFitsTest {
   @Test
   void batchesThatIndicatorsMarkStayInFloats() throws IOException {
     Cohort cohort = new Cohort(8000, 1);
+    cohort.category("SITE", i -> i % 11); // With more levels, it leaves the batches as columns.
     double[] age = cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
     IntStream.range(0, 8).forEach(j -> cohort.covariate("B" + j, i -> i / 100 == j ? 1 : 0));
     double[] y =
