@@ -33,9 +33,6 @@ final class ListTotals {
   private final int slopes;
   private final int shared;
 
-  /** So many sums lie at the same places in every list's. */
-  private final int alike;
-
   private final double[] sums;
   private final int[] starts;
 
@@ -49,7 +46,6 @@ final class ListTotals {
     slopes = samples.slopes;
     shared = length(slopes, 0);
     sums = new double[levelAt(samples.levels)];
-    alike = samples.levels == 1 ? sums.length : shared;
     starts = samples.listStarts;
   }
 
@@ -184,15 +180,15 @@ final class ListTotals {
         ofOneList = ofOneList == null ? new ListTotals(samples) : ofOneList;
         ofOneList.sumList(list, source.odds(), source.grid(), values, 0);
       }
-      double sign = wanted.get(list) ? 1 : -1;
-      Floats.addWidened(sums, 0, sign, values, first, Math.min(values.length, alike));
-      addCells(list, sign, values, first);
+      add(samples.cells[list], wanted.get(list) ? 1 : -1, values, first);
     }
   }
 
-  private void addCells(int list, double sign, float[] values, int first) {
-    int[] cells = samples.cells[list];
-    for (int cell = 0; samples.levels > 1 && cell < cells.length; cell++) {
+  /** The sums of a list that has all levels lie as the totals do. */
+  private void add(int[] cells, double sign, float[] values, int first) {
+    boolean hasAll = cells.length == samples.levels;
+    Floats.addWidened(sums, 0, sign, values, first, hasAll ? sums.length : shared);
+    for (int cell = 0; !hasAll && cell < cells.length; cell++) {
       Floats.addWidened(
           sums, levelAt(cells[cell]), sign, values, first + levelAt(cell), slopes + BESIDE_SLOPES);
     }
