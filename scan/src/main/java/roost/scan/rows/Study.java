@@ -39,9 +39,7 @@ public final class Study {
   private @Nullable Samples diseaseSamples;
   private @Nullable List<Feature> features;
 
-  /**
-   * @param sampleLists the table's row for each column, or {@link Table#NO_ROW}
-   */
+  /** Each sample list has the table's row for each column, or {@link Table#NO_ROW}. */
   public static Study build(
       Table table, List<int[]> sampleLists, Budget budget, TaskContext context) throws IOException {
     return new Study(table, new Slots(table, sampleLists), budget, context);
