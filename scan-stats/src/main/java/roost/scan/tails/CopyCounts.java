@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.function.Supplier;
 import roost.scan.stats.LinearRow;
 import roost.scan.sums.CarrierBits;
+import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Carriers;
 import roost.scan.sums.Dosages;
 import roost.scan.sums.Listed;
@@ -28,6 +29,9 @@ final class CopyCounts implements LinearRow.Counter {
   /** So many units count as one dosage, which is less than a step of eight bits. */
   private static final int ALIKE = 64;
 
+  /** The carriers among so many slots are listed at once. */
+  private static final int LISTED = 2048;
+
   /** The strata, and none. */
   private static final int CODES = Strata.MOST + 1;
 
@@ -48,6 +52,12 @@ final class CopyCounts implements LinearRow.Counter {
   private final long[][] members = new long[Strata.MOST][0];
 
   private boolean hasMembers;
+
+  /** Each slot's stratum plus one, once that is needed. */
+  private byte[] codes = {};
+
+  private boolean hasCodes;
+  private final CarrierLister lister = new CarrierLister();
   private long[] any = {};
   private long[] both = {};
 
@@ -56,6 +66,7 @@ final class CopyCounts implements LinearRow.Counter {
     this.strata = strata;
     this.sizes = sizes;
     hasMembers = false;
+    hasCodes = false;
   }
 
   /** Takes how many of the phenotype's samples are called, and the called slots. */
@@ -101,19 +112,19 @@ final class CopyCounts implements LinearRow.Counter {
         }
       }
       case CarrierBits bits -> addBits(bits.words());
-      case Dosages(char[] units, _) -> addDosages(units);
+      case Dosages dosages -> addDosages(dosages);
     }
   }
 
   /** Like dosages of a stratum are first counted together, with one addition each. */
-  private void addDosages(char[] units) {
-    for (int first = 0; first < units.length; first += Byte.SIZE) {
-      long codes = strata.eightCodes(first);
-      int end = Math.min(units.length, first + Byte.SIZE);
-      for (int slot = first; slot < end; slot++, codes >>>= Byte.SIZE) {
-        alike[(units[slot] + ALIKE - 1) / ALIKE * CODES + ((int) codes & (CODES - 1))] +=
-            ONE_MORE + units[slot];
-      }
+  private void addDosages(Dosages dosages) {
+    if (!hasCodes) {
+      codes = strata.codes(codes);
+      hasCodes = true;
+    }
+    int end = Math.min(dosages.units().length, strata.words() * Long.SIZE);
+    for (int first = 0; first < end; first += LISTED) {
+      addAlike(lister.of(dosages, first, Math.min(end, first + LISTED)));
     }
     for (int at = CODES; at < alike.length; at++) {
       if (alike[at] > 0 && at % CODES > 0) {
@@ -122,6 +133,14 @@ final class CopyCounts implements LinearRow.Counter {
       }
     }
     Arrays.fill(alike, 0);
+  }
+
+  private void addAlike(Listed list) {
+    int[] slots = list.slots();
+    char[] units = list.units();
+    for (int i = list.from(); i < list.to(); i++) {
+      alike[(units[i] + ALIKE - 1) / ALIKE * CODES + codes[slots[i]]] += ONE_MORE + units[i];
+    }
   }
 
   private void addBits(long[] words) {

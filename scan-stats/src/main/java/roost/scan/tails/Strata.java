@@ -1,5 +1,7 @@
 package roost.scan.tails;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.stream.LongStream;
 
 /**
@@ -45,14 +47,19 @@ public record Strata(int count, int words, long[] planes) {
     return (int) code - 1;
   }
 
-  /** A byte for each of eight slots from a multiple of eight on: its stratum plus one. */
-  long eightCodes(int first) {
+  /** Each slot's stratum plus one, in an old array if that is long enough. */
+  byte[] codes(byte[] old) {
+    byte[] all = old.length < words * Long.SIZE ? new byte[words * Long.SIZE] : old;
+    ByteBuffer out = ByteBuffer.wrap(all).order(ByteOrder.LITTLE_ENDIAN);
     int bits = bitsFor(count);
-    long codes = 0;
-    for (int bit = 0, at = (first >>> 6) * bits; bit < bits && first >>> 6 < words; bit++) {
-      codes |= SPREAD[(int) (planes[at + bit] >>> first) & 0xff] << bit;
+    for (int first = 0; first < words * Long.SIZE; first += Byte.SIZE) {
+      long eight = 0;
+      for (int bit = 0, at = (first >>> 6) * bits; bit < bits; bit++) {
+        eight |= SPREAD[(int) (planes[at + bit] >>> first) & 0xff] << bit;
+      }
+      out.putLong(first, eight);
     }
-    return codes;
+    return all;
   }
 
   /** Gives one stratum's slots as bits. */

@@ -194,7 +194,8 @@ final class Models implements Residents.Sized {
   }
 
   List<Share> shares() {
-    return Share.of(groups.size(), (int) indexesOf(Phenotype.Kind.CASE_CONTROL).count());
+    int count = (int) indexesOf(Phenotype.Kind.CASE_CONTROL).count();
+    return Share.of(groups.size(), count, study.budget().slots());
   }
 
   /** Null if all phenotypes are linear. */

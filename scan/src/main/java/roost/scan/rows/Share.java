@@ -1,6 +1,7 @@
 package roost.scan.rows;
 
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -12,15 +13,31 @@ record Share(boolean linear, int from, int to) {
   private static final int LEAST_GROUPS = 4;
   private static final int LEAST_DISEASES = 96;
 
-  static List<Share> of(int groups, int diseases) {
-    return Stream.concat(cut(true, groups, LEAST_GROUPS), cut(false, diseases, LEAST_DISEASES))
+  /** Diseases are summed in panels of so many. */
+  private static final int PANEL = 32;
+
+  /** If there are more than cores, each core gets as many, so that a pass ends on all at once. */
+  static List<Share> of(int groups, int diseases, int cores) {
+    int linear = countOf(groups, LEAST_GROUPS);
+    int all = linear + countOf(diseases, LEAST_DISEASES);
+    int even = all - all % cores;
+    if (even >= 2 && even < all) {
+      long scaled = Math.round((double) linear * even / all);
+      linear = groups == 0 ? 0 : Math.clamp(scaled, 1, diseases == 0 ? even : even - 1);
+      all = even;
+    }
+    return Stream.concat(cut(true, groups, 1, linear), cut(false, diseases, PANEL, all - linear))
         .toList();
   }
 
-  /** The last share takes what is left over. */
-  private static Stream<Share> cut(boolean linear, int count, int least) {
-    int shares = count == 0 ? 0 : Math.max(1, count / least);
+  private static int countOf(int things, int least) {
+    return things == 0 ? 0 : Math.max(1, things / least);
+  }
+
+  private static Stream<Share> cut(boolean linear, int count, int unit, int shares) {
+    int units = Math.ceilDiv(count, unit);
+    IntUnaryOperator start = share -> Math.min(count, Math.ceilDiv(share * units, shares) * unit);
     return IntStream.range(0, shares)
-        .mapToObj(i -> new Share(linear, i * least, i == shares - 1 ? count : (i + 1) * least));
+        .mapToObj(share -> new Share(linear, start.applyAsInt(share), start.applyAsInt(share + 1)));
   }
 }

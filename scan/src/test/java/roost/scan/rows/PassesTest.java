@@ -2,6 +2,7 @@ package roost.scan.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -231,6 +232,26 @@ class PassesTest {
     for (String name : cohort.phenotypes) {
       assertThat(shared.text(name)).isEqualTo(alone.text(name));
       assertThat(shared.counts(name)).isEqualTo(alone.counts(name));
+    }
+  }
+
+  @Test
+  void sharesCoverEachPhenotypeOnceAndFillTheCoresEvenly() {
+    assertThat(Share.of(7, 800, 8))
+        .map(share -> share.to() - share.from())
+        .containsExactly(7, 128, 128, 96, 128, 96, 128, 96);
+    for (int cores = 1; cores <= 9; cores++) {
+      for (int groups = 0; groups < 60; groups++) {
+        for (int diseases = 0; diseases < 1500; diseases += 37) {
+          int[] reached = new int[2];
+          for (Share share : Share.of(groups, diseases, cores)) {
+            int kind = share.linear() ? 0 : 1;
+            assertTrue(share.from() == reached[kind] && share.to() > share.from());
+            reached[kind] = share.to();
+          }
+          assertThat(reached).containsExactly(groups, diseases);
+        }
+      }
     }
   }
 
