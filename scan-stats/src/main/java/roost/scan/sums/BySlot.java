@@ -19,10 +19,6 @@ final class BySlot {
   private final boolean hasUnits;
   private boolean isEmpty = true;
 
-  /** Keeps the reads of {@link #fetch} from being optimised away. */
-  @SuppressWarnings("unused")
-  private int fetched;
-
   BySlot(int slots, boolean hasUnits) {
     this.slots = slots;
     this.hasUnits = hasUnits;
@@ -73,7 +69,7 @@ final class BySlot {
     return isEmpty;
   }
 
-  /** Brings some slots' entries into the cache. In so short a loop, many are fetched at once. */
+  /** Brings some slots' entries into the cache. */
   void fetch(int[] chosen, int from, int to) {
     int any = 0;
     for (int i = from; i < to; i++) {
@@ -87,6 +83,6 @@ final class BySlot {
         any += units[first] + units[(first + end) >>> 1] + units[end];
       }
     }
-    fetched = any;
+    Fetch.keep(any);
   }
 }

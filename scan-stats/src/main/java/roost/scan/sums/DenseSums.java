@@ -71,7 +71,7 @@ public final class DenseSums {
   private final Packed genotypes = new Packed(VARIANTS);
   private final Packed covariates;
   private final List<Packed> residuals = new ArrayList<>();
-  private final double[] fetched = Layout.allocate(ROWS * Panel.MAX_WIDTH);
+  private final double[] buffer = Layout.allocate(ROWS * Panel.MAX_WIDTH);
   private final double[] unused = new double[2 * VARIANTS];
   private final DosageStrip strip;
   private final int[] chosen;
@@ -189,8 +189,8 @@ public final class DenseSums {
     int width = source.width();
     for (int done = 0; done < count; done += ROWS) {
       int size = Math.min(ROWS, count - done);
-      source.residuals().read((from + done) * width, size * width, fetched, 0);
-      residualsOf(panel, done).take(fetched, width, 0, IN_ORDER, 0, size);
+      source.residuals().read((from + done) * width, size * width, buffer, 0);
+      residualsOf(panel, done).take(buffer, width, 0, IN_ORDER, 0, size);
     }
   }
 
@@ -219,6 +219,7 @@ public final class DenseSums {
   private void addSlots(Subset subset, int number, int done, int firstSlot, int levelAt) {
     int size = Math.min(ROWS, subset.inTile.length - done);
     double[] sums = subset.sums[number];
+    Fetch.stretch(sums, 0, rowOfLevel(layout, 0) * VARIANTS);
     covariates.take(design.rows, layout.columns(), 1, subset.inTile, done, size);
     for (int lane = 0; lane < lanesOf(number); lane += STRIP) {
       genotypes.takeAndSum(

@@ -7,9 +7,6 @@ import java.util.List;
  * intercept of its own, which costs far less. Slots are in the order of their levels. Immutable.
  */
 public final class Design {
-  /** The doubles in a line of the cache. */
-  private static final int LINE = 8;
-
   private final Layout layout;
   private final char[] levels;
   private final int[] levelEnds;
@@ -48,19 +45,6 @@ public final class Design {
 
   public double covariate(int slot, int slope) {
     return rows[slot * layout.columns() + 1 + slope];
-  }
-
-  /** Brings some slots' rows into the cache, many at once. The caller must keep the result. */
-  long fetch(int[] slots, int from, int to) {
-    int columns = layout.columns();
-    long any = 0;
-    for (int column = 0; column < columns + LINE - 1; column += LINE) {
-      int within = Math.min(column, columns - 1);
-      for (int i = from; i < to; i++) {
-        any ^= Double.doubleToRawLongBits(rows[slots[i] * columns + within]);
-      }
-    }
-    return any;
   }
 
   /** A slot's linear predictor. The coefficients are the slopes, and then the intercepts. */

@@ -32,10 +32,6 @@ final class MinoritySums {
 
   private int[] ends = {};
 
-  /** Keeps the reads of rows that are only fetched from being optimised away. */
-  @SuppressWarnings("unused")
-  private long fetched;
-
   MinoritySums(Design design, FloatRows rows, TiledLists uncalledLists, TiledLists carrierLists) {
     this.design = design;
     this.uncalledLists = uncalledLists;
@@ -77,7 +73,7 @@ final class MinoritySums {
     Arrays.fill(ends, 0);
     for (int from = 0; from < size; from += FETCHED) {
       int to = Math.min(size, from + FETCHED);
-      fetched = design.fetch(slots, from, to);
+      Fetch.rows(design.rows, design.layout().columns(), slots, from, to);
       if (!carrying.isEmpty()) {
         carrying.fetch(slots, from, to);
         carriers.addSlots(carrying, slots, from, to);

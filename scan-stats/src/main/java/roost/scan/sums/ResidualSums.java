@@ -82,6 +82,7 @@ final class ResidualSums {
       addLone(slots, from, to, squaresAt, at);
       return;
     }
+    Fetch.stretch(sums, at, at + levelLength(layout, width));
     for (int start = from, count; start < to; start += count) {
       count = Math.min(to - start, Packed.ROWS);
       packedRows.take(rows, layout.slopes(), firstSlot, slots, start, count);

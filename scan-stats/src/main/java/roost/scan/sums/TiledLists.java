@@ -13,8 +13,8 @@ final class TiledLists {
   /** The stretches of so many variants are fetched at once. */
   private static final int FETCHED = 32;
 
-  /** The slots in a line of the cache. */
-  private static final int LINE = 16;
+  /** Beyond so many slots, the processor fetches a stretch by itself. */
+  private static final int MOST_FETCHED = 128;
 
   /** Takes a stretch of one variant's list, which is not empty. */
   @FunctionalInterface
@@ -29,10 +29,6 @@ final class TiledLists {
   private int[] starts = {};
 
   private int total;
-
-  /** Keeps the reads of {@link #fetch} from being optimised away. */
-  @SuppressWarnings("unused")
-  private int fetched;
 
   /** Takes the most slots in a tile. */
   TiledLists(Design design, int size) {
@@ -100,7 +96,7 @@ final class TiledLists {
   /** Each stretch would otherwise wait for memory by itself. */
   private void fetch(int row, int from, int to) {
     int any = 0;
-    for (int line = 0, longest = 1; line < longest; line += LINE) {
+    for (int line = 0, longest = 1; line < longest; line += Fetch.INTS_IN_LINE) {
       for (int variant = from; variant < to; variant++) {
         int start = starts[row + variant];
         int length = starts[row + lists.length + variant] - start;
@@ -108,11 +104,11 @@ final class TiledLists {
           int at = start + Math.min(line, length - 1);
           char[] units = lists[variant].units();
           any += lists[variant].slots()[at] + (units.length == 0 ? 0 : units[at]);
-          longest = Math.min(Math.max(longest, length + LINE - 1), 8 * LINE);
+          longest = Math.min(Math.max(longest, length + Fetch.INTS_IN_LINE - 1), MOST_FETCHED);
         }
       }
     }
-    fetched = any;
+    Fetch.keep(any);
   }
 
   void visitAll(Visitor visitor) {
