@@ -14,6 +14,7 @@ import java.io.SequenceInputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,6 +130,27 @@ class WriteTest extends ClusterTestBase {
       assertThat(outside.locate("/f" + i).get(0).replicas())
           .isEqualTo(outside.locate("/f" + i / 4 * 4).get(0).replicas());
     }
+  }
+
+  @Test
+  @Timeout(30)
+  void aQuickWriterOfSmallFilesHasItsNextHeadOpenABlockBeforeItMovesOn() throws Exception {
+    RoostClient outside = cluster.client(null);
+    for (int i = 0; i < 32; i++) {
+      write(outside, "/f" + i, bytes(32 << 10));
+    }
+    Optional<FakeWorker> readied = Optional.empty();
+    while (readied.isEmpty()) {
+      Thread.sleep(10);
+      readied =
+          cluster.workers.stream()
+              .filter(each -> each.writes.stream().anyMatch(write -> write.getOnlyBytes() == 0))
+              .findAny();
+    }
+
+    write(outside, "/moved", bytes(100));
+
+    assertThat(readied.get().writes.getLast().getOnlyBytes()).isEqualTo(Frames.storedLength(100));
   }
 
   @ParameterizedTest

@@ -56,7 +56,9 @@ public final class BlockWriter implements AutoCloseable {
     this.meta = meta;
     this.reader = reader;
     pipelines = new Pipelines(meta.rpc(), workers, throttle);
-    smallFiles = new SmallFiles(this, new UsualHead(workers, pipelines.suspects()));
+    smallFiles =
+        new SmallFiles(
+            this, new UsualHead(workers, pipelines.suspects(), pipelines::startReadying));
   }
 
   public Batch batch() {

@@ -28,7 +28,7 @@ import roost.wire.proto.WorkerInfo;
 final class HedgedWrite {
   private static final int MOST_TRIES = 5;
 
-  private record Synced(int number, List<Draft> drafts, long nanos) {}
+  private record Synced(int number, @Nullable WorkerInfo head, List<Draft> drafts, long nanos) {}
 
   /** What each try of one write has sent. */
   private static final class Race {
@@ -63,15 +63,14 @@ final class HedgedWrite {
     if (bytes > Patience.SMALL_BYTES) {
       return writeOnce(batch, null, contents, race, 1).drafts;
     }
-    WorkerInfo usual = usualHead.forWriteOf(bytes);
+    UsualHead.Heads heads = usualHead.forWriteOf(bytes);
     CompletionService<Synced> tries = new ExecutorCompletionService<>(Threads::start);
     try {
       Future<Synced> first = null;
       for (int started = 1; first == null; started++) {
         int number = started;
-        var unused =
-            tries.submit(
-                () -> writeOnce(batch, number == 1 ? usual : null, contents, race, number));
+        WorkerInfo head = number == 1 ? heads.first() : number == 2 ? heads.second() : null;
+        var unused = tries.submit(() -> writeOnce(batch, head, contents, race, number));
         // Each try waits twice as long, since what holds them up may be a full link.
         first =
             started < MOST_TRIES
@@ -80,8 +79,8 @@ final class HedgedWrite {
       }
       // A try fails only after it has been round the cluster, so the others are no better off.
       Synced synced = Pause.until(first);
-      if (synced.number > 1) {
-        usualHead.wasOvertaken();
+      if (synced.number > 1 && synced.head != null) {
+        usualHead.wasOvertaken(heads, synced.head);
       }
       patience.took(synced.nanos);
       List<StrayCopy> strays = race.decide(synced.number);
@@ -103,7 +102,7 @@ final class HedgedWrite {
         drafts.add(lane.endFile());
       }
       lane.sync();
+      return new Synced(number, lane.head(), drafts, System.nanoTime() - start);
     }
-    return new Synced(number, drafts, System.nanoTime() - start);
   }
 }

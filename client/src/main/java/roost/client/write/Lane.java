@@ -95,6 +95,10 @@ public final class Lane implements WritableByteChannel {
     window.sync(last);
   }
 
+  @Nullable WorkerInfo head() {
+    return window.head();
+  }
+
   @Override
   public boolean isOpen() {
     return open;

@@ -116,6 +116,19 @@ final class Pipelines {
     }
   }
 
+  /** Has a head open a block and its connections, in a session that writes nothing. */
+  void startReadying(WorkerInfo head) {
+    Threads.start(
+        () -> {
+          try {
+            borrow(head, suspects.names(), WriteRequest.newBuilder().setSmall(true).build())
+                .leave();
+          } catch (IOException ignored) {
+            // The first write meets the same failure, and goes elsewhere.
+          }
+        });
+  }
+
   /** One search for a head that lends a block. */
   private final class Search {
     private final List<String> tried = new ArrayList<>();

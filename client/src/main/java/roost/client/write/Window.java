@@ -205,11 +205,17 @@ final class Window {
     }
   }
 
+  /** That of the last session. */
+  @Nullable WorkerInfo head() {
+    return head;
+  }
+
   private WriteSession startSession(int onlyBytes) throws IOException {
     WriteRequest wish =
         WriteRequest.newBuilder()
             .setPreferGroup(blocksInGroup < BLOCKS_PER_GROUP ? group : 0)
             .setOnlyBytes(onlyBytes)
+            .setSmall(onlyBytes > 0 && onlyBytes <= Frames.FULL_BYTES)
             .addAllSealedBlocks(batch.strandedBlocks())
             .build();
     WriteSession started = pipelines.open(head, wish, batch::lacksRoom);

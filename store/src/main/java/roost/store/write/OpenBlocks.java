@@ -20,7 +20,8 @@ import roost.wire.proto.WriteRequest;
  *
  * <p>Sessions stay in one group until it has taken a megabyte, so that small files lie side by
  * side. Then the group that has waited longest gets its turn, so that groups fill evenly: tasks are
- * cut by group. A retired block is simply forgotten, and the metadata service seals it.
+ * cut by group. A small write opens no block for that. A retired block is simply forgotten, and the
+ * metadata service seals it.
  */
 public final class OpenBlocks {
   static final long TURN_BYTES = 1 << 20;
@@ -78,7 +79,8 @@ public final class OpenBlocks {
             .filter(block -> preferred == 0 || block.group() == preferred)
             .min(Comparator.comparingLong(block -> turn(block).ended()))
             .orElse(null);
-    if (best == null || (preferred == 0 && turn(best).ended() > 0 && mayLackAGroup())) {
+    boolean rotates = preferred == 0 && !request.getSmall();
+    if (best == null || (rotates && turn(best).ended() > 0 && mayLackAGroup())) {
       return null;
     }
     best.lent = true;

@@ -1,6 +1,5 @@
 package roost.store.write;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -14,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
+import roost.client.cluster.Patience;
 import roost.client.cluster.Pause;
 import roost.store.disk.LocalWorker;
 import roost.wire.Flights;
@@ -42,13 +41,6 @@ final class SmallWrites {
 
   /** Bounds the frames in memory. Further writers get sessions of their own. */
   private static final int MOST_WRITERS = 256;
-
-  /** A pass that takes this many times as long as usual lets the next one start beside it. */
-  private static final int TIMES_USUAL = 3;
-
-  private static final long SHORTEST_PATIENCE_NANOS = MILLISECONDS.toNanos(10);
-  private static final long LONGEST_PATIENCE_NANOS = MILLISECONDS.toNanos(100);
-  private static final int PASSES_REMEMBERED = 8;
 
   /** How long a pass waits for a writer's frames, before it fills their place with zeros. */
   private static final Duration WAIT_FOR_FRAMES = Duration.ofMillis(50);
@@ -85,7 +77,9 @@ final class SmallWrites {
   private final Receipts receipts;
   private final Flights<Seat> passes = new Flights<>(1, SEATS, this::pass);
   private final Semaphore room = new Semaphore(MOST_WRITERS);
-  private final AtomicLong usualNanos = new AtomicLong();
+
+  /** A pass that outlasts it lets the next one start beside it, which takes another block. */
+  private final Patience patience = new Patience(Duration.ofMillis(10));
 
   SmallWrites(LocalWorker localWorker, Rpc rpc, Receipts receipts) {
     this.localWorker = localWorker;
@@ -170,22 +164,20 @@ final class SmallWrites {
 
   private void pass(List<Seat> seats, Runnable makeRoom) {
     long start = System.nanoTime();
-    long patience =
-        Math.clamp(TIMES_USUAL * usualNanos.get(), SHORTEST_PATIENCE_NANOS, LONGEST_PATIENCE_NANOS);
-    CompletableFuture.delayedExecutor(patience, NANOSECONDS, Runnable::run).execute(makeRoom);
+    CompletableFuture.delayedExecutor(patience.current().toNanos(), NANOSECONDS, Runnable::run)
+        .execute(makeRoom);
     if (seats.size() == 1) {
       seats.getFirst().place.complete(Optional.empty());
       seats.getFirst().left.join();
     } else {
       share(seats);
     }
-    long took = Math.min(System.nanoTime() - start, patience);
-    usualNanos.updateAndGet(usual -> usual + (took - usual) / PASSES_REMEMBERED);
+    patience.took(System.nanoTime() - start);
   }
 
   private void share(List<Seat> seats) {
     WorkerInfo self = localWorker.self();
-    WriteRequest request = WriteRequest.newBuilder().setRack(self.getRack()).build();
+    WriteRequest request = WriteRequest.newBuilder().setRack(self.getRack()).setSmall(true).build();
     try (Exchange session = rpc.open(self.getAddress(), StoreMethods.WRITE, request, Rpc.SILENCE)) {
       session.timeout(Rpc.SILENCE, LONGEST_STALL);
       WriteAck outcome = write(deal(session.receive(WriteGrant.parser()), seats), session);

@@ -35,6 +35,13 @@ class OpenBlocksTest {
   }
 
   @Test
+  void aSmallWriteWaitsForNoNewBlockWhileOneIsFree() {
+    long block = write(ANY, 4 * MIB);
+    assertThat(write(WriteRequest.newBuilder().setSmall(true).build(), 10)).isEqualTo(block);
+    assertThat(write(ANY, 10)).isNotEqualTo(block);
+  }
+
+  @Test
   void aLentBlockIsLentToNobodyElse() {
     write(ANY, 10);
     assertThat(borrow(ANY).getBlock()).isNotEqualTo(borrow(ANY).getBlock());
