@@ -1,5 +1,7 @@
 package roost.scheduler.core.dispatch;
 
+import roost.scheduler.core.tasks.Divisions;
+import roost.wire.proto.Phase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,6 +35,11 @@ final class Stragglers {
   /** A map that decodes its input may take far longer than those that adopt. */
   private static final int PATIENCE_WHILE_ADOPTING = 3;
 
+  /** Among so many idle slots, a task that all wait for is worth running twice. */
+  private static final int SLOTS_TO_SPARE = 100;
+
+  private static final long LONE_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final double STARVED_SHARE = 0.5;
   private static final double SLOWNESS = 1.5;
   private static final int TASKS_PER_BACKUP = 8;
   private static final int MOST_COMPARED_REDUCES = 2000;
@@ -57,6 +64,9 @@ final class Stragglers {
     }
     long now = context.now();
     double pace = paceOf(job, taskSet, now);
+    if (pace > 0) {
+      bringHome(job, taskSet, pace, idle);
+    }
     // A pace of running attempts may be the slow one's own.
     boolean unpaced = pace == 0 || taskSet.nanosPerCost() == 0;
     List<Attempt> slow = new ArrayList<>();
@@ -70,7 +80,7 @@ final class Stragglers {
           taskSet.kill(attempt);
         }
       } else if ((pace > 0 && isSlow(attempt, pace))
-          || (unpaced && lingers(job, attempt))
+          || (unpaced && lingers(job, attempt, idle))
           || (job.adopts(taskSet) && adoptsSlowly(attempt))) {
         slow.add(attempt);
       }
@@ -96,6 +106,28 @@ final class Stragglers {
       if (worker != null) {
         launcher.launch(job, attempt.task, worker, Lane.SLOT);
         room--;
+      }
+    }
+  }
+
+  /**
+   * A reduce that waits for its records away from their home most likely waits for a link. Dividing
+   * it would not help, and at the home it needs none.
+   */
+  private void bringHome(Job job, TaskSet taskSet, double pace, IdleWorkers idle) {
+    for (Attempt away : List.copyOf(taskSet.running())) {
+      Task task = away.task;
+      if (away.isReducing()
+          && task.attempts.size() == 1
+          && Divisions.readsItsKeys(task)
+          && away.inputWaitShare(context.now()) > STARVED_SHARE
+          && isSlow(away, pace)) {
+        List<String> home = job.places.holdersOf(task);
+        Worker worker =
+            home.isEmpty() || home.contains(away.worker.name()) ? null : idle.among(home, task);
+        if (worker != null && job.shuffle.reads.isReady(task)) {
+          launcher.launch(job, task, worker, Lane.SLOT);
+        }
       }
     }
   }
@@ -136,13 +168,23 @@ final class Stragglers {
   }
 
   /** Until some attempt of its phase has ended, any that advances may be as fast as can be. */
-  private boolean lingers(Job job, Attempt attempt) {
+  private boolean lingers(Job job, Attempt attempt, IdleWorkers idle) {
     long now = context.now();
-    long patience = UNPACED_NANOS * (job.adopts(attempt.taskSet) ? PATIENCE_WHILE_ADOPTING : 1);
+    long patience =
+        holdsUpAll(job, attempt) && idle.slotsLeft() >= SLOTS_TO_SPARE
+            ? LONE_NANOS
+            : UNPACED_NANOS * (job.adopts(attempt.taskSet) ? PATIENCE_WHILE_ADOPTING : 1);
     return attempt.stalled(now) > patience
         || (attempt.taskSet.nanosPerCost() > 0
             && attempt.elapsed(now) > patience
             && attempt.remaining(now) > patience);
+  }
+
+  /** Whether it is the check or the gatherer of a job that could use all those slots. */
+  private static boolean holdsUpAll(Job job, Attempt attempt) {
+    return attempt.taskSet.tasks.size() == 1
+        && (attempt.task.phase == Phase.SAMPLE || attempt.task.phase == Phase.GATHER)
+        && job.plan.reduces() >= SLOTS_TO_SPARE;
   }
 
   /**

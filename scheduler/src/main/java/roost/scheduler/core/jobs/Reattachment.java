@@ -34,6 +34,12 @@ final class Reattachment {
   }
 
   void reconcile(Job job, Worker worker, Attach attach) {
+    Set<Integer> partitions =
+        attach.getHomesList().stream()
+            .filter(home -> home.getJob() == job.id)
+            .flatMap(home -> home.getPartitionsList().stream())
+            .collect(Collectors.toCollection(TreeSet::new));
+    job.shuffle.returned(worker, partitions);
     job.shuffle.briefings.repeatTo(worker);
     if (attach.getJobsList().contains(job.id)) {
       job.shuffle.briefings.involve(worker);
@@ -41,12 +47,7 @@ final class Reattachment {
     reconcileAttempts(job, worker, attach.getRunningList());
     if (job.plan.reduces() > 0) {
       reconcileOutputs(job, worker, attach.getHeldMapsList());
-      job.shuffle.attached(
-          worker,
-          attach.getHomesList().stream()
-              .filter(home -> home.getJob() == job.id)
-              .flatMap(home -> home.getPartitionsList().stream())
-              .collect(Collectors.toCollection(TreeSet::new)));
+      job.shuffle.attached(worker, partitions);
     }
     if (job.crew.hasOtherCode(worker)) {
       // It may have been upgraded too quickly to be given up.

@@ -64,6 +64,12 @@ public final class Briefings {
     }
   }
 
+  /** It gets no amendments, which a new session can't read, until it is involved again. */
+  void forget(Worker worker) {
+    involved.remove(worker);
+    homes.remove(worker);
+  }
+
   void listOutputsFor(Worker home) {
     if (wantingList.add(home) && homes.contains(home)) {
       sendOutputs(home);

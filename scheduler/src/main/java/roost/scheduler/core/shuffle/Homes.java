@@ -112,6 +112,11 @@ final class Homes {
     }
   }
 
+  /** Whether any home has said that it has all of the partition, of whatever outputs. */
+  boolean isFilled(int partition) {
+    return readyDigests.get(partition) != null;
+  }
+
   void vacate(Worker worker) {
     partitionsOn(worker).forEach(partition -> move(partition, null));
   }

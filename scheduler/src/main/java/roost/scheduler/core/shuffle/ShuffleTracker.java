@@ -1,5 +1,6 @@
 package roost.scheduler.core.shuffle;
 
+import java.util.HashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,6 +46,9 @@ public final class ShuffleTracker {
   /** Every home makes new plans from each change, so small ones are gathered. */
   private static final long OUTPUTS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** After so long, the new home may have more of a partition than the one that fell silent. */
+  private static final long BRIEF_ABSENCE_NANOS = Duration.ofSeconds(20).toNanos();
+
   public final MapSources sources;
   public final Briefings briefings;
   public final KeptSurvey kept;
@@ -61,6 +65,12 @@ public final class ShuffleTracker {
 
   /** Outputs that their holders could not deliver, and may yet offer again at an attach. */
   private final Set<Long> damaged = new HashSet<>();
+
+  /** When each was first lost. One that keeps falling silent gets nothing back. */
+  private final Map<Worker, Long> lostAt = new HashMap<>();
+
+  /** The partitions that they had then. */
+  private final Map<Integer, Worker> formerHomes = new HashMap<>();
 
   private JobRecord record;
 
@@ -249,6 +259,26 @@ public final class ShuffleTracker {
             : sources.agreesWith(map.index, held.getDigest()));
   }
 
+  /**
+   * Gives a worker that was silent for a moment the partitions that it still has, and that others
+   * are yet to fill. That must come before it hears where they went, and drops them.
+   */
+  public void returned(Worker worker, Set<Integer> partitions) {
+    List<Integer> back =
+        partitions.stream()
+            .filter(each -> formerHomes.remove(each, worker))
+            .filter(each -> homes.of(each) != null && !homes.isFilled(each))
+            .toList();
+    if (!back.isEmpty()
+        && crew.employs(worker)
+        && context.now() - lostAt.getOrDefault(worker, 0L) < BRIEF_ABSENCE_NANOS) {
+      back.forEach(partition -> homes.move(partition, worker));
+      briefings.forget(worker);
+      setupChanged = true;
+      announceSetup();
+    }
+  }
+
   /** A worker has a new session, in which it is still home to these partitions. */
   public void attached(Worker worker, Set<Integer> partitions) {
     // It says again what is ready, and its address may be new.
@@ -266,6 +296,8 @@ public final class ShuffleTracker {
 
   /** The job can no longer count on this worker's outputs or partitions. */
   public void lost(Worker worker) {
+    homes.partitionsOn(worker).forEach(partition -> formerHomes.put(partition, worker));
+    lostAt.putIfAbsent(worker, context.now());
     sources.mapsOn(worker).forEach(sources::orphan);
     setupChanged |= mappers.remove(worker);
     kept.forget(worker);

@@ -69,6 +69,31 @@ class PiecesAwayTest {
     assertThat(script.only(Phase.FRAGMENT).worker()).isEqualTo(first.worker());
   }
 
+  @Test
+  void aPieceThatWaitsForItsRecordsAwayRunsAgainAtItsIdleHome() {
+    begin(3, Duration.ofSeconds(10));
+    script.pass(Duration.ofSeconds(1));
+    Run atHome = script.running(REDUCE).getFirst();
+    Run away = script.running(REDUCE).getLast();
+    script.finish(atHome);
+    script.pass(Duration.ofSeconds(1));
+    script.finish(script.running(REDUCE).getLast());
+
+    for (int second = 0; second < 3; second++) {
+      AttemptProgress.Builder progress =
+          AttemptProgress.newBuilder()
+              .setAttempt(away.id())
+              .setFraction(second / 40f)
+              .setInputWaitMillis(1000L * second);
+      script.say(away.worker(), WorkerEvent.newBuilder().setProgress(progress));
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(script.running(REDUCE))
+        .extracting(Run::worker)
+        .containsExactly(away.worker(), atHome.worker());
+  }
+
   private void begin(int pieces, Duration each) {
     JobRecord job =
         script.submit(

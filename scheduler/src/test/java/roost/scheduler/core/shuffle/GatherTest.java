@@ -1,5 +1,7 @@
 package roost.scheduler.core.shuffle;
 
+import java.util.stream.IntStream;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.scheduler.Inputs.extent;
 import static roost.scheduler.Inputs.file;
@@ -55,6 +57,18 @@ class GatherTest {
     script.collectAt(home.getWorker().getName());
 
     assertThat(script.only(GATHER).worker()).isEqualTo(home.getWorker().getName());
+  }
+
+  @Test
+  void aLateGathererThatKeepsHundredsIdleGetsABackupSoon() {
+    Script large = new Script(IntStream.range(0, 200).mapToObj(i -> "a" + i).toArray(String[]::new));
+    large.submit(SPEC.clone().setReduces(200));
+    large.finishAll(MAP);
+
+    large.pass(Duration.ofSeconds(2));
+    assertThat(large.running(GATHER)).hasSize(1);
+    large.pass(Duration.ofSeconds(2));
+    assertThat(large.running(GATHER)).hasSize(2);
   }
 
   @Test

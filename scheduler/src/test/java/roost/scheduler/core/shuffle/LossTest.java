@@ -1,5 +1,7 @@
 package roost.scheduler.core.shuffle;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.scheduler.Inputs.spec;
 import static roost.scheduler.core.Script.EPOCH;
@@ -44,6 +46,31 @@ class LossTest {
     assertThat(script.lastOrder("a2", KindCase.SETUP).getSetup().getHomesList())
         .extracting(home -> home.getWorker().getName())
         .containsOnly("a2", "b1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "30, false"})
+  void aHomeThatWasSilentOnlyBrieflyKeepsItsPartitions(int seconds, boolean keeps) {
+    script.submit(spec().setMaps(6).setReduces(3));
+    List<Integer> partitions = partitionsAt("a1", "a2");
+    script.kill("a1");
+    script.pass(Duration.ofSeconds(seconds));
+    script.ordersTo("a1").clear();
+
+    Attach.Builder hello = hello("a1").addJobs(JOB);
+    hello.addHomesBuilder().setJob(JOB).addAllPartitions(partitions);
+    script.attach(hello);
+
+    assertThat(partitionsAt("a1", "a2")).isEqualTo(keeps ? partitions : List.of());
+    assertThat(script.ordersTo("a1").getFirst().getSetup().getHomesList())
+        .isEqualTo(script.setupOf("a2").getHomesList());
+  }
+
+  private List<Integer> partitionsAt(String home, String asToldTo) {
+    return script.setupOf(asToldTo).getHomesList().stream()
+        .filter(each -> each.getWorker().getName().equals(home))
+        .flatMap(each -> each.getPartitionsList().stream())
+        .toList();
   }
 
   @Test
