@@ -1,7 +1,5 @@
 package roost.scheduler.core.dispatch;
 
-import roost.scheduler.core.tasks.Divisions;
-import roost.wire.proto.Phase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,12 +7,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.jobs.Job;
 import roost.scheduler.core.tasks.Attempt;
+import roost.scheduler.core.tasks.Divisions;
 import roost.scheduler.core.tasks.Task;
 import roost.scheduler.core.tasks.TaskSet;
 import roost.scheduler.core.workers.Context;
 import roost.scheduler.core.workers.Roster;
 import roost.scheduler.core.workers.Worker;
 import roost.scheduler.slots.Lane;
+import roost.wire.proto.Phase;
 
 /**
  * Uses idle slots to back up the attempts that a fresh one would clearly beat. A backup is more

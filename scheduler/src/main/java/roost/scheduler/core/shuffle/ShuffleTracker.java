@@ -1,9 +1,9 @@
 package roost.scheduler.core.shuffle;
 
-import java.util.HashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

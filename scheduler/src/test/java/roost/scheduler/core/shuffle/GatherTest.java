@@ -1,7 +1,5 @@
 package roost.scheduler.core.shuffle;
 
-import java.util.stream.IntStream;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.scheduler.Inputs.extent;
 import static roost.scheduler.Inputs.file;
@@ -13,7 +11,9 @@ import static roost.wire.proto.Phase.GATHER;
 import static roost.wire.proto.Phase.MAP;
 import static roost.wire.proto.Phase.REDUCE;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,7 +61,8 @@ class GatherTest {
 
   @Test
   void aLateGathererThatKeepsHundredsIdleGetsABackupSoon() {
-    Script large = new Script(IntStream.range(0, 200).mapToObj(i -> "a" + i).toArray(String[]::new));
+    Script large =
+        new Script(IntStream.range(0, 200).mapToObj(i -> "a" + i).toArray(String[]::new));
     large.submit(SPEC.clone().setReduces(200));
     large.finishAll(MAP);
 

@@ -1,7 +1,5 @@
 package roost.scheduler.core.shuffle;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.scheduler.Inputs.spec;
 import static roost.scheduler.core.Script.EPOCH;
@@ -15,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
 import roost.scheduler.core.events.Event;
