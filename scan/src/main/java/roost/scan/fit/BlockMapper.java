@@ -12,10 +12,10 @@ import roost.scan.support.DoubleStore;
 /** Takes one block through level 0. The largest go first, so that the maps end together. */
 public final class BlockMapper implements Mapper<Split, Parcel, Bytes> {
   /** Beside the calls: a full block's products, factors and weights. */
-  private static final long OTHER_BYTES = 80 << 20;
+  private static final long OTHER_BYTES = 140 << 20;
 
   /** The targets may take this share of a machine's heap, and then lie in files. */
-  private static final int TARGETS_SHARE = 8;
+  private static final int TARGETS_SHARE = 4;
 
   private final TaskContext context;
   private final Fit fit;

@@ -10,17 +10,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import roost.scan.fit.Places.Chunk;
 import roost.scan.fit.Targets.Target;
 import roost.scan.stats.Vectors;
+import roost.scan.support.Indexes;
 
 /**
  * One block's ridge regressions. The variants' residuals on the covariates are never formed: their
- * products follow from those of the calls, and their scale goes into each one's penalty.
+ * products follow from those of the calls, and their scale goes into each one's penalty. Folds and
+ * tiles share no sum, so a machine's idle cores take some of them.
  */
 final class LevelZero {
   /** So many phenotypes and probes share a pass over the calls, and the factors. */
   private static final int GROUP = 256;
+
+  private static final int TILES_AT_ONCE = 8;
 
   /** Floats can't tell less than this share of a variant's squares from nothing. */
   private static final double NOTHING_LEFT = 1e-5;
@@ -58,9 +63,6 @@ final class LevelZero {
   private final int covariates;
   private final Triangle[] products = new Triangle[FOLDS];
 
-  /** A strip of the variants' rows, and then of the covariates'. */
-  private final float[] strip;
-
   LevelZero(Cohort cohort, CallBlock block, int allVariants, Runnable progress) {
     this.cohort = cohort;
     this.block = block;
@@ -69,8 +71,12 @@ final class LevelZero {
     chunks = cohort.places().chunks();
     variants = block.size();
     covariates = cohort.columns().size();
-    strip = new float[(variants + covariates + Kernels.FLOAT_ROWS) * STRIP];
-    Arrays.setAll(products, fold -> block.products(fold, progress));
+    Arrays.parallelSetAll(products, fold -> block.products(fold, progress));
+  }
+
+  /** For a strip of the variants' rows, and then of the covariates'. */
+  private float[] newStrip() {
+    return new float[(variants + covariates + Kernels.FLOAT_ROWS) * STRIP];
   }
 
   void run(List<Target> phenotypes, Probes probes, Sink sink) throws IOException {
@@ -90,7 +96,7 @@ final class LevelZero {
     List<Target> group = new ArrayList<>(phenotypes);
     group.addAll(first == 0 ? probes.ofEveryone() : List.of());
     int predicted = group.size();
-    List<Probes.Masked> masked = phenotypes.stream().map(probes::among).toList();
+    List<Probes.Masked> masked = phenotypes.parallelStream().map(probes::among).toList();
     masked.forEach(each -> group.addAll(each.targets()));
     Group fits = new Group(group, crossProducts(group));
     float[] kinship = new float[TILE];
@@ -106,8 +112,11 @@ final class LevelZero {
             Arrays.fill(kinship, 0);
           }
         };
+    List<float[][]> byFold =
+        IntStream.range(0, FOLDS).parallel().mapToObj(fits::weightsWithout).toList();
+    float[][][] room = new float[TILES_AT_ONCE][predicted][SHARES * TILE];
     for (int fold = 0; fold < FOLDS; fold++) {
-      float[][] weights = fits.weightsWithout(fold);
+      float[][] weights = byFold.get(fold);
       for (int i = 0; i < phenotypes.size(); i++) {
         double[] explained = new double[SHARES];
         for (int probe = 0; probe < probes.count(); probe++) {
@@ -116,7 +125,7 @@ final class LevelZero {
         }
         sink.weights(first + i, fold, joined(weights[i], explained, masked.get(i).squares()));
       }
-      predict(fold, Arrays.copyOf(weights, predicted), tiles);
+      predict(fold, Arrays.copyOf(weights, predicted), room, tiles);
     }
   }
 
@@ -130,12 +139,19 @@ final class LevelZero {
 
   /** By fold and variant: the products with the covariates' columns, and then with the targets. */
   private double[][][] crossProducts(List<Target> group) {
+    double[][][] cross = new double[FOLDS][][];
+    Arrays.parallelSetAll(cross, fold -> crossProducts(group, fold));
+    return cross;
+  }
+
+  private double[][] crossProducts(List<Target> group, int fold) {
     int width = covariates + group.size();
-    double[][][] cross = new double[FOLDS][variants][width];
+    double[][] cross = new double[variants][width];
+    float[] strip = newStrip();
     int panels = Math.ceilDiv(width, STRIP);
     float[][] values = new float[panels][Places.CHUNK * STRIP];
     float[][] sums = new float[panels][Kernels.roundUp(variants, Kernels.FLOAT_ROWS) * STRIP];
-    for (int c = 0; c < chunks.size(); c++) {
+    for (int c : chunksOf(fold)) {
       Chunk chunk = chunks.get(c);
       interleave(group, chunk, values);
       for (int offset = 0; offset < chunk.length(); offset += STRIP) {
@@ -146,12 +162,16 @@ final class LevelZero {
           }
         }
         if ((offset + STRIP) % TILE == 0) {
-          moveSums(sums, cross[chunk.fold()]);
+          moveSums(sums, cross);
         }
       }
       progress.run();
     }
     return cross;
+  }
+
+  private int[] chunksOf(int fold) {
+    return Indexes.below(chunks.size(), c -> chunks.get(c).fold() == fold);
   }
 
   /** Lays a chunk's columns out in panels, place after place. */
@@ -178,24 +198,40 @@ final class LevelZero {
     }
   }
 
-  private void predict(int fold, float[][] weights, Tiles tiles) throws IOException {
-    float[][] predicted = new float[weights.length][SHARES * TILE];
-    for (int c = 0; c < chunks.size(); c++) {
+  /** Takes room for some tiles' predictions. */
+  private void predict(int fold, float[][] weights, float[][][] room, Tiles tiles)
+      throws IOException {
+    for (int c : chunksOf(fold)) {
       Chunk chunk = chunks.get(c);
-      for (int offset = 0; chunk.fold() == fold && offset < chunk.length(); offset += STRIP) {
-        block.expand(c, offset, strip);
-        Kernels.narrow(cohort.columns(), chunk.from() + offset, strip, variants * STRIP);
-        int depth = variants + covariates;
-        for (int i = 0; i < weights.length; i++) {
-          Kernels.add(
-              weights[i], 0, 1, SHARES, strip, 0, depth, predicted[i], offset % TILE * SHARES);
-        }
-        for (int i = 0; (offset + STRIP) % TILE == 0 && i < weights.length; i++) {
-          tiles.take(i, (chunk.from() + offset) / TILE, predicted[i]);
-          Arrays.fill(predicted[i], 0);
+      for (int from = 0; from < chunk.length(); from += room.length * TILE) {
+        int first = from;
+        int count = Math.min(room.length, (chunk.length() - from) / TILE);
+        IntStream.range(0, count)
+            .parallel()
+            .forEach(tile -> predictTile(c, first + tile * TILE, weights, room[tile]));
+        for (int tile = 0; tile < count; tile++) {
+          for (int i = 0; i < weights.length; i++) {
+            tiles.take(i, (chunk.from() + first) / TILE + tile, room[tile][i]);
+          }
         }
       }
       progress.run();
+    }
+  }
+
+  private void predictTile(int chunk, int first, float[][] weights, float[][] into) {
+    float[] strip = newStrip();
+    for (float[] values : into) {
+      Arrays.fill(values, 0);
+    }
+    for (int offset = 0; offset < TILE; offset += STRIP) {
+      block.expand(chunk, first + offset, strip);
+      int place = chunks.get(chunk).from() + first + offset;
+      Kernels.narrow(cohort.columns(), place, strip, variants * STRIP);
+      for (int i = 0; i < weights.length; i++) {
+        Kernels.add(
+            weights[i], 0, 1, SHARES, strip, 0, variants + covariates, into[i], offset * SHARES);
+      }
     }
   }
 
