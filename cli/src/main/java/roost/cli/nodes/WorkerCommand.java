@@ -35,6 +35,7 @@ public final class WorkerCommand implements Callable<Integer> {
           "-XX:-UseSerialGC",
           "-XX:+UseParallelGC",
           "-XX:GCTimeRatio=19",
+          "-XX:MinHeapDeltaBytes=128m", // Else its threads touch new memory one after another.
           "-XX:+UseTransparentHugePages");
 
   /** The usual third would leave too little of such a heap for what tasks keep. */
