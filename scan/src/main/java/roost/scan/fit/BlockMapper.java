@@ -64,7 +64,6 @@ public final class BlockMapper implements Mapper<Split, Parcel, Bytes> {
   private static final class Sender implements LevelZero.Sink {
     private final int block;
     private final Emitter<Parcel, Bytes> out;
-    private final PackedTile packed = new PackedTile();
     private Bytes value = new Bytes();
 
     Sender(int block, Emitter<Parcel, Bytes> out) {
@@ -73,8 +72,8 @@ public final class BlockMapper implements Mapper<Split, Parcel, Bytes> {
     }
 
     @Override
-    public void predictions(int phenotype, int tile, float[] values) throws IOException {
-      out.emit(new Parcel(phenotype, false, tile, block), packed.pack(values));
+    public void predictions(int phenotype, int tile, Bytes packed) throws IOException {
+      out.emit(new Parcel(phenotype, false, tile, block), packed);
     }
 
     @Override

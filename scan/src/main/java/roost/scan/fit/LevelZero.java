@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import roost.api.Bytes;
 import roost.scan.fit.Places.Chunk;
 import roost.scan.fit.Targets.Target;
 import roost.scan.stats.Vectors;
@@ -35,8 +36,7 @@ final class LevelZero {
 
   /** Takes the results. The arrays are reused. */
   interface Sink {
-    /** For each strip of the tile, a row for each share. */
-    void predictions(int phenotype, int tile, float[] values) throws IOException;
+    void predictions(int phenotype, int tile, Bytes packed) throws IOException;
 
     /**
      * For each variant and then each covariate column, a weight for each share. Last, for each
@@ -48,10 +48,30 @@ final class LevelZero {
     void kinship(int tile, float[] values) throws IOException;
   }
 
-  /** Takes a tile's predictions, target after target. */
+  /** Takes a tile's predictions. */
   @FunctionalInterface
   private interface Tiles {
-    void take(int target, int tile, float[] values) throws IOException;
+    void take(int tile, Predicted predicted) throws IOException;
+  }
+
+  /** One tile's predictions. It is reused. */
+  private static final class Predicted {
+    /** By target: for each strip of the tile, a row for each share. */
+    final float[][] values;
+
+    /** The same of the phenotypes, which are the first targets. */
+    final Bytes[] packed;
+
+    private final PackedTile packer = new PackedTile();
+
+    Predicted(int targets, int phenotypes) {
+      values = new float[targets][SHARES * TILE];
+      packed = new Bytes[phenotypes];
+    }
+
+    void pack() {
+      Arrays.setAll(packed, i -> Bytes.of(packer.pack(values[i]).copy()));
+    }
   }
 
   private final Cohort cohort;
@@ -99,22 +119,23 @@ final class LevelZero {
     List<Probes.Masked> masked = phenotypes.parallelStream().map(probes::among).toList();
     masked.forEach(each -> group.addAll(each.targets()));
     Group fits = new Group(group, crossProducts(group));
-    float[] kinship = new float[TILE];
     Tiles tiles =
-        (target, tile, values) -> {
-          if (target < phenotypes.size()) {
-            sink.predictions(first + target, tile, values);
-            return;
+        (tile, made) -> {
+          for (int i = 0; i < phenotypes.size(); i++) {
+            sink.predictions(first + i, tile, made.packed[i]);
           }
-          probes.addKinship(target - phenotypes.size(), tile, values, kinship);
-          if (target == predicted - 1) {
+          if (predicted > phenotypes.size()) {
+            float[] kinship = new float[TILE];
+            for (int i = phenotypes.size(); i < predicted; i++) {
+              probes.addKinship(i - phenotypes.size(), tile, made.values[i], kinship);
+            }
             sink.kinship(tile, kinship);
-            Arrays.fill(kinship, 0);
           }
         };
     List<float[][]> byFold =
         IntStream.range(0, FOLDS).parallel().mapToObj(fits::weightsWithout).toList();
-    float[][][] room = new float[TILES_AT_ONCE][predicted][SHARES * TILE];
+    Predicted[] room = new Predicted[TILES_AT_ONCE];
+    Arrays.setAll(room, _ -> new Predicted(predicted, phenotypes.size()));
     for (int fold = 0; fold < FOLDS; fold++) {
       float[][] weights = byFold.get(fold);
       for (int i = 0; i < phenotypes.size(); i++) {
@@ -199,7 +220,7 @@ final class LevelZero {
   }
 
   /** Takes room for some tiles' predictions. */
-  private void predict(int fold, float[][] weights, float[][][] room, Tiles tiles)
+  private void predict(int fold, float[][] weights, Predicted[] room, Tiles tiles)
       throws IOException {
     for (int c : chunksOf(fold)) {
       Chunk chunk = chunks.get(c);
@@ -210,17 +231,16 @@ final class LevelZero {
             .parallel()
             .forEach(tile -> predictTile(c, first + tile * TILE, weights, room[tile]));
         for (int tile = 0; tile < count; tile++) {
-          for (int i = 0; i < weights.length; i++) {
-            tiles.take(i, (chunk.from() + first) / TILE + tile, room[tile][i]);
-          }
+          tiles.take((chunk.from() + first) / TILE + tile, room[tile]);
         }
       }
       progress.run();
     }
   }
 
-  private void predictTile(int chunk, int first, float[][] weights, float[][] into) {
+  private void predictTile(int chunk, int first, float[][] weights, Predicted made) {
     float[] strip = newStrip();
+    float[][] into = made.values;
     for (float[] values : into) {
       Arrays.fill(values, 0);
     }
@@ -233,6 +253,7 @@ final class LevelZero {
             weights[i], 0, 1, SHARES, strip, 0, variants + covariates, into[i], offset * SHARES);
       }
     }
+    made.pack();
   }
 
   /** The regressions of some phenotypes. */

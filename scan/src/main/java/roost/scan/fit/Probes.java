@@ -132,7 +132,7 @@ final class Probes {
    * Adds to each place of a tile the product of a probe and its prediction, over the probes' mean
    * square.
    *
-   * @param predicted as {@link LevelZero.Sink#predictions} has them
+   * @param predicted for each strip of the tile, a row for each share
    */
   void addKinship(int probe, int tile, float[] predicted, float[] into) {
     for (int i = 0; meanSquare > NOTHING_LEFT && i < TILE; i++) {

@@ -163,6 +163,7 @@ final class Residents<M extends Residents.Sized> {
     return heapBytes - byLine.values().stream().mapToLong(resident -> resident.bytes).sum();
   }
 
+  @SuppressWarnings("WaitNotInLoop") // Its caller has the loop.
   private void await(TaskContext context) throws InterruptedIOException {
     try {
       wait(PROGRESS_MILLIS);
