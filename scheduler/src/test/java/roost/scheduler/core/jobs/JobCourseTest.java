@@ -151,6 +151,20 @@ class JobCourseTest {
   }
 
   @Test
+  void aSlowStartDoesNotCountForTheTimeLeft() {
+    script.submit(spec().setMaps(1).setReduces(2));
+    script.finishAll(MAP);
+    for (int second = 1; second <= 70; second++) {
+      float fraction = second <= 60 ? second / 2000f : 0.03f + (second - 60) / 40f;
+      script.running(REDUCE).forEach(run -> script.progress(run, fraction));
+      script.pass(Duration.ofSeconds(1));
+      assertThat(script.core.report(JOB).getSecondsLeft()).isLessThan(40);
+    }
+
+    assertThat(script.core.report(JOB).getSecondsLeft()).isBetween(27.0, 31.0);
+  }
+
+  @Test
   void resultsThatArriveDuringACommandShareTheNext() {
     script.submit(spec().setMaps(3).setReduces(0));
     script.finishAll(MAP);
