@@ -58,6 +58,9 @@ final class MinoritySums {
       carrying.take(carrierLists);
       isTurned = true;
     }
+    if (uncalled.isEmpty() && carrying.isEmpty()) {
+      return;
+    }
     for (int slot = minority.nextSetBit(0); slot >= 0; ) {
       int end = design.endOfLevel(slot);
       int size = 0;

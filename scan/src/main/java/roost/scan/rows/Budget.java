@@ -46,14 +46,14 @@ public record Budget(long task, long machine) {
     return task / 8;
   }
 
-  /** For their sums against one panel, and as much again for those over their spans. */
+  /** For a pass's sums against one panel. Its spans' and its lists' may each take as much. */
   long sums() {
     return task / 16;
   }
 
   /** For the rows that wait for their block's end. */
   long rows() {
-    return task / 10;
+    return task / 12;
   }
 
   /** For the ranks of the covariates among sets of samples. */

@@ -8,21 +8,19 @@ import roost.scan.casecontrol.DiseaseTester;
 import roost.scan.casecontrol.Diseases;
 import roost.scan.sums.BlockSums;
 
-/** Tests blocks of variants against one set of models, of both kinds. Not thread-safe. */
+/** Tests variants against one contig's diseases, and knows how many fit. Not thread-safe. */
 final class ContigTester {
   private static final int MOST_VARIANTS = 4096;
 
   private final Study study;
   private final Models models;
   private final RowFilters filters;
-  private final BlockTester linear;
   private final @Nullable DiseaseTester diseases;
 
   ContigTester(Study study, Models models, RowFilters filters, Runnable progress) {
     this.study = study;
     this.models = models;
     this.filters = filters;
-    linear = new BlockTester(study, progress);
     Diseases fitted = models.diseases();
     diseases =
         fitted == null
@@ -36,7 +34,7 @@ final class ContigTester {
     return new Block.Room(
         Math.clamp(budget.sums() / bytesPerVariant(), 1, MOST_VARIANTS),
         Math.max(1, budget.sums() / bytesForSpans()),
-        Math.max(1, budget.block() / 2));
+        Math.max(1, budget.sums()));
   }
 
   /** The heap that the sums of each variant take. */
@@ -65,12 +63,8 @@ final class ContigTester {
 
   /** Hands each row to its block. */
   void test(Core.Task task, Share share, Core core) throws IOException {
-    if (share.linear()) {
-      linear.test(task, models.groups().subList(share.from(), share.to()));
-    } else {
-      DiseaseRows rows = new DiseaseRows(study, core, task);
-      requireNonNull(diseases).test(task.calls(), share.from(), share.to(), rows);
-      rows.finish();
-    }
+    DiseaseRows rows = new DiseaseRows(study, core, task);
+    requireNonNull(diseases).test(task.calls(), share.from(), share.to(), rows);
+    rows.finish();
   }
 }

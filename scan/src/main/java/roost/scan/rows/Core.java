@@ -1,7 +1,6 @@
 package roost.scan.rows;
 
 import java.io.IOException;
-import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +8,7 @@ import roost.scan.exact.ExactRow;
 import roost.scan.exact.ExactTester;
 import roost.scan.sums.Calls;
 
-/** Keeps one core's tester, with its buffers, from one reducer to the next. Not thread-safe. */
+/** Keeps one core's testers, with their buffers, from one reducer to the next. Not thread-safe. */
 final class Core {
   /** The variants of a pass. */
   record Task(Models models, RowFilters filters, List<Block.Entry> entries, Runnable progress) {
@@ -20,23 +19,33 @@ final class Core {
 
   private final Study study;
   private final AtomicReference<@Nullable ContigTester> kept = new AtomicReference<>();
-
-  /** Its arrays give way when the heap is short. */
-  private SoftReference<@Nullable ExactTester> exact = new SoftReference<>(null);
-
+  private final Spare<BlockTester> linear;
+  private final Spare<ExactTester> exact;
   private Runnable progress = () -> {};
 
   Core(Study study) {
     this.study = study;
+    linear = new Spare<>(() -> new BlockTester(study, () -> progress.run()));
+    exact =
+        new Spare<>(() -> new ExactTester(study.diseaseSamples().tiles(), () -> progress.run()));
   }
 
   void test(Task task, Share share) throws IOException {
+    progress = task.progress();
+    if (share.linear()) {
+      List<TraitGroup> groups = task.models().groups().subList(share.from(), share.to());
+      linear.use(tester -> tester.test(task, groups));
+    } else {
+      testDiseases(task, share);
+    }
+  }
+
+  private void testDiseases(Task task, Share share) throws IOException {
     ContigTester last = kept.getAndSet(null); // One that is stopped halfway may hold anything.
     ContigTester tester =
         last != null && last.isFor(task.models()) && last.has(task.filters())
             ? last
             : new ContigTester(study, task.models(), task.filters(), () -> progress.run());
-    progress = task.progress();
     tester.test(task, share, this);
     progress.run(); // If all its reducers have gone, so may its models.
     kept.set(tester);
@@ -49,13 +58,7 @@ final class Core {
 
   /** They may be another core's rows. */
   void fit(List<ExactRow> rows, Runnable ofRows) {
-    ExactTester tester = exact.get();
-    if (tester == null) {
-      tester = new ExactTester(study.diseaseSamples().tiles(), () -> progress.run());
-    }
-    exact.clear();
     progress = ofRows;
-    tester.test(rows);
-    exact = new SoftReference<>(tester);
+    exact.use(tester -> tester.test(rows));
   }
 }
