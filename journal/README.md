@@ -40,6 +40,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Quicker case/control rows](case-control-speed.md) | Cheaper draws, and quick rows for Y and many levels | Stands, as the second tier |
 | [Case/control rows in one step](first-step.md) | One Newton step with bounds from leverages, and a second for absent batches | Stands |
 | [Matrix products](matrix-products.md) | Two products a sample for dosages, with a draw by leverage as the guard; doubles for linear rows | Stands |
+| [Linear rows and memory](linear-rows-and-memory.md) | Minorities by slot, totals by routes, and what keeps a row from its floor | Stands |
 | [The hard rows](hard-rows.md) | Quick fits for calls missing by status, levels and dosages | Stands |
 | [How far U steps with dosages](dosage-steps.md) | The half step fades as dosages blur it | Stands |
 | [Merged files](merged-files.md) | A variant covers only the spans between its long gaps | Stands |
@@ -101,6 +102,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Parts after the maps](parts-after-maps.md) | Cut parts from the keys that cells keep | Stands |
 | [Reduces in pieces](pieces.md) | Several tasks write one part | Stands |
 | [Dividing dear pieces](dividing-pieces.md) | Cut by timing, and mend the fragments into the same bytes | Stands |
+| [Several pieces in one pass](shared-passes.md) | A machine tests all waiting blocks together, and each reducer writes its own rows | Stands |
 | [Slow workers in a job](slow-workers.md) | Move their share when that is quicker than waiting | Stands |
 | [Ready reduces](ready-reduces.md) | A reduce starts only when its partitions are whole | Stands |
 | [Jobs in stages](stages.md) | Each stage is an ordinary job to the scheduler | Stands |

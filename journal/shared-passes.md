@@ -1,0 +1,40 @@
+# Several pieces in one pass
+
+**Problem.** A row of the real night's slice cost far more than `RowBench` had led us to expect. The first profile at full size showed why.
+A piece had only 250 tested variants, at both sizes of the slice. Pieces are cut by bytes, and 77% of those belong to variants that `--min-mac` leaves out. Fragments had a sixteenth of that.
+Each block reads every model from memory, 4 GB in all, and turns it into the kernels' layout.
+
+## Where the time went
+
+`bench/slice calls --real --rows 30000000` on `117c0e37`, sampled every 20 ms on 32 cores. The larger night took 217 s, and these are its rows' 2,253 core-seconds, or 75 µs a row.
+
+| Part | Share | Of which for each block, whatever its variants |
+|---|---|---|
+| Diseases | 82% | 15%: loading tiles, lanes and draws |
+| Linear rows, at 53 µs each | 14% | 4%: rounding the covariates, and finding each minority's |
+| Parquet | 2.4% | |
+| Merging and decoding pieces, the too rare ones included | 1% | |
+
+That last column counts only methods that do nothing else. Cache misses in the others also fall as a block grows.
+The difference between the two sizes was 60 µs a row, which flatters: the smaller night had 92 fragments for its 24 pieces, and each did a part of its piece again.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Longer pieces | The scan can't know how many variants will pass. The slice would have four pieces for each worker, and idle slots would have them divided again. Not built |
+| Fewer slots for a scan, with eight cores each | Changes the scheduler, and leaves the fragments as they are. Not built |
+| **One pass takes all blocks that wait on a machine** | Chosen. It needs no estimate, and serves fragments and the ends of long pieces too |
+
+A pass is put together when a core is free for its first share, and never waits for a block. So a machine with idle cores merges nothing.
+The oldest reducer's block goes first, with all others of its contig that fit in the memory of the sums. That is 4,096 variants at most, so a death still loses about two of the real night's pieces.
+
+Cores used to write the rows, under a lock. In a shared pass, one reducer's stalled or closed output would then have held up the others. Now a core only fills in an array, and each reducer writes its own rows afterwards.
+One that is killed leaves at once, and its rows are skipped. The rows that wait for an exact fit no longer hold back the later ones.
+
+**The price.** A dear piece makes its pass long for the cheap ones in it, so the scheduler may divide those too. A failure of the kernel fails all of them. Text now holds its rows until the block ends, as Parquet did.
+
+## Shares
+
+The real night had nine shares for eight cores, and the largest came last. So the job's last pass took 224 diseases' time, where 128 would do. Their number is now a multiple of the cores. This was not timed.
+
