@@ -590,3 +590,4 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A listing through the mount ended early, without an error](mount-listing-ends-early.md)
 - [`--against` called a new locus `kept`](hit-in-the-wrong-locus.md)
 - [A night succeeded on part of the cohort, and nobody was told](night-without-its-files.md)
+- [Scans were slow on other processors than the build's](profiles-of-other-vectors.md)
