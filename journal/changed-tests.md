@@ -487,6 +487,7 @@ Not read by anyone but their authors.
 | The known bug that a hit takes three passes | Removed. `ExactFitsTest` allows five | **Looser** |
 | `LogisticOracle` enumerates up to 10 carriers, and has a smooth saddlepoint | It follows [the new rule](bugs/few-expected-cases.md), and allows either method within 2% of its edge | Both methods are nearer the exact chance |
 | Some of 120 dosage rows take the second tier, and agree with the full fits | Over ten tails of each tier do, from 60 rows each | The first tier now settles all of those rows |
+| `CoresTest`: a killed reducer's work has stopped before it returns | `PassesTest`: it returns at once, and the work stops when its pass's last reducer is killed | Pieces now [share a pass](shared-passes.md), and cores write to no task's output |
 | A client outside the cluster spreads its files | Each head gets exactly a megabyte | Small files now stay on one head |
 
 The new faults are not in CI. `slow-home` fails, and `flap-rack` has not passed. On a machine with a load of 130, `destroy` and `lose-disk` each missed a time limit once.

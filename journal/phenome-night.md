@@ -25,6 +25,8 @@ Storing them through a vector of a known class ended it, in three runners of thr
 
 ## One piece at a time
 
+Short pieces now [share a pass](shared-passes.md).
+
 Eight pieces side by side lose half of six minutes of a whole worker when it dies.
 
 | Option | Verdict |

@@ -38,3 +38,19 @@ One that is killed leaves at once, and its rows are skipped. The rows that wait 
 
 The real night had nine shares for eight cores, and the largest came last. So the job's last pass took 224 diseases' time, where 128 would do. Their number is now a multiple of the cores. This was not timed.
 
+## On real processes
+
+`bench/slice` ran on four cores of a machine under a load of 80 to 140, with one core and two slots for each worker. So these are rough, one run each, and no pass had two blocks.
+
+| Calls: 100,000 samples, 200 phenotypes, 2 million rows, no model | Hits | Seconds | CPU seconds |
+|---|---|---|---|
+| `--hits none` | 5 | 96 | 347 |
+| `spread` | 1,006 | 88 | 330 |
+| `crowded` | 1,019 | 90 | 345 |
+
+Hits that lie together took 1.03 times as long, and all hits together are lost in the noise. At this size they are a small part of the work, so this says little about the real night's HLA.
+
+The imputed slice had 500,000 samples, 100 phenotypes and no model. 80,000 rows took 296 CPU seconds and 400,000 took 394, which is 306 µs a row against a target of 100. `roost verify` passed. That was before the diseases' latest kernels.
+Of the rows' time, diseases were 77%, linear rows 13%, decoding 5% and Parquet 4%. A tenth was a few hits that fell back to doubles, and a seventh the diseases' loading for each pass.
+
+**Left.** The smaller of those nights ran 56 fragments for its 4 pieces. A division counts on its fragments sharing the piece's work, but each makes a pass of its own unless others wait beside it.
