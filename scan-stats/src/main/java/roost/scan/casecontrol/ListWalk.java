@@ -47,7 +47,7 @@ final class ListWalk {
   }
 
   /** A float holds the sum of so many slots' units exactly. */
-  static final int EXACT_UNITS = 256;
+  private static final int EXACT_UNITS = 256;
 
   private static final int INTS_IN_LINE = 16;
 

@@ -301,10 +301,6 @@ final class RowDraw {
     return size;
   }
 
-  boolean isByChance() {
-    return Double.isFinite(size);
-  }
-
   boolean listsAllCarriers() {
     return cut == 1;
   }

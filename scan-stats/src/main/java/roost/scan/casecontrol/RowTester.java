@@ -3,6 +3,7 @@ package roost.scan.casecontrol;
 import static java.util.Objects.requireNonNull;
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import roost.scan.carriers.CarrierTails.Verdict;
 import roost.scan.exact.Answer;
@@ -26,6 +27,9 @@ final class RowTester {
    */
   record Source(
       ListTotals totals, PanelSums.OfVariant panel, int lane, DenseScores.@Nullable Sums dense) {}
+
+  /** Of Σwg². */
+  private static final double AMPLE_SHARE = 1e-3;
 
   /** The second tier needs it set for the row's variant. */
   final CallBits bits;
@@ -76,16 +80,40 @@ final class RowTester {
     if (sums.cases == 0 || sums.cases == sums.count) {
       return Answer.of(Outcome.NO_CASE_OR_CONTROL);
     }
-    if (sums.count - row.model().trait().rank() >= 2) {
-      if (sums.units == 0 || otherCopies() == 0) {
-        return Answer.of(Outcome.MONOMORPHIC);
-      }
-      if (takesShortcut(row, source, result)) {
-        return Answer.of(Outcome.TESTED);
-      }
+    if (sums.count - row.model().trait().rank() < 2) {
+      return exact(row, result);
     }
-    return new ExactRow(
-        row.model()::fetch, new VariantGenotypes(calls, samples.lists), maxLog10P, result);
+    if (sums.units == 0 || otherCopies() == 0) {
+      return Answer.of(Outcome.MONOMORPHIC);
+    }
+    boolean fits = fitsInOneStep(row, source);
+    Verdict verdict = fits ? settle(row, first.score, result) : Verdict.DOUBTED;
+    if (verdict == Verdict.HIT) {
+      return hit(row, first.score, result);
+    }
+    return verdict == Verdict.SETTLED || fitsOnADraw(row, source, result)
+        ? Answer.of(Outcome.TESTED)
+        : exact(row, result);
+  }
+
+  /** The fit must see for itself if the covariates leave too little of g for its floats. */
+  private ExactRow hit(Row row, Score score, Result result) {
+    ExactRow hit = exact(row, result);
+    if (score.variance >= AMPLE_SHARE * score.weightedSquares) {
+      hit.startFrom(withoutGenotype(score.shift), withoutGenotype(score.regression));
+    }
+    return hit;
+  }
+
+  private ExactRow exact(Row row, Result result) {
+    VariantGenotypes genotypes = new VariantGenotypes(row.genotype().calls, samples.lists);
+    return new ExactRow(row.model()::fetch, genotypes, maxLog10P, result);
+  }
+
+  private double[] withoutGenotype(double[] vector) {
+    double[] rest = Arrays.copyOf(vector, vector.length - 1);
+    System.arraycopy(vector, samples.slopes + 1, rest, samples.slopes, samples.levels);
+    return rest;
   }
 
   private static long ofAlt(Calls calls, int count, long units) {
@@ -96,12 +124,7 @@ final class RowTester {
     return 2.0 * sums.count - sums.copies();
   }
 
-  private boolean takesShortcut(Row row, Source source, Result result) {
-    boolean fits = fitsInOneStep(row, source);
-    Verdict verdict = fits ? settle(row, first.score, result) : Verdict.DOUBTED;
-    if (verdict != Verdict.DOUBTED) {
-      return verdict == Verdict.SETTLED;
-    }
+  private boolean fitsOnADraw(Row row, Source source, Result result) {
     if (row.model().drawEnds().length == 0 || hasFewOthers()) {
       return false;
     }

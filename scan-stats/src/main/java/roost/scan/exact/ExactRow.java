@@ -16,6 +16,11 @@ public final class ExactRow implements Answer {
   /** Above it the row gets no effect. */
   final double maxLog10P;
 
+  /** A near start for the fit without the genotype, and for its regression, or nothing. */
+  double[] step = {};
+
+  double[] regression = {};
+
   Outcome outcome = Outcome.TESTED;
   boolean isInDoubles;
 
@@ -28,6 +33,12 @@ public final class ExactRow implements Answer {
     this.genotypes = genotypes;
     this.maxLog10P = maxLog10P;
     this.result = result;
+  }
+
+  /** Takes vectors of the slopes and then the levels. They mostly save a pass. */
+  public void startFrom(double[] nearStep, double[] nearRegression) {
+    step = nearStep;
+    regression = nearRegression;
   }
 
   @Override

@@ -84,6 +84,8 @@ final class FloatRow {
   /** Where few samples have no call, the row's matrix is the disease's less theirs. */
   private Climb startNullFit(BitSet called) {
     Climb fit = new NullClimb(samples);
+    System.arraycopy(row.step, 0, fit.pass.step, 0, row.step.length);
+    System.arraycopy(row.regression, 0, fit.pass.regression, 0, row.regression.length);
     int slots = tiles.design.slots();
     double[] whole = disease.matrix();
     if (whole.length == 0
