@@ -19,4 +19,6 @@ The ratios to the exact chance, for 7,500 tails of 11 to 600 carriers with uneve
 
 So the factor alone would not have done. Putting it inside Barndorff-Nielsen's deviate was, by arithmetic, twice too bold at an expectation of 1e-6.
 
-**Test.** `CaseControlRowsTest.fewCasesAmongCarriersGetAboutTheirChance`.
+**The fix had a bug of its own.** With 150 carriers who are all cases, the enumeration underflowed, and P stopped at 2e-308. Outcomes that rare now take the saddlepoint.
+
+**Tests.** `CaseControlRowsTest.fewCasesAmongCarriersGetAboutTheirChance` and `aPenetrantAlleleHasAPBeyondTheLeastDouble`.

@@ -16,6 +16,9 @@ public final class FewCarriers {
   private static final double MOST_WEIGHT = 1;
   private static final double LEAST_SHARE = 0.95;
 
+  /** Rarer outcomes could have a P that no double holds. The saddlepoint's is a logarithm. */
+  private static final double LEAST_CHANCE = 1e-280;
+
   /** Outcomes that are as far out but for the fit's last digits count as ties. */
   private static final double TIE = 1e-5;
 
@@ -27,6 +30,7 @@ public final class FewCarriers {
   private double score;
   private double weight;
   private double squares;
+  private double chanceOfOutcomes = 1;
 
   /** Empty for dosages, or many carriers. */
   static OptionalDouble log10P(double[] copies, LogisticModel model, double variance) {
@@ -52,9 +56,10 @@ public final class FewCarriers {
     most += step;
     observed += isCase ? step : 0;
     score += step * (isCase ? 1 : -ownOdds) * inverse;
+    chanceOfOutcomes *= (isCase ? ownOdds : 1) * inverse;
     weight += ownWeight;
     squares += ownWeight * step * step;
-    return count <= MOST || weight <= MOST_WEIGHT;
+    return count <= MOST || (weight <= MOST_WEIGHT && chanceOfOutcomes >= LEAST_CHANCE);
   }
 
   /** Whether a row with this V gets its P here, once all of its carriers have been taken. */

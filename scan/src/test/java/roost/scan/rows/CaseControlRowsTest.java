@@ -2,6 +2,7 @@ package roost.scan.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -333,6 +334,16 @@ class CaseControlRowsTest {
                 .sum());
     assertThat(new Reduction(cohort, folder).run().rows("Y").getFirst().log10P())
         .isCloseTo(exact, within(0.1));
+  }
+
+  @Test
+  void aPenetrantAlleleHasAPBeyondTheLeastDouble() throws IOException {
+    cohort = new Cohort(60_000, SEED);
+    cohort.phenotype("Y", i -> i < 200 ? 1 : 0);
+    cohort.batches(60_000);
+    cohort.variant(i -> i < 180 ? 1 : 0);
+    assertThat(new Reduction(cohort, folder).run().rows("Y").getFirst().log10P())
+        .isCloseTo(180 * Math.log10(200.0 / 60_000), withinPercentage(3));
   }
 
   /** The last two columns share samples with the others, and so stay columns. */
