@@ -47,6 +47,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Hits in full](hits-in-full.md) | A P of 1e-5 or less comes from the full fit | Stands, but that fit [is now in floats](exact-hits.md) |
 | [An exact hit in floats](exact-hits.md) | An exact gradient in each pass, and a matrix only when it is stale | Stands |
 | [Tails from the carriers' odds](carrier-tails.md) | One shortcut for variants and genes, with no draw | Stands |
+| [The diseases' rows of the real night](disease-rows.md) | One pass for the second step, tails that sum their covariates, and indicators as levels | Stands |
 | [Cold runners](cold-runners.md) | Their cost is vector code that runs before it is compiled | Stands |
 | [Results as Parquet](parquet.md) | One table, by variant and then phenotype | Stands |
 
