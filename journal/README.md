@@ -60,6 +60,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Fixed costs with a model](fixed-costs.md) | Predictions in 16 bits, one parse of the table, and most heap for the first contig | Stands |
 | [Whether a model fits the table](model-fits-table.md) | Noisy sums of each column show a change | Stands |
 | [BETA in families](shrunk-effects.md) | The fit measures the shrinkage, and the scan undoes it | Stands |
+| [Recessive and dominant tests](recessive-and-dominant.md) | Recode pieces to homozygotes after the join, and test them as Y is | Stands |
 | [Gene tests](gene-tests.md) | Each gene and phenotype costs one pass over the carriers | Stands |
 | [Genes and batches](genes-and-batches.md) | An intercept for each batch and kit | Stands |
 | [From three workers to twelve](fit-and-genes-scaling.md) | Which phases of the fit and gene tests don't scale | A record |

@@ -260,6 +260,16 @@ class CodingsTest extends ScanFixture {
   }
 
   @Test
+  void aBgensHaploidSamplesHaveFewerProbabilities() throws IOException {
+    List<Cell> cells =
+        IntStream.range(0, 6).mapToObj(s -> new Cell(0, 0.4 * s, s % 2 == 1)).toList();
+    files.put("a.bgen", DosageFiles.bgen(List.of(new Snp("X", 5_000_000, cells))));
+    file("a.sample", "ID_1 ID_2\n0 0\n0 A\n0 B\n0 C\n0 D\n0 E\n0 F\n");
+    // 0 + 0.2 + 0.16 + 0.6 + 0.64 + 1
+    assertThat(effects("--test recessive --dosage DS").getFirst()).endsWith(" 0.5 2.6");
+  }
+
+  @Test
   void minMacCountsTheSmallerClassAndMinMafTheAllele() throws IOException {
     records(
         record(1, "GT 0/1 0/1 0/1 0/1 0/0 1/1"),

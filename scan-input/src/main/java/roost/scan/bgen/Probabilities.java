@@ -147,6 +147,12 @@ final class Probabilities implements RecordCalls {
   }
 
   private void sumGenotypes(long from, int allele) throws MalformedLine {
+    if (alleles == 2 && allele == 1) {
+      byCopies[0] = value(from);
+      byCopies[1] = value(from + 1);
+      byCopies[2] = rest(one - byCopies[0] - byCopies[1]);
+      return;
+    }
     Arrays.fill(byCopies, 0);
     long left = one;
     long next = from;
@@ -163,11 +169,15 @@ final class Probabilities implements RecordCalls {
   public void giveChances(int ofRecord, Genotypes dosages, Chances into) throws MalformedLine {
     int allele = firstIsAlt ? 1 - ofRecord : ofRecord;
     long next = 0;
-    for (int sample = 0; sample < samples; sample++) {
-      if (Chances.areWanted(dosages, sample)) {
-        giveChances(sample, next, allele, into);
+    int passed = 0;
+    for (int word = 0; word < dosages.words(); word++) {
+      for (long left = Chances.undecided(dosages, word); left != 0; left &= left - 1) {
+        int sample = word << 6 | Long.numberOfTrailingZeros(left);
+        for (; !allDiploid && passed < sample; passed++) {
+          next += valuesOf[bytes[ploidiesAt + passed] & PLOIDY];
+        }
+        giveChances(sample, allDiploid ? sample * valuesOf[2] : next, allele, into);
       }
-      next += valuesOf[bytes[ploidiesAt + sample] & PLOIDY];
     }
   }
 

@@ -12,13 +12,14 @@ import roost.scan.genotype.Units;
  * 0 whichever allele is tested. It is reused.
  */
 public final class Chances {
-  private static final char UNKNOWN = Character.MAX_VALUE;
+  private static final double JUST_UNDER_TWO = 2 - 1.0 / UNITS_PER_COPY;
 
   /** Far more than a DS and a GP of one or two decimals can differ by. */
   private static final int MOST_APART = UNITS_PER_COPY / 5;
 
   private char[] dosages = {};
   private char[] oneCopy = {};
+  private long[] given = {};
   private VcfHeader header = VcfHeader.EMPTY;
   private boolean opposite;
 
@@ -32,32 +33,37 @@ public final class Chances {
     this.opposite = opposite;
     dosages = genotypes.useDosages();
     oneCopy = genotypes.useChancesOfOneCopy();
-    Arrays.fill(oneCopy, 0, genotypes.samples(), UNKNOWN);
+    Arrays.fill(oneCopy, 0, genotypes.samples(), (char) 0);
+    given = given.length < genotypes.words() ? new long[genotypes.words()] : given;
+    Arrays.fill(given, 0);
     calls.giveChances(allele, genotypes, this);
-    for (int column = 0; column < genotypes.samples(); column++) {
-      if (oneCopy[column] == UNKNOWN) {
-        oneCopy[column] = fromDosage(genotypes, column, calls);
+    for (int word = 0; word < genotypes.words(); word++) {
+      for (long left = undecided(genotypes, word) & ~given[word]; left != 0; left &= left - 1) {
+        takeAsCall(word << 6 | Long.numberOfTrailingZeros(left), calls);
       }
     }
   }
 
-  private char fromDosage(Genotypes genotypes, int column, RecordCalls calls) throws MalformedLine {
-    if (!areWanted(genotypes, column) || dosages[column] % Units.BOTH_COPIES == 0) {
-      return 0;
+  private void takeAsCall(int column, RecordCalls calls) throws MalformedLine {
+    if (dosages[column] != UNITS_PER_COPY
+        || (calls.withoutDosage(column >>> 6) >>> column & 1) == 0) {
+      throw header.inColumn(
+          column,
+          new MalformedLine(
+              "there is a dosage, but no GP or HDS, which a recessive or dominant test needs; scan without --dosage to test the calls"));
     }
-    if (dosages[column] == UNITS_PER_COPY
-        && (calls.withoutDosage(column >>> 6) >>> column & 1) != 0) {
-      return UNITS_PER_COPY;
-    }
-    throw header.inColumn(
-        column,
-        new MalformedLine(
-            "there is a dosage, but no GP or HDS, which a recessive or dominant test needs; scan without --dosage to test the calls"));
+    oneCopy[column] = UNITS_PER_COPY;
   }
 
-  /** A haploid sample is never heterozygous. */
-  public static boolean areWanted(Genotypes genotypes, int column) {
-    return !genotypes.isMissing(column) && !genotypes.isHaploid(column);
+  /** One word of the called diploid samples. A haploid one is never heterozygous. */
+  static long wanted(Genotypes dosages, int word) {
+    long[] haploids = dosages.haploids();
+    return dosages.called(word) & (haploids == null ? -1 : ~haploids[word]);
+  }
+
+  /** Those of them whose dosage is neither 0 nor 2, and so leaves the genotype open. */
+  public static long undecided(Genotypes dosages, int word) {
+    return wanted(dosages, word) & dosages.above(word, 0) & ~dosages.above(word, JUST_UNDER_TWO);
   }
 
   /** Takes a sample's weights of no, one and two copies. They say nothing if all are 0, or NaN. */
@@ -76,6 +82,7 @@ public final class Chances {
           new MalformedLine(
               "DS, HDS and GP disagree, as when a tool has split or turned the alleles and left one of them as it was; correct them, or scan without --dosage"));
     }
+    given[column >>> 6] |= 1L << column;
     dosages[column] = (char) dosage;
     oneCopy[column] = (char) (UNITS_PER_COPY - ofNone - ofTwo);
   }

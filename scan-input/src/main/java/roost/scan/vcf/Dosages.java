@@ -90,12 +90,9 @@ final class Dosages implements RecordCalls {
           alts == 1 && allele == 1
               ? parseShortNumbers(word, dosages.samples(), key) | calls.uncommon(word)
               : -1;
-      for (long left = dosages.called(word); left != 0; left &= left - 1) {
+      for (long left = Chances.wanted(dosages, word); left != 0; left &= left - 1) {
         int lane = Long.numberOfTrailingZeros(left);
         int column = word << 6 | lane;
-        if (!Chances.areWanted(dosages, column)) {
-          continue;
-        }
         double first = shortNumbers.value(0, lane);
         double second = shortNumbers.value(1, lane);
         if ((unusual >>> lane & 1) != 0) {

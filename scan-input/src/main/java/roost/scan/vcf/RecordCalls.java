@@ -11,7 +11,7 @@ public interface RecordCalls {
    * Where it gave dosages: passes on the probabilities that the record has for them.
    *
    * @param allele 0 for REF
-   * @param dosages show of which samples they {@link Chances#areWanted are wanted}
+   * @param dosages show of which samples they {@link Chances#wanted are wanted}
    */
   default void giveChances(int allele, Genotypes dosages, Chances into) throws MalformedLine {}
 
