@@ -36,7 +36,9 @@ The 96 maps stay, since a small file may make a long run. Next would be one requ
 
 **Locality,** in one run each on twelve workers: 100% for 48 files of 6 MiB with siblings, whether `put` or `import` had stored them. A lone file of 240 MiB had 25%, so the aim of 99% is missed for it. `put` cuts a file that is over its worker's share, so that a scan has all disks, and the scan was put first.
 
-Those 48 runs read 527 MB for 352 MB of files. The likely cause is that the task reads ahead in a mounted file too, and nothing uses those pages.
+A whole copy on one machine would need groups that share a member, and would put a third of the file's disk writes on it.
+
+Those 48 runs read 527 MB for 352 MB of files, since the task read ahead in a mounted file too. It no longer does.
 
 ## `stream`'s plan
 

@@ -15,6 +15,20 @@ Labelled jobs are a second list beside the last 1,000. At its bound, the owner w
 
 The pace of the maps says nothing of the reduces, and a scan's stated cost knows nothing of hits. So later phases are taken from the label's last success, and the stated cost serves only a first night.
 
+Scans of 28 to 87 s, with 30 phenotypes and three workers on three cores, were asked for their end every few seconds. The error is a share of the job's length, in one run each.
+
+| Night | First estimate from its own pace | Worst error from then on |
+|---|---|---|
+| First, with cold runners, as it was | At 44% of the time | 3,901% |
+| The same, now | At 61% | 15% |
+| Later | At 32% | 11% |
+| First with a model | At 38% | 6% |
+| Later with a model | At 27% | 20% |
+
+Cold runners finished no piece for 35 s, and that stall was taken for the pace. Now a phase's first tenth doesn't count, unless it lasts ten minutes. So the aim of a fifth holds once a quarter of the *work* is done, but a short job with a long start has no estimate at a quarter of its *time*. Until then the label's last success stands in, and was 145% off after the cold night.
+
+The same runs were reported as 98% waiting, with their cores full. The JDK's load is that of the whole machine, so a worker now counts the cores that it may use.
+
 ## Imports
 
 | Question | Choice | What lost |
@@ -33,4 +47,17 @@ Against SeaweedFS 4.18 on loopback, with three workers on one disk of a very bus
 | 24 objects of 64 MiB | 9.3, 4.7, 5.0 | 7.3, 5.3, 4.7 | 0.7 to 1.1 |
 | 5,000 of 20 kB | 8.3, 4.9, 3.8 | 4.5, 2.8, 2.0 | 1.2 to 1.4 |
 
-The first run of each has cold runners. Large objects come as quickly as three synced copies allow. Small ones miss the target of 90%, and that was not profiled.
+The first run of each has cold runners. Large objects come as quickly as three synced copies allow.
+
+### Small objects
+
+The SDK's steps for each request took 2.7 ms of CPU, and still 2 ms after 35,000 objects. The store's answer takes 0.7 to 1.2. Most of it is probably code that is not yet optimised, since 96 threads leave the compilers little of three cores.
+
+Objects of up to 256 KiB now go straight to the SDK's signer and connections, and anything but a flawless answer is asked again the ordinary way. For 15,000 objects, the requests' CPU fell from 41 to 12 s. By `bench/tools import`, for 5,000 objects of 20 kB, with the store and eight nodes on three cores and the runners profiled:
+
+| Seconds, in three runs on one cluster | From S3 | From a folder |
+|---|---|---|
+| Before | 22.8, 15.3, 10.3 | 9.2, 3.6, 2.7 |
+| After | 17.7, 7.7, 4.5 | 10.6, 3.9, 2.5 |
+
+The aim of 90% of the folder's speed is missed, at about 60%. The store's own 3 to 4 core-seconds are over half of the gap here. A signer and an HTTP client of our own might save 0.5 ms more for each object. They were not built, since neither could be tried against Amazon, and with 32 requests in flight a distant store's latency is the limit.
