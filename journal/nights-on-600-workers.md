@@ -33,6 +33,7 @@ With a quarter of the work for each call, both recovered alike. With more than t
 The later night's slow maps took 20, 40 or 60 s, and so did their backups. A map asks every worker that has kept anything of its groups, up to three times, and waited for all. All 134 failed questions named one swamped machine.
 
 A question for named outputs now ends once they are found. Any other waits as long as decoding would take, between 5 and 20 s, and so does the reading of notes. The mirror then usually stands in.
+In `KeptSearchTest`, each question took 30 s before. It now takes no wait, or 5 s.
 
 ## False verdicts
 
@@ -46,6 +47,7 @@ The cost of mapping again was also taken from maps that only adopted, which is a
 Each verdict left a worker without partitions, so the next night moved some back and ran maps although nothing was new. It took 72 s.
 
 **The price:** a worker that really is slow is spared 9 s later on 600 workers, and 30 s later on 2,000. On a dozen nothing changes.
+In [the simulated night](slow-workers.md#simulated) on 600, a dead worker still gives 247 s. One at a quarter, a sixteenth or a 256th gives 237, also if it doesn't know. The probe on real processes was not run again.
 
 ## Full links
 
@@ -61,8 +63,14 @@ A gatherer took 11 s where 2 are usual, and would have had a backup after 30. Wi
 ## Not explained
 
 In two nights a refilled partition became ready 10 and 23 s after the last map, on a machine that idled meanwhile and whose link had just been full for long.
-My first guess was the shared pass waiting for homes that had left, whose patience is 23 s too. But a pass needs more homes than were filling. My second is TCP's back-off on one of the 48 lanes.
-A home now logs the sources that it waits for, so the next run can tell.
+My first guess was the shared pass waiting for homes that had left, whose patience is 23 s too. But a pass needs more homes than were filling. My second is TCP's back-off on some of the 48 lanes: in the longer case, a last megabyte trickled in over 6 s, after 16 s of nothing.
+Repeating such a pull on a new connection was not built. If the source were the slow end, 600 homes would all do so, which is the storm again.
+A home now logs its last eight sources or fewer, so the next run can tell more.
+
+## The scheduler on 2,000
+
+Its core alone, driven by the tests' script with 48,000 maps, 8,000 reduces and two deaths, took 8 s in a cold JVM. Three fifths of that were ticks, and no step grew badly.
+By arithmetic, the leader sends each worker about 0.65 MB of setups in a job, or 1.3 GB in all.
 
 ## What stands in the way
 

@@ -1,5 +1,7 @@
 # Slow workers in a job
 
+Its rules for sources, and how soon it acts, [changed after a run on 600 workers](nights-on-600-workers.md#false-verdicts).
+
 ## The problem
 
 A partition has one sorted copy, so a backup reads from the same slow disk. With one of six disks at a sixteenth of the speed, a night of 8 s took 148, and 23 with that worker dead.

@@ -97,11 +97,10 @@ final class SlowWorkers {
     double round = others * SECONDS_PER_SOURCE;
     double toMove = PASSES_TO_MOVE * usual + SECONDS_TO_MOVE + round;
     // Among hundreds, some always seem slow for a moment. Waiting out a round at most doubles one.
-    boolean lasts =
-        secondsSince(suspectSince.getOrDefault(worker.name(), context.now())) >= (long) round;
+    double seemedSlow = secondsSince(suspectSince.getOrDefault(worker.name(), context.now()));
     if (!job.crew.employs(worker)
         || others < 1
-        || !lasts
+        || seemedSlow < Math.floor(round)
         || usual / pace <= Math.max(toMove, secondsOfCores(worker))) {
       return false;
     }
