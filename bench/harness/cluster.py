@@ -142,7 +142,12 @@ class Cluster(ABC):
         conf = self.options.dir / f"{name}.conf"
         conf.unlink(missing_ok=True)
         self.roost("credential", name, conf)
+        self.set_tls(conf)
         return conf
+
+    def set_tls(self, conf: Path) -> None:
+        lines = [line for line in conf.read_text().splitlines() if not line.startswith("tls=")]
+        conf.write_text("\n".join([*lines, f"tls={self.options.tls}\n"]))
 
     def java(self, source: Path, conf: Path | None = None) -> list[object]:
         """Runs a client program on the measured version's libraries."""

@@ -56,6 +56,8 @@ class Machines(Cluster):
     def share_keys(self) -> None:
         if self.is_driver and not self.keys.exists():
             self.roost("init", self.keys, "--meta", ",".join(f"{host}:{port}" for port, host in enumerate(self.metas, FIRST_META_PORT)))
+            for name in "admin.conf", "node/node.conf":
+                self.set_tls(self.keys / name)
         names = ("admin.conf", "node/node.conf", "node/node.p12") if self.is_driver else ()
         files = self.team.announce({name: base64.b64encode((self.keys / name).read_bytes()).decode() for name in names})
         (self.keys / "node").mkdir(mode=0o700, parents=True, exist_ok=True)
