@@ -257,6 +257,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Real machines](real-machines.md) | Nights on capped machines, and the sums for 400 TB | A record |
 | [Reaching 600 workers](full-shape.md) | What broke on the way | A record |
 | [Six hundred workers](six-hundred-workers.md) | Three runs on 200 machines | A record |
+| [Where the time goes](where-the-time-goes.md) | Each phase of the nights on 600 and 2,000 workers, and of the real night, beside its limit | Stands |
 | [The last ones on 600 workers](nights-on-600-workers.md) | A storm of trials, false verdicts, and pieces behind full links | Stands |
 | [Slices of the real night](real-slices.md) | Fixed blocks of linked variants, with hits that grow with the cohort | Stands |
 | [The phenome night](phenome-night.md) | 1,000 phenotypes, scaled down | A record |
