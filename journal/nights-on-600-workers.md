@@ -53,6 +53,7 @@ In [the simulated night](slow-workers.md#simulated) on 600, a dead worker still 
 
 - **Refills piled up.** Equals took turns in the order of their names, so three workers of one machine each got a partition, and again at the next loss. One such link was full for 48 s. Machines now take turns first.
 - **A moment's silence cost a refill.** A worker was given up after 3.1 s, and was back 0.3 s later. Its maps were taken back, but not its partitions. Now they are, within 20 s of its first loss, unless a new home has them whole.
+  With one of four local workers paused for 4 s amid the maps, the rows were those of `--no-reuse`, and the next scan ran no map.
 - **A piece that had left its home took 40 s, for a usual 1.7,** on a machine whose link was full of repair. That made a night with a death 188 s, where all else had ended at 168. It got no backup, since pieces that can be divided never did, and no division, since it hardly worked.
   Such a piece now starts again at its home, once that has a slot.
 

@@ -88,6 +88,7 @@ final class Rounds {
 
   /** Ends the pauses of all that answer. */
   void resume(long now) {
+    turnsChangedAt = now;
     for (String name : List.copyOf(sources.keySet())) {
       change(name, now, source -> source.due = source.failures == 0 ? now : source.due);
     }

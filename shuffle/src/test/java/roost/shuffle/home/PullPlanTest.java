@@ -140,8 +140,9 @@ class PullPlanTest {
 
   @Test
   void theLastSourceIsNamedOnceItHasBeenAloneForAWhile() {
-    plan.mappers(Set.of("a", "b"), 0);
+    plan.mappers(Set.of("a", "b"), -9 * SECOND);
     name();
+    assertThat(plan.lastSources(0)).isEmpty();
     PullPlan.Order order = plan.next(0);
     assertThat(plan.next(0)).isNull();
 
