@@ -57,7 +57,9 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 |---|---|---|
 | [The whole-genome regression](fit.md) | REGENIE's five-fold fit, in floats and in stages | Stands |
 | [Predictions for 1,000 phenotypes](predictions.md) | Convert each file once, and fetch only a worker's contigs | Stands for text. Models [have their own form](fixed-costs.md) |
-| [Fixed costs with a model](fixed-costs.md) | Predictions in 16 bits, one parse of the table, and most heap for the first contig | Stands |
+| [Fixed costs with a model](fixed-costs.md) | Predictions in 16 bits, and one parse of the table | Stands, but for [the heap](resident-models.md) |
+| [A worker's models](resident-models.md) | Two contigs in memory, a third in place of an idle one, and a parallel collector | Stands |
+| [The new samples' calls](new-samples-alone.md) | Read only their files' runs | Stands |
 | [Whether a model fits the table](model-fits-table.md) | Noisy sums of each column show a change | Stands |
 | [BETA in families](shrunk-effects.md) | The fit measures the shrinkage, and the scan undoes it | Stands |
 | [Recessive and dominant tests](recessive-and-dominant.md) | Recode pieces to homozygotes after the join, and test them as Y is | Stands |

@@ -477,6 +477,8 @@ Not read by anyone but their authors.
 | The fault runner's rival job | A submission that joined its rival counts as having changed nothing, and fails unless the output is there | Both now succeed with one job. Two different jobs for one output are left to `RetriesTest` and the simulation |
 | The simulation's oracle and user | The oracle knows that a running job holds its output. A fifth of the moves aim at an output | Only a move can still take a job's path. The seeds give other histories |
 | `JobsTest`, `JobCommandsTest` and two model tests | Jobs that run at once have their own outputs, or none. The race became a retry, and a file that takes the path | The same |
+| The system's `FitTest` | Looks for the output as soon as the worker is killed, and not once its processes are seen to be gone | The quicker fit had ended by then, once |
+| `AuditTest` | Also asks for several files at once, and compares the distinct entries | The same side file is now read twice |
 | `PublicDataTest` | The marker trait is scanned with `--student-p` | Its residuals are not normal, and PLINK gives Student's P. It had been failing wherever the public files were present |
 | `AwaitedBlocksTest`, `GroupStateTest` | They test stand-ins | The early swap is deleted |
 | The simulation's check of deletions | It exempts a stand-in that the leader doesn't count yet | Such a copy is no promise |

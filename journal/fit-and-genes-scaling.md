@@ -27,6 +27,22 @@ All runs here shared 32 cores with a load of 70 to 200. So they show the shapes 
 
 About 2 s don't shrink with the workers. For 90%, a fit must thus take at least a minute on three workers, and have phenotypes that fill the cores evenly.
 
+### On an idle machine
+
+`bench/scaling fit` with 24,000 samples, 110,000 variants and 96 phenotypes, on 32 cores. Seconds:
+
+| | `117c0e37` | With level 0 on idle cores |
+|---|---|---|
+| 3 workers, the first job | 110 | Not run |
+| 12 workers, the first job | 57, 47 | 46, 43 |
+| 12 workers, the next | 33.5, 27.8 | 32.6, 29.0 |
+
+My time limit cut the warm run on three workers off, so **the efficiency is still not measured,** but for first jobs: 48 to 59%. On twelve, the warm job keeps 85% of the slots busy, which bounds it.
+The command and the finisher take 1.8 s, and 110 blocks take five rounds for the work of 4.6. Workers of two cores gain nothing from lending them to a block.
+That is for a fit with fewer blocks than cores, as the real one is on 600 workers, and its gain there was not measured. On 20 machines, two blocks of 1,000 phenotypes had taken two minutes on one core each.
+
+By arithmetic from the slice's profile, the real fit takes about 20 minutes there. Every worker still scales every phenotype, for 30 s, and one sums them all at the end. Most of the rest is level 1, whose columns take 5 GB of a disk for each phenotype, and are read a dozen times if the page cache loses them.
+
 ## Gene tests
 
 100,000 samples, 1,500 genes and 200 phenotypes, warm, on twelve workers. All gave the same bytes.

@@ -27,7 +27,9 @@ import roost.worker.runners.Confinement;
     footer =
         "%nExample:%n  roost worker --conf node.conf --dir /data/roost --rack r7 --address host42:7100")
 public final class WorkerCommand implements Callable<Integer> {
-  /** From here on, one thread would stop a runner's tasks for seconds (journal/memory.md). */
+  /**
+   * From here on, one thread would stop a runner's tasks for seconds (journal/resident-models.md).
+   */
   private static final long LARGE_HEAP_BYTES = 3L << 30;
 
   private static final List<String> LARGE_HEAP_OPTIONS =

@@ -1,15 +1,14 @@
 package roost.scan.results;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import roost.scan.support.Lookups;
 
 /** Does pieces of work on other threads, a few at once, and hands on their results in order. */
 public final class InOrder<T> {
@@ -52,23 +51,6 @@ public final class InOrder<T> {
   }
 
   private void takeNext() throws IOException {
-    taker.take(resultOf(running.removeFirst()));
-  }
-
-  /** Waits for some work, and fails as it did. */
-  public static <R> R resultOf(Future<R> work) throws IOException {
-    try {
-      return work.get();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
-    } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case IOException cause -> throw cause;
-        case RuntimeException cause -> throw cause;
-        case Error cause -> throw cause;
-        case null, default -> throw new IllegalStateException(e);
-      }
-    }
+    taker.take(Lookups.resultOf(running.removeFirst()));
   }
 }

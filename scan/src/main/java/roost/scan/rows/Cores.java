@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import roost.scan.results.InOrder;
+import roost.scan.support.Lookups;
 
 /**
  * Runs a machine's work on its cores, one thread for each.
@@ -99,7 +99,7 @@ final class Cores<T> {
           work.run(own);
         }
         for (Future<?> each : helpers) {
-          InOrder.resultOf(each);
+          Lookups.resultOf(each);
         }
       } finally {
         left.clear();

@@ -16,7 +16,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import roost.scan.results.InOrder;
+import roost.scan.support.Lookups;
 
 /**
  * Tests the blocks of a machine's reducers on its cores. A pass goes through all models, however
@@ -125,7 +125,7 @@ final class Passes<B extends Passes.Load<B>, T> {
     try {
       cores.putToWork();
       await(request);
-      var _ = InOrder.resultOf(request.end);
+      var _ = Lookups.resultOf(request.end);
     } finally {
       synchronized (this) {
         waiting.remove(request);

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import roost.scan.results.InOrder;
+import roost.scan.support.Lookups;
 
 @Timeout(120)
 class PassesTest {
@@ -39,7 +39,7 @@ class PassesTest {
 
   private record Reducer(Thread thread, FutureTask<Boolean> end) {
     void await() throws IOException {
-      assertThat(InOrder.resultOf(end)).isTrue();
+      assertThat(Lookups.resultOf(end)).isTrue();
     }
 
     void kill() {

@@ -9,8 +9,11 @@ import static roost.wire.proto.Phase.REDUCE;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
 import roost.wire.proto.AttemptProgress;
@@ -94,7 +97,20 @@ class PiecesAwayTest {
         .containsExactly(away.worker(), atHome.worker());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 1"})
+  void theLongestPieceGoesFirstUnlessTheJobAsksForTheOrderOfKeys(boolean inKeyOrder, int second) {
+    begin(3, Duration.ofMillis(200), inKeyOrder, piece -> (piece + 1) * PIECE_BYTES);
+    script.finish(script.only(REDUCE)); // It began before any length was known.
+
+    assertThat(script.only(REDUCE).id().getTask()).isEqualTo(second);
+  }
+
   private void begin(int pieces, Duration each) {
+    begin(pieces, each, false, _ -> PIECE_BYTES);
+  }
+
+  private void begin(int pieces, Duration each, boolean inKeyOrder, Function<Integer, Long> bytes) {
     JobRecord job =
         script.submit(
             spec()
@@ -112,12 +128,13 @@ class PiecesAwayTest {
         .addPartEnds(pieces)
         .getPieceCostBuilder()
         .setDivisible(true)
+        .setInKeyOrder(inKeyOrder)
         .setNanosPerByte((float) each.toNanos() / PIECE_BYTES);
     IntStream.range(1, pieces)
         .forEach(i -> cut.addKeys(ByteString.copyFrom(new byte[] {(byte) i})));
     script.reply(Reply.newBuilder().setJob(job.toBuilder().setBoundaries(cut)));
     script.collectAt(
         script.setupOf("a1").getHomes(0).getWorker().getName(),
-        IntStream.range(0, pieces).boxed().collect(toMap(piece -> piece, _ -> PIECE_BYTES)));
+        IntStream.range(0, pieces).boxed().collect(toMap(piece -> piece, bytes)));
   }
 }
