@@ -20,6 +20,7 @@ Each range is of the second and third passes. This was before the last change in
 | **Worse:** a lone phenotype, the real night's calls | 3,000 | 610 to 810 | 750 to 960 | |
 | **Worse:** a lone phenotype, common calls | 640 | 2,700 to 3,500 | 3,900 to 4,900 | |
 
+After that change, rare calls in all batches took 20 to 25 µs with 96 phenotypes on a busy machine.
 The lone phenotype's passes last two seconds, and probably still hold compiling. Side by side for eight passes, the last five took 390 to 490 and 410 to 450 µs, and for common calls 1,600 to 2,500 and 1,600 to 2,400.
 
 **Every target is missed.** Only the sparse dosages come near.

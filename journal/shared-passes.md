@@ -34,19 +34,26 @@ One that is killed leaves at once, and its rows are skipped. The rows that wait 
 
 **The price.** A dear piece makes its pass long for the cheap ones in it, so the scheduler may divide those too. A failure of the kernel fails all of them. Text now holds its rows until the block ends, as Parquet did.
 
+## What it gains
+
+In one process on a busy machine, `RowBench` had 64 diseases and 16 linear phenotypes, the real night's calls, and absent batches. With 250 variants in a block a row took 44 to 59 µs, and with 2,000 it took 35 to 43.
+That is the most that eight such pieces can gain. Two passes take turns on a busy machine, so their mean is about four pieces. The slice at full size was not timed with this change alone.
+
 ## Shares
 
 The real night had nine shares for eight cores, and the largest came last. So the job's last pass took 224 diseases' time, where 128 would do. Their number is now a multiple of the cores. This was not timed.
 
 ## On real processes
 
-`bench/slice` ran on four cores of a machine under a load of 80 to 140, with one core and two slots for each worker. So these are rough, one run each, and no pass had two blocks.
+`bench/slice` ran on four cores of a machine under a load of 80 to 140, with one core and two slots for each worker. So these are rough, one run each.
 
 | Calls: 100,000 samples, 200 phenotypes, 2 million rows, no model | Hits | Seconds | CPU seconds |
 |---|---|---|---|
 | `--hits none` | 5 | 96 | 347 |
 | `spread` | 1,006 | 88 | 330 |
 | `crowded` | 1,019 | 90 | 345 |
+
+With eight slots on each worker the crowded night had the same bytes.
 
 Hits that lie together took 1.03 times as long, and all hits together are lost in the noise. At this size they are a small part of the work, so this says little about the real night's HLA.
 
