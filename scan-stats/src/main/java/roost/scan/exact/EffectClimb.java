@@ -16,6 +16,15 @@ final class EffectClimb extends PenalisedClimb {
   /** Where the penalty takes more of the curvature, there may be a ridge in place of a peak. */
   private static final double LEAST_CURVATURE = 0.5;
 
+  /** So much is enough beside the largest spread, which bounds what the covariates can take. */
+  private static final double SPARE_CURVATURE = 0.25;
+
+  /** With less V, a fit whose covariates have a great spread may have stopped on a ridge. */
+  private static final double LEAST_INFORMATION = 0.05;
+
+  /** The same for any fit. */
+  private static final double LEAST_INFORMATION_ALONE = 1e-3;
+
   /** In standard errors: what samples of great leverage, who may have two peaks, can do. */
   private static final double MOST_LEVERED = 0.1;
 
@@ -30,7 +39,7 @@ final class EffectClimb extends PenalisedClimb {
 
   @Override
   void addEffectStep() {
-    pass.effectStep = score / Math.max(curvature(), LEAST_CURVATURE * variance);
+    pass.effectStep = score / Math.max(curvature(), leastCurvature());
     rise += pass.effectStep * score;
   }
 
@@ -39,13 +48,28 @@ final class EffectClimb extends PenalisedClimb {
     return pass.whitener != null
         && step.move() <= STALE / 2
         && errorOfEffect(step.staleSpreads() + step.move(), step.slopesMove(), step.explained())
-            <= EFFECT_ERROR * (1 - Math.min(SLOWEST, step.shrinking()));
+            <= EFFECT_ERROR
+                * (1 - Math.min(SLOWEST, step.shrinking()))
+                * Math.min(1, Math.max(curvature(), leastCurvature()) / (LEAST_CURVATURE * variance));
   }
 
   @Override
   boolean isPeak() {
-    return curvature() >= LEAST_CURVATURE * variance
+    return curvature() >= leastCurvature()
+        && variance >= (isAlone() ? LEAST_INFORMATION_ALONE : LEAST_INFORMATION)
         && pass.get(Sum.HEAVILY_LEVERED) <= MOST_LEVERED * Math.sqrt(variance);
+  }
+
+  /**
+   * Whether the covariates are so well known that only the effect can be flat. It is where no case
+   * has more than a tiny dosage.
+   */
+  private boolean isAlone() {
+    return largestSpread > 0 && largestSpread <= GREAT_SPREAD;
+  }
+
+  private double leastCurvature() {
+    return variance * (isAlone() ? largestSpread + SPARE_CURVATURE : LEAST_CURVATURE);
   }
 
   /** Along the effect, with the penalty's. */

@@ -33,9 +33,6 @@ final class FloatRow {
   /** Where the covariates leave less of Σwg², the rounding of the genotypes could show in V. */
   private static final double LEAST_SHARE = 1e-5;
 
-  /** With less V at Firth's fit, it may have stopped on a ridge. */
-  private static final double LEAST_INFORMATION = 0.05;
-
   /** Up to so much |βa|, the covariates follow the effect as its square. */
   private static final double MODEST_REACH = 2;
 
@@ -232,7 +229,7 @@ final class FloatRow {
   void afterFirth() {
     Climb firth = climb;
     climb = null;
-    if (firth == null || !firth.hasArrived() || !(firth.variance >= LEAST_INFORMATION)) {
+    if (firth == null || !firth.hasArrived()) {
       return;
     }
     if (mayHideSlopes) {

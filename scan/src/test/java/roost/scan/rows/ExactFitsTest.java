@@ -76,6 +76,27 @@ class ExactFitsTest {
     assertThat(fits.passes()).isLessThanOrEqualTo(5 * fits.rows());
   }
 
+  /** Their effect is about −10 and flat, which takes the doubles hundreds of rounds. */
+  @Test
+  void tinyDosagesOfTheCasesStayInFloats() throws IOException {
+    Cohort cohort = new Cohort(12_000, Long.getLong("seed", 1));
+    double[] age = cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
+    double[] y = cohort.phenotype("CASE", i -> cohort.isCase(0.5 * age[i] - 2.5));
+    cohort.batches(cohort.samples);
+    for (int variant = 0; variant < Integer.getInteger("variants", 8); variant++) {
+      cohort.variant(
+          i ->
+              y[i] == 0 && cohort.random.nextInt(130) == 0
+                  ? cohort.random.nextInt(55, 101) / 100.0
+                  : cohort.random.nextInt(10) == 0 ? cohort.random.nextInt(1, 4) / 100.0 : 0);
+    }
+    Fits fits = fit(cohort, 4, folder);
+    assertThat(fits.results()).anyMatch(result -> result.beta() < -4);
+    assertThat(fits.differences())
+        .hasSize(fits.rows())
+        .allMatch(difference -> difference <= TierCheck.EXACT_SHARE);
+  }
+
   @Test
   void noRowDependsOnTheOthersOfItsBatch() throws IOException {
     assertThat(fit(hits(), 5, folder).results())
