@@ -54,6 +54,7 @@ On the busy machine, with huge pages, the exact fit alone takes 22 to 24 ms, **a
 | A second step that just misses tries the next draw, so the first can be smaller. Rows of the night that fall, of 40,000 | 484 | 309 |
 | Tiles are turned by shuffles. Gathers took 90 cycles a vector. For blocks of 250 | 6.7 | 5.2 |
 | A hit starts from its first step, which mostly saves a pass. The fit in ms: common; rare with absent batches | 23.6; 26.5 | 22.3; 23.6 |
+| **A flat effect stays in floats** if no spread is great. Where no case has more than a tiny dosage, Firth's effect is about âˆ’10, with V under 0.05. Two imputed rows in 315,000 were such, and in a slice's profile the doubles took 23 s for a few rows | Hundreds of rounds in doubles | 14 to 26 passes |
 | **Indicator columns become levels.** A row that loses a small batch's last case had chased its coefficient through ever larger draws. A level without cases is seen at once. 41 covariates with 29 batches | 2,800 | 280 |
 
 **Paths.** One kernel now sums panels of any width, where there were two. The second step no longer uses the second tier's terms. A dense row is tried once, and not first for its doubts.
@@ -92,4 +93,6 @@ A lone disease pays for the single kernel: its sums over lists take 165 to 180 Â
 | `TierSweepTest`, 40,010 quick rows of 666 new designs | None failed. 26 were left to the judge, and the worst of the others used all of the accuracy |
 | `FirstStepTest` and `CarrierTailsTest`, 40 new designs each | None failed |
 | The new designs in which half of the batches list only their own sites, 288 rows | The worst step used 0.09 of the accuracy |
+| The same two at 60,000 samples, 40 more designs each | None failed |
+| `ExactFitsTest`, 500 new designs | Three had a row that used 8% to 16% of the accuracy, where the test allows an exact fit 5%. `117c0e37` has the same three |
 | The specification's cases, and its calibration on a new seed | 78 of 78, and 83 of 83 |
