@@ -50,7 +50,8 @@ final class EffectClimb extends PenalisedClimb {
         && errorOfEffect(step.staleSpreads() + step.move(), step.slopesMove(), step.explained())
             <= EFFECT_ERROR
                 * (1 - Math.min(SLOWEST, step.shrinking()))
-                * Math.min(1, Math.max(curvature(), leastCurvature()) / (LEAST_CURVATURE * variance));
+                * Math.min(
+                    1, Math.max(curvature(), leastCurvature()) / (LEAST_CURVATURE * variance));
   }
 
   @Override

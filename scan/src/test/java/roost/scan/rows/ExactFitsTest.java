@@ -79,19 +79,19 @@ class ExactFitsTest {
   /** Their effect is about −10 and flat, which takes the doubles hundreds of rounds. */
   @Test
   void tinyDosagesOfTheCasesStayInFloats() throws IOException {
-    Cohort cohort = new Cohort(12_000, Long.getLong("seed", 1));
+    Cohort cohort = new Cohort(12_000, 1);
     double[] age = cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
     double[] y = cohort.phenotype("CASE", i -> cohort.isCase(0.5 * age[i] - 2.5));
     cohort.batches(cohort.samples);
-    for (int variant = 0; variant < Integer.getInteger("variants", 8); variant++) {
+    for (int variant = 0; variant < 8; variant++) {
       cohort.variant(
           i ->
-              y[i] == 0 && cohort.random.nextInt(130) == 0
-                  ? cohort.random.nextInt(55, 101) / 100.0
-                  : cohort.random.nextInt(10) == 0 ? cohort.random.nextInt(1, 4) / 100.0 : 0);
+              y[i] == 0 && cohort.random.nextInt(80) == 0
+                  ? Math.rint(cohort.logUniform(10, 100)) / 100
+                  : cohort.random.nextInt(50) == 0 ? 0.01 : 0);
     }
     Fits fits = fit(cohort, 4, folder);
-    assertThat(fits.results()).anyMatch(result -> result.beta() < -4);
+    assertThat(fits.results()).anyMatch(result -> result.beta() < -8);
     assertThat(fits.differences())
         .hasSize(fits.rows())
         .allMatch(difference -> difference <= TierCheck.EXACT_SHARE);
