@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.zip.CRC32C;
-import roost.client.io.ReadMeter;
 import roost.wire.Checksums;
 import roost.wire.Frames;
 import roost.wire.RoostException;

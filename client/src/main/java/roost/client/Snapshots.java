@@ -2,7 +2,7 @@ package roost.client;
 
 import java.io.IOException;
 import roost.client.cluster.RoostPaths;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.methods.AccessMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Random;
 import roost.throttle.Throttle;
 import roost.wire.Frames;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.rpc.Rpc;

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import roost.client.io.Progress;
 import roost.client.tree.ImportEntry;
 import roost.client.tree.ImportSource;
 import roost.client.tree.TreeImport;

@@ -8,9 +8,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import roost.client.io.FileReader;
-import roost.client.io.ReadMeter;
-import roost.client.io.Upload;
 import roost.wire.Frames;
 import roost.wire.proto.FileData;
 

@@ -7,7 +7,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import roost.client.io.RoostOutputStream;
 import roost.wire.Frames;
 import roost.wire.proto.ErrorCode;
 

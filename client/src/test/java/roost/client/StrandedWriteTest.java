@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.client.cluster.Namespace;
-import roost.client.io.Upload;
 import roost.wire.Frames;
 import roost.wire.proto.NamedFile;
 

@@ -22,8 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.client.FakeWorker.Fault;
-import roost.client.io.MemoryFile;
-import roost.client.io.Progress;
 import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.proto.Entry;

@@ -3,7 +3,7 @@ package roost.each;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import roost.client.io.FileNames;
+import roost.client.FileNames;
 import roost.wire.proto.Each;
 
 /**

@@ -6,7 +6,7 @@ import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem.Statistics;
 import org.apache.hadoop.fs.StreamCapabilities;
 import org.jspecify.annotations.Nullable;
-import roost.client.io.RoostOutputStream;
+import roost.client.RoostOutputStream;
 import roost.wire.RoostException;
 
 /**

@@ -6,8 +6,8 @@ import java.nio.file.Path;
 import org.apache.hadoop.conf.Configuration;
 import roost.client.ClientConfig;
 import roost.client.RoostClient;
+import roost.wire.MetaClient;
 import roost.wire.access.Tls;
-import roost.wire.members.MetaClient;
 import roost.wire.proto.Replaces;
 import roost.wire.rpc.Rpc;
 

@@ -10,9 +10,9 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
+import roost.client.FileLocation;
 import roost.client.cluster.EntryStream;
 import roost.client.cluster.Namespace;
-import roost.client.io.FileLocation;
 import roost.wire.proto.Entry;
 import roost.wire.proto.WorkerInfo;
 

@@ -9,8 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
-import roost.client.io.FileReader;
-import roost.client.io.RangeScan;
+import roost.client.FileReader;
+import roost.client.RangeScan;
 
 /**
  * Serves reads at any position of many open files, in bounded memory. Thread-safe.

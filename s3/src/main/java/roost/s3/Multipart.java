@@ -7,7 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import roost.client.io.FileRange;
+import roost.client.FileRange;
 import roost.s3.Refusal.Code;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;

@@ -16,7 +16,7 @@ import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
-import roost.client.io.FileRange;
+import roost.client.FileRange;
 import roost.s3.Refusal.Code;
 import roost.wire.proto.Entry;
 import roost.wire.proto.FileData;

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
 import java.util.function.Supplier;
-import roost.client.io.RoostOutputStream;
+import roost.client.RoostOutputStream;
 import roost.client.write.Description;
 import roost.s3.Refusal.Code;
 import roost.wire.Frames;

@@ -8,12 +8,12 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.util.Callback;
+import roost.client.FileRange;
+import roost.client.FileReader;
+import roost.client.RangeScan;
+import roost.client.ReadMeter;
 import roost.client.RoostClient;
 import roost.client.cluster.Pause;
-import roost.client.io.FileRange;
-import roost.client.io.FileReader;
-import roost.client.io.RangeScan;
-import roost.client.io.ReadMeter;
 import roost.wire.proto.GroupLocation;
 
 /**

@@ -6,7 +6,7 @@ import roost.shuffle.home.Puller;
 import roost.shuffle.kept.KeptShuffles;
 import roost.shuffle.source.Outputs;
 import roost.throttle.Throttle;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Rpc;
 

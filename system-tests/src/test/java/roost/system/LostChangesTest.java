@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.client.RoostClient;
 import roost.folders.Trees;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;

@@ -7,10 +7,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import roost.client.MemoryFile;
+import roost.client.Progress;
 import roost.client.RoostClient;
-import roost.client.io.MemoryFile;
-import roost.client.io.Progress;
-import roost.client.io.RoostOutputStream;
+import roost.client.RoostOutputStream;
 import roost.cohort.CohortFile;
 
 /** Puts a cohort's files into a cluster, while all cores make the next ones. */

@@ -10,8 +10,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import roost.cli.options.Connection;
+import roost.client.FileLocation;
 import roost.client.RoostClient;
-import roost.client.io.FileLocation;
 import roost.wire.proto.WorkerInfo;
 
 /** {@code roost locate}. */

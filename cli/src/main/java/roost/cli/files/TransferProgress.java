@@ -2,7 +2,7 @@ package roost.cli.files;
 
 import roost.cli.terminal.ProgressLine;
 import roost.cli.terminal.Terminal;
-import roost.client.io.Progress;
+import roost.client.Progress;
 
 /** Shows a put or a get on stderr. */
 public final class TransferProgress extends Progress implements AutoCloseable {

@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import roost.cli.options.ConfOption;
 import roost.consensus.backup.BackupFile;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.Empty;
 import roost.wire.rpc.Exchange;

@@ -6,7 +6,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import roost.cli.options.ConfOption;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.ReplaceRequest;
 

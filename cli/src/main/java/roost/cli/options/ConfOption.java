@@ -6,7 +6,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import roost.client.ClientConfig;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.rpc.Rpc;
 
 /** Names the client file of a cluster. */

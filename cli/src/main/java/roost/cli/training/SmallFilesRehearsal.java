@@ -13,9 +13,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import roost.client.ClientConfig;
+import roost.client.MemoryFile;
+import roost.client.Progress;
 import roost.client.RoostClient;
-import roost.client.io.MemoryFile;
-import roost.client.io.Progress;
 
 /** Closes, reads and a load of small files, whose code a node would take minutes to find hot. */
 final class SmallFilesRehearsal {

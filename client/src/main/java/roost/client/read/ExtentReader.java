@@ -6,7 +6,7 @@ import java.nio.channels.WritableByteChannel;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import roost.client.io.FileReader;
+import roost.client.FileReader;
 import roost.wire.Frames;
 import roost.wire.Numbers;
 import roost.wire.RoostException;

@@ -8,10 +8,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
+import roost.client.FileRange;
+import roost.client.FileReader;
+import roost.client.RangeScan;
 import roost.client.cluster.Pause;
-import roost.client.io.FileRange;
-import roost.client.io.FileReader;
-import roost.client.io.RangeScan;
 import roost.wire.Priorities;
 import roost.wire.Threads;
 

@@ -2,7 +2,7 @@ package roost.client.read;
 
 import java.util.ArrayList;
 import java.util.List;
-import roost.client.io.FileRange;
+import roost.client.FileRange;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
 

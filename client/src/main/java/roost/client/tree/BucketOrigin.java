@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import roost.client.Progress;
 import roost.client.cluster.RoostPaths;
-import roost.client.io.Progress;
 import roost.wire.RoostException;
 import roost.wire.proto.NamedFile;
 

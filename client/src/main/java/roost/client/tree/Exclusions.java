@@ -11,8 +11,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import roost.client.Progress;
 import roost.client.cluster.Pause;
-import roost.client.io.Progress;
 import roost.folders.SymbolicLinks;
 
 /**

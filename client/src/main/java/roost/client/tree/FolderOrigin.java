@@ -9,8 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import roost.client.Progress;
 import roost.client.cluster.RoostPaths;
-import roost.client.io.Progress;
 
 /** A local file or folder, which lands at {@code path}. */
 record FolderOrigin(Path root, String path) implements Origin {

@@ -16,9 +16,9 @@ import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
+import roost.client.Progress;
 import roost.client.cluster.Pause;
 import roost.client.cluster.RoostPaths;
-import roost.client.io.Progress;
 import roost.wire.Numbers;
 
 /**

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
-import roost.client.io.Progress;
+import roost.client.Progress;
 
 /** What an import copies. Its files are known by their paths in Roost. Thread-safe. */
 interface Origin {

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import roost.client.io.FileNames;
+import roost.client.FileNames;
 
 /**
  * Files that are stored side by side because tools read them together, such as a fileset of

@@ -5,7 +5,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import roost.client.io.Progress;
+import roost.client.Progress;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 

@@ -3,7 +3,7 @@ package roost.client.tree;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import roost.client.io.Progress;
+import roost.client.Progress;
 
 /** Opens the stored files that a resumed put or an import has to compare with their sources. */
 public interface StoredBytes {

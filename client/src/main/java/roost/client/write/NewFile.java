@@ -4,8 +4,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import roost.client.RoostOutputStream;
 import roost.client.cluster.Namespace;
-import roost.client.io.RoostOutputStream;
 import roost.wire.Asker;
 import roost.wire.proto.NamedFile;
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import roost.client.io.FileLocation;
+import roost.client.FileLocation;
 import roost.faults.check.Checker;
 import roost.faults.history.History;
 import roost.faults.history.Op;

@@ -9,7 +9,7 @@ import java.util.List;
 import roost.client.FileStatus;
 import roost.client.Listing;
 import roost.client.RoostClient;
-import roost.client.io.RoostOutputStream;
+import roost.client.RoostOutputStream;
 import roost.faults.history.History;
 import roost.faults.history.Op.Kind;
 import roost.faults.history.Op.Outcome;

@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import roost.client.io.RoostOutputStream;
+import roost.client.RoostOutputStream;
 import roost.client.jobs.JobClient;
 import roost.faults.history.History;
 import roost.faults.history.Op.Outcome;

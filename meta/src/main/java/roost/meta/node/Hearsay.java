@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerState;

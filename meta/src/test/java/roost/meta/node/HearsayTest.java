@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.WorkerInfo;

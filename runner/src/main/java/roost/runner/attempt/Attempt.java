@@ -19,7 +19,7 @@ import roost.api.PerTask;
 import roost.api.Pipeline;
 import roost.api.Split;
 import roost.api.TaskContext;
-import roost.client.io.ReadMeter;
+import roost.client.ReadMeter;
 import roost.folders.Room;
 import roost.folders.SpaceLedger;
 import roost.folders.Trees;

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import roost.client.RoostClient;
-import roost.client.io.Upload;
+import roost.client.Upload;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.TaskResult;
 

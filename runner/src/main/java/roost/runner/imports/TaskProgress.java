@@ -6,7 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import roost.client.io.Progress;
+import roost.client.Progress;
 import roost.client.tree.Bucket;
 import roost.client.tree.ImportSource;
 import roost.client.tree.TreeImport;

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import roost.client.io.FileReader;
+import roost.client.FileReader;
 import roost.wire.Frames;
 
 /**

@@ -32,7 +32,7 @@ import roost.runner.attempt.RunningJob;
 import roost.shuffle.JobShuffle;
 import roost.shuffle.Shuffle;
 import roost.throttle.Throttle;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.BlockState;

@@ -34,7 +34,7 @@ import roost.shuffle.records.SortedRecords;
 import roost.shuffle.streams.Payloads;
 import roost.shuffle.task.CombinerBuffer;
 import roost.throttle.Throttle;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;

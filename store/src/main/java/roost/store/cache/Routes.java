@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 import roost.client.read.HolderReader;
 import roost.client.read.HolderReader.Source;
 import roost.store.disk.LocalWorker;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.WorkerInfo;

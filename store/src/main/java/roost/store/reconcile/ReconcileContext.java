@@ -3,7 +3,7 @@ package roost.store.reconcile;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import roost.store.disk.LocalWorker;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.ManifestRequest;

@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
 import roost.client.read.HolderReader;
 import roost.store.disk.LocalWorker;
 import roost.wire.Frames;
-import roost.wire.members.MetaClient;
+import roost.wire.MetaClient;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.Empty;

@@ -1,4 +1,4 @@
-/** Calls to the metadata nodes: which of them to ask, and when to ask again. */
+/** What the metadata nodes say of themselves, asked all at once. */
 @NullMarked
 package roost.wire.members;
 

@@ -1,4 +1,4 @@
-package roost.client.io;
+package roost.client;
 
 import java.util.List;
 import roost.wire.proto.WorkerInfo;

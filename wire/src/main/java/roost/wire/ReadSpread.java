@@ -1,12 +1,10 @@
-package roost.wire.members;
+package roost.wire;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
-import roost.wire.RoostException;
-import roost.wire.Threads;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.Empty;
 import roost.wire.rpc.Rpc;

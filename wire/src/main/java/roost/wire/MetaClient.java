@@ -1,4 +1,4 @@
-package roost.wire.members;
+package roost.wire;
 
 import com.google.protobuf.Message;
 import java.io.IOException;
@@ -13,10 +13,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
-import roost.wire.Asker;
-import roost.wire.Numbers;
-import roost.wire.RoostException;
-import roost.wire.Threads;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;

@@ -1,11 +1,9 @@
-package roost.wire.members;
+package roost.wire;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import roost.wire.RoostException;
-import roost.wire.Threads;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.Empty;
 import roost.wire.proto.MovedMembers;

@@ -1,4 +1,4 @@
-package roost.wire.members;
+package roost.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -24,8 +24,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import roost.wire.Asker;
-import roost.wire.RoostException;
 import roost.wire.methods.MemberMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;

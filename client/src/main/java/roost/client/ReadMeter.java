@@ -1,4 +1,4 @@
-package roost.client.io;
+package roost.client;
 
 import roost.wire.proto.Locality;
 

@@ -1,4 +1,4 @@
-package roost.wire.members;
+package roost.wire;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -7,8 +7,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
-import roost.wire.Asker;
-import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
