@@ -113,16 +113,16 @@ final class MendRun {
     return true;
   }
 
-  /** Returns false if the round is outdated. An awaited block needs no slot. */
+  /** Returns false if the round is outdated. */
   private boolean mendInTurn(Mend mend, RepairSlots slots) throws InterruptedException {
-    int rank = state.isCovered() ? Integer.MAX_VALUE : Frames.group(mend.block());
-    boolean needsSlot = !state.isAwaited(mend.block());
+    Optional<Runnable> release;
     do {
       if (brokenOff || state.isOutdated(planned)) {
         return false;
       }
       returnSpaceIfDue();
-    } while (needsSlot && !slots.tryAcquire(rank, state::isUrgent, WAIT_FOR_A_SLOT));
+      release = tryForSlot(mend, slots);
+    } while (release.isEmpty());
     folderLock.readLock().lock();
     try {
       // Bytes that were fetched into a punched hole would stay for good.
@@ -132,10 +132,21 @@ final class MendRun {
       return false;
     } finally {
       folderLock.readLock().unlock();
-      if (needsSlot) {
-        slots.release();
-      }
+      release.get().run();
     }
+  }
+
+  /** Returns what gives the slot up. An awaited block needs none. */
+  private Optional<Runnable> tryForSlot(Mend mend, RepairSlots slots) throws InterruptedException {
+    if (state.isAwaited(mend.block())) {
+      return Optional.of(() -> {});
+    }
+    if (state.isCovered()) {
+      return slots.tryBorrow(WAIT_FOR_A_SLOT) ? Optional.of(slots::giveBack) : Optional.empty();
+    }
+    return slots.tryAcquire(Frames.group(mend.block()), state::isUrgent, WAIT_FOR_A_SLOT)
+        ? Optional.of(slots::release)
+        : Optional.empty();
   }
 
   private void returnSpaceIfDue() throws InterruptedException {

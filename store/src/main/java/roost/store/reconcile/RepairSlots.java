@@ -21,23 +21,22 @@ final class RepairSlots {
 
   private final List<Waiter> waiting = new ArrayList<>();
   private int free = SLOTS;
+  private int refills;
 
   /** Urgency is asked afresh whenever a slot comes free. */
   synchronized boolean tryAcquire(int rank, BooleanSupplier urgent, Duration patience)
       throws InterruptedException {
-    long deadline = System.nanoTime() + patience.toNanos();
     Waiter self = new Waiter(rank, urgent);
     waiting.add(self);
     try {
-      while (waiting.stream().filter(other -> PRIORITY.compare(other, self) < 0).count() >= free) {
-        long left = deadline - System.nanoTime();
-        if (left <= 0) {
-          return false;
-        }
-        TimeUnit.NANOSECONDS.timedWait(this, left);
-      }
-      free--;
-      return true;
+      boolean got =
+          await(
+              () ->
+                  waiting.stream().filter(other -> PRIORITY.compare(other, self) < 0).count()
+                      < free,
+              patience);
+      free -= got ? 1 : 0;
+      return got;
     } finally {
       waiting.remove(self);
       notifyAll();
@@ -49,7 +48,35 @@ final class RepairSlots {
     notifyAll();
   }
 
+  /**
+   * For a block that has three copies already. Beside jobs it takes half a minute, so it only
+   * borrows a slot that nobody wants, and keeps no other block from that.
+   */
+  synchronized boolean tryBorrow(Duration patience) throws InterruptedException {
+    boolean got = await(() -> refills + waiting.size() < free, patience);
+    refills += got ? 1 : 0;
+    return got;
+  }
+
+  synchronized void giveBack() {
+    refills--;
+    notifyAll();
+  }
+
   synchronized boolean isIdle() {
-    return free == SLOTS;
+    return free == SLOTS && refills == 0;
+  }
+
+  private synchronized boolean await(BooleanSupplier condition, Duration patience)
+      throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (!condition.getAsBoolean()) {
+      long left = deadline - System.nanoTime();
+      if (left <= 0) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, left);
+    }
+    return true;
   }
 }

@@ -27,6 +27,20 @@ class RepairSlotsTest {
     }
   }
 
+  @Test
+  void aBlockThatLacksACopyWaitsForNoRefill() throws InterruptedException {
+    for (int i = 0; i < RepairSlots.SLOTS; i++) {
+      assertThat(slots.tryBorrow(Duration.ZERO)).isTrue();
+    }
+    assertThat(slots.tryBorrow(Duration.ZERO)).isFalse();
+
+    assertThat(slots.tryAcquire(1, () -> false, Duration.ZERO)).isTrue();
+    slots.giveBack();
+    assertThat(slots.tryBorrow(Duration.ZERO)).isFalse();
+    slots.release();
+    assertThat(slots.tryBorrow(Duration.ZERO)).isTrue();
+  }
+
   private void queue(int group, boolean urgent) throws InterruptedException {
     Thread waiter =
         Thread.startVirtualThread(
