@@ -19,7 +19,7 @@ CORES_FOR_ALL_CLIENTS = 16
 
 FAULTS = ("kill-in-shuffle,partition-leader,one-way,pause,destroy-pair,old-folder,power-cut,fill-disk,flip-blocks,"
           "jump-clocks,full-uplinks,leader-without-workers,leader-without-clients,worker-without-workers,"
-          "rack-without-racks,long-stall,map-without-holders,job-too-big")
+          "rack-without-racks,long-stall,map-without-holders,job-too-big,slow-home,maintenance")
 
 # How many cores one JVM of a module's tests gets, where that is not 1. Tests with timers need slack.
 WEIGHTS = {"system-tests": 4, "hadoop": 3, "consensus": 2}

@@ -32,7 +32,7 @@ final class Device {
 
   private record Turn(long bytes, long startNanos) {}
 
-  /** This process's, that have the disk now. */
+  /** This process's large requests that have the disk now. */
   private final Set<Turn> running = ConcurrentHashMap.newKeySet();
 
   Device(ByteBuffer memory, Throttle.Limits limits) {
@@ -122,15 +122,15 @@ final class Device {
     long start = System.nanoTime();
     Turn turn = new Turn(bytes, start);
     try {
-      if (queued) {
-        running.add(turn);
+      if (turns.isLarge(bytes)) {
+ running.add(turn);
       }
       request.run();
       nanos = System.nanoTime() - start;
       nanos = Math.max(nanos, charge(traffic, fileId, offset, bytes, start));
     } finally {
-      if (queued) {
-        running.remove(turn);
+      running.remove(turn);
+ if (queued) {
         lane.leave(lease, traffic, bytes, nanos);
       } else {
         turns.noteDemand(System.nanoTime(), nanos);

@@ -157,11 +157,16 @@ final class DiskTurns {
   long measure(long bytes, long nanos) {
     // Whoever was paused, or shared the disk, has not measured it.
     long cost = Math.min(nanos, LEAST_LEASE_NANOS + LEASE_FACTOR * expectedNanos(bytes));
-    if (bytes >= LARGE_BYTES || expectedNanos(bytes) >= LARGE_NANOS) {
+    if (isLarge(bytes)) {
       shares.add(BYTES_IN_LARGE, bytes);
       shares.add(NANOS_IN_LARGE, cost);
     }
     return cost;
+  }
+
+
+  boolean isLarge(long bytes) {
+    return bytes >= LARGE_BYTES || expectedNanos(bytes) >= LARGE_NANOS;
   }
 
   /** Counts a foreground access that needed no turn. */

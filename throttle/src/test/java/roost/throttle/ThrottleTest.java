@@ -1,5 +1,6 @@
 package roost.throttle;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static roost.wire.proto.Traffic.FOREGROUND;
@@ -37,21 +38,21 @@ class ThrottleTest {
     assertThat(isFarOff(runner.bookDisk(FOREGROUND, 2, 0, 1))).isTrue();
   }
 
+
   @Test
-  void aRequestThatStillRunsBoundsTheDisksSpeed() throws IOException {
+  void aLargeRequestThatStillRunsBoundsTheDisksSpeedAndASmallOneSaysNothing() throws IOException {
     Throttle disk = Throttle.create(folder.resolve("disk"), DISKS, null, Limits.OFF, 1 << 30);
+    List<Long> speeds = new ArrayList<>();
+    FileWork slow = () -> {
+      Throttle.awaitTime(System.nanoTime() + 1_000_000_000);
+      speeds.add(disk.takeDiskSpeed());
+    };
 
-    disk.inTurn(
-        FOREGROUND,
-        1,
-        0,
-        1 << 20,
-        () -> {
-          Throttle.awaitTime(System.nanoTime() + 1_000_000_000);
-          assertThat(disk.takeDiskSpeed()).isBetween(1L, 1L << 20);
-        });
+    disk.inTurn(FOREGROUND, 1, 0, 256 << 10, slow);
+    disk.inTurn(FOREGROUND, 1, 0, 4 << 20, slow);
 
-    assertThat(disk.takeDiskSpeed()).isZero();
+    assertThat(speeds.getFirst()).isZero();
+    assertThat(speeds.getLast()).isBetween(1L, 4L << 20);
   }
 
   @Test

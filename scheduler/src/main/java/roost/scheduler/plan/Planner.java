@@ -28,8 +28,8 @@ import roost.wire.proto.StageInput;
 public final class Planner {
   private static final int MOST_MAPS = 1_000_000;
 
-  /** Every home keeps a receipt for each map. Beyond 4 PB of input, maps grow again. */
-  private static final int MOST_MAPS_FOR_THE_CAP = 500_000;
+  /** Every home keeps a receipt for each map. Beyond 3 PB of input, maps grow again. */
+  private static final int MOST_MAPS_FOR_THE_CAP = 400_000;
 
   static final int MAPS_PER_GROUP = 3;
   private static final long SMALLEST_MAP = 4 << 20;

@@ -52,10 +52,10 @@ public final class Places {
         usable.size() < holders.size()
             && roster.findAll(usable).isEmpty()
             && !roster.findAll(holders).isEmpty();
-    List<String> quick = usable.stream().filter(name -> !roster.speeds().isSlow(name)).toList();
     if (remote) {
-      return List.of();
-    }
+ return List.of();
+ }
+List<String> quick = usable.stream().filter(name -> !roster.speeds().isSlow(name)).toList();
     return roster.findAll(quick).isEmpty() ? usable : quick;
   }
 
