@@ -26,7 +26,8 @@ Logs are unsorted within a partition, so each source reads all that it has of it
 
 ## Measured
 
-Not yet on real processes.
+Six workers with disks of 2 MiB/s, on four busy cores, and a scan of twelve single variants all over the genome. One run each: 20.4 s with all homes, and 21.1 s with one dead. No map ran, and the bytes were the same.
+That shows the death's cost to be small there. It doesn't show the 15 s on 600 workers, which were not run. In `KeptShuffleTest`, an excerpt of three keys in a thousand moves under a hundredth of the shuffle.
 
 ## Left
 

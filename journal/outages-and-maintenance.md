@@ -72,12 +72,16 @@ On 2,000 workers only the plan was made. It has 19 waves, of 162 machines at mos
 From release `b78623a4`, `maintain --roll` upgraded five metadata nodes and six workers, each of them down for three repair delays. The old command scanned and saved files throughout.
 In two runs, all 79 scans and 108 saves succeeded, and nothing was repaired. In the run that recorded it, the scans' output changed once, from the old version's bytes to the new one's.
 
-**The fault `flap-rack` has not passed.** It ran twice beside `maintenance`, with 14 nodes on four cores of a busy machine. No check of the data failed, nor any during `maintenance` or the later four flaps. Both failures came in the first silence:
+On 600 workers, ten silences of 55 s copied nothing and repeated no map. That night had 800 s of input, and took 1,051 s.
+
+**The fault `flap-rack` failed at first.** It ran twice beside `maintenance`, with 14 nodes on four cores of a busy machine. No check of the data failed, nor any during `maintenance` or the later four flaps. Both failures came in the first silence:
 
 | Run | Failure | Cause |
 |---|---|---|
 | Both | A write stalled for 21 and 31 s, and in the second a read for 29, where 20 are allowed | Not known. Cutting the links took some 10 s under that load, and calls had taken 10 s just before |
-| The second | 20 groups were repaired | The fault counted its looks and not its seconds, so it held the rack silent for 24 s, where the excuse was 16. It now goes by the clock, and has not run since |
+| The second | 20 groups were repaired | The fault counted its looks and not its seconds, so it held the rack silent for 24 s, where the excuse was 16. It now goes by the clock |
+
+Its third run, on four cores too, met all its limits: nothing was repaired, and the longest call took 13 s. That run was stopped during a later fault, so its final audit is lacking.
 
 ## A later night beside a wave
 
@@ -92,7 +96,14 @@ A wave takes homes and sources together, and a mirror covers only a worker's sli
 A job with nothing else to do waits as long as that decoding would take, and then does it. One worker alone is not waited for, since its mirror is quicker than a reboot.
 A wave of 30 among 600 would have held 1.5 workers together with their mirrors, and each such pair costs a plan of the whole input. The plan of waves now keeps them apart.
 
-Not yet measured on real processes.
+Twelve workers with disks of 0.25 MiB/s and a cohort of 200 MiB. Two stop as a night with nothing new begins, and are started again after 15 s. One run each, on four busy cores, and both gave the first night's bytes:
+
+| | Seconds | Maps | MiB decoded again |
+|---|---|---|---|
+| Before | 150 | 51 | 62 |
+| Now | 50 | 0 | 0 |
+
+A whole roll beside a later night was not run. With mirrors kept apart, 600 simulated workers take 18 waves, and 2,000 take 19.
 
 ## Left
 

@@ -42,11 +42,13 @@ The probe has six workers with disks of 2 MiB/s, and 41 MiB of kept runs. One ru
 That probe was unfair to the slow worker. Its cases ran one after another, so the death came when the partitions had moved already, and a sixteenth had been decoded again.
 Each case now starts from the same stored cluster, the dead worker falls silent as the job starts, and all decode the same 61 MiB:
 
-| One run each | Seconds |
-|---|---|
-| Dead | 24 |
-| At a sixteenth, known beforehand | 26 |
-| At a sixteenth, not yet measured | 33, of which 18 to find it |
+| Seconds, one run each, on four busy cores | With the next section's hints alone | With its quicker measurement too |
+|---|---|---|
+| Dead | 24 | 25 |
+| At a sixteenth, known beforehand | 26 | Not run |
+| At a sixteenth, not yet measured | 33, of which 18 to find it | 18, of which 5 |
+
+The second column's runs decoded 52 MiB each, and shared their cores with a simulation, so its gap is within the noise. The fault `slow-home` passes.
 
 ## Writes, reads and repair
 
@@ -65,7 +67,7 @@ Three things hid a slow disk from its own measurement:
 
 - **No usual speed.** Quick disks with small requests are never measured, so there was no median. They now count with what they are seen to move.
 - **Long turns.** Copying a job's table was one request of 16 s. Turns now last about a second on any disk.
-- **Only finished requests counted.** On a disk at a 256th, eight of them take 80 s. One that has run for a second now gives a bound. So a stall of eight seconds counts as slow, where it was one sample.
+- **Only finished requests counted.** On a disk at a 256th, eight of them take 80 s. A large one that has run for a second now gives a bound. So a stall of eight seconds counts as slow, where it was one sample.
 
 ## What the probe taught
 

@@ -56,6 +56,14 @@ Mending on each disk gains by itself: `group-speed` in its first form went from 
 A cluster of nine workers that `b78623a4` had stored was upgraded node by node beside a client of that release. After `upgrade finish`, a death cut seven of its old groups into parts. None of 81 saves failed, and all 108 files had their bytes.
 The script then killed three workers at once, by my mistake. `fsck` rightly missed 41 blocks until they were back.
 
+A second such cluster, with 300 files, was upgraded in the same way. Then the fault runner's workload ran on it, beside the release's client. A worker and the leader died, a second worker came back empty, and then two more died together.
+`fsck` was healthy again after 8, 11 and 40 s. The workload's record passed every check, none of 85 saves failed, and all files had their bytes.
+
+The faults `empty-worker`, `maintenance`, `destroy` and `lose-disk` passed in one run on four cores. The first was whole again only after 114 of its 120 s, since repair all but stood still for 30 s while the restarted nodes were cold.
+I found no cause but starved cores. Reading for one showed that four refills could hold all of a disk's slots, for two minutes at the real size, while a block lacked a copy. They now only borrow them.
+
+The simulation allowed two more failures once stand-ins covered a dead worker, but never aimed at that, and forbade it for an emptied one. It now wipes both holders whenever a stand-in is the third copy, and the quick set must reach a frame that only a stand-in has. 750 seeds pass.
+
 ## What went wrong
 
 - **64 parts.** Blocks go round a worker's disks by number, and a group's parts alternate between its two sources' racks. The busiest disk at 20 TB worked for 1,446 s, against the floor's 520. I infer that sources were read on two disks of four, and made the count a prime. Two groups that cross one uplink would need 1,330 s too, and may be the limit that is left.

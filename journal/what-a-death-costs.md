@@ -34,7 +34,9 @@ At 20 TB, with four disks and 16 slots, 2,000 workers reach the limit of 400,000
 | Three maps for a group | 10,414 | 15,781 |
 | The cap | 8,608 | 9,178 |
 
-That death costs 570 s, where the target allows 555 on 2,000 workers, so it is **just missed.** It is again one map on one core. The floor, with all 48 partners' disks, is 174 s. Nearer to it lie only more maps, or helpers.
+That death costs 570 s, where the target allows 555 on 2,000 workers, so it is **just missed.** It is again one map on one core. The floor, with all 48 partners' disks, is 174 s. Nearer to it lie only helpers.
+
+**More maps did not help.** With the maps of 27 GB that a limit of 500,000 would give, the clean night took 8,490 s. A death at 80% cost 7 s, but one at 97% cost 781 s. That is about two maps' time, so I take it that some waited for a slot on their two holders. The limit stays.
 
 ## The second copy, by day
 

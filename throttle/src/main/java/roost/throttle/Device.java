@@ -123,14 +123,14 @@ final class Device {
     Turn turn = new Turn(bytes, start);
     try {
       if (turns.isLarge(bytes)) {
- running.add(turn);
+        running.add(turn);
       }
       request.run();
       nanos = System.nanoTime() - start;
       nanos = Math.max(nanos, charge(traffic, fileId, offset, bytes, start));
     } finally {
       running.remove(turn);
- if (queued) {
+      if (queued) {
         lane.leave(lease, traffic, bytes, nanos);
       } else {
         turns.noteDemand(System.nanoTime(), nanos);

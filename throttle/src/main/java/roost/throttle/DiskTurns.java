@@ -164,7 +164,6 @@ final class DiskTurns {
     return cost;
   }
 
-
   boolean isLarge(long bytes) {
     return bytes >= LARGE_BYTES || expectedNanos(bytes) >= LARGE_NANOS;
   }

@@ -1,6 +1,5 @@
 package roost.throttle;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static roost.wire.proto.Traffic.FOREGROUND;
@@ -11,6 +10,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -38,15 +38,15 @@ class ThrottleTest {
     assertThat(isFarOff(runner.bookDisk(FOREGROUND, 2, 0, 1))).isTrue();
   }
 
-
   @Test
   void aLargeRequestThatStillRunsBoundsTheDisksSpeedAndASmallOneSaysNothing() throws IOException {
     Throttle disk = Throttle.create(folder.resolve("disk"), DISKS, null, Limits.OFF, 1 << 30);
     List<Long> speeds = new ArrayList<>();
-    FileWork slow = () -> {
-      Throttle.awaitTime(System.nanoTime() + 1_000_000_000);
-      speeds.add(disk.takeDiskSpeed());
-    };
+    FileWork slow =
+        () -> {
+          Throttle.awaitTime(System.nanoTime() + 1_000_000_000);
+          speeds.add(disk.takeDiskSpeed());
+        };
 
     disk.inTurn(FOREGROUND, 1, 0, 256 << 10, slow);
     disk.inTurn(FOREGROUND, 1, 0, 4 << 20, slow);

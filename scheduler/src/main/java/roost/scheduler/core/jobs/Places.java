@@ -53,9 +53,9 @@ public final class Places {
             && roster.findAll(usable).isEmpty()
             && !roster.findAll(holders).isEmpty();
     if (remote) {
- return List.of();
- }
-List<String> quick = usable.stream().filter(name -> !roster.speeds().isSlow(name)).toList();
+      return List.of();
+    }
+    List<String> quick = usable.stream().filter(name -> !roster.speeds().isSlow(name)).toList();
     return roster.findAll(quick).isEmpty() ? usable : quick;
   }
 
