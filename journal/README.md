@@ -135,6 +135,8 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [How a task reads](client-reads.md) | Announced ranges, read in sweeps and hedged | Stands |
 | [Small reads](small-reads.md) | Every open still asks a quorum | Stands |
 | [Analysts first](analysts-first.md) | Write back in pieces, keep to warm heads, spread reads, and overlap a load's commits | Stands |
+| [Lagging followers](lagging-followers.md) | One that is behind passes reads on, and stands for election last. Loads wait for a quorum | Stands |
+| [Asking early](asking-early.md) | Try again after three times the median, ready the next head, and seat follow-ups where their table has been | Stands |
 | [The rack cache](rack-cache.md) | A hot file enters each rack once | Stands |
 | [File checksums](file-checksums.md) | Store a CRC32C and an MD5 for each file | Stands |
 | [Import](import.md) | Tasks commit their own files; the namespace is the only record | Stands |

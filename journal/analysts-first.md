@@ -92,5 +92,7 @@ Each range asks a quorum for the file first. Reading from the last known place d
 
 ## Left
 
+[asking-early.md](asking-early.md) has the scenario on an idle machine, and [lagging-followers.md](lagging-followers.md) what reads at followers did on 600 workers.
+
 - If a region's home dies, a follow-up waits until its whole partition is filled again.
 - Follow-ups with new samples, names by ID or provisional REFs still read all that is kept.

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.client.ListedFile;
 import roost.client.RoostClient;
 import roost.system.TestCluster.Outcome;
-import roost.system.watch.Http;
+import roost.system.web.Http;
 
 /** Imports from S3, and imports that follow their source's changes. */
 class BucketImportTest {

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import roost.runner.input.Build;
 import roost.scan.decoding.KeptGenotypes;
@@ -68,7 +71,33 @@ class ModuleStructureTest {
 
   @Test
   void packagesHaveNoCycle() {
-    slices().matching("roost.(**)").should().beFreeOfCycles().check(CLASSES);
+    slices().assignedFrom(new Layers()).should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** Each package is a layer, except where the released API keeps two in one. */
+  private static final class Layers implements SliceAssignment {
+    private static final Pattern BELOW_THE_CLIENT =
+        Pattern.compile(
+            "roost\\.client\\.(File(Location|Names|Range|Reader)|MemoryFile|Progress|RangeScan"
+                + "|ReadMeter|RoostOutputStream|Upload)(\\$.*)?");
+    private static final Pattern ABOVE_RPC =
+        Pattern.compile("roost\\.wire\\.(CommandDates|MemberList|MetaClient|ReadSpread)(\\$.*)?");
+
+    @Override
+    public SliceIdentifier getIdentifierOf(JavaClass type) {
+      if (!type.getName().startsWith("roost.")) {
+        return SliceIdentifier.ignore();
+      }
+      boolean apart =
+          BELOW_THE_CLIENT.matcher(type.getName()).matches()
+              || ABOVE_RPC.matcher(type.getName()).matches();
+      return SliceIdentifier.of(type.getPackageName() + (apart ? ", second layer" : ""));
+    }
+
+    @Override
+    public String getDescription() {
+      return "packages";
+    }
   }
 
   @Test

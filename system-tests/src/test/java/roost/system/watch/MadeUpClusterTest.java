@@ -3,7 +3,7 @@ package roost.system.watch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static roost.system.watch.Http.get;
+import static roost.system.web.Http.get;
 
 import java.io.IOException;
 import java.net.URI;
@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.system.TestCluster;
+import roost.system.web.Browser;
+import roost.system.web.Http;
 import roost.web.Tokens;
 import roost.web.Tokens.Scope;
 import roost.web.WebServer;

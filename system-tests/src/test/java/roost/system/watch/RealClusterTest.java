@@ -18,6 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 import roost.system.TestCluster;
 import roost.system.TestCluster.Outcome;
+import roost.system.web.Browser;
+import roost.system.web.Http;
 
 /** The page of a local cluster in a real browser, driven by keyboard alone. */
 class RealClusterTest {

@@ -1,4 +1,4 @@
-package roost.system.watch;
+package roost.system.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +22,7 @@ import javax.net.ssl.TrustManagerFactory;
 public final class Http {
   private Http() {}
 
-  static HttpRequest.Builder request(String url, String token) {
+  public static HttpRequest.Builder request(String url, String token) {
     return HttpRequest.newBuilder(URI.create(url)).header("Authorization", "Bearer " + token);
   }
 
@@ -30,13 +30,14 @@ public final class Http {
     return send(request(url, token));
   }
 
-  static HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+  public static HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
     try (HttpClient client = HttpClient.newHttpClient()) {
       return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
   }
 
-  static HttpClient trusting(String certificate) throws GeneralSecurityException, IOException {
+  public static HttpClient trusting(String certificate)
+      throws GeneralSecurityException, IOException {
     KeyStore store = KeyStore.getInstance("PKCS12");
     store.load(null, null);
     store.setCertificateEntry(
@@ -50,7 +51,7 @@ public final class Http {
     return HttpClient.newBuilder().sslContext(context).build();
   }
 
-  static void assertPromtoolAccepts(String input, String... args)
+  public static void assertPromtoolAccepts(String input, String... args)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(Browser.onPath("promtool").toString()));
     command.addAll(List.of(args));

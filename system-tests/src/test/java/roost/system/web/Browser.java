@@ -1,4 +1,4 @@
-package roost.system.watch;
+package roost.system.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,13 +22,13 @@ import org.openqa.selenium.logging.LogType;
 import org.openqa.selenium.support.ui.WebDriverWait;
 
 /** Headless Chromium, from the PATH. Screenshots go to target/screenshots. */
-final class Browser implements AutoCloseable {
+public final class Browser implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
   private static final int MOST_TABS = 300;
 
   private final ChromeDriver driver;
 
-  Browser(Path scratch) throws IOException {
+  public Browser(Path scratch) throws IOException {
     ChromeOptions options = new ChromeOptions().setBinary(onPath("chromium").toFile());
     options.addArguments(
         "--headless",
@@ -50,7 +50,7 @@ final class Browser implements AutoCloseable {
     driver = new ChromeDriver(service, options);
   }
 
-  static Path onPath(String program) {
+  public static Path onPath(String program) {
     return Stream.of(System.getenv("PATH").split(":"))
         .map(folder -> Path.of(folder, program))
         .filter(Files::isExecutable)
@@ -58,22 +58,22 @@ final class Browser implements AutoCloseable {
         .orElseThrow(() -> new AssertionError("This test needs " + program + ". Run bin/test"));
   }
 
-  void open(String url) {
+  public void open(String url) {
     driver.get(url);
   }
 
   /** By keyboard: the field has the focus. */
-  void signIn(String token) {
+  public void signIn(String token) {
     awaitText("roost token");
     type(token, Keys.ENTER);
   }
 
-  void type(CharSequence... keys) {
+  public void type(CharSequence... keys) {
     new Actions(driver).sendKeys(keys).perform();
   }
 
   /** Presses Tab until the control with this text or label has the focus. */
-  void tabTo(String label) {
+  public void tabTo(String label) {
     awaitText(label);
     for (int tabs = 0; !focused().startsWith(label); tabs++) {
       assertThat(tabs).as("Tabs to reach " + label).isLessThan(MOST_TABS);
@@ -81,7 +81,7 @@ final class Browser implements AutoCloseable {
     }
   }
 
-  void press(String label) {
+  public void press(String label) {
     tabTo(label);
     type(Keys.ENTER);
   }
@@ -93,26 +93,26 @@ final class Browser implements AutoCloseable {
                 + " return it.tabIndex < 0 ? '' : (it.labels?.[0] ?? it).textContent");
   }
 
-  String text() {
+  public String text() {
     return (String) script("return document.body.innerText");
   }
 
-  void awaitText(String... wanted) {
+  public void awaitText(String... wanted) {
     new WebDriverWait(driver, PATIENCE, Duration.ofMillis(10))
         .withMessage(() -> List.of(wanted) + " in:\n" + text())
         .until(_ -> Stream.of(wanted).allMatch(text()::contains));
   }
 
-  List<WebElement> all(String selector) {
+  public List<WebElement> all(String selector) {
     return driver.findElements(By.cssSelector(selector));
   }
 
-  Object script(String code) {
+  public Object script(String code) {
     return driver.executeScript(code);
   }
 
   /** Script errors and breaches of the security policy, but not the failed requests of a test. */
-  List<String> errors() {
+  public List<String> errors() {
     return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
         .filter(entry -> entry.getLevel().intValue() >= Level.WARNING.intValue())
         .map(LogEntry::getMessage)
@@ -120,7 +120,7 @@ final class Browser implements AutoCloseable {
         .toList();
   }
 
-  void screenshot(String name) throws IOException {
+  public void screenshot(String name) throws IOException {
     Path folder = Files.createDirectories(Path.of("target", "screenshots"));
     Files.write(folder.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
   }
