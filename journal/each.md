@@ -38,7 +38,7 @@ The 96 maps stay, since a small file may make a long run. Next would be one requ
 
 A whole copy on one machine would need groups that share a member, and would put a third of the file's disk writes on it.
 
-Those 48 runs read 527 MB for 352 MB of files, since the task read ahead in a mounted file too. It no longer does.
+Those 48 runs read 527 MB for 352 MB of files, since the task read ahead in a mounted file too. It no longer does: for 75 MB in twelve files, 119 MB became 82.
 
 ## `stream`'s plan
 
@@ -50,3 +50,5 @@ Those 48 runs read 527 MB for 352 MB of files, since the task read ahead in a mo
 
 Now the first twelve maps may be small, in case the command is slow, and further ones have 64 MiB. In a later sitting, with other changes too, that had halved the jobs of `cut`, `awk` and Python: 2.6 to 1.3 s, 2.7 to 1.4 s, and 5.7 to 3.0 s.
 The aim of twice `cat FILE | TOOL` is missed for a tool as quick as `grep`, at 3.4 times. The command's start alone takes longer than that pipe, and each byte passes the worker and the runner, for 1.8 core-seconds in all.
+
+A later profile on three cores found no one step to remove. Of a warm runner's 0.5 core-seconds for 600 MB, the socket and the pipe take 0.1 each, and copies between them 0.1. The job took 0.9 to 1.2 s, the command's start 0.7, and the local pipe 0.5 to 0.7.

@@ -25,7 +25,7 @@ One run each, on four cores of a busy machine with three workers. The input is a
 
 **Wrong guess:** that the branch from dosage to call was PGEN's cost. With the table it took 38.6 s. Each variant went from bits to a list of carriers, and then to units for each slot.
 
-Now the bits go straight to units, and four calls are packed at once. By `bench/tools genotypes` on three cores, all as PGEN takes 8.8 to 9.9 s. A profile has 2 to 3 ns a call for joining and packing, cold runs included, so the job is now mostly the saving of three copies of 500 MB. The VCF takes 7.6 s, where plink2 takes 12. Of its 27 ns a call, 20 are deflate's.
+Now the bits go straight to units, and four calls are packed at once. By `bench/tools genotypes` on three cores, all as PGEN takes 8.8 to 9.9 s. A profile has 2 to 3 ns a call for joining and packing, cold runs included, so the job is now probably most of all the saving of three copies of 500 MB. The VCF takes 7.6 s, where plink2 takes 12. Of its 27 ns a call, 20 are deflate's.
 
 **A trap.** PLINK 2.00a3.5 aborts in `--export vcf` if a `.pvar` declares and uses `PR`. It keeps that flag only in the `.pgen`, and so does Roost now.
 
