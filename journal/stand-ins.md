@@ -53,6 +53,17 @@ One run each, on four cores of a very busy machine, with throttled disks.
 All eleven other workers copied in each run of `repair-width`. Its disks did 0.25 and 2 MiB/s. In the probe's first form, with 18 workers, an emptied one's 72 MiB took 8 s, against 72 s before.
 Mending on each disk gains by itself: `group-speed` in its first form went from 42 s to 36 with one disk, and to 10 with four.
 
+They were run again with [the uplinks' grants](repair-on-full-links.md), on nine workers, two probes at a time on four cores. The pace counts from the first repaired block, which flatters the shortest run.
+
+| | Little stored | Much |
+|---|---|---|
+| `commit-waits`, with 16 and 264 MiB, in seconds | 3.0 | 4.3 |
+| An emptied worker of 4 and 121 MiB, in disks' worth | 1.7 | 2.5 |
+| A dead one of 4 and 122 MiB | 4.2 | 2.0 |
+| A dead one that is drained, just after the emptied one was covered | 0.3 | 2.2 |
+
+That 0.3 is 130 s, so I take it that some group waited for the repair delay of 120 s, as a drain does while another holder refills. I didn't confirm that.
+
 A cluster of nine workers that `b78623a4` had stored was upgraded node by node beside a client of that release. After `upgrade finish`, a death cut seven of its old groups into parts. None of 81 saves failed, and all 108 files had their bytes.
 The script then killed three workers at once, by my mistake. `fsck` rightly missed 41 blocks until they were back.
 
