@@ -20,7 +20,7 @@ ANALYSTS, MINUTE, WINDOW_STEP = 10, 60, 10
 class Bystander:
     def __init__(self, cluster: Cluster):
         self.cluster, self.log = cluster, cluster.options.dir / "bystander"
-        self.share = max(LEAST_SHARE, cluster.workers / FULL_WORKERS)
+        self.share = min(1, max(LEAST_SHARE, cluster.workers / FULL_WORKERS))
         self.jobs: list[tuple[str, float, float]] = []
         self.running: list[threading.Thread] = []
         self.stopping = threading.Event()
