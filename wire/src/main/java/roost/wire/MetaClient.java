@@ -32,6 +32,9 @@ public final class MetaClient {
 
   private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
 
+  /** A change that only waits for its turn may carry hours of a load, so it waits longer. */
+  private static final int PATIENCES_IN_A_QUEUE = 10;
+
   /** Far longer than a silent member takes to fail: such a one showed life, and got nowhere. */
   private static final Duration STALL = Duration.ofSeconds(15);
 
@@ -159,6 +162,8 @@ public final class MetaClient {
   private <R> R retry(Attempt<R> attempt, ErrorCode afterLostReply, String first)
       throws IOException {
     long start = System.nanoTime();
+    boolean changes = afterLostReply == ErrorCode.OUTCOME_UNKNOWN;
+    long queuesUntil = start + (changes ? (PATIENCES_IN_A_QUEUE - 1) * patience.toNanos() : 0);
     ErrorCode verdict = ErrorCode.UNAVAILABLE;
     String address = first;
     int stalls = 0;
@@ -193,11 +198,14 @@ public final class MetaClient {
             start += now - tried;
           }
         }
+        int toldMillis = e.failure().getRetryAfterMillis();
+        if (toldMillis > 0 && now - queuesUntil < 0) {
+          start = now;
+        }
         if (now - start > patience.toNanos()) {
           throw gaveUp(verdict, advice == null || e.failure().getHeldBack() ? e : advice);
         }
         try {
-          int toldMillis = e.failure().getRetryAfterMillis();
           pause(toldMillis > 0 ? toldMillis : pauseMillis(tries));
           address = toldMillis > 0 ? address : choose();
         } catch (InterruptedIOException interrupt) {

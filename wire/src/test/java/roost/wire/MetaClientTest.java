@@ -1,6 +1,7 @@
 package roost.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -289,6 +290,40 @@ class MetaClientTest {
     assertThat(Duration.ofNanos(arrivals.get(1) - arrivals.get(0)))
         .isGreaterThanOrEqualTo(Duration.ofMillis(300));
     assertThat(ids).hasSize(2).containsOnly(ids.getFirst());
+  }
+
+  @Test
+  void aChangeOutwaitsAQueueThatIsLongerThanItsPatience() throws IOException {
+    Failure.Builder busy = Failure.newBuilder().setCode(ErrorCode.NOT_LEADER).setHeldBack(true);
+    String leader =
+        member(
+            _ -> {
+              if (ids.size() <= 5) {
+                throw new RoostException(busy.setRetryAfterMillis(300).build());
+              }
+              return Reply.getDefaultInstance();
+            });
+
+    new MetaClient(rpc, List.of(leader), Duration.ofSeconds(1)).mutate(Command.newBuilder());
+
+    assertThat(ids).hasSize(6).containsOnly(ids.getFirst());
+  }
+
+  @Test
+  @Timeout(60)
+  void aChangeGivesUpOnAQueueInTheEnd() throws IOException {
+    Failure.Builder busy = Failure.newBuilder().setCode(ErrorCode.NOT_LEADER).setHeldBack(true);
+    String leader =
+        member(
+            _ -> {
+              throw new RoostException(busy.setRetryAfterMillis(20).setMessage("Busy").build());
+            });
+    MetaClient client = new MetaClient(rpc, List.of(leader), Duration.ofMillis(100));
+
+    assertThatThrownBy(() -> client.mutate(Command.newBuilder()))
+        .isInstanceOfSatisfying(
+            RoostException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE))
+        .hasMessageContaining("Busy");
   }
 
   @Test
