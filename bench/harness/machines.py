@@ -2,6 +2,7 @@
 
 import argparse
 import base64
+import json
 import shutil
 import signal
 import socket
@@ -45,7 +46,7 @@ class Machines(Cluster):
         self.firewall = Firewall(near, self.far)
         self.folder.mkdir(exist_ok=True)
         self.share_keys()
-        self.certificate = self.keys / "roost.crt"
+        self.certificate = self.keys / "roost.crt" if options.tls == "on" else None
         self.measure_paces()
 
     def measure_paces(self) -> None:
@@ -85,9 +86,10 @@ class Machines(Cluster):
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def serves(self) -> bool:
-        status = self.attempt("status")
-        ready = [line for line in status.stdout.splitlines() if "ready" in line.split() and not line.startswith("meta")]
-        return status.returncode == 0 and len(ready) == self.workers - self.options.workers_per_machine * sum(host in self.rack_of for host in self.team.lost)
+        """A worker with a slow disk serves too, though `status` then fails."""
+        states = [json.loads(line)["state"] for line in self.attempt("status", "--json").stdout.splitlines()]
+        lost = self.options.workers_per_machine * sum(host in self.rack_of for host in self.team.lost)
+        return "leader" in states and states.count("ready") == len(self.metas) - 1 + self.workers - lost
 
     def stop(self) -> None:
         self.slowness.close()
