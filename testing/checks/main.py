@@ -19,7 +19,9 @@ CORES_FOR_ALL_CLIENTS = 16
 
 FAULTS = ("kill-in-shuffle,partition-leader,one-way,pause,destroy-pair,old-folder,power-cut,fill-disk,flip-blocks,"
           "jump-clocks,full-uplinks,leader-without-workers,leader-without-clients,worker-without-workers,"
-          "rack-without-racks,long-stall,map-without-holders,job-too-big,slow-home,maintenance")
+          "rack-without-racks,long-stall,map-without-holders,job-too-big")
+# A run of their own, since a longer list would be shuffled into another order, with other seeds.
+LATER_FAULTS = "slow-home,maintenance"
 
 # How many cores one JVM of a module's tests gets, where that is not 1. Tests with timers need slack.
 WEIGHTS = {"system-tests": 4, "hadoop": 3, "consensus": 2}
@@ -74,9 +76,12 @@ def plan(tests: list[junit.Batch]) -> list[Step]:
     clients = script("faults with all clients",
                      "bin/faults run --dir build/all-clients --all-clients --faults kill,kill-leader",
                      shared, whole, [building])
+    later = script("later faults", f"bin/faults run --dir build/later-faults --faults {LATER_FAULTS}",
+                   apart, whole, [building])
     faults.follows = [] if side_by_side else steps
     clients.follows = steps
-    return [*steps, faults, clients]
+    later.follows = [faults]
+    return [*steps, faults, later, clients]
 
 
 def report(steps: list[Step], tests: list[junit.Batch], seconds: float) -> bool:
@@ -95,7 +100,7 @@ def report(steps: list[Step], tests: list[junit.Batch], seconds: float) -> bool:
 
 def main() -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    for folder in (LOGS, "build/faults", "build/all-clients"):
+    for folder in (LOGS, "build/faults", "build/later-faults", "build/all-clients"):
         shutil.rmtree(folder, ignore_errors=True)
     LOGS.mkdir(parents=True)
     tests = batches()
