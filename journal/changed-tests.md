@@ -442,7 +442,7 @@ An independent reader (a model) read the changes to existing tests between `b786
 |---|---|---|
 | `roost verify`, linear rows | A row that says `SKEWED` may have any P between Student's and 4/T². One such row makes that bound decide which rows `--max-p` may omit | **Too loose.** At T = 10, P = 0.04 passes. At 5e-8, no hit under T = 8,900 is missed. Nothing checks that the trait is skewed. Judge the residuals in the checker, and bound P by a tail of its own |
 | `ChangedTableTest`, lost rows | Six sound tables had to be accepted. Each may now be refused | **Too loose.** Refusing is allowed only where the model can't check, but refusing all six passes this test. State the outcome of each |
-| `LogisticOracle`, `RandomDesignsTest` | The oracle has a fifth start for Firth's peaks, and a new rule for even dosages. Linear rows use Student's P | Student's P is justified, and `SkewedRowsTest` covers the default. The saddlepoint's 50-digit value is asserted. **Firth's is only in a comment:** assert it |
+| `LogisticOracle`, `RandomDesignsTest` | The oracle has a fifth start for Firth's peaks, and a new rule for even dosages. Linear rows use Student's P | Student's P is justified, and `SkewedRowsTest` covers the default. The saddlepoint's 50-digit value was asserted then, and [is no longer](#the-second-reading). **Firth's is only in a comment:** assert it |
 | `LargeFamiliesTest`, siblings | BETA within 0.1 of the truth became within 7% of the scan without a model, on other random draws | **A changed limit on a failing test.** The comparison is sensible and has a control. Add the true effect again, as a mean over seeds |
 | `UnevenCallsTest`, now `GeneKitsTest` | Rows must be tested, unbiased and null at 0.001. Batches of 8 became batches of 5 | Stricter, and demanded. **But 8 is the smallest size that is not pooled:** keep that case too |
 | `bin/test`, `bin/faults` | Steps run side by side, without Surefire | As strict: the same 18 faults, run with all clients, linters, install and check of the defects. A class that doesn't run fails. On large machines the faults get 10 cores |
@@ -455,12 +455,12 @@ An independent reader (a model) read the changes to existing tests between `b786
 | The `relatives` check | One factor is allowed on BETA and SE, and must undo the shrinkage within 8% | Accepted. `models.md` demands it, and the other limits stay. The stand-in is exempt from the new gate |
 | `new-batch-renames-a-sets-variants` | Said to reject a right fix | True by reading. It wants P of two batches within 0.1% of one batch's, even in its control. Replace it: give the expected scan the same two batches with matching IDs, and keep every column and limit |
 
-**Mended since, and not read again.** `verify` now lets a SKEWED P be at most the square root of Student's, which is a judgement that suits the generator's normal noise. It still doesn't check that the trait is skewed. `ChangedTableTest` states each outcome, and Firth's peak is asserted.
-The siblings' true effect, batches of 8 and the drained worker's upgrade have no new case.
+**Since then.** `verify` now lets a SKEWED P be at most the square root of Student's, which is a judgement that suits the generator's normal noise. It still doesn't check that the trait is skewed. Firth's peak is asserted.
+`ChangedTableTest` states each outcome, but **is not mended**: a current model must now refuse all six tables. The siblings' true effect and batches of 8 have no new case. The drained worker's upgrade has one again.
 
 ## With dividing pieces
 
-Not read by anyone but their author.
+Listed by their author, and checked in [the second reading](#the-second-reading).
 
 | Test | Change | Why |
 |---|---|---|
@@ -470,7 +470,7 @@ Not read by anyone but their author.
 
 ## With stand-ins, outages, new kernels and retries
 
-Not read by anyone but their authors.
+Listed by their authors, and checked in [the second reading](#the-second-reading).
 
 | Test | Change | Why |
 |---|---|---|
@@ -478,11 +478,10 @@ Not read by anyone but their authors.
 | The simulation's oracle and user | The oracle knows that a running job holds its output. A fifth of the moves aim at an output | Only a move can still take a job's path. The seeds give other histories |
 | `JobsTest`, `JobCommandsTest` and two model tests | Jobs that run at once have their own outputs, or none. The race became a retry, and a file that takes the path | The same |
 | The system's `FitTest` | Looks for the output as soon as the worker is killed, and not once its processes are seen to be gone | The quicker fit had ended by then, once |
-| `AuditTest` | Also asks for several files at once, and compares the distinct entries | The same side file is now read twice |
+| `AuditTest` | Also asks for several files at once | A task may now do so. For a while it compared only the distinct entries, which was looser |
 | `PublicDataTest` | The marker trait is scanned with `--student-p` | Its residuals are not normal, and PLINK gives Student's P. It had been failing wherever the public files were present |
 | `AwaitedBlocksTest`, `GroupStateTest` | They test stand-ins | The early swap is deleted |
-| The simulation's check of deletions | It exempts a stand-in that the leader doesn't count yet | Such a copy is no promise |
-| The simulation's rare paths | Surviving on a stand-in alone was added, and then dropped | 150 seeds did not always reach it. **So nothing demands that case** |
+| The simulation's check of deletions | It exempts a stand-in that no leader has counted yet | Such a copy is no promise. At first it exempted every stand-in during an election, which was looser |
 | `BackupTest`, workers that miss the resume | It waits for `status` to exit 0, and also checks who holds the file | It failed once: standbys showed as catching up for a second after they left |
 | `RepairTest` | A vanished rack gets its minute | Demanded |
 | `TiersTest`, `MergedFileTest` | They forbid rows that need doubles, and no longer extra exact fits | Exact fits replaced most of the tier on all samples. **Looser** |
@@ -494,3 +493,52 @@ Not read by anyone but their authors.
 
 The new faults are not in CI. `slow-home` fails, and `flap-rack` has not passed. On a machine with a load of 130, `destroy` and `lose-disk` each missed a time limit once.
 `MountTest` opens its exit files at the start, since a mount once ended while its folder was being deleted.
+
+## The second reading
+
+A model that wrote none of the changes read those from `b78623a4` to `ee7fc432`, and ran nothing. It read the net diff of every changed, moved or deleted file of the tests, `faults`, `simulation`, `testing`, `bin/test`, `bin/faults` and `roost verify`: 6,400 lines.
+For tests that were added and then changed, it read each hunk that removes an assertion or a number: 1,100 lines.
+It did not read the bodies of new tests and cases, the deleted notary suites, most of `testing/checks`, binary fixtures, edits made only in merges, or the product but for spot checks.
+
+No fault, fault limit or count of seeds was dropped or eased, and the faults' checker is unchanged. It found 17 looser places, most of them unlisted. Nobody else has read the mends.
+
+### Still looser
+
+| Test | What it no longer catches | Why it stays |
+|---|---|---|
+| `SimulationTest`, an emptied worker (1a9c5a90) | The limit for three copies went from 120 to 200 simulated seconds, in a commit that doesn't say so | **With 120 it fails: the repair takes 137 s.** What slowed it is not known |
+| `RandomDesignsTest`, vague haploid dosages (663ea5b5) | A 50-digit value became any P from 0.0117 to 0.0185. `LogisticOracle` copies the product's new rule, so only `DosageTailsTest` is independent of it | **Held to the recorded 0.0159 within 1%, it fails: P is now 0.0146.** That is nearer the exact 0.0117, but has no independent value |
+| `ChangedTableTest`, lost rows (15cb34b3) | The outcomes were inverted with no change to the product. A current model must refuse all six sound tables, and only an old one accepts any | No case has a cohort so large that a current model must accept a large loss that follows a column |
+| `DrainTest` (5a269d87) | That a new leader doesn't wait anew for a drained and stopped worker, and that such workers are no part of the majority that it must hear | **The first fails when restored:** after 18 s of silence, a failover and 6 s more, the worker is still listed, with a delay of 20 s. The second was not restored |
+| `GeneKitsTest`, diseases (2dc526a5) | log10 P within 0.01 became 0.01 and 0.2% | A disease's variance allows for each batch's intercept, and that of the scan with a covariate does not |
+| `GeneKitsTest`, `GeneStatisticsTest` (81ebbb64) | A linear row may say `SKEWED` where no second scan is compared. The plain-matrix oracle runs only with `--student-p` | The true gene's carriers skew the phenotype, and the oracle has no correction for that |
+| `TiersTest`, `MergedFileTest` (0ec37230) | Half of the rows may take an exact pass over all samples, where only hits could | It concerns speed alone. No bound from a measured count was added |
+| `TiersTest`, `ExactFitsTest` (0f152498, 40491dd7) | Three passes for a hit became five on average | Three was a known bug's goal, and never passed |
+| `roost verify` (f7ffde35) | It refitted the best quarter of the rows, and now takes hits evenly by rank. With the new `--model`, linear rows get 5e-4, not 2e-5 | Weak hits are checked too, and diseases' hits much more strictly. A model's predictions are rounded. The manual gives both figures |
+
+### As strict again
+
+| Test | What was lost | Mend |
+|---|---|---|
+| `CrowdTest` (05291339) | A new test took its name, and overwrote both cases of a full lobby | They are `LobbyTest` |
+| `FirstStepTest` (259ed1f3) | 60% of its rows | 3 designs, 40 variants and 24,000 samples again |
+| `GeneKitsTest` (2dc526a5, 81ebbb64) | The wider bound held for linear rows too, and any row could say `SKEWED` | Linear rows get 0.01. A disease's NOTE is `.`, and a compared row's is that of the wanted scan |
+| `OtherFormatsTest`, `NamesOfVariantsTest` (988de79f) | They stripped `PROVISIONAL_REF` | Each format's value is demanded |
+| `AuditTest` (38829044) | Reads that are logged too often | The exact list |
+| `PredictionListTest` (7d4fd256) | The round trip through a job's arguments | Restored, for a model's list too |
+| `RepairTest` (9bd51125) | That data is repaired if most racks stay away | The old victims are a second case |
+| `DrainTest` (5a269d87) | A drained and stopped worker that is still on record | It holds up no upgrade from format 6 to 7, and after 10 s of silence makes no death an outage or a mass silence. Tried with 6 s, the death did pass for an outage: [that rule](outages-and-maintenance.md) counts all who fall silent within 10 s, drained or not |
+| The simulation's `Durability` (72dfc329) | Without a leader, every stand-in could delete | It remembers the copies that a leader has counted, as of each entry and fault |
+| `testing/slow-tests.txt` (458a25e9) | A path had dots, so the quick set may have run a slow test | Slashes |
+
+### Unlisted, but not looser
+
+| Test | Change |
+|---|---|
+| The shuffle's `TestJob` (117c0e37) | It names no source while a map runs again, as the scheduler does. No case forces a list to arrive between a rerun's commit and its naming |
+| The simulation's `RarePath` and `Nemesis` (994fd977) | Surviving on a stand-in alone is demanded, with a fault that aims at it |
+| The simulation's `Leader` (9bd51125) | It confirms its leadership before it asks afresh, as the product does |
+| `LongReducesTest` (1fde9913) | The cut-off went from 10 to 500 times the ideal, and the asserted times stay |
+| `ModelIndelPairsTest` (9d5c000d) | A known bug that asked for the right calls now asks for a refusal |
+| `GeneStatisticsTest`, `CohortSpellingsTest` (69b6469a, 2dc526a5) | Genes are compared on one batch, or with the batch as a covariate, which follows the new adjustment |
+| `ReuseTest`, `CodingsTest` (b2d754fe, 4f2d7ed6) | The first follows the rule for shared records, and the second is stricter |

@@ -8,4 +8,4 @@
 
 **Fix.** The half step [fades as the dosages blur it](../dosage-steps.md), in every tier and in burden tests. The tester's 12 rows are now within 2% of the exact P.
 
-**Test.** `DosageTailsTest` holds P to an exact convolution from both sides, and 5 of its 10 designs failed before. The oracle has the new rule. The [vague haploid design](vague-haploid-dosages-p-too-large.md) now has P = 0.0159, for an exact 0.0117, and its test asks for a P between that and the earlier 0.0185.
+**Test.** `DosageTailsTest` holds P to an exact convolution from both sides, and 5 of its 10 designs failed before. The oracle has the new rule. The [vague haploid design](vague-haploid-dosages-p-too-large.md) had P = 0.0159 after this fix and has 0.0146 today, for an exact 0.0117. Its test asks for a P between the exact one and the earlier 0.0185.

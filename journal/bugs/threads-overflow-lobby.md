@@ -10,4 +10,4 @@
 
 **Rejected.** A least stay in the lobby: a few hundred strangers a second could then keep real callers out.
 
-**Test.** `CrowdTest`. **Cost.** Past 128 at once, a call to a dead node can take twice its time-out. Over 1,024 handshakes from separate processes can still displace each other, and are tried again.
+**Test.** `LobbyTest`. **Cost.** Past 128 at once, a call to a dead node can take twice its time-out. Over 1,024 handshakes from separate processes can still displace each other, and are tried again.

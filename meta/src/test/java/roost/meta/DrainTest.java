@@ -15,16 +15,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.liveness.Forgetting;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Versions;
+import roost.wire.proto.Command;
 import roost.wire.proto.Drain;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.OpenBlock;
+import roost.wire.proto.RaiseFormat;
 import roost.wire.proto.Upkeep;
 import roost.wire.proto.WorkerState;
 
 /** Taking workers out of a cluster, for a moment or for good. */
 class DrainTest {
   private static final List<String> STAYING = List.of("r1w2", "r2w1", "r2w2");
+
+  // Seconds of silence, and what a retired worker is after them.
+  private static final int ON_RECORD = 10;
+  private static final int FORGOTTEN = 2 * REPAIR_SECONDS;
 
   private static TestCluster loaded(int racks, int each) throws IOException {
     TestCluster cluster = new TestCluster(racks, each, 1);
@@ -205,9 +212,10 @@ class DrainTest {
     assertThat(names(cluster)).isEqualTo(STAYING);
   }
 
-  @Test
-  void retiredWorkersDoNotMakeADeathARacksOutage() throws IOException {
-    TestCluster cluster = withRetired("r3w2", "r3w3");
+  @ParameterizedTest
+  @ValueSource(ints = {ON_RECORD, FORGOTTEN})
+  void retiredWorkersDoNotMakeADeathARacksOutage(int silentSeconds) throws IOException {
+    TestCluster cluster = withRetired(Versions.format(), silentSeconds, "r3w2", "r3w3");
     cluster.start("r3w1");
     cluster.write("r3w1");
     cluster.run(2);
@@ -218,9 +226,11 @@ class DrainTest {
     assertThat(cluster.isHealthy()).isTrue();
   }
 
-  @Test
-  void retiredWorkersDoNotMakeThreeDeathsAMassSilence() throws IOException {
-    TestCluster cluster = withRetired("r3w1", "r3w2", "r4w1", "r4w2", "r5w1");
+  @ParameterizedTest
+  @ValueSource(ints = {ON_RECORD, FORGOTTEN})
+  void retiredWorkersDoNotMakeThreeDeathsAMassSilence(int silentSeconds) throws IOException {
+    TestCluster cluster =
+        withRetired(Versions.format(), silentSeconds, "r3w1", "r3w2", "r4w1", "r4w2", "r5w1");
     String[] dying = {"r1w1", "r1w3", "r2w3"};
     for (String name : dying) {
       cluster.start(name);
@@ -235,19 +245,48 @@ class DrainTest {
     assertThat(drain(cluster, "r1w1").getBlocker()).doesNotContain("many workers");
   }
 
-  private static TestCluster withDepartedWorker() throws IOException {
-    return withRetired("r1w1");
+  @Test
+  void aDrainedWorkerThatIsGoneHoldsUpNoUpgradeAndStaysDrained() throws IOException {
+    TestCluster cluster = withRetired(6, ON_RECORD, "r1w1");
+    assertThat(cluster.log.state.topology().worker("r1w1").getSoftware().getFormat()).isLessThan(7);
+    for (String name : STAYING) {
+      Command.Builder upgraded = Command.newBuilder();
+      upgraded
+          .getRegisterWorkerBuilder()
+          .setWorker(cluster.log.state.topology().info(name))
+          .getSoftwareBuilder()
+          .setFormat(7);
+      cluster.log.run(upgraded);
+    }
+
+    cluster.log.run(Command.newBuilder().setRaiseFormat(RaiseFormat.newBuilder().setFormat(7)));
+    cluster.run(FORGOTTEN);
+    assertThat(cluster.log.state.topology().findWorker("r1w1")).isNull();
+    cluster.start("r1w1");
+
+    assertThat(cluster.log.state.topology().draining()).containsExactly("r1w1");
   }
 
-  private static TestCluster withRetired(String... retired) throws IOException {
-    TestCluster cluster = new TestCluster(0, 0, 1);
+  private static TestCluster withDepartedWorker() throws IOException {
+    TestCluster cluster = withRetired(Versions.format(), FORGOTTEN, "r1w1");
+    assertThat(names(cluster)).isEqualTo(STAYING);
+    return cluster;
+  }
+
+  private static TestCluster withRetired(int format, int silentSeconds, String... retired)
+      throws IOException {
+    TestCluster cluster = new TestCluster(0, 0, 1, format);
     for (String name : Stream.concat(Stream.of(retired), STAYING.stream()).toList()) {
       cluster.start(name);
     }
     cluster.setDraining(true, retired);
     cluster.stop(retired);
-    cluster.run(2 * REPAIR_SECONDS);
-    assertThat(names(cluster)).isEqualTo(STAYING);
+    cluster.run(silentSeconds);
+    assertThat(retired)
+        .allMatch(
+            name ->
+                (cluster.log.state.topology().findWorker(name) == null)
+                    == (silentSeconds == FORGOTTEN));
     return cluster;
   }
 

@@ -282,6 +282,18 @@ class RepairTest {
   }
 
   @Test
+  void mostRacksThatStayAwayAreRepairedAfterTheirExcuse() throws IOException {
+    TestCluster cluster = loaded(4, 10, 8);
+    cluster.run(2 * REPAIR_SECONDS);
+    cluster.stop(cluster.workers.keySet().stream().skip(10).toArray(String[]::new));
+    cluster.run(REPAIR_SECONDS - 2);
+    assertThat(cluster.steps).isEmpty();
+
+    cluster.run(RackOutages.DELAYS * REPAIR_SECONDS);
+    assertThat(cluster.steps).isNotEmpty();
+  }
+
+  @Test
   void thoseThatNeverComeBackAreReplacedThoughAnotherKeepsRestarting() throws IOException {
     TestCluster cluster = loaded(4, 5, 8);
     cluster.stop("r1w1", "r2w1", "r3w1");

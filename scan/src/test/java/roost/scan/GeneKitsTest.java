@@ -28,9 +28,6 @@ class GeneKitsTest extends ScanFixture {
   private static final int BETA = 9;
   private static final int P = 14;
 
-  /** The true gene's carriers skew the phenotype. */
-  private static final List<String> TESTED = List.of(".", "SKEWED");
-
   private static final List<String> CALLS = List.of("./.", "0/0", "0/1");
 
   /** By variant and sample. Only the first gene has an effect. */
@@ -120,10 +117,17 @@ class GeneKitsTest extends ScanFixture {
     return Double.parseDouble(row.get(column));
   }
 
+  /** The true gene's carriers skew a quantitative phenotype. */
+  private static boolean isTested(List<String> row, boolean disease) {
+    return row.getLast().equals(".") || (!disease && row.getLast().equals("SKEWED"));
+  }
+
   private static void assertOnlyTheTrueGeneIsFound(MemoryJob job) {
     for (String phenotype : List.of("Y/", "CASE/")) {
       List<List<String>> rows = Scans.rows(job.table(phenotype));
-      assertThat(rows).as(job.table(phenotype)).allMatch(row -> TESTED.contains(row.getLast()));
+      assertThat(rows)
+          .as(job.table(phenotype))
+          .allMatch(row -> isTested(row, phenotype.equals("CASE/")));
       assertThat(rows)
           .filteredOn(row -> number(row, P) < 1e-3)
           .extracting(row -> row.get(2))
@@ -175,19 +179,24 @@ class GeneKitsTest extends ScanFixture {
     MemoryJob found = scan(" --covar-name " + covariates);
     MemoryJob wanted = scan(" --covar-name SITE," + covariates);
     assertThat(wanted.summary()).doesNotContain("adjusted");
-    assertAlike(found.table("Y/"), wanted.table("Y/"));
-    assertAlike(found.table("CASE/"), wanted.table("CASE/"));
+    assertAlike(found.table("Y/"), wanted.table("Y/"), false);
+    assertAlike(found.table("CASE/"), wanted.table("CASE/"), true);
   }
 
-  private static void assertAlike(String found, String wanted) {
+  private static void assertAlike(String found, String wanted, boolean disease) {
     List<List<String>> rows = Scans.rows(found);
     List<List<String>> exact = Scans.rows(wanted);
-    assertThat(rows).hasSameSizeAs(exact).allMatch(row -> TESTED.contains(row.getLast()));
+    assertThat(rows).hasSameSizeAs(exact).allMatch(row -> isTested(row, disease));
+    // A disease's variance allows for each batch's intercept, which a covariate's does not.
+    double share = disease ? 0.002 : 0;
     for (int i = 0; i < rows.size(); i++) {
       assertThat(rows.get(i).subList(0, BETA)).isEqualTo(exact.get(i).subList(0, BETA));
+      // SITE is constant in a set that only one batch covers.
+      assertThat(rows.get(i).getLast())
+          .isEqualTo(exact.get(i).getLast().replace("REDUNDANT_COVARIATE", "."));
       double log10P = Math.log10(number(exact.get(i), P));
       assertThat(Math.log10(number(rows.get(i), P)))
-          .isCloseTo(log10P, within(0.01 - 0.002 * log10P));
+          .isCloseTo(log10P, within(0.01 - share * log10P));
     }
   }
 
@@ -203,7 +212,7 @@ class GeneKitsTest extends ScanFixture {
     flags = "--pheno-name Y --sets sets.txt --aaf-bins 0.01 --loco";
     String found = run(Plan.SIMPLE).table("");
     flags += " --covar-name SITE";
-    assertAlike(found, run(Plan.SIMPLE).table(""));
+    assertAlike(found, run(Plan.SIMPLE).table(""), true);
   }
 
   @Test

@@ -248,7 +248,7 @@ class NamesOfVariantsTest extends ScanFixture {
     records(
         "1 100 rs1 C CA . . . GT 0/1 0/0 0/0 0/0 0/1 1/1",
         "1 100 rs2 CA C . . . GT 0/0 0/1 0/0 0/1 0/0 0/0");
-    String whole = Scans.withoutRefColumn(run().table(""));
+    String whole = Scans.withRefCell(run().table(""), info.equals("PR") ? "Y" : "N");
     file(
         "a.vcf",
         vcf(
@@ -261,7 +261,7 @@ class NamesOfVariantsTest extends ScanFixture {
             "D E F",
             "1 100 rs1 " + (turned ? "CA C . . PR GT 1/1 0/1 0/0" : "C CA . . PR GT 0/0 0/1 1/1"),
             "1 100 rs2 " + (turned ? "C CA . . PR GT 0/1 1/1 1/1" : "CA C . . PR GT 0/1 0/0 0/0")));
-    assertThat(Scans.withoutRefColumn(run().table(""))).isEqualTo(whole);
+    assertThat(run().table("")).isEqualTo(whole);
     assertThat(run().summary()).doesNotContain("lack some batches");
   }
 

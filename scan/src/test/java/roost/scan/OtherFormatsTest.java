@@ -31,8 +31,9 @@ class OtherFormatsTest extends FormatFixture {
     MemoryJob expected = run();
     use(names);
     MemoryJob job = run();
-    assertThat(Scans.withoutRefColumn(job.table("")))
-        .isEqualTo(Scans.withoutRefColumn(expected.table("")));
+    assertThat(job.table(""))
+        .isEqualTo(
+            names.equals(BED) ? Scans.withRefCell(expected.table(""), "Y") : expected.table(""));
     assertThat(job.summary().lines().skip(1))
         .isEqualTo(expected.summary().lines().skip(1).toList());
     assertThat(job.counters()).containsEntry("files read", (long) files.size());

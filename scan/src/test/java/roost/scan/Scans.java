@@ -145,9 +145,9 @@ final class Scans {
     return MemoryJob.run(options(flags), folder.resolve("pheno.tsv"), files, plan);
   }
 
-  /** For comparing files that know REF with those that guess it. */
-  static String withoutRefColumn(String table) {
-    return table.replaceAll("(?m)\t[YN]$", "");
+  /** The table with this cell as every row's PROVISIONAL_REF. */
+  static String withRefCell(String table, String cell) {
+    return table.replaceAll("(?m)\t[YN]$", "\t" + cell);
   }
 
   static List<List<String>> rows(String table) {

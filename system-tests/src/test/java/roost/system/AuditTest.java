@@ -145,8 +145,8 @@ class AuditTest extends Institutions {
             trail("admin", "bob", "").stream()
                 .filter(entry -> entry.getJob() == job && entry.getAction().equals("read"))
                 .map(entry -> entry.getPaths(0) + " " + entry.getRefused())
-                .distinct()
                 .toList()
+                // A task's repeats have no entry of their own.
                 .equals(List.of("/bob/side false", "/ann/private/a true", "/bob/in/c true")));
   }
 

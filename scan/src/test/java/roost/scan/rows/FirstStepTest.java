@@ -19,13 +19,13 @@ import roost.scan.stats.Result.Tier;
  * Try other designs with -Dseed, -Ddesigns, -Dsamples and -Dvariants.
  */
 class FirstStepTest {
-  private static final int SAMPLES = Integer.getInteger("samples", 20_000);
-  private static final int VARIANTS = Integer.getInteger("variants", 24);
+  private static final int SAMPLES = Integer.getInteger("samples", 24_000);
+  private static final int VARIANTS = Integer.getInteger("variants", 40);
 
   @TempDir Path folder;
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("designs", 2))
+    return LongStream.range(0, Long.getLong("designs", 3))
         .map(design -> 1_000_000 * Long.getLong("seed", 1) + design);
   }
 

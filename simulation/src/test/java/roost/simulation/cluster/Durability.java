@@ -4,6 +4,7 @@ import static roost.simulation.world.Violation.require;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ final class Durability implements Disk.Watcher {
   private final Map<Place, Frame> written = new HashMap<>();
   private final Map<Place, Set<String>> syncedBy = new HashMap<>();
   private final Map<Place, Long> lastNeeded = new HashMap<>();
+  private final Set<Copy> countedStandIns = new HashSet<>();
   private Set<Place> needed = Set.of();
   private boolean changed;
 
@@ -94,8 +96,7 @@ final class Durability implements Disk.Watcher {
 
   @Override
   public void erased(String worker, Place place) {
-    if (machines.holdersOf(place.block()).contains(machines.get(worker))
-        && !isNewStandIn(worker, place)) {
+    if (holds(worker, place) && !isNewStandIn(worker, place)) {
       require(!needed.contains(place), "A holder deletes only garbage", worker, place);
       require(
           !lastNeeded.containsKey(place) || world.now() - lastNeeded.get(place) >= deleteDelayNanos,
@@ -107,12 +108,36 @@ final class Durability implements Disk.Watcher {
 
   /** As a joiner may, it can still be deleting what it had of the group before it was chosen. */
   private boolean isNewStandIn(String worker, Place place) {
-    Leader leader = machines.meta.leader();
     return standsIn(worker, place)
-        && (leader == null
-            || leader.copiesOf(place.group()).keepersOf(place.block()).stream()
-                .noneMatch(keeper -> keeper.getName().equals(worker)));
+        && !countedStandIns.contains(new Copy(worker, place))
+        && !isCounted(worker, place);
   }
+
+  private boolean isCounted(String worker, Place place) {
+    Leader leader = machines.meta.leader();
+    return leader != null
+        && leader.copiesOf(place.group()).keepersOf(place.block()).stream()
+            .anyMatch(keeper -> keeper.getName().equals(worker));
+  }
+
+  /** A copy that a leader has counted is a promise, during elections too. */
+  private void noteCountedStandIns() {
+    countedStandIns.removeIf(
+        copy -> !holds(copy.worker(), copy.place()) || !standsIn(copy.worker(), copy.place()));
+    for (Place place : needed) {
+      for (Machine holder : machines.holdersOf(place.block())) {
+        if (standsIn(holder.name(), place) && isCounted(holder.name(), place)) {
+          countedStandIns.add(new Copy(holder.name(), place));
+        }
+      }
+    }
+  }
+
+  private boolean holds(String worker, Place place) {
+    return machines.holdersOf(place.block()).contains(machines.get(worker));
+  }
+
+  private record Copy(String worker, Place place) {}
 
   /** For one of those that should have the frame. */
   boolean standsIn(String worker, Place place) {
@@ -127,6 +152,7 @@ final class Durability implements Disk.Watcher {
   void check() {
     if (changed) {
       changed = false;
+      noteCountedStandIns();
       long fewest = 3;
       for (Place place : needed) {
         List<Machine> keepers = keepers(place);
