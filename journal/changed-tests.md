@@ -506,7 +506,7 @@ No fault, fault limit or count of seeds was dropped or eased, and the faults' ch
 
 | Test | What it no longer catches | Why it stays |
 |---|---|---|
-| `SimulationTest`, an emptied worker (1a9c5a90) | The limit for three copies went from 120 to 200 simulated seconds, in a commit that doesn't say so | **With 120 it fails: the repair takes 137 s.** What slowed it is not known |
+| `SimulationTest`, an emptied worker (1a9c5a90) | The limit for three copies went from 120 to 200 simulated seconds, in a commit that doesn't say so | 120 never held: the repair took 158 s both in the commit that wrote the test and in that one. It now takes 137 s, and the limit is 150 |
 | `RandomDesignsTest`, vague haploid dosages (663ea5b5) | A 50-digit value became any P from 0.0117 to 0.0185. `LogisticOracle` copies the product's new rule, so only `DosageTailsTest` is independent of it | **Held to the recorded 0.0159 within 1%, it fails: P is now 0.0146.** That is nearer the exact 0.0117, but has no independent value |
 | `ChangedTableTest`, lost rows (15cb34b3) | The outcomes were inverted with no change to the product. A current model must refuse all six sound tables, and only an old one accepts any | No case has a cohort so large that a current model must accept a large loss that follows a column |
 | `DrainTest` (5a269d87) | That a new leader doesn't wait anew for a drained and stopped worker, and that such workers are no part of the majority that it must hear | **The first fails when restored:** after 18 s of silence, a failover and 6 s more, the worker is still listed, with a delay of 20 s. The second was not restored |

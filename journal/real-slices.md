@@ -66,7 +66,8 @@ At 500,000 samples a variant takes 8 ms to make as calls and 21 ms as dosages, a
 The larger size had 15,354 hits, 5,023 of them of diseases, and 1,770 of those in the crowded region.
 The release had a smaller slice: 10 phenotypes, no model, and 10,000 and 51,000 rows. It took 2,796 to 3,059 µs a row. That is no fair ratio, since few phenotypes share each variant, and the difference includes compiling.
 
-**A row misses its 50 µs by 2.5 to 3.8 times, and was not profiled at this size.** By arithmetic from `RowBench`, hits are only about 10 µs of it, so the usual rows are what is left.
+**A row missed its 50 µs by 2.5 to 3.8 times.** One later run on `117c0e37`, under a profiler, on another VM that was also compiling, took 176 and 217 s: 60 µs a row, and 165 fixed seconds. Why the machines differ so is not known.
+That profile led to [shared passes](shared-passes.md), [resident models](resident-models.md) and [new disease rows](disease-rows.md). The slice was not timed after them, but [twenty machines were](where-the-time-goes.md#the-real-night).
 
 **The fixed time was underrated.** We had guessed 100 to 165 s. The first task takes 20 s while the other workers have none, and the stage for new samples ends at about 36 s.
 Each scan also filled the disk by 37 to 42 GB, whatever its size, where the guess was 10 to 25. That is probably models and offsets that lie in files, on one disk for all four workers. A real worker's disk would need 50 s to write its share.

@@ -60,3 +60,62 @@ The disks set the limits. A first night reads its input in 120 s and then its ru
 The profile had no one hot spot, but 12 to 22% in the collector. The runners' start-up cache held the compiler's profiles of the machine that had built the archive, so on other vectors the kernels were compiled for the wrong classes. No run on one machine could have shown that.
 
 Its tests began only at 156 s. The stage for new samples took 132 s of that, since the job dropped one sound worker, spared two more, and decoded again. The fit took 229 s with the cores 21% busy: two blocks on one core each for 124 s, and a finisher of 22 s.
+
+## 2,000 workers
+
+`e8f372b0`, with the fixes above, on 100 machines of eight cores. Each had twenty workers, a disk capped at 50 MiB/s and a link of 25 MiB/s. TLS was off. The input is 450 GB in 2 million files, so one read takes 86 s. **So this shows 2,000 workers, but not their 300 million files,** and a machine has twenty times a real one's connections: 79,000.
+250 machines of four cores were not to be had.
+
+```sh
+bench/run load full --steps nights,follow-ups,leader,late-death --direct --shape night --seed 94 --cohort-flags='--bytes 440000000000 --files 2000000' \
+  --workers-per-machine 20 --worker-flags='--memory=1400m --slots=1' --disk-mib-s 50 --link-mib-s 25 --tls off --limit 300 ...
+```
+
+| Night: seconds; limit | Phase | From | Half | 90% | Last | Cores | Disk | Link | Waiting | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| **First, cold: cancelled at 301 with 98% of its parts; 93** | Sample | 3.9 | 10 | 10 | 17 | 52% | 69% | 4% | 19% | One task checks the table |
+| | Maps | 18 | 150 | 257 | 268 | 66% | 72% | 20% | 13% | Three machines were swamped, and 1,356 maps ran again |
+| | Reduces | 232 | 261 | 266 | | 79% | 38% | 17% | 11% | Refills. One machine had by then stopped answering for good |
+| **Later, without that machine: 219; 9** | Check | 0.8 | | | 14 | 51% | 62% | 9% | 18% | One task, while 2,000 runners read the table |
+| | Maps | 14 | 26 | 28 | 176 | 73% | 18% | 13% | 27% | A second machine faded away, and 184 maps ran again |
+| | Reduces | 101 | 172 | 211 | 216 | 26% | 24% | 16% | 62% | Homes waited for its output |
+
+The later night's rows were right. No analyst's call failed in either night, but the worst minutes' p99 were 5 to 11 s. The scheduler's thread was 41% busy in the first night, and 77% at its peak. The leader used 1.8 GB.
+
+**X1 is missed, and the planned deaths were not reached.** My own limit of 300 s cancelled the first night. Once follow-ups began at one a second, two more machines went silent, `job list` took over a minute, and I ended the run.
+The machines' tunnels took over a core each, so I can't tell how much of that is Roost's. But its part is the square: every home pulls from every source, and every job, even a follow-up, asks every worker what it has kept.
+
+Two false starts cost half of the run:
+
+- **A load of 10 million files failed.** Eight of its hundred loaders gave up after 30 s in their owner's queue, with the analysts at 3,300 reads a second and the leader's tunnel full. A change now waits five minutes for its turn. The second load had its loaders start over 40 s, and no analysts.
+- `status` called 151 workers' disks slow, since twenty share each. The benchmark waited for it to exit 0.
+
+## The real night
+
+`d3c7a264` on 20 machines of eight cores with AVX-512, in four racks. Disks were capped at 190 MiB/s and 250 operations a second, and links between racks at 40 MiB/s a machine, which is a real worker's share. The workers had their default memory, and had just started.
+The night has 1,000 phenotypes, 500,000 samples, a model, 2% new samples and 1% withdrawn, and writes 302 million rows of 1.33 million variants. **That is a thirtieth of the real workers, each with a twenty-fifth of its real rows.** The whole night needs 4,800 cores for an hour, which were not to be had.
+
+```sh
+bench/run real-load --seed 95 --real-rows 15000000 --disk-mib-s 190 --link-mib-s 40 ...
+bench/run real-night real-death --seed 95 --real-rows 15000000 --disk-mib-s 190 --link-mib-s 40 ...
+```
+
+**It took 232 s, and the limit is about 20.** The links need that long for the 17 GB of table, predictions and output that cross racks. The cores need about 6 s for the rows' bare products and exact hits, at 3.4 µs a row by arithmetic, and 11 s to inflate the table and fit a contig's models.
+
+| Phase | From | Half | 90% | Last | Cores | Disk | Link | Waiting | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|
+| Check the table | 0.1 | | | 17 | 35% | 44% | 16% | 48% | One task, while the others copy and parse it too |
+| New samples: maps | 17 | 18 | 18 | 19 | 40% | 42% | 11% | 42% | |
+| Their reduces and finisher | 20 | 25 | 27 | 29 | 31% | 16% | 8% | 64% | A machine with three quarters of the usual pace, and then one task |
+| Predictions | 29 | 39 | 44 | 45 | 19% | 19% | 9% | 66% | Their first eight tasks took 15 s, for a usual 8. Probably staging |
+| Check the model | 45 | | | 51 | 13% | 19% | 23% | 66% | One task |
+| Tests | 51 | 209 | 225 | 228 | 84% | 8% | 15% | 16% | Pieces of up to 68 s, where 17 is usual. 14 were divided |
+| Finish | 228 | | | 230 | 3% | 0% | 1% | 97% | One task |
+
+**The machines were busy.** From 84 s to 208 s the cores were 95% full, and no machine used 8% more CPU than the median. All processes took 86 µs a row, with the fixed costs and the tunnels.
+By arithmetic, a real worker's 383 million rows take 76 minutes if the whole phase of tests grows with them. Its first 30 s are probably null models, which don't grow, and without them it is 64.
+
+`roost verify` passed. The night had 153,380 hits, 48,428 of them of diseases, and 16,256 of those in the crowded region.
+**With the busiest machine silent from 171 s, it took 247 s and gave the same bytes.** That night had no new samples left to decode. Half of the workers were done at 210 s, 90% at 229 and the last at 243. Fitting the model beforehand took 171 s, of which two blocks took 107 with the cores 7% busy.
+
+**What stands in the way** is the cost of a row, which is about twenty times its floor. [Common calls](disease-rows.md) take 260 µs for a disease and [100 for a linear phenotype](linear-rows-and-memory.md), and those entries have the profiles. The 51 s before the tests are mostly waiting, but only a hundredth of a real night.

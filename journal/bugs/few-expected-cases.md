@@ -21,4 +21,6 @@ So the factor alone would not have done. Putting it inside Barndorff-Nielsen's d
 
 **The fix had a bug of its own.** With 150 carriers who are all cases, the enumeration underflowed, and P stopped at 2e-308. Outcomes that rare now take the saddlepoint.
 
+**Gene tests follow it,** since SKAT widens each variance by that variant's P. An outside check whose oracle has the old saddlepoint then differed in 2 of 2,543 rows of a rare disease, by up to 0.33 in log₁₀ P. With an enumeration for the same carriers it agreed in all.
+
 **Tests.** `CaseControlRowsTest.fewCasesAmongCarriersGetAboutTheirChance` and `aPenetrantAlleleHasAPBeyondTheLeastDouble`.

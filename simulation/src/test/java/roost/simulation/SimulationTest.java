@@ -64,7 +64,7 @@ class SimulationTest {
     RepairRun.Outcome outcome = RepairRun.run(RepairRun.Case.EMPTIED, shape, _ -> {});
 
     assertThat(outcome.receivers()).isGreaterThan(48);
-    assertThat(outcome.secondsToThreeCopies()).as("alone it needs 2,000").isLessThan(200);
+    assertThat(outcome.secondsToThreeCopies()).as("alone it needs 2,000").isLessThan(150);
   }
 
   private static void assertClean(Scenario scenario, int seeds) {
