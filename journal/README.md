@@ -36,9 +36,9 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Linear rows](linear-rows.md) | Sums in floats, with a bound on their error | Stands |
 | [Skewed phenotypes](skewed-phenotypes.md) | P is the score's tail, with residuals drawn anew within strata | Stands |
 | [Case/control shortcuts](case-control.md) | Three ways to a row, with tuned limits | Replaced by [case-control-tiers](case-control-tiers.md) |
-| [Case/control rows in tiers](case-control-tiers.md) | Correct one fit from random draws, each with an error figure | Stands |
+| [Case/control rows in tiers](case-control-tiers.md) | Correct one fit from random draws, each with an error figure | Stands, for the rows that [one step](first-step.md) doesn't settle |
 | [Quicker case/control rows](case-control-speed.md) | Cheaper draws, and quick rows for Y and many levels | Stands, as the second tier |
-| [Case/control rows in one step](first-step.md) | One Newton step with bounds from leverages, and a second for absent batches | Stands |
+| [Case/control rows in one step](first-step.md) | One Newton step with bounds from leverages, and a second for absent batches | Stands; the second step has [its own kernel](disease-rows.md) |
 | [Matrix products](matrix-products.md) | Two products a sample for dosages, with a draw by leverage as the guard; doubles for linear rows | Stands |
 | [Linear rows and memory](linear-rows-and-memory.md) | Minorities by slot, totals by routes, and what keeps a row from its floor | Stands |
 | [The hard rows](hard-rows.md) | Quick fits for calls missing by status, levels and dosages | Stands |
@@ -107,7 +107,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Reduces in pieces](pieces.md) | Several tasks write one part | Stands |
 | [Dividing dear pieces](dividing-pieces.md) | Cut by timing, and mend the fragments into the same bytes | Stands |
 | [Several pieces in one pass](shared-passes.md) | A machine tests all waiting blocks together, and each reducer writes its own rows | Stands |
-| [Slow workers in a job](slow-workers.md) | Move their share when that is quicker than waiting | Stands |
+| [Slow workers in a job](slow-workers.md) | Move their share when that is quicker than waiting | Stands, with [later rules](nights-on-600-workers.md#false-verdicts) for sources |
 | [Ready reduces](ready-reduces.md) | A reduce starts only when its partitions are whole | Stands |
 | [Jobs in stages](stages.md) | Each stage is an ordinary job to the scheduler | Stands |
 | [Balance](scheduler-balance.md) | Place tasks so that all disks end together | Stands, but for [the lane for lost maps](ready-reduces.md) |
@@ -139,9 +139,9 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Asking early](asking-early.md) | Try again after three times the median, ready the next head, and seat follow-ups where their table has been | Stands |
 | [The rack cache](rack-cache.md) | A hot file enters each rack once | Stands |
 | [File checksums](file-checksums.md) | Store a CRC32C and an MD5 for each file | Stands |
-| [Import](import.md) | Tasks commit their own files; the namespace is the only record | Stands |
+| [Import](import.md) | Tasks commit their own files; the namespace is the only record | Stands, but [`--update`](unattended-night.md) replaces changed files |
 | [An unattended night](unattended-night.md) | Imports from S3, retries that join, labels and the expected end | Stands |
-| [Placement and repair](placement-and-repair.md) | Groups of three workers, and repair without state | Stands |
+| [Placement and repair](placement-and-repair.md) | Groups of three workers, and repair without state | Stands; large groups are repaired by [stand-ins](stand-ins.md) |
 | [Reconciling](reconciling.md) | One loop repairs, catches up and frees space | Stands |
 | [Rebalancing and draining](rebalancing.md) | Both use repair's kind of move | Stands |
 | [Awaited blocks](awaited-blocks.md) | Repair first copies the blocks that a commit waits for | Its early swap is replaced by [stand-ins](stand-ins.md) |
@@ -206,7 +206,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Purges after a restore](repeating-purges.md) | Workers bring lost purges back | Undone |
 | [What a purge misses](what-a-purge-misses.md) | Trials for three gaps | Undone; the gaps are open |
 
-## S3 and Hadoop
+## The mount, S3 and Hadoop
 
 | Entry | What it decided or found | Now |
 |---|---|---|
@@ -261,7 +261,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Real machines](real-machines.md) | Nights on capped machines, and the sums for 400 TB | A record |
 | [Reaching 600 workers](full-shape.md) | What broke on the way | A record |
 | [Six hundred workers](six-hundred-workers.md) | Three runs on 200 machines | A record |
-| [Where the time goes](where-the-time-goes.md) | Each phase of the nights on 600 and 2,000 workers, and of the real night, beside its limit | Stands |
+| [Where the time goes](where-the-time-goes.md) | Each phase of the nights on 600 and 2,000 workers, and of the real night, beside its limit | A record |
 | [The last ones on 600 workers](nights-on-600-workers.md) | A storm of trials, false verdicts, and pieces behind full links | Stands |
 | [Slices of the real night](real-slices.md) | Fixed blocks of linked variants, with hits that grow with the cohort | Stands |
 | [The phenome night](phenome-night.md) | 1,000 phenotypes, scaled down | A record |

@@ -16,8 +16,8 @@ All had 32 cores.
 
 | Machine | Seconds | Faults | Failed tests |
 |---|---|---|---|
-| Shared with eight builders, at a load near 110. Three cores for each test of a cluster | 999 | 747 s, passed | 4 |
-| Shared with testers, at a load up to 216, with up to 28% of the time stolen by the host. Four cores for each | 1,379 | 847 s, passed | 2, both real |
+| Shared with eight other builds, at a load near 110. Three cores for each test of a cluster | 999 | 747 s, passed | 4 |
+| Shared with other tests, at a load up to 216, with up to 28% of the time stolen by the host. Four cores for each | 1,379 | 847 s, passed | 2, both real |
 | Shared with builds on eight of the cores | 1,059 | 716 s, passed | None |
 
 The 18 faults mostly wait, and with the build before them they set the floor of about 14 minutes. The pool is the limit now: it keeps its 22 cores busy for 15 minutes while the faults' ten are mostly idle, and the run with all clients adds two.

@@ -3,17 +3,17 @@
 **Problem.** Rights, quotas, snapshots, S3 and Hadoop writes, stages and follow-ups had tests of their own, but no record of them had been checked under faults.
 The fault runner's clients were admins with plain files and jobs.
 
-A model that wrote none of Roost listed the promises below from the brief and the manual. It wrote a load, a recorder and a checker that share no code with `faults/`,
+A model that wrote none of Roost listed the promises below from the requirements and the manual. It wrote a load, a recorder and a checker that share no code with `faults/`,
 and that are kept outside the repository. It then gave the fault runner clients for the same features.
 
 ## The promises
 
 | Promise | Source | Check |
 |---|---|---|
-| After an acknowledged close, every reader gets the same bytes, through any interface | The brief | `BYTES`, `ORDER` |
-| They survive two machines failing with their disks, a rack's outage, and the death of every process | The brief, guarantees | `ORDER`, `RECOVERS` |
-| Nobody sees a write that is partial, refused or abandoned, or an S3 upload that was not completed | The brief, S3 | `BYTES`, `NO_TRACE` |
-| Of two writers, one wins. A replacement is one step, and puts the old file in the trash | The brief, Hadoop | `ORDER` |
+| After an acknowledged close, every reader gets the same bytes, through any interface | The requirements | `BYTES`, `ORDER` |
+| They survive two machines failing with their disks, a rack's outage, and the death of every process | The requirements, guarantees | `ORDER`, `RECOVERS` |
+| Nobody sees a write that is partial, refused or abandoned, or an S3 upload that was not completed | The requirements, S3 | `BYTES`, `NO_TRACE` |
+| Of two writers, one wins. A replacement is one step, and puts the old file in the trash | The requirements, Hadoop | `ORDER` |
 | Names are linearizable: reads, listings, moves, removals, restores and purges. Exit 5 changes nothing | Guarantees | `ORDER` |
 | An S3 write or delete with `If-Match` or `If-None-Match` acts only if that holds at its moment | S3 | `ORDER` |
 | A Hadoop rename of a file or a folder is one step | Hadoop | `ORDER`, `WHOLE` |
@@ -23,8 +23,8 @@ and that are kept outside the repository. It then gave the fault runner clients 
 | A lost right fails her jobs in the same step, and stops her open files in 5 s, or 60 s on a worker that is cut off | Rights | `CUT_OFF` |
 | No write passes a quota, which counts the trash and nothing that an ended job left | Rights, stages | `ORDER`, `RECOVERS` |
 | The audit trail has every change once, through failovers | Rights | `TRAIL`, for moves, restores and snapshots |
-| A job's output appears whole or not at all | The brief | `WHOLE` |
-| It has the bytes of a failure-free run, also for a job in stages | The brief, stages | `SAME` |
+| A job's output appears whole or not at all | The requirements | `WHOLE` |
+| It has the bytes of a failure-free run, also for a job in stages | The requirements, stages | `SAME` |
 | Faults delay a job and never fail it | Guarantees | `SURVIVES` |
 | A job reads its input as it was at submission, also if that is a snapshot that is then purged | Guarantees, snapshots | `ANSWER`, `SAME` |
 | A later night or a `--region` follow-up equals `--no-reuse`, whatever came, went or moved | Reuse | `SAME`, `ANSWER` |

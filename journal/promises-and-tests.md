@@ -60,7 +60,7 @@ Names in capitals are checks of [the fault runner](../docs/fault-runner.md), whi
 | A cut between workers, or between them and the leader, holds up no call for long | `worker-without-workers`, `rack-without-racks`, `leader-without-workers`, `worker-mtu`, `uplink-mtu`; the two `CutsTest`s, `DetourTest` |
 | With too few machines or too little space, writes are refused with the reason | `fill-all`; `PlacementTest` |
 | A metadata node with an old or empty folder neither votes nor answers until it has caught up | `stale-majority`; `UntrustedFolderTest`; simulation |
-| After a power cut, the metadata nodes go on by themselves only when all five have compared their logs | `cold-start` and its variants; `ColdStartTest`, `RaceSearchTest`, `PanelSearchTest` |
+| After a power cut, the metadata nodes go on by themselves only when all five have compared their logs | `cold-start` and its variants; `ColdStartTest` |
 | No guarantee depends on clocks, or on how long a node or a client was paused | `jump-clocks`, `pause-long`; `TrashKeeperTest`, `RepliesTest` |
 | A copy counts only while it can be read. One that doesn't serve for the repair delay is replaced, unless its worker is only cut off. A repair that makes no progress goes to another worker | `RepairTest`, `LivenessTest`; simulation |
 | After a fault, all data gets three copies again. The space of purged files, abandoned writes and ended jobs returns | `RECOVERY`; simulation |
@@ -70,6 +70,7 @@ Names in capitals are checks of [the fault runner](../docs/fault-runner.md), whi
 | Losing one of a worker's disks loses only that disk's copies | `lose-disk`, `two-disks`; `LostDiskTest`, `SeveralDisksTest` |
 | Rebalancing and draining keep three copies. A worker that is called drained may be destroyed, also under open writes | `drain-and-refill`, `drain-in-storm`; `ChangingAClusterTest`, `DrainTest`, `RebalancingTest`; simulation |
 | Restarting each node when `roost can-stop` allows it fails no job, and starts no repair within the repair delay | `rolling-restart`; `ChangingAClusterTest`; simulation |
+| Maintenance takes one copy at most. No worker is replaced during it, or in a rack's outage of under a minute | `maintenance`; `MaintenanceTest`, `OutagesTest`, `OutageRunTest`; simulation |
 | A restore brings back every file of the backup that has not been removed since, and deletes nothing until it is resumed | `BackupTest`, `RestoreTest`, `RelocationTest` |
 
 | Security | Shown by |

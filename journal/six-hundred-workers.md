@@ -63,7 +63,7 @@ Another client called on a timer throughout, and no call failed. These are its p
 | The 100 phenotypes | 0.60, 0.85 | 0.61, 1.1 | 4.2, 6.4 |
 
 The timelines are in `bench/results/mixed-200-machines.jsonl`. **The collapse is gone:** the maps kept every disk at its cap, at a third of its operations. That is with the default buffer.
-A borrowed machine was lost after the night with a death, and the benchmark waited for it. So the small buffer and the leader's death were not run, and that night's check was never printed.
+A machine was lost after the night with a death, and the benchmark waited for it. So the small buffer and the leader's death were not run, and that night's check was never printed.
 
 | Night | Where the time went |
 |---|---|
@@ -112,7 +112,7 @@ The figures are in [earlier-figures.md](earlier-figures.md#the-full-shape), and 
   My guess is `Trial`: it gives an echo about two seconds after a greeting, and a TLS handshake on full cores can take longer. That guess was [mostly wrong](busy-is-not-hung.md).
 - Beside a night, the follow-ups that I saw in the list of jobs took 2.4 to 24 s. Their rows were not checked.
 - About 2,600 groups moved during the load, to relieve workers. I don't know why.
-- **A borrowed machine was lost again, and the benchmark waited for it again,** which I should have mended after the first run. So the death, the leader's death and the small buffer are still not run. Run those first, and let `Team` go on without a machine.
+- **A machine was lost again, and the benchmark waited for it again,** which I should have mended after the first run. So the death, the leader's death and the small buffer are still not run. Run those first, and let `Team` go on without a machine.
 - The bystander's small jobs push a night's timeline out of the last 100 within minutes. Save it at once.
 
 Next, largest first: the false verdicts; the last hundredth of the parts, which costs every night 10 s; and the wait after a later night's last map.

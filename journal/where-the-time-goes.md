@@ -40,7 +40,7 @@ The disks set the limits. A first night reads its input in 120 s and then its ru
 | **First, warm, a machine dies at 126 s: 188; 130** | Maps | 7.7 | 132 | 134 | 137 | 47% | 96% | 36% | 3% | The dead machine's 66 maps |
 | | Reduces | 141 | 150 | 155 | 187 | 52% | 21% | 38% | 34% | One piece took 40 s, over a link that repair had filled |
 
-**It is the tail.** Half of the workers were on time in every night, and much of the later nights' disk time was scrubbing. The release before took 45 s for a later night, so this round's rules for slow workers had made it worse. [The causes and the fixes](nights-on-600-workers.md) have their own entry.
+**It is the tail.** Half of the workers were on time in every night, and much of the later nights' disk time was scrubbing. The release before took 45 s for a later night, so the new rules for slow workers had made it worse. [The causes and the fixes](nights-on-600-workers.md) have their own entry.
 
 | Median and worst minute's p99, ms | Read | Listing | Close |
 |---|---|---|---|

@@ -151,6 +151,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A power cut left an empty export](export-power-cut.md)
 - [A scan of thousands of phenotypes failed after its maps](many-phenotypes-fail-late.md)
 - [A scan with `--max-p` was killed for making no progress](max-p-times-out.md)
+- [Scans were slow on other processors than the build's](profiles-of-other-vectors.md)
 - [`cat` and `export` joined two jobs' parts](mixed-results.md)
 - [`export` cut rows at a carriage return](export-carriage-return.md)
 - [Exports claimed what the scan did not know](exports-claimed-too-much.md)
@@ -408,6 +409,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 ## The network
 
 - [A busy node served no new connection](busy-node-takes-no-connection.md)
+- [A busy worker was taken for a broken path](busy-worker-judged-by-its-runner.md)
 - [A client that gets the leader's pings and not its replies gives up](leader-replies-lost.md)
 - [A leader that could send only heartbeats stayed in office](leader-loses-large-packets.md)
 - [A leader that received no large packets stayed in office](leader-receives-no-large-packets.md)
@@ -432,6 +434,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A stop just after a failed entry never ended](stop-after-a-failed-entry-hangs.md)
 - [A vote during an append lost an acknowledged change](vote-during-append.md)
 - [At a full start, the node with the best log exited and said to empty its folder](full-start-kills-best-log.md)
+- [Follow-ups ran every leader out of memory](follow-ups-fill-the-leader.md)
 - [Four nodes proved that nothing was missing, and lacked a saved file](cold-start-trusts-dismissed-notaries.md)
 - [Installing a snapshot on a busy disk cost the leader its term](snapshot-costs-a-term.md)
 - [Listing a deep tree ended the metadata nodes](deep-tree-kills-nodes.md)
@@ -590,4 +593,3 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A listing through the mount ended early, without an error](mount-listing-ends-early.md)
 - [`--against` called a new locus `kept`](hit-in-the-wrong-locus.md)
 - [A night succeeded on part of the cohort, and nobody was told](night-without-its-files.md)
-- [Scans were slow on other processors than the build's](profiles-of-other-vectors.md)

@@ -4,7 +4,7 @@
 
 **Cause.** [Guarantees](../../docs/guarantees.md) states each rule in a line, and the page of its subject had gained exceptions that the line lacked.
 
-**Fix.** Where the brief made the stronger promise, or no page had an exception, the product changed. Elsewhere the pages now agree, and the behaviour is as it was.
+**Fix.** Where the requirements made the stronger promise, or no page had an exception, the product changed. Elsewhere the pages now agree, and the behaviour is as it was.
 
 | | Subject | What is true | What changed |
 |---|---|---|---|

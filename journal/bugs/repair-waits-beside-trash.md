@@ -4,7 +4,7 @@
 
 **How it showed.** Four small workers held 115 MiB of files and 100 MiB of trash. Seven repair delays after one died, 179 of 230 blocks still lacked a copy.
 
-**Cause.** `Repair.targetsFor` needs room for a whole group, about 80 GB at the brief's size. `Shortage.of` takes from the trash only when most workers are under 16 GiB, as the manual says.
+**Cause.** `Repair.targetsFor` needs room for a whole group, about 80 GB at the real cluster's size. `Shortage.of` takes from the trash only when most workers are under 16 GiB, as the manual says.
 
 A group's size was also the largest that any holder had reported, the dead one included, so a purge didn't shrink it for that leader.
 
