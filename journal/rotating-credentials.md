@@ -21,6 +21,7 @@
 ## Limits
 
 - Scripts make client files between `init` and the first start, so `credential` still works if no metadata node listens. It can't tell that from a later stop. It warns that the file is neither checked nor audited. `--rotate` needs the cluster.
+- Of several rotations of one name at once, the last wins. The others write no file. They once said that she was withdrawn, and now name both causes, which have one error code.
 - Until `upgrade finish`, nothing can be rotated, and issuing is not audited.
 - Whoever holds `admin.conf` can derive any analyst's key without the cluster, and so without an entry in the trail.
 - A restore forgets a rotation if no worker that heard of it returns. It also brings back a withdrawal that the rotation had ended. Rotate again in both cases.

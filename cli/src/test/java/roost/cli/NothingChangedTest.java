@@ -1,6 +1,7 @@
 package roost.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +12,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import roost.cli.access.CredentialCommand;
 import roost.wire.RoostException;
+import roost.wire.methods.AccessMethods;
 import roost.wire.methods.MemberMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.SchedulerMethods;
@@ -75,6 +79,25 @@ class NothingChangedTest {
 
     assertThat(roost("meta", "recover")).isEqualTo(6);
     assertThat(roost("meta", "recover")).isEqualTo(5);
+  }
+
+  @Test
+  void soHasARotationThatAnotherOvertook() {
+    leader.handle(MetaMethods.LOG_CLOCK, _ -> Reply.getDefaultInstance());
+    leader.handle(MetaMethods.MUTATE, _ -> Reply.newBuilder().setSerial(1).build());
+    leader.handle(
+        AccessMethods.PEOPLE,
+        _ -> {
+          throw new RoostException(ErrorCode.DENIED, "replaced");
+        });
+    leader.start();
+    String file = conf.resolveSibling("ann.conf").toString();
+    CommandLine rotation = new CommandLine(new CredentialCommand());
+    rotation.parseArgs("ann", file, "--rotate", "--conf", conf.toString());
+
+    assertThatThrownBy(rotation.<CredentialCommand>getCommand()::call)
+        .hasMessageContaining("another rotation")
+        .matches(refusal -> ((RoostException) refusal).code() == ErrorCode.INTERNAL);
   }
 
   private RoostException lostReplyThenRefusals() {

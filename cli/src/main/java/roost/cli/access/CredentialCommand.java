@@ -117,7 +117,7 @@ public final class CredentialCommand implements Callable<Integer> {
     } catch (RoostException e) {
       String advice =
           e.code() == ErrorCode.DENIED
-              ? "She is withdrawn, by `roost withdraw` or under 'withdrawn' in node.conf"
+              ? "Either another rotation has just replaced it, or she is withdrawn, by `roost withdraw` or under 'withdrawn' in node.conf"
               : e.getMessage();
       // The other codes promise that nothing changed.
       throw new RoostException(
