@@ -22,6 +22,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Stale dosages](dosages-and-calls.md) | Refuse dosages that are sure of other calls; read vague ones | Stands |
 | [A variant's names](one-identity-for-a-variant.md) | One rule matches the names in sets and lists | Stands |
 | [Provisional indels](one-rule-for-provisional-indels.md) | Frequency and ID say which way round one goes | Stands where no reference genome is given |
+| [Rare indels in small PLINK batches](small-plink-batches.md) | Why their rows differ from those of the same cohort as VCF | A record |
 | [Aligning indels](aligning-indels.md) | Left-align against `--fasta`, and refuse a likely pair without it | Stands |
 | [Files that don't fit together](unsound-cohorts.md) | Refuse other builds, other strands and one-person files | Stands |
 
