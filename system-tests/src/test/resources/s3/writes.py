@@ -95,12 +95,16 @@ def repeats():
     assert http(*signed("PUT", "repeats/a", b"other", {"If-Match": "*"})) == "KeyAlreadyExists"
 
 
+def head_of(url, method, body, headers):
+    lines = "".join(f"{name}: {value}\r\n" for name, value in (headers | {"Host": url.netloc, "Content-Length": len(body)}).items())
+    return f"{method} {url.path} HTTP/1.1\r\n{lines}\r\n".encode()
+
+
 def send_and_hang_up(url, method, body, headers, sent=None):
     url = urllib.parse.urlsplit(url)
-    head = "".join(f"{name}: {value}\r\n" for name, value in (headers | {"Host": url.netloc, "Content-Length": len(body)}).items())
     with socket.create_connection((url.hostname, url.port)) as connection:
         # So that the end comes in one packet with the request.
-        connection.sendall(f"{method} {url.path} HTTP/1.1\r\n{head}\r\n".encode() + body[:sent], socket.MSG_MORE)
+        connection.sendall(head_of(url, method, body, headers) + body[:sent], socket.MSG_MORE)
         connection.shutdown(socket.SHUT_WR)
         return connection.makefile().read()
 
@@ -123,6 +127,19 @@ def superseded():
     s3.put_object(**at("superseded"), Body=b"new")
     assert http(*attempt(1)) == "ServiceUnavailable"
     assert read("superseded") == b"new"
+
+
+def held_up():
+    """A first try without a number ends late, on a connection that stays open. Prints the keys that are left."""
+    url, method, _, headers = signed("DELETE", "held-up")
+    url = urllib.parse.urlsplit(url)
+    with socket.create_connection((url.hostname, url.port)) as connection:
+        connection.sendall(head_of(url, method, b"", headers)[:-2])
+        s3.delete_object(**at("held-up"))
+        s3.put_object(**at("held-up"), Body=b"new")
+        connection.sendall(b"\r\n")
+        connection.makefile().readline()
+    print(listed(Prefix="ann/held-up"))
 
 
 def folder_locks():

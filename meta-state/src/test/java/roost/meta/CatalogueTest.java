@@ -3,6 +3,7 @@ package roost.meta;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import roost.meta.jobs.JobRecords;
 import roost.meta.tables.Table;
 import roost.scheduler.plan.Base;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.Runs;
@@ -259,6 +261,17 @@ class CatalogueTest {
     assertThat(log.jobChanges)
         .hasSize(2)
         .allMatch(job -> job.getKeptInput().getAwaits() == 0 && job.getKeptInput().getRecalls());
+  }
+
+  @Test
+  @KnownBug("A follow-up waits for all maps of a later night that began before it")
+  void aFollowUpStartsBesideALaterNightsMaps() throws RoostException {
+    night();
+    log.put("/in/new/1");
+    var _ = submit();
+    List<ByteString> keys = List.of(ByteString.copyFromUtf8("c"), ByteString.copyFromUtf8("d"));
+
+    assertThat(log.submit(spec().addAllKeyRanges(keys)).getKeptInput().getAwaits()).isZero();
   }
 
   @Test

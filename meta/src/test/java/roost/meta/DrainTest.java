@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.liveness.Forgetting;
 import roost.meta.stored.GroupRecord;
+import roost.testing.KnownBug;
 import roost.wire.Versions;
 import roost.wire.proto.Command;
 import roost.wire.proto.Drain;
@@ -209,6 +210,31 @@ class DrainTest {
 
     cluster.setDraining(true, "r1w1");
 
+    assertThat(names(cluster)).isEqualTo(STAYING);
+  }
+
+  @Test
+  @KnownBug("A new leader counts every worker's silence from its own start")
+  void aNewLeaderDoesNotWaitAnewForARetiredWorker() throws IOException {
+    TestCluster cluster = withRetired(Versions.format(), REPAIR_SECONDS - 2, "r1w1");
+
+    cluster.failOver();
+    cluster.run(6);
+
+    assertThat(names(cluster)).doesNotContain("r1w1");
+  }
+
+  @Test
+  void itListsThatWorkerAsDrainedAndForgetsItAfterOneDelay() throws IOException {
+    TestCluster cluster = withRetired(Versions.format(), REPAIR_SECONDS - 2, "r1w1");
+
+    cluster.failOver();
+    cluster.run(6);
+
+    assertThat(drain(cluster, "r1w1").getDone()).isTrue();
+    assertThat(objections(cluster)).isEmpty();
+    assertThat(cluster.write("r1w2").getHoldersList()).hasSameElementsAs(STAYING);
+    cluster.run(REPAIR_SECONDS);
     assertThat(names(cluster)).isEqualTo(STAYING);
   }
 

@@ -88,6 +88,19 @@ class SpreadingTest {
   }
 
   @Test
+  @KnownBug("The drain of a worker that has a share of a group waits for room for all of it")
+  void aShareMovesToAWorkerWithRoomForIt() throws IOException {
+    startWithFreeBlocks(7, "r1w4", "r1w5");
+    cluster.stop("r1w3");
+    cluster.run(2 * REPAIR_SECONDS);
+    startWithFreeBlocks(9, "r1w6");
+    cluster.setDraining(true, "r1w5");
+    cluster.run(5 * REPAIR_SECONDS);
+
+    assertThat(cluster.groupsOf("r1w5")).isEmpty();
+  }
+
+  @Test
   void aWorkerMayStopOnceEveryBlockHasThreeCopies() throws IOException {
     startWithFreeBlocks(5, "r1w4", "r1w5", "r1w6", "r1w7");
     cluster.stop("r1w3");

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.scan.MemoryJob.Plan;
 import roost.scan.fit.OldDesign;
 import roost.scan.table.PredictionList;
+import roost.testing.KnownBug;
 
 /** A model is used only with a table that it still fits. */
 class ChangedTableTest extends FitFixture {
@@ -222,6 +223,18 @@ class ChangedTableTest extends FitFixture {
     assertRefused(() -> scanWith(y, _ -> random.nextGaussian(), model), "Y does not rise");
     double[] ill = requireNonNull(phenotypes.get("CASE"));
     assertRefused(() -> scanWith(ill, _ -> random.nextInt(2), model), "CASE does not rise");
+  }
+
+  @Test
+  @KnownBug("A small model has too few sums to show a change through their noise")
+  void aModelOfAHundredSamplesRefusesAReplacedCovariate() throws IOException {
+    inTable = i -> i % 8 == 0;
+    PredictionList model = model();
+    inTable = i -> i % 8 == 0 && i != 80;
+
+    for (int draw = 0; draw < 20; draw++) {
+      assertRefused(() -> scanWith(age, _ -> 2000 + random.nextInt(30), model), "AGE");
+    }
   }
 
   @Test

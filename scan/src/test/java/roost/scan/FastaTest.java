@@ -123,6 +123,16 @@ class FastaTest extends ScanFixture {
     assertFails("repeated within a file (1)");
   }
 
+  @Test
+  @KnownBug("Two provisional spellings in one batch count as a repeat, even under one ID")
+  void twoGuessesWithOneIdAreOneRecord() throws IOException {
+    records(
+        "1 1 . T C . . . GT " + CALLS,
+        "1 5 rs1 AA A . . PR GT " + CALLS,
+        "1 7 rs1 AA A . . PR GT " + CALLS);
+    assertThat(rows().getLast().get(Scans.BETA)).isNotEqualTo("NA");
+  }
+
   @ParameterizedTest
   @CsvSource({"7 . AA, A, ., 3 . CA C", "7 . aa, a, PR, 3 . CA C", "12 . TGT, T, PR, 9 . CTG C"})
   void aBatchWithoutCarriersCountsForADeletionThatMoves(

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scan.MemoryJob.Plan;
+import roost.testing.KnownBug;
 
 /** Gene tests of a clinic with more cases, whose kit has other variants than the cohort's. */
 class GeneKitsTest extends ScanFixture {
@@ -231,6 +232,26 @@ class GeneKitsTest extends ScanFixture {
     makeCohort(-2, 0, false);
     writeBatchesOf(5);
     assertOnlyTheTrueGeneIsFound(scan(""));
+  }
+
+  @Test
+  @KnownBug("Kits in pooled batches that list only what they carry are told apart only roughly")
+  void norDoTheirKitsMakeAHit() throws IOException {
+    assertThat(hitsInBatchesOfFour("")).containsOnly("G0");
+  }
+
+  @Test
+  void theyMakeNoneWithTheKitAsACovariate() throws IOException {
+    assertThat(hitsInBatchesOfFour(" --covar-name SITE")).containsOnly("G0");
+  }
+
+  private List<String> hitsInBatchesOfFour(String more) throws IOException {
+    makeCohort(-2, 2, true);
+    writeBatchesOf(4);
+    return Scans.rows(scan(more).table("Y/")).stream()
+        .filter(row -> number(row, P) < 1e-3)
+        .map(row -> row.get(2))
+        .toList();
   }
 
   /** As in a merged file of batches that listed only what they carried. */

@@ -248,6 +248,27 @@ class NewSamplesTest extends FitFixture {
   }
 
   @Test
+  void refusesANewBatchOnTheOtherStrand() throws IOException {
+    PredictionList model = modelAndABatchOnTheOtherStrand();
+    assertRefused(() -> scan("--pheno-name Y" + COVARIATES, model, Plan.SIMPLE), "strand");
+  }
+
+  @Test
+  @KnownBug("Only the last stage of a whole scan with a model judges the batches' strands")
+  void andDoesSoBeforeItPredicts() throws IOException {
+    PredictionList model = modelAndABatchOnTheOtherStrand();
+    age[SAMPLES - 1] = 1957031200; // Predicting refuses this.
+    assertRefused(() -> scan("--pheno-name Y" + COVARIATES, model, Plan.SIMPLE), "strand");
+  }
+
+  private PredictionList modelAndABatchOnTheOtherStrand() throws IOException {
+    PredictionList model = model();
+    String text = new String(requireNonNull(files.get("new.vcf")), UTF_8);
+    files.put("new.vcf", text.replace("A\tC\t.\t.\t.", "T\tG\t.\t.\tPR").getBytes(UTF_8));
+    return model;
+  }
+
+  @Test
   void aRegionsScanWarnsOfAModelsIndelThatWasLeftOutElsewhere() throws IOException {
     PredictionList model = model();
     Path variants = folder.resolve("variants.tsv");

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.client.RoostClient;
+import roost.testing.KnownBug;
 import roost.wire.Checksums;
 
 /** The real boto3 and rclone write through the S3 endpoint, and copies are checked. */
@@ -65,6 +66,12 @@ class S3WritesTest {
       })
   void boto3(String check) throws Exception {
     shell.run(asAnn + Shell.python("writes.py", check));
+  }
+
+  @Test
+  @KnownBug("Without a close or a numbered repeat, a late request looks like a wanted one")
+  void aDeleteThatWasHeldUpRemovesNothingNewer() throws Exception {
+    assertThat(shell.run(asAnn + Shell.python("writes.py", "held_up"))).contains("ann/held-up");
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -182,6 +183,22 @@ class SuccessionTest {
     assertThat(script.outputsOf("b2").getDigest()).isEqualTo(DIGEST);
     assertThat(script.proposed.element().getLogGeneration().getGeneration().getMapsCount())
         .isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug("A follow-up waits for its home while that is in a wave of maintenance")
+  void aFollowUpGetsAnotherHomeInPlaceOfOneThatReboots() throws IOException {
+    answering = List.of("a1", "b1");
+    script.health.setInMaintenance(Set.of("a2", "b2"));
+    script.pass(Duration.ofSeconds(1));
+    List.of("a2", "b2").forEach(script::kill);
+    begin(spec().setReduces(1).addAllKeyRanges(keys("c", "d")), true);
+    log();
+    script.pass(Duration.ofSeconds(5));
+
+    assertThat(script.setupOf("a1").getHomesList())
+        .flatExtracting(PartitionHome::getPartitionsList)
+        .contains(1);
   }
 
   @Test
