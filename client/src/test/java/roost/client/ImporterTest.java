@@ -173,6 +173,22 @@ class ImporterTest extends ClusterTestBase {
   }
 
   @Test
+  void aChangedFileCountsAsReplacedThoughAnotherAttemptStoredIt() throws IOException {
+    file("done");
+    file("new");
+    Path lost = file("lost");
+    List<ImportEntry> share = deal();
+    Files.delete(lost);
+    importer().copy(share.iterator(), 0, 1, 0);
+
+    TreeImport repeated = importer();
+    share.stream().filter(each -> !each.target().equals("/t/new")).forEach(repeated::expectChanged);
+    repeated.copy(share.iterator(), 0, 1, 0);
+
+    assertThat(repeated.filesReplaced()).isOne();
+  }
+
+  @Test
   void aFileDatedAfter2262IsStoredAndItsChangesAreSeen() throws Exception {
     date(file("f"), "2300-01-01");
     importer().copy(deal().iterator(), 0, 1, 0);

@@ -202,7 +202,10 @@ public final class TreeImport {
     }
   }
 
-  /** Puts such a file in the trash, if the source lacks it at a second look too. */
+  /**
+   * Puts such a file in the trash, if the source lacks it at a second look too. Returns whether it
+   * has gone, whichever attempt removed it.
+   */
   public boolean removeIfVanished(String target, long job) throws IOException {
     progress.addCopied(0);
     if (!origin.lacks(target)) {
@@ -214,15 +217,15 @@ public final class TreeImport {
       namespace
           .meta()
           .mutate(Command.newBuilder().setRemove(remove.setImportSource(unstored.tagOf(target))));
-      return true;
     } catch (RoostException e) {
       if (e.code() == ErrorCode.DENIED) {
         skips.add(origin.nameOf(target), "it has vanished, but its copy stays. " + e.getMessage());
+        return false;
       } else if (e.code() != ErrorCode.NOT_FOUND) {
         throw e;
       }
-      return false;
     }
+    return true;
   }
 
   /** Whether to store again what was purged from below the target. */
@@ -262,7 +265,12 @@ public final class TreeImport {
     }
   }
 
-  /** How many changed files it has stored in place of older ones. */
+  /** Tells of an entry that was dealt as changed, before {@link #copy} takes it. */
+  public void expectChanged(ImportEntry entry) {
+    unstored.expectChanged(entry.target());
+  }
+
+  /** How many of those have replaced their older files, whichever attempt did it. */
   public long filesReplaced() {
     return unstored.replaced();
   }

@@ -58,6 +58,9 @@ final class Unstored {
   /** The paths whose stored files are to be replaced, from their look-up to their commit. */
   private final Set<String> outdated = ConcurrentHashMap.newKeySet();
 
+  /** The paths that were dealt as changed, until this attempt or another has replaced them. */
+  private final Set<String> uncounted = ConcurrentHashMap.newKeySet();
+
   Unstored(
       Namespace namespace,
       StoredBytes storedBytes,
@@ -134,6 +137,8 @@ final class Unstored {
           skips.add(origin.nameOf(entries.get(i).target()), difference);
         } else if (!occupant.getFolder() && !occupant.getData().hasSourceModifiedNanos()) {
           undated.add(some.get(i));
+        } else {
+          countIfChanged(entries.get(i).target());
         }
       }
     }
@@ -186,7 +191,7 @@ final class Unstored {
   private void replace(Batch batch, NamedFile file, CreateFiles.Builder create) throws IOException {
     try {
       commit(batch, List.of(file), create.clone().setUpdatesImport(true));
-      replaced.incrementAndGet();
+      countIfChanged(file.getPath());
     } catch (RoostException e) {
       if (e.code() != ErrorCode.DENIED) {
         throw e;
@@ -199,6 +204,16 @@ final class Unstored {
       throws IOException {
     batch.commit(
         files, named -> Command.newBuilder().setCreateFiles(create.clone().addAllFiles(named)));
+  }
+
+  void expectChanged(String target) {
+    uncounted.add(target);
+  }
+
+  private void countIfChanged(String target) {
+    if (uncounted.remove(target)) {
+      replaced.incrementAndGet();
+    }
   }
 
   long replaced() {

@@ -6,6 +6,7 @@ import java.util.stream.StreamSupport;
 import roost.api.Bytes;
 import roost.api.Reducer;
 import roost.client.tree.ImportEntry;
+import roost.client.tree.TreeImport;
 import roost.runner.attempt.Attempt;
 import roost.runner.imports.ImportOrder.Flag;
 
@@ -36,25 +37,35 @@ final class Copy implements Reducer<Bytes, Finding>, AutoCloseable {
   }
 
   private void copy(Iterable<Finding> findings) throws IOException {
-    Iterator<ImportEntry> share =
-        StreamSupport.stream(findings.spliterator(), false)
-            .<ImportEntry>mapMulti(
-                (finding, missing) -> {
-                  switch (finding) {
-                    case Finding.Missing(ImportEntry entry) -> missing.accept(entry);
-                    case Finding.Problem(String text) -> progress.skipped(text);
-                    case Finding.Stored _, Finding.Present _ ->
-                        throw new IllegalStateException("A tag's finding lacks its key");
-                  }
-                })
-            .iterator();
     progress.run(
         importer -> {
-          importer.copy(share, attempt.id().getTask(), order.reduces(), attempt.id().getJob());
+          importer.copy(
+              shareIn(findings, importer),
+              attempt.id().getTask(),
+              order.reduces(),
+              attempt.id().getJob());
           if (importer.filesReplaced() > 0) {
             attempt.context().count(ImportJob.FILES_CHANGED, importer.filesReplaced());
           }
         });
+  }
+
+  private Iterator<ImportEntry> shareIn(Iterable<Finding> findings, TreeImport importer) {
+    return StreamSupport.stream(findings.spliterator(), false)
+        .<ImportEntry>mapMulti(
+            (finding, share) -> {
+              switch (finding) {
+                case Finding.Missing(ImportEntry entry) -> share.accept(entry);
+                case Finding.Changed(ImportEntry entry) -> {
+                  importer.expectChanged(entry);
+                  share.accept(entry);
+                }
+                case Finding.Problem(String text) -> progress.skipped(text);
+                case Finding.Stored _, Finding.Present _ ->
+                    throw new IllegalStateException("A tag's finding lacks its key");
+              }
+            })
+        .iterator();
   }
 
   @Override

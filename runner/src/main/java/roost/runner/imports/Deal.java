@@ -84,14 +84,14 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
     return new TreeImport.Shares() {
       @Override
       public void add(int share, ImportEntry entry) throws IOException {
-        hand(share, entry, out);
+        hand(share, new Finding.Missing(entry), out);
         newFiles += entry.folder() ? 0 : 1;
         newBytes += entry.size();
       }
 
       @Override
       public void addChanged(int share, ImportEntry entry) throws IOException {
-        hand(share, entry, out);
+        hand(share, new Finding.Changed(entry), out);
       }
 
       @Override
@@ -103,16 +103,16 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
 
       @Override
       public void addUndated(int share, ImportEntry entry) throws IOException {
-        hand(share, entry, out);
+        hand(share, new Finding.Missing(entry), out);
       }
     };
   }
 
   /** Neighbouring reducers share a worker, and neighbouring shares must not. */
-  private synchronized void hand(int share, ImportEntry entry, Emitter<Bytes, Finding> out)
+  private synchronized void hand(int share, Finding finding, Emitter<Bytes, Finding> out)
       throws IOException {
     int reducer = share % order.workers() * ImportJob.SHARES_PER_WORKER + share / order.workers();
-    out.emitTo(reducer, key, new Finding.Missing(entry));
+    out.emitTo(reducer, key, finding);
     dealtAny = true;
   }
 

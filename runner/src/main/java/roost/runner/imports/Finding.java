@@ -17,9 +17,13 @@ sealed interface Finding {
   byte PROBLEM = 2;
   byte STORED = 3;
   byte PRESENT = 4;
+  byte CHANGED = 5;
   int HEADER_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
 
   record Missing(ImportEntry entry) implements Finding {}
+
+  /** A file that is to replace the stored one. */
+  record Changed(ImportEntry entry) implements Finding {}
 
   /** A line for the report. */
   record Problem(String text) implements Finding {}
@@ -32,13 +36,16 @@ sealed interface Finding {
 
   private static Bytes encode(Finding finding) {
     return switch (finding) {
-      case Missing(ImportEntry e) ->
-          encode(
-              e.folder() ? FOLDER : FILE, e.size(), e.modified(), e.target() + "\0" + e.version());
+      case Missing(ImportEntry entry) -> encode(entry.folder() ? FOLDER : FILE, entry);
+      case Changed(ImportEntry entry) -> encode(CHANGED, entry);
       case Problem(String text) -> encode(PROBLEM, 0, Instant.EPOCH, text);
       case Stored(String path) -> encode(STORED, 0, Instant.EPOCH, path);
       case Present() -> Bytes.of(new byte[] {PRESENT});
     };
+  }
+
+  private static Bytes encode(byte kind, ImportEntry entry) {
+    return encode(kind, entry.size(), entry.modified(), entry.target() + "\0" + entry.version());
   }
 
   private static Bytes encode(byte kind, long size, Instant modified, String text) {
@@ -62,7 +69,8 @@ sealed interface Finding {
       case STORED -> new Stored(text);
       default -> {
         String[] names = text.split("\0", 2);
-        yield new Missing(new ImportEntry(names[0], kind == FOLDER, size, modified, names[1]));
+        ImportEntry entry = new ImportEntry(names[0], kind == FOLDER, size, modified, names[1]);
+        yield kind == CHANGED ? new Changed(entry) : new Missing(entry);
       }
     };
   }

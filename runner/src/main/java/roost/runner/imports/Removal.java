@@ -29,7 +29,7 @@ final class Removal implements Mapper<Finding, Bytes, Bytes>, AutoCloseable {
                   attempt.context().count(ImportJob.FILES_REMOVED, 1);
                 }
               });
-      case Finding.Missing _, Finding.Present _ ->
+      case Finding.Missing _, Finding.Changed _, Finding.Present _ ->
           throw new IllegalStateException("The copying has left " + finding);
     }
   }
