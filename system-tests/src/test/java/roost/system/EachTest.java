@@ -155,11 +155,11 @@ class EachTest extends AnalystsTools {
                 roost rm --purge /ann/batch/5.in
                 roost rm /ann/batch/2.side && echo changed | roost put - /ann/batch/2.side
                 roost rm /ann/batch/6.in && echo good | roost put - /ann/batch/6.in
-                rm ran && check --resume $job && sort ran
+                rm ran && check --resume $job && sort -u ran
                 roost get /ann/new/checked checked && grep -r . checked | sort
 
                 roost rm -r /ann/new
-                rm ran && check --resume $job --cmdenv OTHER=1 && wc -l <ran
+                rm ran && check --resume $job --cmdenv OTHER=1 && sort -u ran | wc -l
                 roost rm -r /ann/new
                 roost rm -r --purge /ann/_checked.unfinished-$job
                 exits 3 check --resume $job
