@@ -32,12 +32,6 @@ public final class MetaClient {
 
   private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
 
-  /** A change that only waits for its turn may carry hours of a load, so it waits longer. */
-  private static final int PATIENCES_IN_A_QUEUE = 10;
-
-  /** Far longer than a silent member takes to fail: such a one showed life, and got nowhere. */
-  private static final Duration STALL = Duration.ofSeconds(15);
-
   private static final Duration ADVICE_PAUSE = Duration.ofSeconds(20);
   private static final AtomicLong ADVICE_DUE_NANOS = new AtomicLong(System.nanoTime());
 
@@ -113,7 +107,7 @@ public final class MetaClient {
           spread.answered(address, Duration.ofNanos(System.nanoTime() - start));
           return reply;
         };
-    return retry(timed, ErrorCode.UNAVAILABLE, first == null ? choose() : first);
+    return retryRead(timed, first == null ? choose() : first);
   }
 
   /** The workers as the leader sees them now. The list is sent again only if it has changed. */
@@ -151,22 +145,22 @@ public final class MetaClient {
 
   /** Makes a repeatable change. After a lost reply, it fails only with OUTCOME_UNKNOWN. */
   public <R> R change(Attempt<R> attempt) throws IOException {
-    return retry(attempt, ErrorCode.OUTCOME_UNKNOWN, choose());
+    return retry(attempt, ErrorCode.OUTCOME_UNKNOWN, choose(), Patience.forChange(patience));
   }
 
   /** Runs a repeatable conversation, such as a stream, against whichever member serves it. */
   public <R> R retry(Attempt<R> attempt) throws IOException {
-    return retry(attempt, ErrorCode.UNAVAILABLE, choose());
+    return retryRead(attempt, choose());
   }
 
-  private <R> R retry(Attempt<R> attempt, ErrorCode afterLostReply, String first)
+  private <R> R retryRead(Attempt<R> attempt, String first) throws IOException {
+    return retry(attempt, ErrorCode.UNAVAILABLE, first, Patience.forRead(patience));
+  }
+
+  private <R> R retry(Attempt<R> attempt, ErrorCode afterLostReply, String first, Patience left)
       throws IOException {
-    long start = System.nanoTime();
-    boolean changes = afterLostReply == ErrorCode.OUTCOME_UNKNOWN;
-    long queuesUntil = start + (changes ? (PATIENCES_IN_A_QUEUE - 1) * patience.toNanos() : 0);
     ErrorCode verdict = ErrorCode.UNAVAILABLE;
     String address = first;
-    int stalls = 0;
     RoostException advice = null;
     Set<String> refusers = new HashSet<>();
     for (int tries = 0; ; tries++) {
@@ -193,16 +187,13 @@ public final class MetaClient {
         if (!e.failure().getHeldBack()) {
           spread.failed(address);
           moveOn(address, e.failure().getLeader(), tries);
-          // A sick minority must not use up the patience before a sound member is asked.
-          if (now - tried >= STALL.toNanos() && stalls++ < members().size() / 2) {
-            start += now - tried;
-          }
+          left.memberFailed(now - tried, members().size());
         }
         int toldMillis = e.failure().getRetryAfterMillis();
-        if (toldMillis > 0 && now - queuesUntil < 0) {
-          start = now;
+        if (toldMillis > 0) {
+          left.queued(now);
         }
-        if (now - start > patience.toNanos()) {
+        if (left.isOver(now)) {
           throw gaveUp(verdict, advice == null || e.failure().getHeldBack() ? e : advice);
         }
         try {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import roost.wire.Monitors;
 
 /**
  * A leader's evidence that it still leads, for one term. A read starts a round; every append that

@@ -14,6 +14,7 @@ import roost.consensus.UnknownFormatException;
 import roost.consensus.View;
 import roost.consensus.storage.RocksStore;
 import roost.consensus.storage.SpillingTransaction;
+import roost.wire.Monitors;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.MemberChange;
 import roost.wire.proto.Roster;

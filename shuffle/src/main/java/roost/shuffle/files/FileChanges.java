@@ -10,6 +10,7 @@ import org.apache.commons.io.function.IOSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.folders.Trees;
+import roost.wire.Monitors;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
@@ -74,11 +75,8 @@ final class FileChanges {
   }
 
   synchronized void awaitAll() {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
     try {
-      while (underWay > 0 && deadline - System.nanoTime() > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
-      }
+      Monitors.await(this, () -> underWay == 0, PATIENCE);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

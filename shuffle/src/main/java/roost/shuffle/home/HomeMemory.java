@@ -9,14 +9,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.shuffle.files.ShuffleFile;
 import roost.shuffle.records.SectionWriter;
 import roost.shuffle.records.Slice;
+import roost.wire.Monitors;
 import roost.wire.Priorities;
 
 /**
@@ -111,12 +110,12 @@ public final class HomeMemory implements AutoCloseable {
 
   /** A home asks for more only when this returns true, which is its credit. */
   synchronized boolean awaitRoom(Duration patience) throws InterruptedException {
-    return await(() -> !isFull(), patience);
+    return Monitors.await(this, () -> !isFull(), patience);
   }
 
   /** Lets a run that is due be written before a reader holds its batches, if one can be. */
   synchronized void awaitRuns() throws InterruptedException {
-    await(() -> !isFull() || flushFailed, Duration.ofMinutes(1));
+    Monitors.await(this, () -> !isFull() || flushFailed, Duration.ofMinutes(1));
   }
 
   /** Whether nothing more can arrive, for any job, since no run can be written. */
@@ -140,8 +139,10 @@ public final class HomeMemory implements AutoCloseable {
     awaited += bytes;
     notifyAll();
     try {
-      if (!await(
-          () -> used() + bytes <= capacity || (incoming == 0 && !worthFlushing()), patience)) {
+      if (!Monitors.await(
+          this,
+          () -> used() + bytes <= capacity || (incoming == 0 && !worthFlushing()),
+          patience)) {
         return null;
       }
     } finally {
@@ -178,18 +179,6 @@ public final class HomeMemory implements AutoCloseable {
     incoming -= incomingBytes;
     largeBuffers -= bufferBytes;
     notifyAll();
-  }
-
-  private boolean await(BooleanSupplier condition, Duration patience) throws InterruptedException {
-    long deadline = System.nanoTime() + patience.toNanos();
-    while (!condition.getAsBoolean()) {
-      long left = deadline - System.nanoTime();
-      if (left <= 0) {
-        return false;
-      }
-      TimeUnit.NANOSECONDS.timedWait(this, left);
-    }
-    return true;
   }
 
   /**

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import roost.wire.Monitors;
 
 /**
  * Lets a few blocks be repaired on one disk at once: those of urgent groups first, then by rank.
@@ -30,7 +30,8 @@ final class RepairSlots {
     waiting.add(self);
     try {
       boolean got =
-          await(
+          Monitors.await(
+              this,
               () ->
                   waiting.stream().filter(other -> PRIORITY.compare(other, self) < 0).count()
                       < free,
@@ -53,7 +54,7 @@ final class RepairSlots {
    * borrows a slot that nobody wants, and keeps no other block from that.
    */
   synchronized boolean tryBorrow(Duration patience) throws InterruptedException {
-    boolean got = await(() -> refills + waiting.size() < free, patience);
+    boolean got = Monitors.await(this, () -> refills + waiting.size() < free, patience);
     refills += got ? 1 : 0;
     return got;
   }
@@ -65,18 +66,5 @@ final class RepairSlots {
 
   synchronized boolean isIdle() {
     return free == SLOTS && refills == 0;
-  }
-
-  private synchronized boolean await(BooleanSupplier condition, Duration patience)
-      throws InterruptedException {
-    long deadline = System.nanoTime() + patience.toNanos();
-    while (!condition.getAsBoolean()) {
-      long left = deadline - System.nanoTime();
-      if (left <= 0) {
-        return false;
-      }
-      TimeUnit.NANOSECONDS.timedWait(this, left);
-    }
-    return true;
   }
 }

@@ -386,7 +386,7 @@ public final class Job {
         abandonBase("one of its kept partitions has grown crowded");
       } else if (needsBoundaries()) {
         ranges.glance();
-      } else if (partsDone() || shuffle.kept.settled()) {
+      } else if (partsDone() || shuffle.kept.trySettle()) {
         advancePastSample();
       }
       Supplier<Boundaries> boundaries =

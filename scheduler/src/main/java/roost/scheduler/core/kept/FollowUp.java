@@ -68,7 +68,7 @@ public final class FollowUp {
 
   /** Among hundreds of busy workers, one is always slow to say what it has kept. */
   public void tick() {
-    if (!partitions.isEmpty() && !kept.settled()) {
+    if (!partitions.isEmpty() && !kept.trySettle()) {
       kept.settleIfFound(partitions);
     }
   }

@@ -134,8 +134,11 @@ public final class KeptSurvey {
     sourcesByGroup = null;
   }
 
-  /** Whether the answers after {@link #askAll} are in. Later ones still count where they can. */
-  public boolean settled() {
+  /**
+   * Asks for the keys that are still missing, and returns whether all answers after {@link #askAll}
+   * are in. Later ones still count where they can.
+   */
+  public boolean trySettle() {
     if (!settled && chooses && allHaveAnswered()) {
       askForKeys();
     }
@@ -182,7 +185,6 @@ public final class KeptSurvey {
   }
 
   private KeptChoice.Candidate candidate(KeptLayout layout, long input) {
-
     BitSet found = found(layout.getId(), KeptHolding::getProbes);
     found.or(found(layout.getId(), KeptHolding::getMirroredProbes));
     double share = (double) found.cardinality() / Math.max(1, probes.size());

@@ -74,7 +74,7 @@ public final class Ranges {
           ? null
           : () -> parts(job, WeightedKeys.within(job.getSpec(), WeightedKeys.ofMaps(maps).build()));
     }
-    if (!Planner.needsBoundaries(job, plan.reduces()) || !kept.settled()) {
+    if (!Planner.needsBoundaries(job, plan.reduces()) || !kept.trySettle()) {
       return null;
     }
     KeptLayout layout = suiting;
@@ -107,7 +107,7 @@ public final class Ranges {
 
   /** True once, if the base's partitions have grown so uneven that only a sample can choose. */
   public boolean findsBaseCrowded() {
-    boolean due = !baseWeighed && !followUp && kept.settled();
+    boolean due = !baseWeighed && !followUp && kept.trySettle();
     baseWeighed |= due;
     return due && plan.start().filter(base -> kept.isCrowded(base.layout())).isPresent();
   }
@@ -115,11 +115,11 @@ public final class Ranges {
   /** Drops the rest of the sample as soon as a kept shuffle is seen to suit. */
   public void glance() {
     TaskSet samples = tasks.samples;
-    if (!checkPlaced && kept.settled()) {
+    if (!checkPlaced && kept.trySettle()) {
       checkPlaced = true;
       samples.tasks.forEach(check -> samples.reconsider(check, check.cost));
     }
-    if (!surveyed && kept.settled()) {
+    if (!surveyed && kept.trySettle()) {
       surveyed = true;
       settle(kept.choice(plan).ofTheSameInput(partitions()));
     }

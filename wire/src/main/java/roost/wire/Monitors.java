@@ -1,15 +1,15 @@
-package roost.consensus.raft;
+package roost.wire;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Waiting on a monitor for a condition. */
-final class Monitors {
+public final class Monitors {
   private Monitors() {}
 
   /** Returns false if the time ran out first. The condition is tested with the monitor held. */
-  static boolean await(Object monitor, BooleanSupplier condition, Duration patience)
+  public static boolean await(Object monitor, BooleanSupplier condition, Duration patience)
       throws InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
     synchronized (monitor) {
