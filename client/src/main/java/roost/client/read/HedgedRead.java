@@ -227,6 +227,7 @@ final class HedgedRead {
     final FutureTask<?> receiving;
     final Semaphore consumed = new Semaphore(0);
     private volatile boolean lost;
+    private @Nullable ByteBuffer page;
 
     Stream(Source source, long start) {
       this.source = source;
@@ -270,18 +271,30 @@ final class HedgedRead {
 
     private void receiveAll(long start) throws RoostException, InterruptedException {
       ReadRequest rest = request.toBuilder().setOffset(start).setStoredLength(end - start).build();
-      ByteBuffer page = PagePool.take();
       String address = source.worker().getAddress();
       try (Exchange exchange = rpc.open(address, source.method(), rest, STALL_TIMEOUT)) {
         for (long offset = start; offset < end; ) {
-          offset += receiveChunk(exchange, page, offset);
+          offset += receiveChunk(exchange, offset);
         }
       } finally {
-        PagePool.giveBack(page);
+        if (page != null) {
+          PagePool.giveBack(page);
+        }
       }
     }
 
-    private int receiveChunk(Exchange exchange, ByteBuffer page, long offset)
+    /** Not before bytes come, or thousands of reads that wait would use up the direct memory. */
+    private ByteBuffer bufferFor(int length) {
+      if (length > PagePool.PAGE_BYTES) {
+        return ByteBuffer.allocate(length);
+      }
+      if (page == null) {
+        page = PagePool.take();
+      }
+      return page.slice(0, length);
+    }
+
+    private int receiveChunk(Exchange exchange, long offset)
         throws RoostException, InterruptedException {
       ReadChunk header = exchange.receive(ReadChunk.parser());
       int length = exchange.payloadBytes();
@@ -293,8 +306,7 @@ final class HedgedRead {
       if (length > end - offset) {
         throw new RoostException(ErrorCode.CORRUPT, "Sent more bytes than were asked for");
       }
-      ByteBuffer frames =
-          length <= page.capacity() ? page.slice(0, length) : ByteBuffer.allocate(length);
+      ByteBuffer frames = bufferFor(length);
       exchange.readPayload(frames);
       Frames.verifyAll(frames.flip(), request.getBlock(), offset);
       if (offset + length == end) {
