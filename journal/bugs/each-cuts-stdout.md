@@ -8,6 +8,8 @@
 
 **Fix.** The file's descriptor carries a shared `flock`, which lasts until the last process closes it, and the launcher waits for that. A second pipe would have done too, but programs that seek in their stdout then write other bytes than on a local disk.
 
+It is a pipe now, [after a full disk cut the file](each-stdout-on-a-full-disk.md).
+
 **Test.** `EachTest.aChildThatHoldsOnlyStdoutIsWaitedFor`.
 
 **Cost.** Two short processes for each run with `--stdout`.

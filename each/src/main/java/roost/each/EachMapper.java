@@ -191,17 +191,18 @@ final class EachMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
               .formatted(patienceSeconds, lastLines(exit)));
     }
     int status = exit.status().getAsInt();
-    if (status == 0) {
+    // A program may exit 0 though its writes have failed.
+    boolean full = context.workFolder().toFile().getUsableSpace() < FULL_BYTES;
+    if (status == 0 && !full) {
       return;
     }
-    if (WORKERS_FAULT.contains(status)
-        || FullDisk.isNamedIn(exit.output())
-        || context.workFolder().toFile().getUsableSpace() < FULL_BYTES) {
+    if (full || WORKERS_FAULT.contains(status) || FullDisk.isNamedIn(exit.output())) {
       throw new IOException(
-          "`%s` %s. %s%s"
+          "`%s` %s%s. %s%s"
               .formatted(
                   job.getCommand(0),
                   Supervisors.describeExit(status),
+                  full ? ", on a full disk" : "",
                   adviceOnFailure,
                   exit.output()));
     }

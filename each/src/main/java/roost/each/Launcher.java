@@ -135,5 +135,6 @@ final class Launcher implements AutoCloseable {
     // Releases the thread if it still waits for a program to open the pipe.
     new RandomAccessFile(pipe.toFile(), "rw").close();
     Files.delete(pipe);
+    Files.deleteIfExists(Path.of(pipe + ".stdout"));
   }
 }

@@ -11,7 +11,7 @@
 exec 200<"$1"
 export ROOST_COMMAND_MARKER=$1
 roost_pipe=$2
-command -p mkfifo "$roost_pipe" || exit
+command -p mkfifo "$roost_pipe" "$roost_pipe.stdout" || exit
 PATH=$3:$PATH
 
 # The kernel sends TERM when the runner dies.
@@ -19,22 +19,23 @@ trap 'kill -KILL -- "-$roost_group"; exit 143' TERM
 set -m # Each program gets a process group of its own.
 while echo && read -r -d '' roost_count && mapfile -t -d '' -n "$roost_count" roost_words; do
   ((${#roost_words[@]} == roost_count)) || exit
+  roost_saver=
+  if [[ -n ${roost_words[1]} ]]; then
+    # Many programs ignore a failed write to stdout, so they don't get the file itself.
+    command -p cat 2>"$roost_pipe" <"$roost_pipe.stdout" >"${roost_words[1]}" &
+    roost_saver=$!
+  fi
   {
+    [[ -z $roost_saver ]] || exec >"$roost_pipe.stdout"
     cd -- "${roost_words[0]}" || exit 125
     [[ $TMPDIR != "$OLDPWD" ]] || TMPDIR=$PWD
-    # The lock lasts until the last process has closed this stdout.
-    [[ -z ${roost_words[1]} ]] || { exec >"${roost_words[1]}" && command -p flock --shared 1; } || exit 125
     exec -- "${roost_words[@]:2}"
   } </dev/null >"$roost_pipe" 2>&1 &
   roost_group=$!
   wait "$roost_group"
   roost_status=$?
-  if ((roost_status != 0)); then
-    kill -KILL -- "-$roost_group"
-  elif [[ -f ${roost_words[1]} ]]; then
-    command -p flock 9 9<"${roost_words[1]}" &
-    wait "$!" || roost_status=125
-  fi
+  ((roost_status == 0)) || kill -KILL -- "-$roost_group"
+  [[ -z $roost_saver ]] || wait "$roost_saver" || roost_status=125
   echo "$roost_status"
   read -r -d ''
   kill -KILL -- "-$roost_group"
