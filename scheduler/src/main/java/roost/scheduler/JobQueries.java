@@ -160,7 +160,7 @@ final class JobQueries {
       page.addJobs(job);
       bytes += job.getSerializedSize();
     }
-    return page.build();
+    return page.setLast(read.get() < PAGE_BYTES && page.getJobsCount() == jobs.size()).build();
   }
 
   FoundInputFile findInputFile(FindInputFile request, CoreLoop loop) throws IOException {

@@ -233,6 +233,14 @@ class SchedulerHostTest {
             server.address(), SchedulerMethods.LIST_JOBS, Empty.getDefaultInstance(), PATIENCE);
 
     assertThat(list.getJobsCount()).isEqualTo(7);
+    assertThat(reportsAfter(5).getLast()).isFalse();
+    ledger.jobs.put(8L, Inputs.job(8, spec()).toBuilder().setState(JobState.SUCCEEDED).build());
+    assertThat(reportsAfter(7).getLast()).isTrue();
+  }
+
+  private JobList reportsAfter(long job) throws IOException {
+    JobReportsRequest request = JobReportsRequest.newBuilder().setAfterJob(job).build();
+    return rpc.call(server.address(), SchedulerMethods.JOB_REPORTS, request, PATIENCE);
   }
 
   @Test

@@ -17,6 +17,7 @@ import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobList;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobReportsRequest;
@@ -117,11 +118,14 @@ public final class JobClient {
 
   private List<JobRecord> list(JobReportsRequest.Builder request) throws IOException {
     List<JobRecord> jobs = new ArrayList<>();
-    while (jobs.addAll(
-        client.meta().call(SchedulerMethods.JOB_REPORTS, request.build()).getJobsList())) {
+    while (true) {
+      JobList page = client.meta().call(SchedulerMethods.JOB_REPORTS, request.build());
+      // While new jobs keep coming, no page would be empty.
+      if (!jobs.addAll(page.getJobsList()) || page.getLast()) {
+        return jobs;
+      }
       request.setAfterJob(jobs.get(jobs.size() - 1).getId());
     }
-    return jobs;
   }
 
   /** Returns the job's final record, which is not CANCELLED if it had ended already. */
