@@ -593,3 +593,5 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A listing through the mount ended early, without an error](mount-listing-ends-early.md)
 - [`--against` called a new locus `kept`](hit-in-the-wrong-locus.md)
 - [A night succeeded on part of the cohort, and nobody was told](night-without-its-files.md)
+- [`each --stdout` saved cut files beside a full disk](each-stdout-on-a-full-disk.md)
+- [An import reported too few replaced and removed files](import-counts-too-few.md)
