@@ -542,3 +542,16 @@ No fault, fault limit or count of seeds was dropped or eased, and the faults' ch
 | `ModelIndelPairsTest` (9d5c000d) | A known bug that asked for the right calls now asks for a refusal |
 | `GeneStatisticsTest`, `CohortSpellingsTest` (69b6469a, 2dc526a5) | Genes are compared on one batch, or with the batch as a covariate, which follows the new adjustment |
 | `ReuseTest`, `CodingsTest` (b2d754fe, 4f2d7ed6) | The first follows the rule for shared records, and the second is stricter |
+
+## Tests and backups
+
+`BucketImportTest` failed once in CI, and was right: [a backup changed an import's report](bugs/import-counts-too-few.md). It is unchanged.
+To find others of its kind, the tests of jobs on real clusters ran once with a scheduler that backs up every attempt after 20 ms, once another of its phase has ended. None failed.
+
+| Test | Change |
+|---|---|
+| `EachTest.aResumeRunsOnlyWhatIsMissingOrHasChanged` | It lists the distinct runs. The manual lets a run happen twice, and a backup would have failed the test. It demands the same runs, and no others |
+| `DrainTest` | The case that failed when restored is a known bug now. The worker shows as drained, holds nothing up, and goes after one delay, which a new case demands. The case of the majority was of format 5 |
+| The shuffle's `KeptShuffleTest`, a follow-up on a dead home | Its bound of a hundredth was empty, since no byte crossed racks. `aFollowUpMovesLittleOfADeadHomesPartition` demands from one byte to a hundredth |
+
+`RaceSearchTest` and `PanelSearchTest` went with the notaries, in 5a269d87.

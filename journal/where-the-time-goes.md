@@ -120,3 +120,53 @@ By arithmetic, a real worker's 383 million rows take 76 minutes if the whole pha
 **With the busiest machine silent from 171 s, it took 247 s and gave the same bytes.** That night had no new samples left to decode. Half of the workers were done at 210 s, 90% at 229 and the last at 243. Fitting the model beforehand took 171 s, of which two blocks took 107 with the cores 7% busy.
 
 **What stands in the way** is the cost of a row, which is about twenty times its floor. [Common calls](disease-rows.md) take 260 µs for a disease and [100 for a linear phenotype](linear-rows-and-memory.md), and those entries have the profiles. The 51 s before the tests are mostly waiting, but only a hundredth of a real night.
+
+## 600 workers again
+
+`d3c7a264` on 100 machines of three cores with AVX-512, each with six workers, a disk capped at 50 MiB/s and 250 operations a second, and a link to other racks of 17 MiB/s. The input is 246 GB in a million files, a quarter of the earlier run's, so the seconds don't compare.
+Ten analysts made their calls from one process. All five nights' rows were right, the four of the second night's input had the same bytes, and every file that an analyst closed in the second command was there.
+
+```sh
+flags=(--direct --shape night --seed 98 --cohort-flags='--bytes 240000000000 --files 1000000' --workers-per-machine 6 --worker-flags='--memory=1600m --slots=1' --disk-mib-s 50 --link-mib-s 17 ...)
+bench/run load "${flags[@]}"
+bench/run full --steps nights "${flags[@]}"
+bench/run full --steps again,follow-ups,leader,late-death "${flags[@]}"
+```
+
+A first night reads its input in 47 s and its runs in 2. A later one reads the runs and 2% of the input in 3 s.
+
+| Night: seconds; limit | Phase | From | Half | 90% | Last | Cores | Disk | Link | Waiting | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| **First, cold: 119; 49** | Sample | 1.8 | 5.0 | 5.2 | 8.2 | 56% | 50% | 3% | 22% | |
+| | Maps | 8.7 | 60 | 61 | 64 | 81% | 96% | 24% | 3% | No tail. The reduces then waited 20 s, while two workers were spared and their partitions moved |
+| | Reduces | 85 | 108 | 110 | 118 | 79% | 50% | 10% | 11% | Pieces of up to 32 s, where 2.3 is usual, on two machines. One proved sick later |
+| **Later: 32; 3** | Maps | 3.7 | 11 | 12 | 15 | 78% | 39% | 7% | 19% | |
+| | Reduces | 19 | 29 | 30 | 31 | 54% | 55% | 14% | 26% | No tail |
+| **Nothing new, a machine lost before: 20; 2** | Reduces | 2.0 | 15 | 17 | 19 | 50% | 69% | 13% | 15% | No tail. Repair was running |
+| **The same, the leader dies at 4 s: 42; 2** | Reduces | 0.8 | 32 | 33 | 33 | 28% | 36% | 6% | 54% | All waited alike. The finisher took 5 s |
+| **First, warm, beside follow-ups: 129; 49** | Sample | 7.9 | 19 | 19 | 19 | 24% | 27% | 4% | 62% | The new leader was still swamped |
+| | Maps | 21 | 88 | 90 | 92 | 71% | 72% | 24% | 19% | No tail. One worker was given up, and three maps ran again |
+| | Reduces | 102 | 118 | 119 | 120 | 73% | 3% | 14% | 26% | No tail |
+
+**The tails are gone, and the machines are now busy or waiting for one task.** N1 and N2 are still missed. What held:
+
+- A hundred loaders began at once, and none gave up. The load took 196 s.
+- No job went on without a live worker. Two were spared in the first night, and one on the sick machine.
+- The new leader came after 3 s, and used at most 2.6 GB beside a follow-up a second.
+
+| Median and worst minute's p99, ms | Read | Listing | Close | Follow-up | Failed calls |
+|---|---|---|---|---|---|
+| Idle | 14; 69 | 9; 57 | 48; 166 | 2,730; 3,821 | 0 |
+| First night, cold | 466; 82,782 | 13; 59,779 | 1,100; 8,259 | | 743 |
+| Nothing new, and the minute before it | 20; 806 | 13; 688 | 72; 918 | | 0 |
+| The leader dies | 2,301; 52,952 | 1,989; 49,431 | 1,125; 38,728 | 41,306; 68,786 | 5,410 |
+| The first night after that | 92; 33,149 | 51; 26,310 | 309; 35,332 | 41,126; 65,388 | 535 |
+
+**A1 and A2 are missed by far.** Four things went wrong:
+
+- **The analysts' process ran out of direct memory in the first night, and never recovered,** so the later night had next to no calls beside it. Each read that waited for a busy disk held a page of 1 MiB, and one more for each holder that it had asked. 36,000 threads stood in the allocator.
+  A stream now takes its page only when bytes come. The second command had that change in the analysts' process, which then lasted through a first night, with a p99 of about 1 s once the backlog below had gone. One page for each read remains.
+- **The leader's 3 s of absence cost the analysts 90 s.** Calls go on falling due, and each that waits opens a connection of its own. The new leader took 25,000, and turned reads away by owner, and the analysts' machine ran out of ports. I think that the handshakes kept the backlog alive, but I have no profile of it. A client would need to bound its calls in flight.
+- **The planned death of a machine missed its night.** The benchmark finds the moment by `job list`, which did not return for 149 s. It asked for more until a page was empty, and a new job came each second. The leader now marks the last page. That fix has a test, but has not run at this size.
+- **A sick machine held two jobs for minutes.** After a restart of all nodes, one machine had 50 runnable threads on its three cores, and 15% of its time stolen. A scan of 1.2 GB waited for its last part there for over a minute, with "Map output is still arriving". A home that is slow to take in its records is not spared, so **D3 is missed here.**
+  I destroyed the machine. Both jobs succeeded within 10 s, and the next night needed no map. Nobody checked those two jobs' rows.
