@@ -40,7 +40,7 @@ Gene tests count an absent call as `0/0`. With two kits that differed in their s
 
 ## What is left
 
-- **Pooled batches of different kits that list only what they carry** still give too small a P, as the last row shows, though none reached 2.5e-6. That understated it. In `GeneKitsTest`'s cohort each kit has half of some genes' sites, and the kits' people differ by two standard deviations. With batches of 2, 4, 5 and 7, null genes reached 1e-17, 9e-27, 9e-14 and 1e-5. With the kit as a covariate, batches of 4 gave none under 0.001. An intercept for each would cost a rare disease most of its power. A better rule would pool them only if the phenotype doesn't differ between them. It was not built: batches that are families differ too, and would lose power for nothing.
+- Pooled batches of different kits that list only what they carry gave false hits, as the last row shows. [They now get an intercept each](bugs/pooled-kits-make-gene-hits.md).
 - A kit of under 2% of a merged file is not looked for.
 - A set's own fit passes over all samples for each phenotype. Only the last is kept, so sets whose gaps differ each pay for one. That was not timed at 500,000 samples.
 - If overlapping batches determine a phenotype, its sets are NA one by one, and it is not left out whole.

@@ -595,3 +595,4 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A night succeeded on part of the cohort, and nobody was told](night-without-its-files.md)
 - [`each --stdout` saved cut files beside a full disk](each-stdout-on-a-full-disk.md)
 - [An import reported too few replaced and removed files](import-counts-too-few.md)
+- [Tiny batches of different kits made gene hits](pooled-kits-make-gene-hits.md)

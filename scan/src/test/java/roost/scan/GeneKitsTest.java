@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scan.MemoryJob.Plan;
-import roost.testing.KnownBug;
 
 /** Gene tests of a clinic with more cases, whose kit has other variants than the cohort's. */
 class GeneKitsTest extends ScanFixture {
@@ -234,24 +233,19 @@ class GeneKitsTest extends ScanFixture {
     assertOnlyTheTrueGeneIsFound(scan(""));
   }
 
-  @Test
-  @KnownBug("Kits in pooled batches that list only what they carry are told apart only roughly")
-  void norDoTheirKitsMakeAHit() throws IOException {
-    assertThat(hitsInBatchesOfFour("")).containsOnly("G0");
-  }
+  @ParameterizedTest
+  @CsvSource({"2, 0.5, ''", "4, 2, ''", "4, 1, ''", "7, 2, ''", "4, 2, ' --covar-name SITE'"})
+  void norDoTheirKitsMakeAHit(int batchSize, double clinicRisk, String more) throws IOException {
+    makeCohort(-2, clinicRisk, true);
+    writeBatchesOf(batchSize);
+    MemoryJob job = scan(more);
 
-  @Test
-  void theyMakeNoneWithTheKitAsACovariate() throws IOException {
-    assertThat(hitsInBatchesOfFour(" --covar-name SITE")).containsOnly("G0");
-  }
-
-  private List<String> hitsInBatchesOfFour(String more) throws IOException {
-    makeCohort(-2, 2, true);
-    writeBatchesOf(4);
-    return Scans.rows(scan(more).table("Y/")).stream()
-        .filter(row -> number(row, P) < 1e-3)
-        .map(row -> row.get(2))
-        .toList();
+    for (String phenotype : List.of("Y/", "CASE/")) {
+      assertThat(Scans.rows(job.table(phenotype)))
+          .filteredOn(row -> number(row, P) < 1e-3)
+          .extracting(row -> row.get(2))
+          .containsOnly("G0");
+    }
   }
 
   /** As in a merged file of batches that listed only what they carried. */

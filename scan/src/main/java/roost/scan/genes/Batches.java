@@ -19,9 +19,13 @@ final class Batches {
   /** A smaller batch would lose over an eighth of its information to an intercept of its own. */
   private static final int LEAST_ALONE = 8;
 
+  /** A design numbers its levels in 16 bits, and gaps may halve the strata. */
+  static final int MOST_STRATA = 1 << 14;
+
   private final SampleLists lists;
   private final SampleClasses classes;
   private final int[] sizeOfClass;
+  private final int[] sizeOfBatch;
 
   /** Its least class stands for a batch. */
   private final int[] batchOfClass;
@@ -40,13 +44,12 @@ final class Batches {
     batchOfClass = joinOverlapping();
     count = (int) Arrays.stream(batchOfClass).distinct().count();
     sizeOfClass = new int[classes.count()];
-    int[] sizeOfBatch = new int[classes.count()];
+    sizeOfBatch = new int[classes.count()];
     for (int slot = 0; slot < lists.slots(); slot++) {
       sizeOfClass[classes.classOf(slot)]++;
       sizeOfBatch[batchOf(slot)]++;
     }
-    // A design numbers its levels in 16 bits.
-    int tiny = Math.max(LEAST_ALONE, lists.slots() / (1 << 14));
+    int tiny = Math.max(LEAST_ALONE, lists.slots() / MOST_STRATA);
     all.stream().filter(slot -> sizeOfBatch[batchOf(slot)] < tiny).forEach(pooled::set);
     strata = new Strata(lists.slots(), slot -> pooled.get(slot) ? POOL : batchOf(slot));
   }
@@ -78,6 +81,19 @@ final class Batches {
 
   int count() {
     return count;
+  }
+
+  /** Whether the tiny batches have samples enough to hide a kit. */
+  boolean poolsMany() {
+    return pooled.cardinality() >= Gaps.leastAmong(lists.slots());
+  }
+
+  /** Takes the tiny batches out of their strata, but for single samples. */
+  Strata unpooled(Strata others) {
+    return new Strata(
+        lists.slots(),
+        slot ->
+            pooled.get(slot) && sizeOfBatch[batchOf(slot)] > 1 ? ~batchOf(slot) : others.of(slot));
   }
 
   /** One for each batch, and one for all tiny ones. */

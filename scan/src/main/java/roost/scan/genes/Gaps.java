@@ -48,9 +48,13 @@ final class Gaps {
     pooledSlots = pooled.cardinality();
   }
 
+  static double leastAmong(int samples) {
+    return Math.max(Strata.TINY, LEAST_SHARE * samples);
+  }
+
   void add(Member variant) {
     int listed = variant.listed(lists);
-    double least = Math.max(Strata.TINY, LEAST_SHARE * listed);
+    double least = leastAmong(listed);
     if (variant.missing().length + pooledSlots < least) {
       return;
     }

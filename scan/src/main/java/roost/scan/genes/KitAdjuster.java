@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adjusts one set for what the batches of all sets leave out: lists that overlap elsewhere but
- * cover it separately, and its {@link Gaps}. Either takes a new fit, so the last ones are kept. Not
- * thread-safe.
+ * cover it separately, its {@link Gaps}, and pooled batches with different sites. Each takes a new
+ * fit, so the last ones are kept. Not thread-safe.
  */
 final class KitAdjuster {
   /** A gap counts if the phenotype differs there by so many standard errors. */
@@ -59,6 +59,13 @@ final class KitAdjuster {
     for (BitSet gap : kits.gaps()) {
       if (differs(subject, gap)) {
         finer = finer.halved(slot -> gap.get(slot) ? 1 : gene.uncovered().get(slot) ? -1 : 0);
+      }
+    }
+    if (!isBound && !kits.sameSites() && study.batches().poolsMany()) {
+      // Those that list only what they carry show no kit by their gaps.
+      finer = study.batches().unpooled(finer);
+      if (finer.count() > Batches.MOST_STRATA) {
+        return null;
       }
     }
     if (finer.count() == known.count()) {
