@@ -55,6 +55,40 @@ At 500,000 samples a variant takes 8 ms to make as calls and 21 ms as dosages, a
 
 ## At full size
 
+Each slice took turns with release `b78623a4`, the release first, on a fresh AMD EPYC VM of 32 cores that ran nothing else. Both versions were built there. No run was thrown away, and `roost verify` passed for both.
+The release had a far smaller slice, without a model. So its cost for a row is no fair ratio: few phenotypes share each variant, and the difference includes compiling.
+
+### Calls
+
+`bc095ffe`, on a VM that had **AVX2 and no AVX-512,** which we couldn't choose. Preparing took 365 s, of which the fit took 170.
+
+```sh
+bench/slice calls --real --seed 301 --dir NEW
+bench/slice calls --real --seed 301 --dir OLD --roost RELEASE --phenotypes 10 --rows 100000 --no-model
+```
+
+| | 10.0 million rows: seconds; CPU | 50.3 million: seconds; CPU | µs a row | By the clock | Fixed seconds |
+|---|---|---|---|---|---|
+| First turn | 127.2; 2,924 | 253.5; 7,165 | 105 | 100 | 96 |
+| Second | 111.3; 2,657 | 242.3; 6,839 | 104 | 104 | 79 |
+| Third | 140.5; 3,340 | 237.5; 6,951 | 90 | 77 | 116 |
+| The busiest worker goes silent at 156 s | | 218.6; 5,835 | | | |
+
+| The release | 20,365 rows: seconds; CPU | 102,320: seconds; CPU | µs a row | Fixed seconds |
+|---|---|---|---|---|
+| First turn | 13.2; 219 | 19.1; 308 | 1,080 | 12 |
+| Second | 12.0; 192 | 16.6; 284 | 1,123 | 11 |
+| Third | 12.3; 199 | 16.6; 266 | 814 | 11 |
+
+Each size had one digest in all its runs, the one with the death too. The larger had 25,765 hits, 8,017 of them of diseases, and 2,665 of those in the crowded region.
+The death ran between the second and third turns, and lost eight attempts. **That it was the quickest run is not explained.** It used 15% less CPU than any other, so the machine's speed probably varied by more than the death cost.
+
+- **The fixed time meets its 180 s.** The tests begin at 26 to 30 s. A scan fills the disk by 12 to 17 GB.
+- **A row meets the 150 µs that AVX2 is allowed, and is twice the 50 that the hour needs.** The floor is [3.4 µs](where-the-time-goes.md#the-real-night) with AVX-512, so a row is about 30 times that. The slice was not profiled again. [Diseases' rows](disease-rows.md#what-stands-in-the-way) have the profile that stands.
+- **The smaller size has a tail.** Half of the workers were done 19 to 27 s before the last, and a piece took up to 85 s. That makes the fixed time look larger, and a row cheaper.
+
+### Earlier builds
+
 `bench/slice calls --real --rows 30000000` ran on `026cb119`, on an AMD EPYC VM of 32 cores that ran nothing else, in turns with `b78623a4`. By arithmetic, fifty million rows might not have fitted its disk. `roost verify` passed. Preparing took 434 s, of which the fit took 259.
 
 | | 6.0 million rows: seconds; CPU | 30.2 million: seconds; CPU | µs a row | Fixed seconds |
@@ -67,7 +101,7 @@ The larger size had 15,354 hits, 5,023 of them of diseases, and 1,770 of those i
 The release had a smaller slice: 10 phenotypes, no model, and 10,000 and 51,000 rows. It took 2,796 to 3,059 µs a row. That is no fair ratio, since few phenotypes share each variant, and the difference includes compiling.
 
 **A row missed its 50 µs by 2.5 to 3.8 times.** One later run on `117c0e37`, under a profiler, on another VM that was also compiling, took 176 and 217 s: 60 µs a row, and 165 fixed seconds. Why the machines differ so is not known.
-That profile led to [shared passes](shared-passes.md), [resident models](resident-models.md) and [new disease rows](disease-rows.md). The slice was not timed after them, but [twenty machines were](where-the-time-goes.md#the-real-night).
+That profile led to [shared passes](shared-passes.md), [resident models](resident-models.md) and [new disease rows](disease-rows.md).
 
 **The fixed time was underrated.** We had guessed 100 to 165 s. The first task takes 20 s while the other workers have none, and the stage for new samples ends at about 36 s.
 Each scan also filled the disk by 37 to 42 GB, whatever its size, where the guess was 10 to 25. That is probably models and offsets that lie in files, on one disk for all four workers. A real worker's disk would need 50 s to write its share.
