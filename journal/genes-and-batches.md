@@ -40,7 +40,7 @@ Gene tests count an absent call as `0/0`. With two kits that differed in their s
 
 ## What is left
 
-- Pooled batches of different kits that list only what they carry gave false hits, as the last row shows. [They now get an intercept each](bugs/pooled-kits-make-gene-hits.md).
+- Pooled batches of different kits that list only what they carry gave false hits, as the last row shows. [They now get an intercept each](bugs/pooled-kits-make-gene-hits.md) for a linear trait. For a disease the bug stays.
 - A kit of under 2% of a merged file is not looked for.
 - A set's own fit passes over all samples for each phenotype. Only the last is kept, so sets whose gaps differ each pay for one. That was not timed at 500,000 samples.
 - If overlapping batches determine a phenotype, its sets are NA one by one, and it is not left out whole.

@@ -6,16 +6,18 @@
 
 **Cause.** Batches under 8 samples shared one intercept. Their kits were sought in the calls that they lack, but such batches lack nearly everything.
 
-| Option | Least P of a null gene, for the disease in batches of 2 or 4 | Verdict |
+| Option | Result | Verdict |
 |---|---|---|
-| An intercept each if the residuals are alike within batches, by two or three standard errors | 6e-5, where the kits differ too little for that test | Lost. A test of pairs sees far less than the confounding needs |
-| **An intercept each whenever a set's sites differ, and such batches hold 2% of the samples** | 0.046 | Chosen |
+| An intercept each if the residuals are alike within batches, by two or three standard errors | A null gene still reached 6e-5, where the kits differ too little for that test | Lost |
+| An intercept each whenever a set's sites differ, and such batches hold 2% of the samples | No null gene under 0.046, in 14 designs of that cohort. But see below | Lost for diseases |
+| **The same for linear traits alone** | | Chosen |
 
-Those are the `ALL` rows of eight null genes, in 14 designs with one seed.
+**The second option landed, and was wrong for diseases.** My cohort had no covariate that mattered. An independent tester (a model) gave it one that rare variants follow, with 3,600 samples in pairs beside large batches: 162 of 468 null burden tests were under 0.05, where pooling gave 20. A true log odds ratio of 1.0 came out as 0.40.
+An intercept for each pair most likely inflates the covariates' coefficients, as is known of logistic fits. The same tester found the linear rows right. A disease would need a conditional fit.
 
-**A wrong guess** had kept this open: that the intercepts would cost most of the power. Without any kit effect, the true gene's P in batches of 4 went from 8e-34 to 5e-44 for the linear trait, and from 4e-11 to 1e-11 for the disease. A batch without carriers lists none of the set's variants, and was already left out.
+**A wrong guess** was that the intercepts would cost a linear trait much power. Without any kit effect, the true gene's P in batches of 4 went from 8e-34 to 5e-44. A batch without carriers lists none of the set's variants, and was already left out.
 Batches that list all their sites do lose an m-th of their information, if they have m samples. So do families, and more where relatives share a variant.
 
-**Test.** `GeneKitsTest.norDoTheirKitsMakeAHit`.
+**Test.** `GeneKitsTest.norDoTheirKitsMakeAHit`. `norForADisease` is a known bug, whose null genes reach 1e-18.
 
-**What stays** is in [the manual's limits](../../docs/genes.md#limits). The own fit of such sets was not timed at 500,000 samples.
+**Cost.** Scans of pairs took 2 to 6 times as long, on a busy machine. They were not timed at 500,000 samples.

@@ -61,8 +61,9 @@ final class KitAdjuster {
         finer = finer.halved(slot -> gap.get(slot) ? 1 : gene.uncovered().get(slot) ? -1 : 0);
       }
     }
-    if (!isBound && !kits.sameSites() && study.batches().poolsMany()) {
-      // Those that list only what they carry show no kit by their gaps.
+    // Tiny batches that list only what they carry show no kit by their gaps. A disease's stay
+    // pooled, since so many intercepts bias a logistic fit.
+    if (given.model().linear && !isBound && !kits.sameSites() && study.batches().poolsMany()) {
       finer = study.batches().unpooled(finer);
       if (finer.count() > Batches.MOST_STRATA) {
         return null;
