@@ -500,7 +500,7 @@ A model that wrote none of the changes read those from `b78623a4` to `ee7fc432`,
 For tests that were added and then changed, it read each hunk that removes an assertion or a number: 1,100 lines.
 It did not read the bodies of new tests and cases, the deleted notary suites, most of `testing/checks`, binary fixtures, edits made only in merges, or the product but for spot checks.
 
-No fault, fault limit or count of seeds was dropped or eased, and the faults' checker is unchanged. It found 17 looser places, most of them unlisted. Nobody else has read the mends.
+No fault, fault limit or count of seeds was dropped or eased, and the faults' checker is unchanged. It found 17 looser places, most of them unlisted.
 
 ### Still looser
 
@@ -550,8 +550,9 @@ To find others of its kind, the tests of jobs on real clusters ran once with a s
 
 | Test | Change |
 |---|---|
-| `EachTest.aResumeRunsOnlyWhatIsMissingOrHasChanged` | It lists the distinct runs. The manual lets a run happen twice, and a backup would have failed the test. It demands the same runs, and no others |
+| `EachTest.aResumeRunsOnlyWhatIsMissingOrHasChanged` | It lists the distinct runs. The manual lets a run happen twice, and a backup would have failed the test. It demands the same runs, and no others, but would pass if each happened twice |
 | `DrainTest` | The case that failed when restored is a known bug now. The worker shows as drained, holds nothing up, and goes after one delay, which a new case demands. The case of the majority was of format 5 |
 | The shuffle's `KeptShuffleTest`, a follow-up on a dead home | Its bound of a hundredth was empty, since no byte crossed racks. `aFollowUpMovesLittleOfADeadHomesPartition` demands from one byte to a hundredth |
+| `GeneKitsTest` | The known bug of pooled kits must now pass for a linear trait, in more designs. It stays one for a disease |
 
-`RaceSearchTest` and `PanelSearchTest` went with the notaries, in 5a269d87.
+Two models that wrote none of these read them, but for the last form of `GeneKitsTest`, and one read the mends above. They found `EachTest` slightly looser, and the rest as strict or stricter. `RaceSearchTest` and `PanelSearchTest` went with the notaries, in 5a269d87.

@@ -94,3 +94,35 @@ No band passed 1.25 times the levels 0.05 and 0.01. At 0.001 the rate was at mos
 - After a start on five old folders, one metadata node took 135 s to catch up, on overloaded cores.
 - By reading, an awaited block can be acknowledged with three copies in one rack, if the holder in the other rack dies during a drain's move. One try didn't show it.
 - Two of four repeated puts got 503 after 30 s of repair, on overloaded cores. `fsck` once named a file whose start was on a live disk.
+
+## At `bc095ffe`
+
+An independent tester (a model) ran all 233 scripts on nine saturated cores, and read the log of each that didn't hold. **226 held, and none showed a bug.** Three of those first timed out, and held on quieter cores.
+
+| Script | Verdict |
+|---|---|
+| `formats/new-batch-renames-a-sets-variants` | It rejects the adjustment for batches. A copy with two batches on both sides, and the same limits, holds |
+| `guards/many-output-files-kill-leaders` | None, twice. The second time it did 683 of 1,000 maps within its limit, and no node exited. The bug had shown near 550. Its control took 26 s, and 23 on the release |
+| `jobs/failed-stage-unnoticed`, `jobs/head-drops-the-rest`, `consensus/vote-during-append`, `operator/health-while-restarting.py`, `operator/replaced-disk-unused.py` | None, as at `b78623a4` |
+
+Four passes prove little: two scripts need nodes of older releases, and two about crash loops no longer reach their trigger.
+
+| The scan's check, on new seeds | Gates met |
+|---|---|
+| `cases`; `public` | 75 of 75; 3 of 3 |
+| `calibration`; `formats` | 83 of 83; 43 of 43 |
+| `genes` | 52 of 52. On seed 90417 it is 51, and the check is at fault: for a gene with 13 carriers, the tester's own enumeration gives Roost's log₁₀ P of −1.58. A million null draws give −1.69, and the check's oracle −1.25 |
+| `relatives` | 21 of 23, since it doesn't allow the factor on BETA and SE. Divided by it, all 9,430 rows of each trait meet its limits. The tester measured a true linear factor of 1.236, where Roost has 1.208. The disease's causal BETA is 8% above the plain scan's, which nobody has explained |
+
+### The faults outside CI
+
+**The first run failed three checks.** It had the 44 faults with seed 4107, on ten saturated cores of a machine with a load of about 200. It stopped at its 28th fault, after 57 minutes. No check of bytes, order or jobs' output failed.
+
+| Fault | What failed | What I found |
+|---|---|---|
+| `replies-lost` | Calls stalled for 12 to 19 s, where 10 are allowed | It struck 40 s after the start, right after `pause-leader`, as the machine's load rose. Three rounds of it alone stalled calls for 5.6 to 7.0 s. The cause is not shown |
+| `empty-worker` | The cluster was not whole 120 s after it lost three workers' disks | Repair never stopped, and the run went on |
+| `power-cut-after-repair` | The same with two disks, which ended the run | One worker was still copying. It had 4,000 blocks of 90 kB to fetch, after an hour of the load, at 50 to 80 a second. In its first 35 s it copied only 17 |
+
+So a refill of many tiny blocks on starved cores misses the runner's limit. No limit was changed, and the system was not either. I did not run the release beside it, so I can't say whether this is new.
+The 16 faults that were left passed in a second run with the same seed, on 15 cores.

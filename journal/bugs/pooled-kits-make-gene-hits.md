@@ -13,7 +13,7 @@
 | **The same for linear traits alone** | | Chosen |
 
 **The second option landed, and was wrong for diseases.** My cohort had no covariate that mattered. An independent tester (a model) gave it one that rare variants follow, with 3,600 samples in pairs beside large batches: 162 of 468 null burden tests were under 0.05, where pooling gave 20. A true log odds ratio of 1.0 came out as 0.40.
-An intercept for each pair most likely inflates the covariates' coefficients, as is known of logistic fits. The same tester found the linear rows right. A disease would need a conditional fit.
+An intercept for each pair most likely inflates the covariates' coefficients, as is known of logistic fits. The same tester found the linear rows right. A disease would need a conditional fit. Batches of 8, which have their own intercepts, showed a little of the same: an inflation of 1.37, and 2 of 468 under 0.001.
 
 **A wrong guess** was that the intercepts would cost a linear trait much power. Without any kit effect, the true gene's P in batches of 4 went from 8e-34 to 5e-44. A batch without carriers lists none of the set's variants, and was already left out.
 Batches that list all their sites do lose an m-th of their information, if they have m samples. So do families, and more where relatives share a variant.
