@@ -125,4 +125,5 @@ Four passes prove little: two scripts need nodes of older releases, and two abou
 | `power-cut-after-repair` | The same with two disks, which ended the run | One worker was still copying. It had 4,000 blocks of 90 kB to fetch, after an hour of the load, at 50 to 80 a second. In its first 35 s it copied only 17 |
 
 So a refill of many tiny blocks on starved cores misses the runner's limit. No limit was changed, and the system was not either. I did not run the release beside it, so I can't say whether this is new.
+To learn more, I ran those two on a new cluster, again on overloaded cores. They were whole after 81 and 76 s, of which a leader took 29 to be elected. That is no pass of the first run.
 The 16 faults that were left passed in a second run with the same seed, on 15 cores.

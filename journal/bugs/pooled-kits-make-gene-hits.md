@@ -18,6 +18,8 @@ An intercept for each pair most likely inflates the covariates' coefficients, as
 **A wrong guess** was that the intercepts would cost a linear trait much power. Without any kit effect, the true gene's P in batches of 4 went from 8e-34 to 5e-44. A batch without carriers lists none of the set's variants, and was already left out.
 Batches that list all their sites do lose an m-th of their information, if they have m samples. So do families, and more where relatives share a variant.
 
+With diseases pooled again, that tester's scripts give 20 of 468 and 0.92, as before the change.
+
 **Test.** `GeneKitsTest.norDoTheirKitsMakeAHit`. `norForADisease` is a known bug, whose null genes reach 1e-18.
 
 **Cost.** Scans of pairs took 2 to 6 times as long, on a busy machine. They were not timed at 500,000 samples.
