@@ -100,3 +100,24 @@ Later tries met a machine with over ten times more runnable threads than cores, 
 
 A new tester (a model) recorded 6,802 requests from the command, Java, S3 and Hadoop, with 68 jobs and 26 scans, under 30 faults. Those included real power cuts and late requests.
 Its checker caught 21 of 21 planted errors, and objected only to [a put that got 404](bugs/s3-put-gets-404.md). It timed out on 767 requests, which stayed unjudged. Its model follows the code, and has no changing rights or quotas.
+
+## At `6f301828`
+
+A tester (a model) that wrote none of the product listed the promises again, and recorded clients under faults. The only later change to the product keeps a disease's tiny batches pooled in gene tests. **It saw no loss, wrong answer or hang.**
+
+| Load | Checked | Faults | Outcome |
+|---|---|---|---|
+| The upgrade from `b78623a4`, the way back, and the finish | 15,742 requests and 81 jobs | 8 | Held |
+| Files, rights, quotas, S3, `each` and the mount, against a model | 5,123 requests, 9,518 reads of registers, 22 runs of `each`, 13 imports and 219 reads through the mount | 9 | Held |
+| The same with another seed | 2,676 requests | 11 | Two rounds held. The third has no verdict: the rig had copied an old folder into place without a sync, a power cut emptied its files, and the node refused it |
+| Repair of the release's files, through the upgrade and maintenance | 10,584 frames, counted on the disks | 17 | Held |
+| An owner's full queue | 1,133 changes, of which S3 clients gave up on 503 | 5 | Held |
+| Imports with `--update --delete`; full disks | 3 cases; 4 | 7 | Held |
+
+The faults included maintenance, drains, old and empty disks, power cuts and overload.
+
+At `bc095ffe` it found [cut files from `each`](bugs/each-stdout-on-a-full-disk.md) and [an import's wrong counts](bugs/import-counts-too-few.md). Both of its scripts pass now.
+There, 53 steps with the released manual's commands, Java client, job jars and Hadoop jar passed, and so did a new user's steps from the archive. With an owner's queue full for five minutes, 1,140 changes were refused. The 29 that were checked had changed nothing, and no abandoned S3 write undid a later change.
+On a full cluster, one `each` job failed only after 938 s, and two other jobs still waited at 1,000 s.
+
+**Not judged:** Spark and DistCp, and an election beside a crowd on starved cores. One such run had no service for over a minute, and was stopped. The model's fine points follow the code, so it finds races and losses better than wrong rules.
