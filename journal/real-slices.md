@@ -55,7 +55,7 @@ At 500,000 samples a variant takes 8 ms to make as calls and 21 ms as dosages, a
 
 ## At full size
 
-Each slice took turns with release `b78623a4`, the release first, on a fresh AMD EPYC VM of 32 cores that ran nothing else. Both versions were built there. No run was thrown away, and `roost verify` passed for both.
+The slice of calls took turns with release `b78623a4`, the release first, on a fresh AMD EPYC VM of 32 cores that ran nothing else. Both versions were built there. No run was thrown away, and `roost verify` passed for both.
 The release had a far smaller slice, without a model. So its cost for a row is no fair ratio: few phenotypes share each variant, and the difference includes compiling.
 
 ### Calls
@@ -87,6 +87,10 @@ The death ran between the second and third turns, and lost eight attempts. **Tha
 - **A row meets the 150 µs that AVX2 is allowed, and is twice the 50 that the hour needs.** The floor is [3.4 µs](where-the-time-goes.md#the-real-night) with AVX-512, so a row is about 30 times that. The slice was not profiled again. [Diseases' rows](disease-rows.md#what-stands-in-the-way) have the profile that stands.
 - **The smaller size has a tail.** Half of the workers were done 19 to 27 s before the last, and a piece took up to 85 s. That makes the fixed time look larger, and a row cheaper.
 
+### Imputed
+
+**It has still not run at full size, or in turns with the release.** Its time on the idle machine went to [a series that had to be repeated](final-figures.md#a-void-series). A slice of 100 phenotypes took [306 µs a row](shared-passes.md) on an earlier build, against a target of 100. A dense dosage's floor is about 10.
+
 ### Earlier builds
 
 `bench/slice calls --real --rows 30000000` ran on `026cb119`, on an AMD EPYC VM of 32 cores that ran nothing else, in turns with `b78623a4`. By arithmetic, fifty million rows might not have fitted its disk. `roost verify` passed. Preparing took 434 s, of which the fit took 259.
@@ -106,9 +110,26 @@ That profile led to [shared passes](shared-passes.md), [resident models](residen
 **The fixed time was underrated.** We had guessed 100 to 165 s. The first task takes 20 s while the other workers have none, and the stage for new samples ends at about 36 s.
 Each scan also filled the disk by 37 to 42 GB, whatever its size, where the guess was 10 to 25. That is probably models and offsets that lie in files, on one disk for all four workers. A real worker's disk would need 50 s to write its share.
 
-The imputed slice has not been timed at this size. With 10 million rows it was prepared in 411 s, and the series then stopped at an option that the release lacks. The benchmark now leaves that out.
+An imputed slice of 10 million rows was prepared in 411 s, and the series then stopped at an option that the release lacks. The benchmark now leaves that out.
 
 ## Beside REGENIE
+
+`bc095ffe` took three turns with REGENIE 4.1.3.1, by `bench/regenie --samples 100000 --memory 2g --variants 800 6400`, and with 12,800 variants for one disease. That is a fifth of the real samples, with 20 covariates and no model.
+Both had two cores, or four for one disease, of a machine with AVX-512 and a load of 85 to 230. `roost verify` passed after every scan.
+
+| CPU µs a row | REGENIE | Roost, with decoding | Times as fast | Later night | Times as fast |
+|---|---|---|---|---|---|
+| 100 diseases, calls | 1,361, 1,346, 1,392 | 55.3, 39.7, 53.2 | 24.6, 33.9, 26.2 | 45.5, 40.5, 48.5 | 29.9, 33.2, 28.7 |
+| 100 diseases, dosages | 1,144, 1,112, 1,307 | 85.9, 77.0, 80.2 | 13.3, 14.4, 16.3 | 84.5, 78.2, 95.9 | 13.5, 14.2, 13.6 |
+| One disease, dosages | 2,850, 3,000, 2,713 | 1,700, 1,400, 1,383 | 1.7, 2.1, 1.96 | 900, 658, 667 | 3.2, 4.6, 4.1 |
+
+**Calls meet their 20 times. Dosages miss it, and by their worst turn they miss twice the speed for one disease.** They would need 56 µs and 1,360. These rows were not profiled, but [dense dosages were](disease-rows.md#what-stands-in-the-way). For one disease, about half of the cost is [decoding and keeping](kept-dosages.md#what-it-costs).
+
+- Roost's cost is the difference between two sizes. That leaves out 8 to 17 fixed core-seconds at 100 diseases, and 2 to 4.5 at one. A cluster's very first scan took 71 to 165.
+- REGENIE's is the CPU of its blocks, on the smaller file, with one thread. It was built with `-O3 -march=native -ffast-math` and OpenBLAS's kernels for AVX-512. Its null fits are not timed.
+- Both have the same rows, with the same counts of samples. **The hits differ a little:** Roost has 26 on dosages and 16 on calls, and REGENIE has those and three and two more. By plink2's full Firth fit, the three on dosages are no hits. The two on calls were not refitted.
+
+### Earlier runs
 
 `bench/regenie` ran at 100,000 samples, without a model, with REGENIE 4.1.3.1 built for this processor and with OpenBLAS. Each cluster had two cores of a machine with a load above 100.
 REGENIE had 800 tested variants, and Roost 800 and 12,800. For one disease both found the same number of rows and hits. Each line is one turn: the first on a build at or shortly after `b7693ad1`, and the second on `faebcb69`.
@@ -122,6 +143,6 @@ REGENIE had 800 tested variants, and Roost 800 and 12,800. For one disease both 
 
 In the second turn the runners were new, and both of Roost's scans with decoding spent about 38 s more, so that difference is less sure. The benchmark now warms them after each of REGENIE's runs.
 
-**A hundred diseases were not measured in turns.** REGENIE's null Firth fits took 445 s for one contig, and no run was left to end. My wrong guess was that the diseases of one sex caused that.
+A hundred diseases did not take turns then. REGENIE's null Firth fits took 445 s for one contig, and no run was left to end. My wrong guess was that the diseases of one sex caused that.
 Its first blocks took 1,760 µs a row for dosages and about 2,300 for calls, by the clock and beside other work, so these are upper bounds. Roost's later night took 139 and 83 µs, in one run that may include compiling.
 That is at most 13 and 28 times as fast. So dosages seem to miss the target of 20, and calls are undecided. These rows were not profiled.
