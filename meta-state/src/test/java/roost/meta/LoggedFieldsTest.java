@@ -9,25 +9,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeSet;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.wire.proto.Command;
 import roost.wire.proto.VersionsProto;
 
-/** A logged field without its {@code since_format} would stop the nodes of the last release. */
+/** A logged field without its {@code since_format} would stop the nodes of an earlier release. */
 class LoggedFieldsTest {
-  private static final int RELEASED_FORMAT = 6;
-
-  /** What {@link #collect} gave in that release. */
-  private static final Path RELEASED = Path.of("src/test/resources/logged-fields.txt");
-
-  @Test
-  void theReleasedFormatLogsJustTheFieldsThatTheReleaseKnew() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void aReleasedFormatLogsJustTheFieldsThatItsReleaseKnew(int format) throws IOException {
     Set<String> fields = new TreeSet<>();
-    collect(Command.getDescriptor(), fields);
-    assertThat(fields).containsExactlyInAnyOrderElementsOf(Files.readAllLines(RELEASED));
+    collect(Command.getDescriptor(), format, fields);
+    Path collectedThen = Path.of("src/test/resources/logged-fields-" + format + ".txt");
+    assertThat(fields).containsExactlyInAnyOrderElementsOf(Files.readAllLines(collectedThen));
   }
 
-  static void collect(Descriptor message, Set<String> fields) {
+  static void collect(Descriptor message, int format, Set<String> fields) {
     for (FieldDescriptor field : message.getFields()) {
       String line = message.getName() + " " + field.getNumber() + " " + field.getType();
       if (field.getType() == FieldDescriptor.Type.ENUM) {
@@ -37,15 +35,15 @@ class LoggedFieldsTest {
                     .filter(
                         value ->
                             value.getOptions().getExtension(VersionsProto.valueSinceFormat)
-                                <= RELEASED_FORMAT)
+                                <= format)
                     .map(value -> value.getNumber())
                     .sorted()
                     .toList();
       }
-      if (field.getOptions().getExtension(VersionsProto.sinceFormat) <= RELEASED_FORMAT
+      if (field.getOptions().getExtension(VersionsProto.sinceFormat) <= format
           && fields.add(line)
           && field.getType() == FieldDescriptor.Type.MESSAGE) {
-        collect(field.getMessageType(), fields);
+        collect(field.getMessageType(), format, fields);
       }
     }
   }

@@ -12,8 +12,8 @@ public final class Versions {
   /** No cluster runs in an older format. One that was stored so takes this up as it starts. */
   public static final int OLDEST_ACTIVE_FORMAT = 6;
 
-  private static final int PROTOCOL = 6;
-  private static final int FORMAT = 7;
+  private static final int PROTOCOL = 7;
+  private static final int FORMAT = 8;
 
   private Versions() {}
 
