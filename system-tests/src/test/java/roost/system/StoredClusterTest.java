@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters that earlier releases wrote, by {@code stored/make}, open whole and work. */
 class StoredClusterTest {
@@ -58,15 +58,15 @@ class StoredClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-5", "format-5-unfinished", "format-6"})
-  void snapshotsRightsTrashAndModelsOutlastTheUpgrade(String name) throws Exception {
+  @CsvSource({"format-5, 6", "format-5-unfinished, 6", "format-6, 6", "format-7, 7"})
+  void snapshotsRightsTrashAndModelsOutlastTheUpgrade(String name, int format) throws Exception {
     run("tar", "-xf", Path.of("stored", name + ".tar.xz").toAbsolutePath().toString());
     moveToAnAddressOfItsOwn();
     try (TestCluster cluster = TestCluster.start(scratch)) {
       assertReportsAreAsStored(cluster);
-      // So the last release could still open it.
+      // So the earlier release could still open it.
       assertThat(cluster.ok("upgrade", "status", "--json").json().get("active_format").getAsInt())
-          .isEqualTo(6);
+          .isEqualTo(format);
       TestCluster.await(() -> cluster.roost("upgrade", "finish").exitCode() == 0);
       assertReportsAreAsStored(cluster);
 
@@ -81,8 +81,9 @@ class StoredClusterTest {
           "--covar-name=COV1",
           "--model=/model",
           "--output=/again");
-      // Those releases wrote no column for a guessed REF.
-      assertThat(cluster.ok("cat", "/again").out().replaceAll("\t(PROVISIONAL_REF|N)\n", "\n"))
+      String again = cluster.ok("cat", "/again").out();
+      // Releases before format 7 wrote no column for a guessed REF.
+      assertThat(format < 7 ? again.replaceAll("\t(PROVISIONAL_REF|N)\n", "\n") : again)
           .isEqualTo(cluster.ok("cat", "/adjusted").out());
     }
   }
