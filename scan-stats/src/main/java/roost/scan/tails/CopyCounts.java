@@ -72,13 +72,16 @@ final class CopyCounts implements LinearRow.Counter {
   /** Takes how many of the phenotype's samples are called, and the called slots. */
   void setCalled(int count, Supplier<BitSet> slots) {
     int usable = Arrays.stream(sizes).sum();
-    boolean few = (long) FEW_MISSING * (usable - count) < usable;
-    if (few || strata.count() == 1) {
+    if (lacksFew(usable, count) || strata.count() == 1) {
       Arrays.setAll(called, i -> i < sizes.length ? (double) sizes[i] * count / usable : 0);
     } else {
       long[] bits = Arrays.copyOf(slots.get().toLongArray(), strata.words());
       Arrays.setAll(called, i -> i < sizes.length ? common(bits, members()[i]) : 0);
     }
+  }
+
+  static boolean lacksFew(int usable, int called) {
+    return (long) FEW_MISSING * (usable - called) < usable;
   }
 
   void clearCarriers() {

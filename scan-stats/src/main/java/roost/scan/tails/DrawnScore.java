@@ -3,6 +3,8 @@ package roost.scan.tails;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import roost.scan.stats.LinearRow;
 import roost.scan.stats.PValues;
 
 /** The distribution of a score Σg̃r, when each r is drawn from its stratum's pool. */
@@ -48,6 +50,24 @@ final class DrawnScore {
     double far = drawn.logTail(-Math.signum(score), distance, Math.max(near, floor) - NEGLIGIBLE);
     double both = Math.max(near, far) + StrictMath.log1p(StrictMath.exp(-Math.abs(near - far)));
     return Math.min(0, Math.max(both, drawn.logChanceOfOwnDraw()));
+  }
+
+  /** The same with g̃ itself, and with pools of the row's own residuals in so many strata. */
+  static double logTails(
+      LinearRow.Sums sums,
+      LinearRow.Samples samples,
+      IntUnaryOperator strata,
+      int count,
+      double floor) {
+    byte[] own = new byte[samples.slots().length];
+    Weights weights = new Weights();
+    for (int i = 0; i < own.length; i++) {
+      double weight = samples.genotypes()[i];
+      own[i] = (byte) strata.applyAsInt(samples.slots()[i]);
+      weights.add(own[i], weight, 1, weight * weight);
+    }
+    Pools pools = Pools.of(samples.residuals(), own, count, sums.rank());
+    return logTails(weights, pools, sums.score(), floor);
   }
 
   private double logTail(double sign, double distance, double floor) {

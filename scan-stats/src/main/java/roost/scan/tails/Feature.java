@@ -1,46 +1,83 @@
 package roost.scan.tails;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.IntStream;
-import roost.scan.stats.RawCovariates;
-import roost.scan.sums.Design;
+import java.util.Arrays;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Something by which samples may be cut into strata.
- *
- * @param bins by slot
- * @param ordered whether neighbouring bins are alike, which a category's levels are not
- */
-@SuppressWarnings("ArrayRecordComponent")
-public record Feature(char[] bins, int binCount, boolean ordered) {
-  /** So many of {@link Bins} make one. */
+/** One covariate in bins: its levels, or ranges of a measurement. Thread-safe. */
+final class Feature {
+  /** Fewer samples are no group. */
+  static final int LEAST_SAMPLES = 20;
+
+  /** Edges by rank alone would miss a cluster amid a principal component. */
+  private static final int EVEN_RANGES = 16;
+
+  /** So many of {@link Bins} make one of {@link #standardised}. */
   private static final int MERGED = 4;
 
-  /** The table's own columns, since the design's are mixtures that no longer mark a group. */
-  public static List<Feature> of(RawCovariates covariates) {
-    Design design = covariates.design();
-    int[] all = IntStream.range(0, design.slots()).toArray();
-    List<Feature> features = new ArrayList<>();
-    for (int column = 0; column < covariates.columns(); column++) {
-      features.add(binned(covariates.column(column).of(all), all, all.length, 0));
+  /** Takes the bins from one up to another. */
+  @FunctionalInterface
+  interface Groups {
+    void take(int from, int to);
+  }
+
+  /** By slot. */
+  final char[] bins;
+
+  final int binCount;
+
+  /** Whether neighbouring bins are alike, which a category's levels are not. */
+  final boolean ordered;
+
+  /** The slots in the order of their bins, and where each bin starts there. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Index(int[] slots, int[] starts) {}
+
+  private @Nullable Index index;
+
+  Feature(char[] bins, int binCount, boolean ordered) {
+    this.bins = bins;
+    this.binCount = binCount;
+    this.ordered = ordered;
+  }
+
+  /** Takes every slot's value. Towards both ends, bins hold ever fewer samples. */
+  static Feature measured(double[] values) {
+    double[] edges = edgesOf(values.clone());
+    char[] bins = new char[values.length];
+    for (int slot = 0; slot < bins.length; slot++) {
+      int found = Arrays.binarySearch(edges, values[slot] + 0.0);
+      bins[slot] = (char) (found < 0 ? ~found : found + 1);
     }
-    if (design.layout().levels() > 1) {
-      char[] levels = new char[all.length];
-      for (int slot : all) {
-        levels[slot] = (char) design.level(slot);
-      }
-      features.add(new Feature(levels, design.layout().levels(), false));
+    return new Feature(bins, edges.length + 1, true);
+  }
+
+  /** Each is the least value of a bin. */
+  private static double[] edgesOf(double[] values) {
+    int count = values.length;
+    if (count < 2 * LEAST_SAMPLES) {
+      return new double[0];
     }
-    return List.copyOf(features);
+    Arrays.sort(values);
+    DoubleStream.Builder edges = DoubleStream.builder().add(values[count / 2]);
+    for (int rank = LEAST_SAMPLES; rank < count / 2; rank += Math.max(LEAST_SAMPLES, rank / 2)) {
+      edges.add(values[rank]).add(values[count - rank]);
+    }
+    double low = values[LEAST_SAMPLES - 1];
+    double step = (values[count - LEAST_SAMPLES] - low) / EVEN_RANGES;
+    for (int range = 1; range < EVEN_RANGES; range++) {
+      int found = Arrays.binarySearch(values, low + range * step);
+      edges.add(values[Math.min(count - 1, found < 0 ? ~found : found)]);
+    }
+    return edges.build().map(e -> e + 0.0).filter(e -> e > values[0]).sorted().distinct().toArray();
   }
 
   /**
-   * Takes some slots' values.
+   * A quicker binning, of some slots' values.
    *
-   * @param noise a standard deviation that may be only rounding, and then cuts nothing
+   * @param noise a standard deviation that may be only rounding, and then tells nobody apart
    */
-  static Feature binned(double[] values, int[] slots, int allSlots, double noise) {
+  static Feature standardised(double[] values, int[] slots, int allSlots, double noise) {
     double sum = 0;
     for (double value : values) {
       sum += value - values[0];
@@ -56,5 +93,43 @@ public record Feature(char[] bins, int binCount, boolean ordered) {
       bins[slots[i]] = (char) (Bins.of((values[i] - mean) / deviation) / MERGED);
     }
     return new Feature(bins, Bins.COUNT / MERGED, true);
+  }
+
+  /** The groups that it marks: each bin, and of a measurement both tails at every edge. */
+  void forGroups(Groups groups) {
+    for (int bin = 0; bin < binCount; bin++) {
+      groups.take(bin, bin + 1);
+    }
+    for (int edge = 2; ordered && edge < binCount; edge++) {
+      groups.take(0, edge);
+      groups.take(binCount - edge, binCount);
+    }
+  }
+
+  /** How many of some slots lie before each bin, and at last how many there are. */
+  int[] countBefore(int[] slots) {
+    int[] before = new int[binCount + 1];
+    for (int slot : slots) {
+      before[bins[slot] + 1]++;
+    }
+    for (int bin = 0; bin < binCount; bin++) {
+      before[bin + 1] += before[bin];
+    }
+    return before;
+  }
+
+  /** Made on first use. */
+  synchronized Index index() {
+    if (index == null) {
+      int[] slots = new int[bins.length];
+      Arrays.setAll(slots, slot -> slot);
+      int[] starts = countBefore(slots);
+      int[] next = starts.clone();
+      for (int slot = 0; slot < bins.length; slot++) {
+        slots[next[bins[slot]]++] = slot;
+      }
+      index = new Index(slots, starts);
+    }
+    return index;
   }
 }

@@ -2,6 +2,7 @@ package roost.scan.tails;
 
 import java.util.Arrays;
 import java.util.stream.DoubleStream;
+import roost.scan.stats.Vectors;
 
 /**
  * Each stratum's residuals, as shares of a few dozen points. A residual between two points is
@@ -27,24 +28,41 @@ final class Pools {
    *
    * @param rank the degrees of freedom that their fit has taken, for which they are scaled up
    */
-  Pools(double[] residuals, byte[] strata, int count, int rank) {
+  static Pools of(double[] residuals, byte[] strata, int count, int rank) {
     double scale = Math.sqrt((double) residuals.length / Math.max(1, residuals.length - rank));
-    sizes = new int[count];
-    variances = new double[count];
-    double squares = 0;
-    for (double residual : residuals) {
-      squares += residual * residual;
-    }
-    Histogram histogram = new Histogram(count, scale * Math.sqrt(squares / residuals.length));
+    double deviation = scale * Math.sqrt(Vectors.dot(residuals, residuals) / residuals.length);
+    Histogram histogram = new Histogram(count, deviation);
     for (int i = 0; i < residuals.length; i++) {
-      double value = scale * residuals[i];
-      sizes[strata[i]]++;
-      variances[strata[i]] += value * value;
-      histogram.add(strata[i], value);
+      histogram.add(strata[i], scale * residuals[i], 1);
     }
+    return new Pools(histogram);
+  }
+
+  /**
+   * Takes how many samples of each stratum have each value, and takes out their means.
+   *
+   * @param deviation about that of the strata that matter
+   */
+  static Pools centred(double[] values, int[][] counts, double[] means, double deviation) {
+    Histogram histogram = new Histogram(counts.length, deviation);
+    for (int stratum = 0; stratum < counts.length; stratum++) {
+      int size = Arrays.stream(counts[stratum]).sum();
+      double scale = Math.sqrt((double) size / Math.max(1, size - 1));
+      for (int i = 0; i < values.length; i++) {
+        if (counts[stratum][i] > 0) {
+          histogram.add(stratum, scale * (values[i] - means[stratum]), counts[stratum][i]);
+        }
+      }
+    }
+    return new Pools(histogram);
+  }
+
+  private Pools(Histogram histogram) {
+    sizes = histogram.sizes;
+    variances = histogram.squares;
     points = histogram.points();
-    shares = new float[count][];
-    for (int stratum = 0; stratum < count; stratum++) {
+    shares = new float[sizes.length][];
+    for (int stratum = 0; stratum < sizes.length; stratum++) {
       variances[stratum] /= Math.max(1, sizes[stratum]);
       shares[stratum] = histogram.shares(stratum, points, sizes[stratum]);
     }
@@ -75,20 +93,26 @@ final class Pools {
     private final double[] most = new double[Bins.COUNT];
     private final int[][] counts;
     private final double[][] sums;
+    final int[] sizes;
+    final double[] squares;
 
     Histogram(int strata, double deviation) {
       perDeviation = 1 / deviation;
+      sizes = new int[strata];
+      squares = new double[strata];
       counts = new int[strata][Bins.COUNT];
       sums = new double[strata][Bins.COUNT];
       Arrays.fill(least, Double.POSITIVE_INFINITY);
       Arrays.fill(most, Double.NEGATIVE_INFINITY);
     }
 
-    void add(int stratum, double value) {
+    void add(int stratum, double value, int count) {
+      sizes[stratum] += count;
+      squares[stratum] += count * value * value;
       int bin = Bins.of(value * perDeviation);
-      totals[bin]++;
-      counts[stratum][bin]++;
-      sums[stratum][bin] += value;
+      totals[bin] += count;
+      counts[stratum][bin] += count;
+      sums[stratum][bin] += count * value;
       if (value < least[bin]) {
         least[bin] = value;
       }

@@ -4,13 +4,14 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import roost.scan.stats.Exponential;
 import roost.scan.stats.Vectors;
 import roost.scan.support.DoubleStore;
 import roost.scan.support.Indexes;
 
-/** The residuals of a linear phenotype for which Student's P may not hold. Immutable. */
+/** The residuals of a linear phenotype, by which to judge Student's P. Thread-safe. */
 public final class Shape {
   /** Tilts are tabulated from this one, times the farthest residual, in steps of √2. */
   private static final double LEAST_TILT = 0x1p-8;
@@ -18,6 +19,8 @@ public final class Shape {
   private static final int TILTS = 30;
 
   final Pools pools;
+  final Grades grades;
+  private final boolean isNormal;
 
   /** The mean r² of all samples, and of the strata with the least and the most. */
   final double variance;
@@ -38,7 +41,8 @@ public final class Shape {
    * @param residuals by slot
    * @param rank the columns of the model
    */
-  public static @Nullable Shape of(byte[] strata, IntToDoubleFunction residuals, int rank) {
+  public static @Nullable Shape of(
+      byte[] strata, IntToDoubleFunction residuals, int rank, Supplier<Features> features) {
     int[] slots = Indexes.below(strata.length, i -> strata[i] != Strata.NONE);
     double[] values = Arrays.stream(slots).mapToDouble(residuals).toArray();
     if (!(Vectors.dot(values, values) > 0)) {
@@ -50,14 +54,23 @@ public final class Shape {
       own[i] = strata[slots[i]];
       count = Math.max(count, own[i] + 1);
     }
-    Pools pools = new Pools(values, own, count, rank);
+    Pools pools = Pools.of(values, own, count, rank);
     Strata packed = Strata.from(count, slots, own, strata.length);
-    return new Shape(pools, excessesOf(pools), packed.words(), _ -> packed.planes());
+    Grades grades = Grades.of(slots, values, Math.sqrt(pools.variance()), strata.length, features);
+    boolean isNormal = count == 1 && Normality.holds(values);
+    return new Shape(
+        pools, grades, isNormal, excessesOf(pools), packed.words(), _ -> packed.planes());
   }
 
-  /** The same, with its strata in a store. */
+  /** The same, with what it has of each slot in a store. */
   public Shape movedTo(DoubleStore store) throws IOException {
-    return new Shape(pools, excesses, words, store.add(planes.fetch(new DoubleStore.Buffer())));
+    DoubleStore.StoredLongs stored = store.add(planes.fetch(new DoubleStore.Buffer()));
+    return new Shape(pools, grades.movedTo(store), isNormal, excesses, words, stored);
+  }
+
+  /** Whether the residuals pass for a sample of one normal distribution. */
+  public boolean isNormal() {
+    return isNormal;
   }
 
   /** Gives each slot's stratum, as {@link #of} took it. */
@@ -67,11 +80,21 @@ public final class Shape {
 
   /** What one adds to its store. */
   public static long mostBytes(int slots) {
-    return (long) Long.BYTES * Strata.bitsFor(Strata.MOST) * Math.ceilDiv(slots, Long.SIZE);
+    return (long) Long.BYTES
+        * (Strata.bitsFor(Strata.MOST) + Byte.SIZE)
+        * Math.ceilDiv(slots, Long.SIZE);
   }
 
-  private Shape(Pools pools, double[] excesses, int words, DoubleStore.StoredLongs planes) {
+  private Shape(
+      Pools pools,
+      Grades grades,
+      boolean isNormal,
+      double[] excesses,
+      int words,
+      DoubleStore.StoredLongs planes) {
     this.pools = pools;
+    this.grades = grades;
+    this.isNormal = isNormal;
     this.excesses = excesses;
     this.words = words;
     this.planes = planes;

@@ -11,7 +11,8 @@ import roost.scan.support.DoubleStore;
 /**
  * Raises a linear row's P where Student's is too small, in the cheapest way that the row's own
  * figures allow: from a bound that needs no genotypes, from its carriers in each stratum, or from
- * all of its samples. Errors are in the natural logarithm of P. Not thread-safe.
+ * all of its samples. The {@link GatheredTest} may raise it further. Errors are in the natural
+ * logarithm of P. Not thread-safe.
  */
 public final class TailTest {
   /** Student's P stands while the drawn one is at most 1.4 times it. */
@@ -28,6 +29,7 @@ public final class TailTest {
   private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
   private final CopyCounts counts = new CopyCounts();
   private final Weights weights = new Weights();
+  private final GatheredTest gathered = new GatheredTest();
   private @Nullable Shape shape;
   private @Nullable Strata strata;
   private boolean sharesSamples;
@@ -37,6 +39,7 @@ public final class TailTest {
     this.shape = shape;
     strata = null;
     sharesSamples = false;
+    gathered.forget();
   }
 
   /** The same for rows that all have the same samples, as a set's columns do. */
@@ -54,7 +57,9 @@ public final class TailTest {
   public void correct(LinearRow row, Result result) {
     if (shape != null && concerns(result.statistic())) {
       double student = result.log10P() * PValues.LN_10;
-      double drawn = logP(shape, row, student);
+      double byStrata = shape.isNormal() ? student : logP(shape, row, student);
+      double drawn =
+          Math.max(byStrata, gathered.logP(shape, row, student, () -> varianceRatio(() -> row)));
       if (drawn - student > allowed(student)) {
         result.raiseP(drawn / PValues.LN_10);
       }
@@ -100,9 +105,12 @@ public final class TailTest {
     double score = sums.score() * Math.sqrt(weights.squares() / sums.squares());
     double drawn = DrawnScore.logTails(weights, shape.pools, score, student);
     double size = -Math.max(drawn, student);
-    return size * (ofVariance + ofShape) <= COUNTED + COUNTED_SHARE * size
-        ? drawn
-        : fromSamples(shape, row, student);
+    return mayBeCounted(size, ofVariance + ofShape) ? drawn : fromSamples(shape, row, student);
+  }
+
+  /** Whether counts will do that may be wrong by this share of a logarithm of this size. */
+  static boolean mayBeCounted(double size, double error) {
+    return size * error <= COUNTED + COUNTED_SHARE * size;
   }
 
   /** Whether Student's P stands, if the cumulants are at most this many times a normal score's. */
@@ -111,7 +119,7 @@ public final class TailTest {
   }
 
   /** A row's samples may be unlike their pools, as when one batch has all the wild values. */
-  private static double mismatch(LinearRow.Sums sums, double expected) {
+  static double mismatch(LinearRow.Sums sums, double expected) {
     return Math.abs(sums.variance() - expected) / Math.min(sums.variance(), expected);
   }
 
@@ -141,14 +149,6 @@ public final class TailTest {
     if (all.count() == 1 && Normality.holds(samples.residuals())) {
       return student;
     }
-    byte[] own = new byte[samples.slots().length];
-    weights.clear();
-    for (int i = 0; i < own.length; i++) {
-      double weight = samples.genotypes()[i];
-      own[i] = (byte) all.of(samples.slots()[i]);
-      weights.add(own[i], weight, 1, weight * weight);
-    }
-    Pools pools = new Pools(samples.residuals(), own, all.count(), row.sums().rank());
-    return DrawnScore.logTails(weights, pools, row.sums().score(), student);
+    return DrawnScore.logTails(row.sums(), samples, all::of, all.count(), student);
   }
 }

@@ -46,8 +46,8 @@ record Fitted(double unit, int rank, int lostRank, SampleSums sums, float[] valu
     return new Fitted(unit, rank, lostRank, sums, values, found);
   }
 
-  @Nullable Shape shape() {
-    return Shape.of(strata, slot -> values[slot], rank);
+  @Nullable Shape shape(Frame frame) {
+    return Shape.of(strata, slot -> values[slot], rank, frame::features);
   }
 
   /** Fits a model again in a frame with finer strata. Takes its values by that frame's slots. */

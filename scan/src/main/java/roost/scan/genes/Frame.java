@@ -15,7 +15,7 @@ import roost.scan.stats.Basis;
 import roost.scan.stats.RawCovariates;
 import roost.scan.sums.Design;
 import roost.scan.sums.SampleLists;
-import roost.scan.tails.Feature;
+import roost.scan.tails.Features;
 
 /**
  * The covariates of null models: the table's, and perhaps an intercept for each of some strata. A
@@ -36,7 +36,7 @@ final class Frame {
   private final double reach;
   private final Map<Usable, BitSet> usables = new ConcurrentHashMap<>();
 
-  private @Nullable List<Feature> features;
+  private @Nullable Features features;
   private @Nullable Tiles tiles;
 
   /** The plain one. */
@@ -140,9 +140,9 @@ final class Frame {
   }
 
   /** Made on first use. */
-  synchronized List<Feature> features() {
+  synchronized Features features() {
     if (features == null) {
-      features = Feature.of(covariates);
+      features = new Features(covariates);
     }
     return features;
   }

@@ -220,8 +220,7 @@ public final class ModelFitter {
       double[] residuals = NullFit.picked(own, model.values());
       double[] means = new double[own.length];
       Arrays.setAll(means, i -> outcomes[i] / unit - residuals[i]);
-      return model.with(
-          StrataFinder.find(frame.features(), model.values().length, own, residuals, means));
+      return model.with(StrataFinder.find(frame.features(), own, residuals, means));
     }
 
     private double[] valuesWith(double @Nullable [] offsets) {

@@ -40,7 +40,7 @@ final class NullFit {
   final double unit;
   final Frame frame;
 
-  /** Null unless it is linear, and Student's P may not hold. */
+  /** Null for a disease, and if Student's P is to stand in every row. */
   final @Nullable Shape shape;
 
   private final GeneStudy study;
@@ -85,7 +85,8 @@ final class NullFit {
   Model adjustedTo(Frame finer, float[] fetched) {
     Fitted fitted =
         Fitted.adjusted(linear, unit, lostRank, finer, finer.valuesFrom(frame, fetched));
-    Shape own = shape == null ? null : fitted.with(finer.bytesFrom(frame, shape.strata())).shape();
+    Shape own =
+        shape == null ? null : fitted.with(finer.bytesFrom(frame, shape.strata())).shape(finer);
     return new Model(new NullFit(study, index, finer, fitted, own, 0), fitted.values());
   }
 

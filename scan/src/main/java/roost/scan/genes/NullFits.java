@@ -54,7 +54,7 @@ final class NullFits {
       Fitted fitted =
           Fitted.read(
               frame.covariates.design(), new DataInputStream(new ByteArrayInputStream(written)));
-      Shape shape = fitted.shape();
+      Shape shape = fitted.shape(frame);
       shape = shape == null ? null : shape.movedTo(store);
       return new Stored(
           new NullFit(study, index, frame, fitted, shape, room / 4 / fits.length()),

@@ -106,11 +106,11 @@ final class NullModel {
     double[] values = study.values(trait.index());
     double[] fitted = new double[usable.length];
     Arrays.setAll(fitted, i -> values[usable[i]] / trait.unit() - own[i]);
-    byte[] strata = StrataFinder.find(study.features(), values.length, usable, own, fitted);
+    byte[] strata = StrataFinder.find(study.features(), usable, own, fitted);
     for (int i = 0; i < usable.length; i++) {
       values[usable[i]] = own[i];
     }
-    Shape shape = Shape.of(strata, slot -> values[slot], trait.rank());
+    Shape shape = Shape.of(strata, slot -> values[slot], trait.rank(), study::features);
     try {
       return shape == null ? null : shape.movedTo(store);
     } catch (IOException e) {

@@ -19,7 +19,7 @@ import roost.scan.sums.SampleLists;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Predictions;
 import roost.scan.table.Table;
-import roost.scan.tails.Feature;
+import roost.scan.tails.Features;
 
 /** The genotyped samples' covariates and null models, which a machine's reducers share. */
 public final class Study {
@@ -37,7 +37,7 @@ public final class Study {
   private final Residents<Models> residents;
   private final Passes<Block, Core> passes;
   private @Nullable Samples diseaseSamples;
-  private @Nullable List<Feature> features;
+  private @Nullable Features features;
 
   /** Each sample list has the table's row for each column, or {@link Table#NO_ROW}. */
   public static Study build(
@@ -142,9 +142,9 @@ public final class Study {
   }
 
   /** Made on first use. */
-  synchronized List<Feature> features() {
+  synchronized Features features() {
     if (features == null) {
-      features = Feature.of(covariates);
+      features = new Features(covariates);
     }
     return features;
   }

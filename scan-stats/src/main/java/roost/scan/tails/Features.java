@@ -1,0 +1,86 @@
+package roost.scan.tails;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import roost.scan.stats.RawCovariates;
+import roost.scan.sums.Design;
+
+/** The covariates that can mark a group of samples. Thread-safe. */
+public final class Features {
+  /** The heap for the counts of cells that were met before. */
+  private static final int KEPT_BYTES = 8 << 20;
+
+  final List<Feature> all;
+  final int slots;
+
+  /** The {@link #count} of all slots. */
+  final int[][] ofEveryone;
+
+  /** Which of them a machine has kept changes no result. */
+  private final Map<List<Cells.Side>, int[][]> kept = new ConcurrentHashMap<>();
+
+  private final int mostKept;
+
+  /** Takes the table's own columns, since the design's are mixtures that mark no group. */
+  public Features(RawCovariates covariates) {
+    Design design = covariates.design();
+    slots = design.slots();
+    int[] everyone = IntStream.range(0, slots).toArray();
+    all = new ArrayList<>();
+    for (int column = 0; column < covariates.columns(); column++) {
+      add(covariates.column(column).of(everyone));
+    }
+    if (design.layout().levels() > 1) {
+      char[] levels = new char[slots];
+      for (int slot : everyone) {
+        levels[slot] = (char) design.level(slot);
+      }
+      all.add(new Feature(levels, design.layout().levels(), false));
+    }
+    ofEveryone = count(everyone);
+    mostKept = KEPT_BYTES / Integer.BYTES / (64 + all.stream().mapToInt(f -> f.binCount + 8).sum());
+  }
+
+  /**
+   * Neighbouring indicators that mark different samples are one covariate. Its first level, which
+   * has no column, is those whom none marks.
+   */
+  private void add(double[] column) {
+    if (!Arrays.stream(column).allMatch(value -> value == 0 || value == 1)) {
+      all.add(Feature.measured(column));
+      return;
+    }
+    int[] marked = IntStream.range(0, slots).filter(slot -> column[slot] == 1).toArray();
+    boolean continues =
+        !all.isEmpty()
+            && !all.getLast().ordered
+            && Arrays.stream(marked).allMatch(slot -> all.getLast().bins[slot] == 0);
+    Feature before = continues ? all.removeLast() : new Feature(new char[slots], 1, false);
+    for (int slot : marked) {
+      before.bins[slot] = (char) before.binCount;
+    }
+    all.add(new Feature(before.bins, before.binCount + 1, false));
+  }
+
+  /** By feature, as {@link Feature#countBefore} gives them. */
+  int[][] count(int[] some) {
+    return all.stream().map(feature -> feature.countBefore(some)).toArray(int[][]::new);
+  }
+
+  /** The same for all slots of a cell. Variants of one ancestry meet the same cells. */
+  int[][] count(List<Cells.Side> cell, int[] members) {
+    int[][] counts = kept.get(cell);
+    if (counts == null) {
+      counts = count(members);
+      if (kept.size() >= mostKept) {
+        kept.clear();
+      }
+      kept.put(cell, counts);
+    }
+    return counts;
+  }
+}

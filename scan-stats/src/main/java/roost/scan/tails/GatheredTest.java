@@ -1,0 +1,248 @@
+package roost.scan.tails;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import roost.scan.stats.LinearRow;
+import roost.scan.stats.PValues;
+import roost.scan.support.DoubleStore;
+import roost.scan.tails.Cells.Cell;
+
+/**
+ * A row's P among the samples where its carriers gather, whose residuals may be unlike any
+ * stratum's. Few carriers draw from the pools of their {@link Cells}. Many have their {@link
+ * OwnSpread}. Not thread-safe.
+ */
+final class GatheredTest {
+  /**
+   * A trait that passes for normal keeps its rows, unless chance explains neither a cell's spread,
+   * nor that together with the carriers' gathering there. These are logarithms.
+   */
+  private static final double WIDE = StrictMath.log(0.02);
+
+  private static final double WIDE_AND_GATHERED = StrictMath.log(1e-6);
+
+  /** If g varies so many times as much as g̃, it doesn't show who has a say in the score. */
+  private static final double EXPLAINED = 1.25;
+
+  private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
+  private final CarrierList carriers = new CarrierList();
+  private final Weights weights = new Weights();
+
+  /** Each slot's cell while a row is tested, and otherwise 0. */
+  private byte[] cellOfSlot = {};
+
+  private Grades.@Nullable BySlot fetched;
+
+  /** Comes before another phenotype's rows. */
+  void forget() {
+    fetched = null;
+  }
+
+  /**
+   * The natural logarithm of P, or Student's, which it takes, if nothing speaks against that.
+   *
+   * @param byStrata the score's variance as the strata have it, over that of least squares
+   */
+  double logP(Shape shape, LinearRow row, double student, DoubleSupplier byStrata) {
+    if (fetched == null) {
+      fetched = shape.grades.bySlot(buffer);
+    }
+    carriers.take(row, fetched);
+    int[] leading = carriers.leading(Cells.MOST_CARRIERS);
+    if (leading.length > Cells.MOST_CARRIERS) {
+      double ratio = rowOf(shape, fetched, row, student).ownSpread().ratio(byStrata);
+      return ratio == 1
+          ? student
+          : Spread.logChance(PValues.normalDeviate(student / PValues.LN_10) / Math.sqrt(ratio));
+    }
+    List<Cell> cells = Cells.of(leading, shape.grades, fetched);
+    return cells.size() == 1 ? student : rowOf(shape, fetched, row, student).among(cells, student);
+  }
+
+  /** A fit on the row's own samples may leave other residuals than the phenotype's did. */
+  private Row rowOf(Shape shape, Grades.BySlot bySlot, LinearRow row, double student) {
+    Row quick = new Row(shape.grades, bySlot, shape.isNormal(), row);
+    if (TailTest.mayBeCounted(-student, TailTest.mismatch(row.sums(), quick.variance()))) {
+      return quick;
+    }
+    LinearRow.Samples samples = row.samples();
+    Grades own =
+        Grades.of(
+            samples.slots(),
+            samples.residuals(),
+            Math.sqrt(row.sums().variance()),
+            shape.grades.features().slots,
+            shape.grades::features);
+    return new Row(own, own.bySlot(buffer), Normality.holds(samples.residuals()), row);
+  }
+
+  private final class Row {
+    private final boolean isNormal;
+    private final Grades grades;
+    private final Grades.BySlot bySlot;
+    private final LinearRow row;
+
+    /** Null if so few lack a call that they may stay in the pools. */
+    private final @Nullable BitSet called;
+
+    /** How many of its samples have each grade. */
+    private final int[] totals;
+
+    Row(Grades grades, Grades.BySlot bySlot, boolean isNormal, LinearRow row) {
+      this.grades = grades;
+      this.bySlot = bySlot;
+      this.isNormal = isNormal;
+      this.row = row;
+      called = CopyCounts.lacksFew(grades.samples, row.sums().samples()) ? null : row.calledSlots();
+      totals = called == null ? grades.totals : countOf(called);
+    }
+
+    private int[] countOf(BitSet slots) {
+      int[] counts = new int[Grades.COUNT];
+      long[] words = slots.toLongArray();
+      for (int word = 0; word < words.length; word++) {
+        for (long left = words[word]; left != 0; left &= left - 1) {
+          counts[bySlot.of(word * Long.SIZE + Long.numberOfTrailingZeros(left))]++;
+        }
+      }
+      counts[Grades.NONE] = 0;
+      return counts;
+    }
+
+    private int[] countOf(int[] slots) {
+      int[] counts = new int[Grades.COUNT];
+      for (int slot : slots) {
+        counts[bySlot.of(slot)] += called == null || called.get(slot) ? 1 : 0;
+      }
+      counts[Grades.NONE] = 0;
+      return counts;
+    }
+
+    /** As the row's sums count it. */
+    double variance() {
+      int samples = row.sums().samples();
+      return grades.moment(totals, grades.moment(totals, 0, 1), 2)
+          * samples
+          / (samples - row.sums().rank());
+    }
+
+    private double residualOf(int carrier) {
+      return grades.values[bySlot.of(carriers.slots[carrier])];
+    }
+
+    OwnSpread ownSpread() {
+      double mean = grades.moment(totals, 0, 1);
+      OwnSpread.Everyone everyone =
+          new OwnSpread.Everyone(
+              row.sums().samples(),
+              mean,
+              grades.moment(totals, mean, 2),
+              grades.moment(totals, mean, 4));
+      OwnSpread quick =
+          new OwnSpread(everyone, carriers.size, i -> carriers.copies[i], this::residualOf);
+      return quick.squares <= EXPLAINED * row.sums().squares()
+          ? quick
+          : OwnSpread.of(row.samples());
+    }
+
+    /** The score is that of g and r less their means in each cell. */
+    double among(List<Cell> cells, double student) {
+      int[][] counts = countsOf(cells);
+      int[] sizes = Arrays.stream(counts).mapToInt(own -> Arrays.stream(own).sum()).toArray();
+      double[] means = Arrays.stream(counts).mapToDouble(own -> grades.moment(own, 0, 1)).toArray();
+      double[] variances = new double[counts.length];
+      Arrays.setAll(
+          variances,
+          i -> grades.moment(counts[i], means[i], 2) * sizes[i] / Math.max(1, sizes[i] - 1));
+      if (isNormal
+          && IntStream.range(0, sizes.length)
+              .noneMatch(i -> isWide(cells.get(i), variances[i], sizes[i]))) {
+        return student;
+      }
+      mark(cells);
+      try {
+        double score = centre(sizes, means);
+        double misplaced = weights.squares() / row.sums().squares() - 1;
+        if (!TailTest.mayBeCounted(-student, misplaced)) {
+          return DrawnScore.logTails(
+              row.sums(), row.samples(), slot -> cellOfSlot[slot], sizes.length, student);
+        }
+        double variance = weights.size() == 0 ? 0 : weights.meanOf(variances);
+        double deviate = variance > 0 ? score / Math.sqrt(variance * weights.squares()) : 0;
+        return Math.abs(deviate) < 1
+            ? Spread.logChance(deviate)
+            : DrawnScore.logTails(
+                weights,
+                Pools.centred(grades.values, counts, means, Math.sqrt(variance)),
+                score,
+                student);
+      } finally {
+        cells.forEach(cell -> mark(cell, 0));
+      }
+    }
+
+    /** The first cell has all who are in no other. */
+    private int[][] countsOf(List<Cell> cells) {
+      int[][] counts = new int[cells.size()][];
+      counts[0] = totals.clone();
+      for (int i = 1; i < counts.length; i++) {
+        counts[i] = countOf(cells.get(i).members());
+        for (int grade = 0; grade < Grades.COUNT; grade++) {
+          counts[0][grade] -= counts[i][grade];
+        }
+      }
+      return counts;
+    }
+
+    private boolean isWide(Cell cell, double variance, int size) {
+      double ratio = variance / row.sums().variance();
+      if (cell.carriers().length == 0 || !(ratio > 1)) {
+        return false;
+      }
+      double logChance = Spread.logChance(Spread.deviate(ratio, size - 1));
+      return logChance < WIDE && logChance + cell.logChance() < WIDE_AND_GATHERED;
+    }
+
+    private void mark(List<Cell> cells) {
+      if (cellOfSlot.length < grades.features().slots) {
+        cellOfSlot = new byte[grades.features().slots];
+      }
+      for (int i = 1; i < cells.size(); i++) {
+        mark(cells.get(i), i);
+      }
+    }
+
+    private void mark(Cell cell, int number) {
+      for (int slot : cell.members()) {
+        cellOfSlot[slot] = (byte) number;
+      }
+    }
+
+    /** Sets the weights, and returns the score. */
+    private double centre(int[] sizes, double[] means) {
+      double[] copies = new double[sizes.length];
+      int[] others = sizes.clone();
+      for (int i = 0; i < carriers.size; i++) {
+        int cell = cellOfSlot[carriers.slots[i]];
+        copies[cell] += carriers.copies[i] / (double) sizes[cell];
+        others[cell]--;
+      }
+      weights.clear();
+      for (int cell = 0; cell < sizes.length; cell++) {
+        weights.add(cell, -copies[cell], others[cell], others[cell] * copies[cell] * copies[cell]);
+      }
+      double score = 0;
+      for (int i = 0; i < carriers.size; i++) {
+        int cell = cellOfSlot[carriers.slots[i]];
+        double weight = carriers.copies[i] - copies[cell];
+        weights.add(cell, weight, 1, weight * weight);
+        score += carriers.copies[i] * (residualOf(i) - means[cell]);
+      }
+      return score;
+    }
+  }
+}
