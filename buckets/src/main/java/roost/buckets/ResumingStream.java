@@ -3,29 +3,39 @@ package roost.buckets;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import roost.client.tree.Bucket;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 
-/** An object's bytes. The SDK repeats a failed request, but not one whose body breaks off. */
+/**
+ * An object's bytes, which end only once they have passed their checks. The SDK repeats a failed
+ * request, but not one whose body breaks off.
+ */
 final class ResumingStream extends InputStream {
   private static final int MOST_BREAKS_IN_A_ROW = 5;
 
   /** Asks for the object from a position on. */
   interface Opener {
-    ResponseInputStream<?> open(long position) throws IOException;
+    ResponseInputStream<GetObjectResponse> open(long position) throws IOException;
   }
 
-  private final long size;
+  private final Bucket.Item item;
   private final Opener opener;
+  private final ObjectChecks checks;
   private long position;
+  private @Nullable GetObjectResponse first;
+  private List<Tally> tallies = List.of();
   private @Nullable ResponseInputStream<?> body;
+  private boolean passed;
 
-  ResumingStream(long size, long start, Opener opener) {
-    this.size = size;
+  ResumingStream(Bucket.Item item, Opener opener, ObjectChecks checks) {
+    this.item = item;
     this.opener = opener;
-    position = start;
+    this.checks = checks;
   }
 
   @Override
@@ -36,15 +46,26 @@ final class ResumingStream extends InputStream {
 
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
-    if (position == size) {
+    if (first == null) {
+      var _ = open();
+    }
+    if (position == item.size()) {
+      if (!passed) {
+        checks.end(item, tallies);
+        passed = true;
+      }
       return -1;
     }
+    int count = readOn(into, offset, length);
+    tallies.forEach(tally -> tally.add(into, offset, count));
+    return count;
+  }
+
+  private int readOn(byte[] into, int offset, int length) throws IOException {
     for (int breaks = 1; ; breaks++) {
-      if (body == null) {
-        body = opener.open(position);
-      }
+      InputStream open = body == null ? open() : body;
       try {
-        int count = body.read(into, offset, length);
+        int count = open.read(into, offset, length);
         if (count < 0) {
           throw new EOFException("its bytes ended early");
         }
@@ -59,12 +80,28 @@ final class ResumingStream extends InputStream {
     }
   }
 
+  private InputStream open() throws IOException {
+    ResponseInputStream<GetObjectResponse> opened = opener.open(position);
+    body = opened;
+    GetObjectResponse answer = opened.response();
+    if (first == null) {
+      first = answer;
+      tallies = checks.begin(item, answer.sdkHttpResponse());
+    } else if (!Objects.equals(first.eTag(), answer.eTag())
+        || (answer.eTag() == null
+            && !Objects.equals(first.lastModified(), answer.lastModified()))) {
+      // A listing without ETags leaves the request without a condition.
+      throw new IOException(Bucket.CHANGED);
+    }
+    return opened;
+  }
+
   /** Closing alone would read all the rest, to keep the connection. */
   @Override
   public void close() throws IOException {
     ResponseInputStream<?> open = body;
     body = null;
-    if (open != null && position < size) {
+    if (open != null && position < item.size()) {
       open.abort();
     } else if (open != null) {
       open.close();

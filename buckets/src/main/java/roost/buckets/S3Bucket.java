@@ -5,10 +5,12 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 import static java.util.Objects.requireNonNullElse;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.client.tree.Bucket;
@@ -17,6 +19,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -24,17 +27,16 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The objects below {@code s3://BUCKET/PREFIX/}. */
 final class S3Bucket implements Bucket {
-  private static final String CHANGED =
-      "it changed during the import, and was left for the next one";
+  /** The object has gone, or the store doesn't keep its parts apart. */
+  private static final Set<Integer> NO_SUCH_PARTS = Set.of(400, 404, 405, 416, 501);
 
   private final S3Client client;
-  private final SmallObjects small;
+  private final ObjectChecks checks = new ObjectChecks(this::sizeOfPart);
   private final String endpoint;
   private final String bucket;
   private final String prefix;
 
-  S3Bucket(S3Client client, SmallObjects small, String endpoint, String url) {
-    this.small = small;
+  S3Bucket(S3Client client, String endpoint, String url) {
     this.client = client;
     this.endpoint = endpoint;
     String whole = url.substring("s3://".length()) + (url.endsWith("/") ? "" : "/");
@@ -114,22 +116,50 @@ final class S3Bucket implements Bucket {
 
   @Override
   public boolean has(String key) throws IOException {
+    return head(key).isPresent();
+  }
+
+  @Override
+  public boolean stillHas(Item item) throws IOException {
+    return head(item.key())
+        .filter(found -> Long.valueOf(item.size()).equals(found.contentLength()))
+        .filter(found -> isVersion(item, found.eTag(), found.lastModified()))
+        .isPresent();
+  }
+
+  private Optional<HeadObjectResponse> head(String key) throws IOException {
     try {
-      var _ = client.headObject(request -> request.bucket(bucket).key(prefix + key));
-      return true;
+      return Optional.of(client.headObject(request -> request.bucket(bucket).key(prefix + key)));
     } catch (SdkException e) {
       if (e instanceof S3Exception answer && answer.statusCode() == HTTP_NOT_FOUND) {
-        return false;
+        return Optional.empty();
       }
       throw outage("Cannot look for " + url() + key, e);
     }
   }
 
+  private OptionalLong sizeOfPart(Item item, int number, int count) throws IOException {
+    try {
+      HeadObjectResponse part =
+          client.headObject(
+              request -> request.bucket(bucket).key(prefix + item.key()).partNumber(number));
+      if (!isVersion(item, part.eTag(), part.lastModified())) {
+        throw new IOException(CHANGED);
+      }
+      return Integer.valueOf(count).equals(part.partsCount()) && part.contentLength() != null
+          ? OptionalLong.of(part.contentLength())
+          : OptionalLong.empty();
+    } catch (SdkException e) {
+      if (e instanceof S3Exception answer && NO_SUCH_PARTS.contains(answer.statusCode())) {
+        return OptionalLong.empty();
+      }
+      throw outage("Cannot look at the parts of " + url() + item.key(), e);
+    }
+  }
+
   @Override
-  public InputStream read(Item item, long start) {
-    return (start == 0 ? small.fetch(prefix + item.key(), item) : Optional.<byte[]>empty())
-        .<InputStream>map(ByteArrayInputStream::new)
-        .orElseGet(() -> new ResumingStream(item.size(), start, position -> get(item, position)));
+  public InputStream read(Item item) {
+    return new ResumingStream(item, position -> get(item, position), checks);
   }
 
   private ResponseInputStream<GetObjectResponse> get(Item item, long start) throws IOException {
@@ -143,6 +173,9 @@ final class S3Bucket implements Bucket {
                       .bucket(bucket)
                       .key(prefix + item.key())
                       .ifMatch(version)
+                      // As a plain header, it doesn't set off the SDK's own check.
+                      .overrideConfiguration(
+                          more -> more.putHeader("x-amz-checksum-mode", "ENABLED"))
                       .range(start == 0 ? null : "bytes=" + start + "-"));
     } catch (SdkException e) {
       if (e instanceof S3Exception answer && isAboutTheObject(answer)) {
@@ -152,16 +185,19 @@ final class S3Bucket implements Bucket {
     }
     // Some stores ignore a condition or a range.
     GetObjectResponse found = body.response();
-    if (!Long.valueOf(item.size() - start).equals(found.contentLength())
-        || (version != null && !isVersion(item, "" + found.eTag()))) {
+    if (requireNonNullElse(found.contentLength(), 0L) != item.size() - start
+        || !isVersion(item, found.eTag(), found.lastModified())) {
       body.abort();
       throw new IOException(CHANGED);
     }
     return body;
   }
 
-  static boolean isVersion(Item item, String tag) {
-    return item.version().replace("\"", "").equals(tag.replace("\"", ""));
+  /** The time counts only without an ETag, since stores round it in more than one way. */
+  private static boolean isVersion(Item item, @Nullable String tag, @Nullable Instant modified) {
+    return item.version().isEmpty()
+        ? modified == null || Duration.between(item.modified(), modified).abs().toSeconds() == 0
+        : tag != null && item.version().replace("\"", "").equals(tag.replace("\"", ""));
   }
 
   /** It has changed or gone, or is archived or closed to these keys. */
@@ -192,6 +228,5 @@ final class S3Bucket implements Bucket {
   @Override
   public void close() {
     client.close();
-    small.close();
   }
 }

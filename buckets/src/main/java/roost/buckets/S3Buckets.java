@@ -19,8 +19,8 @@ import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.Profile;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -114,19 +114,16 @@ public final class S3Buckets implements Bucket.Provider {
     keys.load(new ByteArrayInputStream(bytes));
     String endpoint = keys.getProperty(ENDPOINT, "");
     Region region = Region.of(keys.getProperty(REGION, Region.US_EAST_1.id()));
-    AwsCredentialsProvider credentials = providerOf(keys);
-    SdkHttpClient connections = Apache5HttpClient.builder().socketTimeout(LONGEST_SILENCE).build();
-    SmallObjects small = new SmallObjects(connections, credentials.resolveCredentials());
     S3ClientBuilder client =
         S3Client.builder()
             .region(region)
             .defaultsMode(DefaultsMode.LEGACY)
-            .credentialsProvider(credentials)
-            .httpClient(connections)
+            .credentialsProvider(providerOf(keys))
+            .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(LONGEST_SILENCE))
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .overrideConfiguration(
                 settings ->
                     settings
-                        .addExecutionInterceptor(small)
                         .defaultProfileFile(ProfileFile.aggregator().build())
                         .retryStrategy(
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
@@ -138,7 +135,7 @@ public final class S3Buckets implements Bucket.Provider {
     } else {
       client.endpointOverride(URI.create(endpoint)).forcePathStyle(true);
     }
-    return new S3Bucket(client.build(), small, endpoint, url);
+    return new S3Bucket(client.build(), endpoint, url);
   }
 
   private static AwsCredentialsProvider providerOf(Properties keys) {

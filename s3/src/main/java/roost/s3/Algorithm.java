@@ -1,22 +1,18 @@
 package roost.s3;
 
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
-import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 import roost.s3.Refusal.Code;
 import roost.wire.Crc;
+import roost.wire.Crc64Nvme;
+import roost.wire.S3Digests;
 
 /** The checksums that S3 clients may choose. */
 enum Algorithm {
@@ -101,57 +97,10 @@ enum Algorithm {
                 new BigInteger(1, first).longValue(),
                 new BigInteger(1, second).longValue(),
                 secondBytes);
-    return bytesOf(joined, first.length);
+    return S3Digests.bytesOf(joined, first.length);
   }
 
   MessageDigest start() {
-    try {
-      return switch (this) {
-        case CRC32 -> new CrcDigest(new java.util.zip.CRC32(), Integer.BYTES);
-        case CRC32C -> new CrcDigest(new CRC32C(), Integer.BYTES);
-        case CRC64NVME -> new CrcDigest(new Crc64Nvme(), Long.BYTES);
-        case SHA1, SHA256, SHA512, MD5 -> MessageDigest.getInstance(name());
-      };
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Every JDK has " + this, e);
-    }
-  }
-
-  private static byte[] bytesOf(long value, int length) {
-    byte[] all = ByteBuffer.allocate(Long.BYTES).putLong(value).array();
-    return Arrays.copyOfRange(all, Long.BYTES - length, Long.BYTES);
-  }
-
-  private static final class CrcDigest extends MessageDigest {
-    private final Checksum crc;
-    private final int length;
-
-    CrcDigest(Checksum crc, int length) {
-      super("CRC");
-      this.crc = crc;
-      this.length = length;
-    }
-
-    @Override
-    protected void engineUpdate(byte value) {
-      crc.update(value);
-    }
-
-    @Override
-    protected void engineUpdate(byte[] bytes, int offset, int count) {
-      crc.update(bytes, offset, count);
-    }
-
-    @Override
-    protected byte[] engineDigest() {
-      byte[] digest = bytesOf(crc.getValue(), length);
-      crc.reset();
-      return digest;
-    }
-
-    @Override
-    protected void engineReset() {
-      crc.reset();
-    }
+    return S3Digests.start(name());
   }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -25,6 +26,19 @@ import roost.system.web.Http;
 /** Imports from S3, and imports that follow their source's changes. */
 class BucketImportTest {
   private static final String SECRET = "not-for-anyone-else";
+  private static final String DIGITS = "123456789";
+  private static final String NO_MD5 = "0".repeat(32);
+
+  /** The checksums of {@link #DIGITS}, from the algorithms' own definitions and from Python. */
+  private static final Map<String, Map<String, String>> CHECKSUMS =
+      Map.of(
+          "crc32", Map.of("x-amz-checksum-crc32", "y/Q5Jg==", "ETag", NO_MD5),
+          "crc32c", Map.of("x-amz-checksum-crc32c", "4waSgw=="),
+          "crc64", Map.of("x-amz-checksum-crc64nvme", "rosUhgp5mIg="),
+          "sha256", Map.of("x-amz-checksum-sha256", "FeKw08M4keuw8e9gnsQZQgwg4yDOlMZfvIwzEkSOsiU="),
+          "etag", Map.of("ETag", "25f9e794323b453885f5181f1b624d0b"),
+          "even-parts", Map.of("x-amz-checksum-crc32", "+vEo6Q==-3"),
+          "uneven-parts", Map.of("ETag", "9d5d127d21d8fc5ba5b85db16883d1a1-3"));
 
   @TempDir static Path scratch;
   private static TestCluster cluster;
@@ -128,6 +142,40 @@ class BucketImportTest {
         assertThat(Files.readString(log, ISO_8859_1)).doesNotContain(SECRET);
       }
     }
+  }
+
+  private void putWithChecksums(String folder, int damagedAnswers) {
+    CHECKSUMS.forEach(
+        (name, headers) -> {
+          put(folder + name, DIGITS);
+          bucket.headers.put("in/" + folder + name, headers);
+          bucket.damaged.put("in/" + folder + name, damagedAnswers);
+        });
+    bucket.partSizes.put("in/" + folder + "even-parts", List.of(4, 4, 1));
+    bucket.partSizes.put("in/" + folder + "uneven-parts", List.of(3, 4, 2));
+  }
+
+  @Test
+  void anObjectThatFailsItsChecksumIsReadAgainAndNeverStoredSo() throws IOException {
+    putWithChecksums("sound/", 0);
+    putWithChecksums("once/", 1);
+    putWithChecksums("resumed/", 1);
+    CHECKSUMS.keySet().forEach(name -> bucket.breaking.add("in/resumed/" + name));
+    putWithChecksums("always/", Integer.MAX_VALUE);
+    Stream.of("kms", "opaque", "parts-untold").forEach(name -> put(name, DIGITS));
+    bucket.headers.put("in/kms", Map.of("ETag", NO_MD5, "x-amz-server-side-encryption", "aws:kms"));
+    bucket.headers.put("in/opaque", Map.of("ETag", NO_MD5 + "-1"));
+    bucket.damaged.put("in/opaque", 1);
+    bucket.headers.put("in/parts-untold", Map.of("ETag", NO_MD5 + "-2"));
+
+    Outcome outcome = importAs(ann, "/ann/sums");
+
+    assertThat(stored("/ann/sums"))
+        .allSatisfy((name, text) -> assertThat(text).as(name).isEqualTo(DIGITS))
+        .hasSize(3 * CHECKSUMS.size() + 3);
+    assertThat(outcome.exitCode()).isOne();
+    assertThat(outcome.err())
+        .contains("All are stored but 7", "always/crc64: its bytes don't fit the store's CRC64");
   }
 
   @Test

@@ -32,6 +32,14 @@ final class MadeUpBucket implements AutoCloseable {
   final Map<String, byte[]> changing = new ConcurrentHashMap<>();
   final Set<String> unlisted = ConcurrentHashMap.newKeySet();
   final Set<String> signers = ConcurrentHashMap.newKeySet();
+
+  /** How many more answers have a wrong bit. */
+  final Map<String, Integer> damaged = new ConcurrentHashMap<>();
+
+  /** For whole objects. An ETag among them is listed too. */
+  final Map<String, Map<String, String>> headers = new ConcurrentHashMap<>();
+
+  final Map<String, List<Integer>> partSizes = new ConcurrentHashMap<>();
   volatile boolean forgetsTokens;
   volatile boolean keysHaveExpired;
 
@@ -86,7 +94,7 @@ final class MadeUpBucket implements AutoCloseable {
       byte[] bytes = objects.get(key);
       page.append(
           "<Contents><Key>%s</Key><Size>%d</Size><ETag>%s</ETag><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
-              .formatted(URLEncoder.encode(key, UTF_8), bytes.length, tagOf(bytes)));
+              .formatted(URLEncoder.encode(key, UTF_8), bytes.length, tagOf(key)));
     }
     answer(exchange, 200, page.append("</ListBucketResult>").toString());
   }
@@ -95,17 +103,24 @@ final class MadeUpBucket implements AutoCloseable {
     byte[] bytes = objects.get(key);
     String wanted = exchange.getRequestHeaders().getFirst("If-Match");
     if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(bytes == null ? 404 : 200, -1);
+      head(exchange, key);
     } else if (keysHaveExpired) {
       answer(exchange, 400, "<Error><Code>ExpiredToken</Code></Error>");
     } else if (busy.remove(key)) {
       answer(exchange, 503, "<Error><Code>SlowDown</Code></Error>");
-    } else if (wanted != null && !wanted.equals(tagOf(bytes))) {
+    } else if (wanted != null && !wanted.equals(tagOf(key))) {
       answer(exchange, 412, "<Error><Code>PreconditionFailed</Code></Error>");
     } else {
       String range = exchange.getRequestHeaders().getFirst("Range");
       int start = range == null ? 0 : Integer.parseInt(range.replaceAll("\\D", ""));
-      exchange.getResponseHeaders().add("ETag", tagOf(bytes));
+      if (range == null && exchange.getRequestHeaders().containsKey("x-amz-checksum-mode")) {
+        headers.getOrDefault(key, Map.of()).forEach(exchange.getResponseHeaders()::set);
+      }
+      exchange.getResponseHeaders().set("ETag", tagOf(key));
+      if (damaged.merge(key, -1, Integer::sum) >= 0) {
+        bytes = bytes.clone();
+        bytes[start] ^= 1;
+      }
       exchange.sendResponseHeaders(range == null ? 200 : 206, bytes.length - start);
       byte[] next = changing.remove(key);
       if (next != null) {
@@ -117,8 +132,25 @@ final class MadeUpBucket implements AutoCloseable {
     }
   }
 
-  private static String tagOf(byte[] bytes) {
-    return "\"" + Arrays.hashCode(bytes) + "\"";
+  private void head(HttpExchange exchange, String key) throws IOException {
+    byte[] bytes = objects.get(key);
+    if (bytes != null) {
+      String query = exchange.getRequestURI().getQuery();
+      List<Integer> parts = partSizes.get(key);
+      int length = bytes.length;
+      if (query != null && parts != null) {
+        length = parts.get(Integer.parseInt(query.replace("partNumber=", "")) - 1);
+        exchange.getResponseHeaders().set("x-amz-mp-parts-count", "" + parts.size());
+      }
+      exchange.getResponseHeaders().set("Content-Length", "" + length);
+      exchange.getResponseHeaders().set("ETag", tagOf(key));
+    }
+    exchange.sendResponseHeaders(bytes == null ? 404 : 200, -1);
+  }
+
+  private String tagOf(String key) {
+    String madeUp = "" + Arrays.hashCode(objects.get(key));
+    return '"' + headers.getOrDefault(key, Map.of()).getOrDefault("ETag", madeUp) + '"';
   }
 
   private static void answer(HttpExchange exchange, int status, String xml) throws IOException {

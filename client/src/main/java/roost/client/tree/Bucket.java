@@ -7,6 +7,8 @@ import java.time.Instant;
 
 /** The objects below one prefix of an object store. Keys are relative to it. Thread-safe. */
 public interface Bucket extends Closeable {
+  String CHANGED = "it changed during the import, and was left for the next one";
+
   /**
    * An object, as it was listed.
    *
@@ -19,6 +21,15 @@ public interface Bucket extends Closeable {
     private static final long serialVersionUID = 1;
 
     public Outage(String message) {
+      super(message);
+    }
+  }
+
+  /** An object's bytes have failed its checksum. Another reading may pass. */
+  final class Damaged extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public Damaged(String message) {
       super(message);
     }
   }
@@ -51,6 +62,9 @@ public interface Bucket extends Closeable {
 
   boolean has(String key) throws IOException;
 
-  /** The stream gives all of this version's bytes from a position on, or fails. */
-  InputStream read(Item item, long start) throws IOException;
+  /** Whether this version is still the one at its key. */
+  boolean stillHas(Item item) throws IOException;
+
+  /** The stream gives all of this version's bytes, and fails at their end if they are damaged. */
+  InputStream read(Item item) throws IOException;
 }

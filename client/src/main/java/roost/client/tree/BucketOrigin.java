@@ -119,7 +119,10 @@ record BucketOrigin(Bucket bucket, String path) implements Origin {
 
       @Override
       public ReadableByteChannel open(long start) throws IOException {
-        return Channels.newChannel(bucket.read(itemOf(entry), start));
+        if (start != 0) {
+          throw new IllegalArgumentException("Only a whole object can be checked");
+        }
+        return Channels.newChannel(bucket.read(itemOf(entry)));
       }
 
       // Its bytes came from one version, whatever has become of that since.
@@ -135,7 +138,7 @@ record BucketOrigin(Bucket bucket, String path) implements Origin {
 
   @Override
   public InputStream open(ImportEntry entry) throws IOException {
-    return bucket.read(itemOf(entry), 0);
+    return bucket.read(itemOf(entry));
   }
 
   private Bucket.Item itemOf(ImportEntry entry) {

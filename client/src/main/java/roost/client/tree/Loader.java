@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import roost.client.Progress;
 import roost.client.cluster.Pause;
 import roost.client.cluster.RoostPaths;
@@ -20,6 +21,8 @@ import roost.wire.proto.WorkerInfo;
 
 /** Writes planned loads of local files to their workers, and hands them to the committer. */
 record Loader(Heads heads, Committer committer, Skips skips, Progress progress) {
+  private static final int MOST_READINGS = 3;
+
   /** Finds the worker that a {@link Spread} knows by its number. */
   interface Heads {
     WorkerInfo get(int worker) throws IOException;
@@ -32,7 +35,11 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
     final String reason;
 
     Unreadable(String reason) {
-      super(reason);
+      this(reason, null);
+    }
+
+    private Unreadable(String reason, @Nullable IOException cause) {
+      super(reason, cause);
       this.reason = reason;
     }
 
@@ -42,7 +49,7 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
       if (cause instanceof Bucket.Outage) {
         throw cause;
       }
-      return new Unreadable(Skips.reason(cause));
+      return new Unreadable(Skips.reason(cause), cause);
     }
   }
 
@@ -81,12 +88,9 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
           continue;
         }
         try {
-          copy(file.source(), 0, Long.MAX_VALUE, lane, progress);
-          checkUnchanged(file.source());
+          drafts.add(writeWhole(file.source(), lane));
           copied.add(file);
-          drafts.add(lane.endFile());
         } catch (Unreadable e) {
-          lane.endFile();
           skips.add(file.source().name(), e.reason);
           folders.add(RoostPaths.parent(file.target()));
         }
@@ -99,6 +103,21 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
       files.add(file.source().stamp(drafts.get(i).named(file.target())));
     }
     committer.add(new Synced(files, folders, batch));
+  }
+
+  private Draft writeWhole(Source file, Lane lane) throws IOException, Unreadable {
+    for (int readings = 1; ; readings++) {
+      try {
+        copy(file, 0, Long.MAX_VALUE, lane, progress);
+        checkUnchanged(file);
+        return lane.endFile();
+      } catch (Unreadable e) {
+        lane.endFile();
+        if (readings == MOST_READINGS || !(e.getCause() instanceof Bucket.Damaged)) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** One job for each piece. The one that ends last joins them up. */

@@ -34,7 +34,7 @@ record SteadyFile(Source.OnDisk found) implements Source {
   }
 
   private static IOException changed() {
-    return new IOException("it changed during the import, and was left for the next one");
+    return new IOException(Bucket.CHANGED);
   }
 
   @Override

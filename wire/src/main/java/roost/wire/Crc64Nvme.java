@@ -1,12 +1,12 @@
-package roost.s3;
+package roost.wire;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.Checksum;
 
 /** CRC-64/NVME, eight bytes at a time. The JDK lacks it, and Amazon's needs native code. */
-final class Crc64Nvme implements Checksum {
-  static final long POLYNOMIAL = 0x9A6C9329AC4BC9B5L;
+public final class Crc64Nvme implements Checksum {
+  public static final long POLYNOMIAL = 0x9A6C9329AC4BC9B5L;
 
   /** At {@code 256 * n + value}: the remainder of a byte that n zero bytes follow. */
   private static final long[] TABLE = new long[256 * Long.BYTES];
