@@ -9,8 +9,10 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,7 @@ import roost.client.tree.ImportEntry;
 import roost.client.tree.ImportSource;
 import roost.client.tree.TreeImport;
 import roost.client.tree.UnfinishedFiles;
+import roost.client.tree.Vanished;
 import roost.testing.KnownBug;
 
 class ImporterTest extends ClusterTestBase {
@@ -198,6 +201,37 @@ class ImporterTest extends ClusterTestBase {
     date(source.resolve("f"), "2301-01-01");
     assertThat(deal()).isEmpty();
     assertThat(problems).singleElement().asString().contains("has changed");
+  }
+
+  @Test
+  void aVanishedFileFromBeforeTheTagsIsNamed() throws IOException {
+    Path gone = file("gone");
+    file("kept");
+    importer().copy(deal().iterator(), 0, 1, 0);
+    Files.delete(gone);
+
+    Vanished vanished = importer().vanished();
+    vanished.list(Set.of(), (_, path, tag) -> assertThat(vanished.remove(path, tag, 1)).isFalse());
+
+    assertThat(problems).singleElement().asString().contains("/t/gone stays");
+  }
+
+  @Test
+  void beforeFormat8TheSourceIsLookedAtAgainBeforeACommit() throws IOException {
+    Path withdrawn = file("withdrawn");
+    Progress withdrawing =
+        new Progress() {
+          @Override
+          public void skipped(String problem) {
+            assertThat(withdrawn.toFile().delete() || Files.notExists(withdrawn)).isTrue();
+          }
+        };
+    List<ImportEntry> share = deal();
+    share.add(new ImportEntry("/t/withdrawn.later", false, 1, Instant.EPOCH));
+
+    client.importer(ImportSource.of(source), "/t", withdrawing).copy(share.iterator(), 0, 1, 0);
+
+    assertThat(cluster.meta.entries).doesNotContainKey("/t/withdrawn");
   }
 
   /** Java can't set such a time. */

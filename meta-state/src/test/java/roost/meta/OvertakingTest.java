@@ -14,10 +14,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import roost.wire.JobTrust;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.Empty;
+import roost.wire.proto.JobSpec;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Replaces;
 import roost.wire.proto.Withdraw;
@@ -214,6 +216,24 @@ class OvertakingTest {
 
     log.apply(slow);
     assertThat(log.paths()).contains("/d/sub/new");
+  }
+
+  @Test
+  void anImportIsHeldBackByTheStartOfAnother() throws IOException {
+    Command slow = heldUp(createFiles(log.file("/d/withdrawn", 5)));
+    log.submit(JobSpec.newBuilder().setJobClass(JobTrust.IMPORT).addArgs("/mnt").addArgs("/d"));
+
+    assertThat(log.apply(slow).getOvertaken()).isTrue();
+  }
+
+  @Test
+  void anImportReplacesNoFileThatCameAfterItsLookUp() throws IOException {
+    Command.Builder update = createFiles(log.file("/d/new", 5));
+    update.getCreateFilesBuilder().setUpdatesImport(true);
+    Command slow = heldUp(update);
+    log.put("/d/new");
+
+    assertThat(log.apply(slow).getOvertaken()).isTrue();
   }
 
   private Command heldUp(Command.Builder command) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.wire.JobTrust;
 import roost.wire.proto.Command;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
@@ -54,6 +55,14 @@ class RetriesTest {
     assertThat(retry).isEqualTo(first.toBuilder().setJoined(true).build());
     assertThat(log.jobChanges).containsExactly(first);
     assertThat(log.liveBytes()).isEqualTo(live + unrelated);
+  }
+
+  @Test
+  void anImportJoinsNoOtherSinceItsSourceMayHaveChanged() throws IOException {
+    JobSpec.Builder spec = JobSpec.newBuilder().setJobClass(JobTrust.IMPORT).setOutput("/report");
+    log.submit(spec.addArgs("/mnt").addArgs("/in"));
+
+    assertRefused(ALREADY_EXISTS, "changed in the source", () -> log.submit(spec));
   }
 
   @Test

@@ -2,12 +2,14 @@ package roost.system;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.temporal.ChronoUnit.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,8 +22,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.client.ListedFile;
 import roost.client.RoostClient;
+import roost.client.cluster.Namespace;
 import roost.system.TestCluster.Outcome;
 import roost.system.web.Http;
+import roost.wire.proto.FileData;
 
 /** Imports from S3, and imports that follow their source's changes. */
 class BucketImportTest {
@@ -263,21 +267,103 @@ class BucketImportTest {
   }
 
   @Test
-  void aFolderIsFollowedTooUnlessPartOfItCannotBeListed(@TempDir Path source) throws IOException {
-    for (String name : new String[] {"changed", "gone", "later"}) {
-      Files.writeString(source.resolve(name), "one");
-    }
+  void aFolderIsFollowedTooAndWhatCannotBeLookedForStays(@TempDir Path folder) throws IOException {
+    Path source = folder.resolve("source");
+    write(folder, "mount/far");
+    write(source, "changed", "gone", "later", "now-a-folder", "now-a-file/x");
+    Files.createSymbolicLink(source.resolve("mounted"), folder.resolve("mount"));
     cluster.ok("import", source, "/local");
     Files.writeString(source.resolve("changed"), "three");
     Files.delete(source.resolve("gone"));
 
     cluster.ok("import", source, "/local", "--update", "--delete");
-    assertThat(stored("/local")).isEqualTo(Map.of("changed", "three", "later", "one"));
+    assertThat(stored("/local"))
+        .containsEntry("changed", "three")
+        .doesNotContainKey("gone")
+        .hasSize(5);
 
-    Files.delete(source.resolve("later"));
-    Files.createSymbolicLink(source.resolve("unmounted"), source.resolve("nothing"));
+    for (String name : List.of("later", "now-a-folder", "now-a-file/x", "now-a-file")) {
+      Files.delete(source.resolve(name));
+    }
+    write(source, "now-a-folder/x", "now-a-file");
+    Files.move(folder.resolve("mount"), folder.resolve("away"));
     assertThat(cluster.roost("import", source, "/local", "--delete").err())
-        .contains("removed nothing");
-    assertThat(stored("/local")).containsKey("later");
+        .contains("mounted/far: its copy stays");
+    assertThat(stored("/local")).containsOnlyKeys("changed", "mounted/far");
+  }
+
+  @Test
+  void deleteSparesWhatIsExcludedUnderAnyName(@TempDir Path source) throws IOException {
+    write(source, "kept", "batch/a");
+    Files.createSymbolicLink(source.resolve("latest"), Path.of("batch"));
+    cluster.ok("import", source, "/excluded");
+    Files.delete(source.resolve("batch/a"));
+
+    cluster.ok("import", source, "/excluded", "--delete", "--exclude=batch");
+
+    assertThat(stored("/excluded")).containsOnlyKeys("kept", "batch/a", "latest/a");
+  }
+
+  @Test
+  void deleteNamesAFileThatWasMovedToItsPathAndTakesOneThatWasRestored(@TempDir Path source)
+      throws IOException {
+    write(source, "moved");
+    cluster.ok("import", source, "/incoming");
+    Files.delete(source.resolve("moved"));
+    write(source, "kept", "restored");
+    cluster.ok("import", source, "/cohort");
+    cluster.ok("mv", "/incoming/moved", "/cohort/moved");
+    cluster.ok("rm", "/cohort/restored");
+    cluster.ok("restore", "/cohort/restored");
+    Files.delete(source.resolve("restored"));
+
+    Outcome outcome = cluster.roost("import", source, "/cohort", "--delete");
+
+    assertThat(stored("/cohort")).containsOnlyKeys("kept", "moved");
+    assertThat(outcome.err()).contains("All are stored but 1", "/cohort/moved stays");
+  }
+
+  @Test
+  void aSlowImportUndoesNothingOfALaterOne() throws Exception {
+    Stream.of("b.changed", "b.removed").forEach(name -> put(name, "one"));
+    assertThat(importAs(ann, "/ann/two").exitCode()).isZero();
+    Stream.of("b.changed", "b.removed", "b.new", "b.passing", "b.slow")
+        .forEach(name -> put(name, "two"));
+    bucket.stalled = "SLOW in/b.slow";
+    String[] flags = {"--update", "--delete"};
+    String[] detached = {"--update", "--delete", "--detach", "--report=/ann/two-report"};
+    String first = importAs(annWith("SLOW"), "/ann/two", detached).out().strip();
+    bucket.hasStalled.await();
+    Stream.of("b.changed", "b.new").forEach(name -> put(name, "three"));
+    Stream.of("in/b.removed", "in/b.passing").forEach(bucket.objects::remove);
+
+    assertThat(importAs(ann, "/ann/two", flags).exitCode()).isZero();
+    bucket.goesOn.countDown();
+
+    assertThat(ann.roost("job", "wait", first).err()).contains("succeeded");
+    assertThat(stored("/ann/two"))
+        .isEqualTo(Map.of("b.changed", "three", "b.new", "three", "b.slow", "two"));
+  }
+
+  @Test
+  void anIndexFromTheSameSecondIsNoOlderThanItsFile() throws IOException {
+    IntStream.range(0, 9).forEach(i -> put("f" + i, "bytes " + i));
+    assertThat(importAs(ann, "/ann/times").exitCode()).isZero();
+
+    try (RoostClient client = cluster.client()) {
+      for (int i = 0; i < 9; i++) {
+        FileData file = new Namespace(client.meta()).look("/ann/times/f" + i).getEntry().getData();
+        assertThat(Instant.EPOCH.plusNanos(file.getSourceModifiedNanos()).truncatedTo(MILLIS))
+            .isEqualTo("2020-01-01T00:00:00Z");
+      }
+    }
+    assertThat(importAs(ann, "/ann/times").exitCode()).isZero();
+  }
+
+  private static void write(Path folder, String... names) throws IOException {
+    for (String name : names) {
+      Files.createDirectories(folder.resolve(name).resolveSibling(""));
+      Files.writeString(folder.resolve(name), "one");
+    }
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
@@ -17,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 
 /** An S3 store with the one bucket b, short pages, and faults on order. It checks no signature. */
@@ -40,6 +42,12 @@ final class MadeUpBucket implements AutoCloseable {
   final Map<String, Map<String, String>> headers = new ConcurrentHashMap<>();
 
   final Map<String, List<Integer>> partSizes = new ConcurrentHashMap<>();
+
+  /** A signer and a key, whose reads wait. */
+  volatile String stalled = "";
+
+  final CountDownLatch hasStalled = new CountDownLatch(1);
+  final CountDownLatch goesOn = new CountDownLatch(1);
   volatile boolean forgetsTokens;
   volatile boolean keysHaveExpired;
 
@@ -59,13 +67,21 @@ final class MadeUpBucket implements AutoCloseable {
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
       String signature = exchange.getRequestHeaders().getFirst("Authorization");
-      signers.add(signature == null ? "" : signature.replaceAll(".*Credential=(\\w+).*", "$1"));
+      String signer = signature == null ? "" : signature.replaceAll(".*Credential=(\\w+).*", "$1");
+      signers.add(signer);
       String path = exchange.getRequestURI().getPath();
       if (path.length() <= "/b/".length()) {
         list(exchange);
       } else {
-        get(exchange, path.substring("/b/".length()));
+        String key = path.substring("/b/".length());
+        if (stalled.equals(signer + " " + key)) {
+          hasStalled.countDown();
+          goesOn.await();
+        }
+        get(exchange, key);
       }
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
     }
   }
 
@@ -104,6 +120,8 @@ final class MadeUpBucket implements AutoCloseable {
     String wanted = exchange.getRequestHeaders().getFirst("If-Match");
     if (exchange.getRequestMethod().equals("HEAD")) {
       head(exchange, key);
+    } else if (bytes == null) {
+      answer(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
     } else if (keysHaveExpired) {
       answer(exchange, 400, "<Error><Code>ExpiredToken</Code></Error>");
     } else if (busy.remove(key)) {
@@ -161,6 +179,7 @@ final class MadeUpBucket implements AutoCloseable {
 
   @Override
   public void close() {
+    goesOn.countDown();
     server.stop(0);
   }
 }

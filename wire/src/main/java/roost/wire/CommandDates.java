@@ -41,7 +41,10 @@ final class CommandDates {
     this.rpc = rpc;
   }
 
-  /** The tries of one command, of which one at most is applied. */
+  /**
+   * The tries of one command, of which one at most is applied. If it comes with {@code wanted_at},
+   * its conditions are known to have held at that index.
+   */
   MetaClient.Attempt<Reply> tries(Command.Builder command, Asker asker) {
     return new Tries(command, asker);
   }
@@ -87,11 +90,12 @@ final class CommandDates {
     private boolean mayBeApplied;
 
     /** Lasts until a try is held back, since the command's own effect could fail its conditions. */
-    private @Nullable Reading checked;
+    private @Nullable Long checkedAt;
 
     Tries(Command.Builder draft, Asker asker) {
       this.asker = asker;
       this.draft = draft;
+      checkedAt = draft.getWantedAt() == 0 ? null : draft.getWantedAt();
     }
 
     @Override
@@ -131,9 +135,9 @@ final class CommandDates {
     private Reply send(String address) throws IOException {
       // In this order, so that whatever follows the asker's giving up lies beyond the reading.
       Reading reading = reading(address);
-      if (checked == null) {
+      if (checkedAt == null) {
         asker.requireConditions();
-        checked = reading;
+        checkedAt = reading.logIndex;
       }
       asker.requireWaiting();
       if (dated == null) {
@@ -141,11 +145,11 @@ final class CommandDates {
             draft.setId(ByteString.copyFrom(Nonces.next())).setLogMillis(reading.logMillis).build();
       }
       try {
-        Command wanted = dated.toBuilder().setWantedAt(checked.logIndex).build();
+        Command wanted = dated.toBuilder().setWantedAt(checkedAt).build();
         Reply reply = rpc.call(address, MetaMethods.MUTATE, wanted, MetaClient.MEMBER_TIMEOUT);
         learn(reply);
         if (reply.getOvertaken()) {
-          checked = null;
+          checkedAt = null;
         }
         return reply;
       } catch (RoostException e) {

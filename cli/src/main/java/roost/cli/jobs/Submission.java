@@ -13,6 +13,7 @@ import picocli.CommandLine.Spec;
 import roost.client.MemoryFile;
 import roost.client.RoostClient;
 import roost.client.jobs.JobClient;
+import roost.runner.imports.ImportJob;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
@@ -66,6 +67,13 @@ final class Submission {
               .toEpochMilli());
     }
     JobRecord record = new JobClient(client).submit(whole.build(), attachments, List.of(inMemory));
+    if (record.getJoined() && spec.getJobClass().equals(ImportJob.class.getName())) {
+      // From format 8 on, the cluster refuses this itself.
+      throw new RoostException(
+          ErrorCode.ALREADY_EXISTS,
+          "Job %d is already making %s, and may miss new files. Wait for it, or choose another report"
+              .formatted(record.getId(), spec.getOutput()));
+    }
     if (record.getJoined()) {
       System.err.println("Joined job " + record.getId() + ", which is already doing the same.");
     }

@@ -2,6 +2,7 @@ package roost.client.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Set;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
@@ -40,5 +41,15 @@ public final class RoostPaths {
   /** What follows the folder and its slash in a path below it. */
   public static String below(String folder, String path) {
     return path.substring(folder.equals("/") ? 1 : folder.length() + 1);
+  }
+
+  /** Whether the path, or a folder above it other than the root, is among these. */
+  public static boolean isAtOrBelowAny(Set<String> paths, String path) {
+    for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
+      if (paths.contains(path.substring(0, end))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -1,6 +1,7 @@
 package roost.client.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +23,7 @@ import roost.wire.proto.NamedFile;
 /** Objects, which land below {@code path} as if each slash in a key ended a folder's name. */
 record BucketOrigin(Bucket bucket, String path) implements Origin {
   private static final int NANOS_A_SECOND = 1_000_000_000;
+  private static final int NANOS_A_MILLISECOND = 1_000_000;
 
   @Override
   public void requirePresent() throws IOException {
@@ -36,8 +38,9 @@ record BucketOrigin(Bucket bucket, String path) implements Origin {
   }
 
   @Override
-  public boolean walk(List<Path> excluded, Progress progress, Waves waves) throws IOException {
-    Set<String> unwanted = excluded.stream().map(Path::toString).collect(Collectors.toSet());
+  public Set<String> walk(List<Path> excluded, Progress progress, Waves waves) throws IOException {
+    Set<String> unwanted =
+        excluded.stream().map(key -> targetOf(key.toString())).collect(Collectors.toSet());
     Skips skips = new Skips(progress);
     List<ImportEntry> wave = new ArrayList<>();
     bucket.list(
@@ -47,7 +50,7 @@ record BucketOrigin(Bucket bucket, String path) implements Origin {
           if (item.key().isEmpty() && item.size() == 0) {
             return;
           }
-          if (isAtOrBelowAny(unwanted, name)) {
+          if (RoostPaths.isAtOrBelowAny(unwanted, targetOf(name))) {
             progress.addCopied(0);
           } else if (!isPath(targetOf(name)) || name.isEmpty()) {
             skips.add(bucket.url() + item.key(), "its key is no valid path");
@@ -62,16 +65,7 @@ record BucketOrigin(Bucket bucket, String path) implements Origin {
           }
         });
     waves.accept(wave);
-    return true;
-  }
-
-  private static boolean isAtOrBelowAny(Set<String> folders, String key) {
-    for (int end = key.length(); end > 0; end = key.lastIndexOf('/', end - 1)) {
-      if (folders.contains(key.substring(0, end))) {
-        return true;
-      }
-    }
-    return false;
+    return unwanted;
   }
 
   /** No key is too long for a name. */
@@ -89,6 +83,13 @@ record BucketOrigin(Bucket bucket, String path) implements Origin {
     int hash = UUID.nameUUIDFromBytes(item.version().getBytes(UTF_8)).hashCode();
     return Instant.ofEpochSecond(
         item.modified().getEpochSecond(), Math.floorMod(hash, NANOS_A_SECOND));
+  }
+
+  /** The mount shows milliseconds, in which an index would be older than its file by chance. */
+  @Override
+  public long shownTimeOf(ImportEntry entry) {
+    Instant time = entry.modified();
+    return ImportEntry.stampOf(time.with(NANO_OF_SECOND, time.getNano() % NANOS_A_MILLISECOND));
   }
 
   private String targetOf(String key) {
@@ -143,6 +144,13 @@ record BucketOrigin(Bucket bucket, String path) implements Origin {
 
   private Bucket.Item itemOf(ImportEntry entry) {
     return new Bucket.Item(keyOf(entry.target()), entry.size(), entry.modified(), entry.version());
+  }
+
+  @Override
+  public void requireCurrent(ImportEntry entry) throws IOException {
+    if (!bucket.stillHas(itemOf(entry))) {
+      throw new IOException(Bucket.CHANGED);
+    }
   }
 
   @Override

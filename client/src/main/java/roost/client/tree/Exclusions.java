@@ -11,6 +11,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import roost.client.Progress;
 import roost.client.cluster.Pause;
 import roost.folders.SymbolicLinks;
@@ -37,6 +39,8 @@ final class Exclusions {
    */
   private final Set<Object> fileKeys = new HashSet<>();
 
+  private final Set<Path> otherNames = ConcurrentHashMap.newKeySet();
+
   private Exclusions() {}
 
   /** Looks through all that is excluded, which is given relative to the source. */
@@ -56,11 +60,22 @@ final class Exclusions {
     return named.contains(path);
   }
 
+  /** The given paths, and the other names that it was asked about. */
+  List<Path> met() {
+    return Stream.concat(named.stream(), otherNames.stream()).toList();
+  }
+
   /** Whether this is another name of something excluded. */
   boolean covers(Path path, BasicFileAttributes found, Skips skips) throws IOException {
-    if (named.isEmpty()) {
-      return false;
+    boolean covered = !named.isEmpty() && isOtherName(path, found, skips);
+    if (covered) {
+      otherNames.add(path);
     }
+    return covered;
+  }
+
+  private boolean isOtherName(Path path, BasicFileAttributes found, Skips skips)
+      throws IOException {
     Path real = path.toRealPath();
     Set<Path> links = new HashSet<>();
     addLinksFollowed(path.toAbsolutePath(), links);

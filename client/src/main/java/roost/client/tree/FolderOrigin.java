@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import roost.client.Progress;
 import roost.client.cluster.RoostPaths;
 
@@ -36,7 +38,7 @@ record FolderOrigin(Path root, String path) implements Origin {
   }
 
   @Override
-  public boolean walk(List<Path> excluded, Progress progress, Waves waves) throws IOException {
+  public Set<String> walk(List<Path> excluded, Progress progress, Waves waves) throws IOException {
     Skips skips = new Skips(progress);
     Exclusions unwanted = Exclusions.of(root, excluded, progress);
     try (LocalWalk walk = new LocalWalk(root, unwanted, path, WALK_THREADS, skips, progress)) {
@@ -44,7 +46,9 @@ record FolderOrigin(Path root, String path) implements Origin {
         waves.accept(wave.stream().map(ImportEntry::of).toList());
       }
     }
-    return skips.isEmpty();
+    return unwanted.met().stream()
+        .map(file -> RoostPaths.child(path, root.relativize(file).toString()))
+        .collect(Collectors.toSet());
   }
 
   @Override
@@ -69,8 +73,24 @@ record FolderOrigin(Path root, String path) implements Origin {
   }
 
   @Override
-  public boolean lacks(String target) {
-    return Files.notExists(fileOf(target), NOFOLLOW_LINKS);
+  public void requireCurrent(ImportEntry entry) throws IOException {
+    sourceOf(entry).checkUnchanged();
+  }
+
+  /** A link to nothing may lead into a mount that is away, so nothing is known of what it held. */
+  @Override
+  public boolean lacks(String target) throws IOException {
+    Path step = root;
+    for (Path name : root.relativize(fileOf(target))) {
+      if (!LocalWalk.attributes(step).isDirectory()) {
+        return true;
+      }
+      step = step.resolve(name);
+      if (Files.notExists(step, NOFOLLOW_LINKS)) {
+        return true;
+      }
+    }
+    return LocalWalk.attributes(step).isDirectory();
   }
 
   private Path fileOf(String target) {

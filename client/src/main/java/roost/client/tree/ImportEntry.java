@@ -44,15 +44,21 @@ public record ImportEntry(
     return time.getEpochSecond() * 1_000_000_000L + time.getNano();
   }
 
+  long stamp() {
+    return stampOf(modified);
+  }
+
   /** How it differs from what holds its path. Null if kind, size and stored time all agree. */
-  @Nullable String differenceFrom(Entry stored) {
+  @Nullable String differenceFrom(Entry stored, long shownTime) {
     if (!stored.getPath().equals(target) || stored.getFolder() != folder) {
       String kind = stored.getFolder() ? "folder" : "file";
       return "the " + kind + " " + stored.getPath() + " is in its way";
     }
     FileData data = stored.getData();
     boolean otherTime =
-        data.hasSourceModifiedNanos() && data.getSourceModifiedNanos() != stampOf(modified);
+        data.hasSourceModifiedNanos()
+            && data.getSourceModifiedNanos() != stamp()
+            && data.getSourceModifiedNanos() != shownTime;
     return !folder && (data.getSize() != size || otherTime) ? changed() : null;
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import roost.client.Progress;
 
 /** What an import copies. Its files are known by their paths in Roost. Thread-safe. */
@@ -19,8 +20,8 @@ interface Origin {
   /** Whether it has a file or folder of this name. */
   boolean holds(Path relative) throws IOException;
 
-  /** Shows all but the excluded, and returns whether no part has resisted listing. */
-  boolean walk(List<Path> excluded, Progress progress, Waves waves) throws IOException;
+  /** Shows all but the excluded, and returns the targets of those, under all their names. */
+  Set<String> walk(List<Path> excluded, Progress progress, Waves waves) throws IOException;
 
   /** For messages. */
   String nameOf(String target);
@@ -33,6 +34,14 @@ interface Origin {
 
   InputStream open(ImportEntry entry) throws IOException;
 
-  /** Looks again, and says so only if that is certain. */
+  /** Looks again, and fails unless the file is still as it was found. */
+  void requireCurrent(ImportEntry entry) throws IOException;
+
+  /** The time that a file gets in place of its stamp from format 8 on. Both stand for it. */
+  default long shownTimeOf(ImportEntry entry) {
+    return entry.stamp();
+  }
+
+  /** Looks again whether no file has this name. Fails if it can't tell. */
   boolean lacks(String target) throws IOException;
 }

@@ -44,10 +44,6 @@ final class Skips {
     progress.skipped(problem);
   }
 
-  synchronized boolean isEmpty() {
-    return count == 0;
-  }
-
   synchronized void failIfAny() throws RoostException {
     if (count > 0) {
       throw new RoostException(

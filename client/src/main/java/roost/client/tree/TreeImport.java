@@ -13,23 +13,15 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import roost.client.FileNames;
 import roost.client.Progress;
-import roost.client.cluster.EntryStream;
 import roost.client.cluster.Namespace;
 import roost.client.cluster.RoostPaths;
 import roost.client.cluster.Workers;
 import roost.client.write.Batch;
 import roost.client.write.BlockWriter;
-import roost.wire.Numbers;
-import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
-import roost.wire.proto.Entry;
-import roost.wire.proto.ErrorCode;
-import roost.wire.proto.NamedFile;
-import roost.wire.proto.Remove;
 import roost.wire.proto.Usage;
 import roost.wire.proto.WorkerInfo;
 
@@ -48,7 +40,6 @@ public final class TreeImport {
   private static final long BYTES_PER_LOOK_UP = 1 << 30;
 
   private static final Duration COMMIT_EVERY = Duration.ofSeconds(5);
-  private static final int MOST_CLASHES = 16;
 
   /** Takes the files that have to be read. */
   public interface Shares {
@@ -59,8 +50,8 @@ public final class TreeImport {
       add(share, entry);
     }
 
-    /** Any file of the source, by its tag. */
-    default void found(long tag) throws IOException {}
+    /** Any file of the source, by the key that {@link Vanished#list} gives its copy. */
+    default void found(long key) throws IOException {}
 
     /** A file that is not new, but that its share must compare with the stored bytes. */
     default void addUndated(int share, ImportEntry entry) throws IOException {
@@ -68,13 +59,9 @@ public final class TreeImport {
     }
   }
 
-  /** Takes the stored files that came from the source. */
-  public interface Tagged {
-    void accept(long tag, String path) throws IOException;
-  }
-
   private final Namespace namespace;
   private final Unstored unstored;
+  private final Vanished vanished;
   private final Workers workers;
   private final BlockWriter writer;
   private final Origin origin;
@@ -102,6 +89,7 @@ public final class TreeImport {
     origin = source.landingAt.apply(path);
     skips = new Skips(progress);
     unstored = new Unstored(namespace, stored, origin, path, skips, progress);
+    vanished = new Vanished(namespace, origin, path, skips, progress);
   }
 
   /** Fails if the source isn't there, or is empty. */
@@ -122,25 +110,26 @@ public final class TreeImport {
   }
 
   /**
-   * Walks the source, and deals what is new into this many shares of equal bytes. Returns whether
-   * it could list all of it.
+   * Walks the source, and deals what is new into this many shares of equal bytes. Returns the
+   * targets of what is excluded, under all its names.
    *
    * @param excluded files and folders to pass over, relative to the source
    */
-  public boolean deal(int count, List<Path> excluded, Shares shares) throws IOException {
+  public Set<String> deal(int count, List<Path> excluded, Shares shares) throws IOException {
     Spread spread = Spread.ofWholeFiles(count);
+    ImportTags keys = new ImportTags(origin);
     return origin.walk(
         excluded,
         progress,
         wave -> {
           for (ImportEntry entry : wave) {
             if (tags && !entry.folder()) {
-              shares.found(unstored.tagOf(entry.target()));
+              shares.found(keys.ofSource(entry.target()));
             }
           }
-          Unstored.Open<ImportEntry> open = unstored.lookUp(wave, Function.identity());
-          hand(finishedAmong(open.free()), spread, shares);
-          hand(finishedAmong(open.changed()), spread, shares::addChanged);
+          Unstored.Open open = unstored.lookUp(wave);
+          hand(finishedAmong(open.entries(false)), spread, shares);
+          hand(finishedAmong(open.entries(true)), spread, shares::addChanged);
           hand(open.undated(), spread, shares::addUndated);
         });
   }
@@ -184,48 +173,11 @@ public final class TreeImport {
    */
   public void tagFiles(boolean updates) {
     tags = true;
-    unstored.updates(updates);
+    unstored.tagFiles(updates);
   }
 
-  /** Shows the files that imports from this source have stored, and that are still there. */
-  public void listOwn(Tagged files) throws IOException {
-    if (namespace.folderAt(path) == null) {
-      return;
-    }
-    try (EntryStream entries = namespace.list(path, true, true)) {
-      for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
-        progress.addCopied(0);
-        if (unstored.isOwn(entry)) {
-          files.accept(entry.getData().getImportSource(), entry.getPath());
-        }
-      }
-    }
-  }
-
-  /**
-   * Puts such a file in the trash, if the source lacks it at a second look too. Returns whether it
-   * has gone, whichever attempt removed it.
-   */
-  public boolean removeIfVanished(String target, long job) throws IOException {
-    progress.addCopied(0);
-    if (!origin.lacks(target)) {
-      return false;
-    }
-    Remove.Builder remove = Remove.newBuilder().setPath(target).setToTrash(true).setJob(job);
-    try {
-      commits.incrementAndGet();
-      namespace
-          .meta()
-          .mutate(Command.newBuilder().setRemove(remove.setImportSource(unstored.tagOf(target))));
-    } catch (RoostException e) {
-      if (e.code() == ErrorCode.DENIED) {
-        skips.add(origin.nameOf(target), "it has vanished, but its copy stays. " + e.getMessage());
-        return false;
-      } else if (e.code() != ErrorCode.NOT_FOUND) {
-        throw e;
-      }
-    }
-    return true;
+  public Vanished vanished() {
+    return vanished;
   }
 
   /** Whether to store again what was purged from below the target. */
@@ -251,16 +203,15 @@ public final class TreeImport {
       throws IOException {
     Queue<ImportEntry> taken = new ArrayDeque<>();
     ShareHeads heads = new ShareHeads(place, places);
-    Committer.Naming naming =
-        (batch, files, folders) ->
-            nameUnstored(job, batch, files.stream().map(this::tagged).toList(), folders);
+    CreateFiles blank = unstored.guardedByPurges().setJob(job).build();
+    ImportNaming naming = new ImportNaming(unstored, origin, skips, progress, blank, commits);
     try (Batch all = writer.batch();
         Committer committer = new Committer(writer, progress, COMMIT_EVERY, naming)) {
       new WaveDriver(
               Spread.ofWholeFiles(1),
               new Loader(unused -> heads.next(liveHeads()), committer, skips, progress),
               origin instanceof BucketOrigin ? LANES_FROM_A_BUCKET : LANES)
-          .load(() -> nextWave(share, taken), all);
+          .load(() -> nextWave(share, taken, naming), all);
       crossRackBytes += all.crossRackBytes();
     }
   }
@@ -278,7 +229,7 @@ public final class TreeImport {
   /** Counts look-ups and commits as calls, and only those copies that ran to their end. */
   public Usage usage() {
     return Usage.newBuilder()
-        .setMetadataCalls(commits.get() + unstored.lookUps())
+        .setMetadataCalls(commits.get() + unstored.lookUps() + vanished.calls())
         .setCrossRackOutput(crossRackBytes)
         .build();
   }
@@ -289,7 +240,8 @@ public final class TreeImport {
   }
 
   /** {@code taken} holds the entry that the last wave has left for this one. */
-  private List<LocalFile> nextWave(Iterator<ImportEntry> share, Queue<ImportEntry> taken)
+  private List<LocalFile> nextWave(
+      Iterator<ImportEntry> share, Queue<ImportEntry> taken, ImportNaming naming)
       throws IOException {
     List<LocalFile> wave = new ArrayList<>();
     while (wave.isEmpty() && (share.hasNext() || !taken.isEmpty())) {
@@ -310,63 +262,11 @@ public final class TreeImport {
         bytes += entry.size();
         family = next;
       }
-      for (ImportEntry entry : unstored.among(entries, Function.identity())) {
-        wave.add(fileOf(entry));
+      for (Unstored.Opening opening : unstored.openingsFor(entries)) {
+        naming.expect(opening);
+        wave.add(fileOf(opening.entry()));
       }
     }
     return wave;
-  }
-
-  private NamedFile tagged(NamedFile file) {
-    return tags
-        ? file.toBuilder()
-            .setData(file.getData().toBuilder().setImportSource(unstored.tagOf(file.getPath())))
-            .build()
-        : file;
-  }
-
-  /** Another attempt may have named some of them meanwhile. */
-  private void nameUnstored(long job, Batch batch, List<NamedFile> synced, List<String> empty)
-      throws IOException {
-    List<NamedFile> files = synced;
-    List<String> folders = empty;
-    for (int clashes = 0; !files.isEmpty() || !folders.isEmpty(); clashes++) {
-      try {
-        commits.incrementAndGet();
-        unstored.name(batch, files, folders, job);
-        return;
-      } catch (RoostException e) {
-        if (e.code() != ErrorCode.ALREADY_EXISTS) {
-          throw e;
-        }
-        int tried = files.size() + folders.size();
-        files = unstored.among(files, ImportEntry::of);
-        folders = unstored.among(folders, ImportEntry::ofFolder);
-        if (tried > 1 && files.size() + folders.size() == tried) {
-          nameInHalves(job, batch, files, folders);
-          return;
-        }
-        if (clashes >= MOST_CLASHES && files.size() + folders.size() == tried) {
-          skips.add(files.isEmpty() ? folders.get(0) : files.get(0).getPath(), "" + e.getMessage());
-          return;
-        }
-      }
-    }
-  }
-
-  /**
-   * For names that clash with each other: a source that changes can list one twice, or as two
-   * kinds.
-   */
-  private void nameInHalves(long job, Batch batch, List<NamedFile> files, List<String> folders)
-      throws IOException {
-    int someFiles = Numbers.ceilDiv(files.size(), 2);
-    int someFolders = folders.size() / 2;
-    nameUnstored(job, batch, files.subList(0, someFiles), folders.subList(0, someFolders));
-    nameUnstored(
-        job,
-        batch,
-        files.subList(someFiles, files.size()),
-        folders.subList(someFolders, folders.size()));
   }
 }

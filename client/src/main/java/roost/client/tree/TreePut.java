@@ -30,6 +30,7 @@ import roost.client.write.Lane;
 import roost.wire.Asker;
 import roost.wire.Numbers;
 import roost.wire.RoostException;
+import roost.wire.proto.Command;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
@@ -101,7 +102,14 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       Unstored unstored, Batch batch, List<NamedFile> files, List<String> folders)
       throws IOException {
     try {
-      unstored.name(batch, files, folders, 0);
+      if (!files.isEmpty() || !folders.isEmpty()) {
+        batch.commit(
+            files,
+            named ->
+                Command.newBuilder()
+                    .setCreateFiles(
+                        unstored.guardedByPurges().addAllFolders(folders).addAllFiles(named)));
+      }
     } catch (RoostException e) {
       List<NamedFile> left =
           e.code() == ErrorCode.ALREADY_EXISTS ? unstored.among(files, ImportEntry::of) : files;

@@ -1,27 +1,22 @@
 package roost.client.tree;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import roost.client.Progress;
 import roost.client.cluster.Namespace;
-import roost.client.write.Batch;
-import roost.wire.RoostException;
-import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.Entry;
-import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Occupants;
 import roost.wire.proto.Paths;
@@ -38,25 +33,44 @@ final class Unstored {
   /**
    * What a look-up leaves to do.
    *
-   * @param changed since the same source stored them, in an update
    * @param undated stored with the same size but without the source's time, so that only the bytes
    *     can tell. Such files came from a stream, or by an earlier release's put
    */
-  record Open<T>(List<T> free, List<T> changed, List<T> undated) {}
+  record Open(List<Opening> openings, List<ImportEntry> undated) {
+    List<ImportEntry> entries(boolean replacing) {
+      return openings.stream()
+          .filter(each -> each.replaces == replacing)
+          .map(Opening::entry)
+          .toList();
+    }
+  }
+
+  /**
+   * A path that was free at a log index, or had a file that this one may replace.
+   *
+   * @param tag and {@code time} are to be stored with the file
+   */
+  record Opening(
+      ImportEntry entry, boolean replaces, long logIndex, int format, long tag, long time) {
+    NamedFile label(NamedFile file) {
+      return file.toBuilder()
+          .setData(file.getData().toBuilder().setImportSource(tag).setSourceModifiedNanos(time))
+          .build();
+    }
+  }
 
   private final Namespace namespace;
   private final StoredBytes storedBytes;
   private final Progress progress;
   private final Origin origin;
+  private final ImportTags tags;
   private final String path;
   private final Skips skips;
   private final AtomicLong lookUps = new AtomicLong();
   private final AtomicLong replaced = new AtomicLong();
   private volatile boolean withPurged;
+  private volatile boolean tagged;
   private volatile boolean updates;
-
-  /** The paths whose stored files are to be replaced, from their look-up to their commit. */
-  private final Set<String> outdated = ConcurrentHashMap.newKeySet();
 
   /** The paths that were dealt as changed, until this attempt or another has replaced them. */
   private final Set<String> uncounted = ConcurrentHashMap.newKeySet();
@@ -74,18 +88,29 @@ final class Unstored {
     this.origin = origin;
     this.path = path;
     this.skips = skips;
+    tags = new ImportTags(origin);
   }
 
   <T> List<T> among(List<T> all, Function<T, ImportEntry> describe) throws IOException {
-    Open<T> open = lookUp(all, describe);
+    Map<ImportEntry, T> described = new IdentityHashMap<>();
+    List<ImportEntry> entries = all.stream().map(describe).toList();
+    for (int i = 0; i < all.size(); i++) {
+      described.put(entries.get(i), all.get(i));
+    }
+    return openingsFor(entries).stream()
+        .map(opening -> Objects.requireNonNull(described.get(opening.entry)))
+        .toList();
+  }
+
+  List<Opening> openingsFor(List<ImportEntry> all) throws IOException {
+    Open open = lookUp(all);
     try (BoundedWork work = new BoundedWork("compare", COMPARING_THREADS)) {
-      for (T file : open.undated()) {
-        work.start(() -> compare(describe.apply(file)));
+      for (ImportEntry file : open.undated()) {
+        work.start(() -> compare(file));
       }
       work.finish();
     }
-    open.changed().forEach(file -> outdated.add(describe.apply(file).target()));
-    return Stream.concat(open.free().stream(), open.changed().stream()).toList();
+    return open.openings();
   }
 
   private void compare(ImportEntry entry) throws IOException {
@@ -101,48 +126,56 @@ final class Unstored {
   }
 
   /** Reads no file. */
-  <T> Open<T> lookUp(List<T> all, Function<T, ImportEntry> describe) throws IOException {
-    List<T> free = new ArrayList<>();
-    List<T> changed = new ArrayList<>();
-    List<T> undated = new ArrayList<>();
-    for (int from = 0; from < all.size(); ) {
-      List<ImportEntry> entries = new ArrayList<>();
+  Open lookUp(List<ImportEntry> all) throws IOException {
+    Open open = new Open(new ArrayList<>(), new ArrayList<>());
+    for (int from = 0, to = 0; from < all.size(); from = to) {
       for (int chars = 0;
-          chars < PATH_CHARS_PER_LOOK_UP
-              && entries.size() < PATHS_PER_LOOK_UP
-              && from + entries.size() < all.size();
-          chars += entries.get(entries.size() - 1).target().length()) {
-        entries.add(describe.apply(all.get(from + entries.size())));
+          chars < PATH_CHARS_PER_LOOK_UP && to - from < PATHS_PER_LOOK_UP && to < all.size();
+          to++) {
+        chars += all.get(to).target().length();
       }
-      List<T> some = all.subList(from, from + entries.size());
-      from += some.size();
-      lookUps.incrementAndGet();
-      Paths.Builder paths = Paths.newBuilder().setPurgedBelow(withPurged ? "" : path);
-      entries.forEach(entry -> paths.addPaths(entry.target()).addSources(entry.sizeAndTime()));
-      Occupants found = namespace.occupants(paths.build());
-      Map<Integer, Entry> stored = found.getEntriesMap();
-      Set<Integer> purged = new HashSet<>(found.getPurgedList());
-      for (int i = 0; i < some.size(); i++) {
-        Entry occupant = stored.get(i);
-        String difference = occupant == null ? null : entries.get(i).differenceFrom(occupant);
-        if (purged.contains(i)) {
-          skips.add(
-              origin.nameOf(entries.get(i).target()),
-              "it was purged, and only --with-purged stores it again");
-        } else if (occupant == null) {
-          free.add(some.get(i));
-        } else if (difference != null && updates && mayReplace(entries.get(i), occupant)) {
-          changed.add(some.get(i));
-        } else if (difference != null) {
-          skips.add(origin.nameOf(entries.get(i).target()), difference);
-        } else if (!occupant.getFolder() && !occupant.getData().hasSourceModifiedNanos()) {
-          undated.add(some.get(i));
-        } else {
-          countIfChanged(entries.get(i).target());
-        }
+      lookUpAtOnce(all.subList(from, to), open);
+    }
+    return open;
+  }
+
+  private void lookUpAtOnce(List<ImportEntry> entries, Open open) throws IOException {
+    lookUps.incrementAndGet();
+    Paths.Builder paths = Paths.newBuilder().setPurgedBelow(withPurged ? "" : path);
+    entries.forEach(entry -> paths.addPaths(entry.target()).addSources(entry.sizeAndTime()));
+    Occupants found = namespace.occupants(paths.build());
+    Map<Integer, Entry> stored = found.getEntriesMap();
+    Set<Integer> purged = new HashSet<>(found.getPurgedList());
+    for (int i = 0; i < entries.size(); i++) {
+      ImportEntry entry = entries.get(i);
+      Entry occupant = stored.get(i);
+      String difference =
+          occupant == null ? null : entry.differenceFrom(occupant, origin.shownTimeOf(entry));
+      if (purged.contains(i)) {
+        skips.add(
+            origin.nameOf(entry.target()), "it was purged, and only --with-purged stores it again");
+      } else if (occupant == null || (difference != null && mayReplace(entry, occupant))) {
+        open.openings.add(openingFor(entry, occupant, found));
+      } else if (difference != null) {
+        skips.add(origin.nameOf(entry.target()), difference);
+      } else if (!occupant.getFolder() && !occupant.getData().hasSourceModifiedNanos()) {
+        open.undated.add(entry);
+      } else {
+        countIfChanged(entry.target());
       }
     }
-    return new Open<>(free, changed, undated);
+  }
+
+  /** The log lets only a file with the same tag replace another. */
+  private Opening openingFor(ImportEntry entry, @Nullable Entry outdated, Occupants found) {
+    int format = found.getFormat();
+    long tag =
+        outdated != null
+            ? outdated.getData().getImportSource()
+            : tagged ? tags.of(entry.target(), format) : 0;
+    long time =
+        format >= ImportTags.PLACED_SINCE_FORMAT ? origin.shownTimeOf(entry) : entry.stamp();
+    return new Opening(entry, outdated != null, found.getLogIndex(), format, tag, time);
   }
 
   /** Whether a path that was purged counts as free. */
@@ -150,67 +183,29 @@ final class Unstored {
     withPurged = wanted;
   }
 
-  /** Whether a changed file replaces the one that the same source stored. */
-  void updates(boolean wanted) {
-    updates = wanted;
+  /** As {@link TreeImport#tagFiles}. */
+  void tagFiles(boolean updates) {
+    tagged = true;
+    this.updates = updates;
   }
 
   private boolean mayReplace(ImportEntry entry, Entry occupant) {
-    return !entry.folder() && occupant.getPath().equals(entry.target()) && isOwn(occupant);
+    return updates
+        && !entry.folder()
+        && occupant.getPath().equals(entry.target())
+        && tags.isOwn(occupant);
   }
 
-  /** Whether an import stored it at this path, from this origin. */
-  boolean isOwn(Entry stored) {
-    return stored.getData().getImportSource() == tagOf(stored.getPath());
-  }
-
-  /** Never 0. */
-  long tagOf(String target) {
-    UUID digest = UUID.nameUUIDFromBytes(origin.identityOf(target).getBytes(UTF_8));
-    return (digest.getMostSignificantBits() ^ digest.getLeastSignificantBits()) | 1;
-  }
-
-  /** Names files that a look-up has let through. A purge since then counts too. */
-  void name(Batch batch, List<NamedFile> files, List<String> folders, long job) throws IOException {
-    CreateFiles.Builder create = CreateFiles.newBuilder().setJob(job);
-    create.setPurgedBelow(path).setWithPurged(withPurged);
-    List<NamedFile> fresh = new ArrayList<>();
-    for (NamedFile file : files) {
-      if (outdated.remove(file.getPath())) {
-        replace(batch, file, create);
-      } else {
-        fresh.add(file);
-      }
-    }
-    if (!fresh.isEmpty() || !folders.isEmpty()) {
-      commit(batch, fresh, create.addAllFolders(folders));
-    }
-  }
-
-  /** One command can put only one file in the trash. */
-  private void replace(Batch batch, NamedFile file, CreateFiles.Builder create) throws IOException {
-    try {
-      commit(batch, List.of(file), create.clone().setUpdatesImport(true));
-      countIfChanged(file.getPath());
-    } catch (RoostException e) {
-      if (e.code() != ErrorCode.DENIED) {
-        throw e;
-      }
-      skips.add(origin.nameOf(file.getPath()), "" + e.getMessage());
-    }
-  }
-
-  private static void commit(Batch batch, List<NamedFile> files, CreateFiles.Builder create)
-      throws IOException {
-    batch.commit(
-        files, named -> Command.newBuilder().setCreateFiles(create.clone().addAllFiles(named)));
+  /** What each commit says, so that a purge since the look-up counts too. */
+  CreateFiles.Builder guardedByPurges() {
+    return CreateFiles.newBuilder().setPurgedBelow(path).setWithPurged(withPurged);
   }
 
   void expectChanged(String target) {
     uncounted.add(target);
   }
 
-  private void countIfChanged(String target) {
+  void countIfChanged(String target) {
     if (uncounted.remove(target)) {
       replaced.incrementAndGet();
     }

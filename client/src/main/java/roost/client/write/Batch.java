@@ -77,7 +77,7 @@ public final class Batch implements AutoCloseable {
     return commit(synced, command, Asker.CALLER);
   }
 
-  Reply commit(
+  public Reply commit(
       List<NamedFile> synced, Function<List<NamedFile>, Command.Builder> command, Asker asker)
       throws IOException {
     for (int rewrites = 0; ; rewrites++) {

@@ -5,11 +5,14 @@ import java.util.stream.Stream;
 import roost.meta.audit.Deeds;
 import roost.meta.jobs.JobRights;
 import roost.meta.namespace.Actor;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Touches;
 import roost.meta.rules.Audit;
 import roost.meta.rules.CommandRules;
 import roost.meta.rules.Limits;
 import roost.meta.rules.LogEntry;
 import roost.meta.rules.Outcome;
+import roost.meta.rules.Overtaking;
 import roost.meta.rules.Published;
 import roost.meta.rules.QuotaCheck;
 import roost.meta.rules.RightsChange;
@@ -77,6 +80,11 @@ record SubmitJobRules(Command command, SubmitJob request) implements CommandRule
       entry.reply().setJob(job);
     } else {
       entry.replyWithChanged(job);
+    }
+    String imported = JobRights.importTarget(request.getSpec());
+    if (imported != null && command.getFormat() >= Overtaking.IMPORTS_SINCE_FORMAT) {
+      // What earlier imports have read may have left the source before this one looks.
+      Touches.note(entry.store(), FilePath.parse(imported), entry.index());
     }
     return RightsChange.NONE;
   }

@@ -32,6 +32,7 @@ import roost.wire.proto.SubmitJob;
  */
 final class Retries {
   private static final int SINCE_FORMAT = 7;
+  private static final int IMPORTS_APART_SINCE_FORMAT = 8;
 
   /** Past either of these, a file's whole folder stands for its side files. */
   private static final int MOST_SIDE_FILES = 16;
@@ -66,8 +67,13 @@ final class Retries {
             .index().getRunningList().stream()
                 .filter(job -> job.hasClaim() && job.getClaim().getOutput() == claim.getOutput())
                 .findAny();
+    // No stamp shows what has come to an import's source.
+    boolean readsOutside =
+        actor.format() >= IMPORTS_APART_SINCE_FORMAT && JobRights.importTarget(spec) != null;
     if (found.isEmpty()
-        || (found.get().getOwner().equals(actor.owner()) && found.get().getClaim().equals(claim))) {
+        || (found.get().getOwner().equals(actor.owner())
+            && found.get().getClaim().equals(claim)
+            && !readsOutside)) {
       return found;
     }
     RunningJob job = found.get();
@@ -76,7 +82,9 @@ final class Retries {
             ? "belongs to " + job.getOwner()
             : job.getClaim().getOptions() != claim.getOptions()
                 ? "has other options"
-                : "reads files that have changed since";
+                : readsOutside
+                    ? "may miss what has changed in the source since it began"
+                    : "reads files that have changed since";
     throw new RoostException(
         ErrorCode.ALREADY_EXISTS,
         "Job %d is already making %s, and %s. Wait for it, cancel it, or choose another output"

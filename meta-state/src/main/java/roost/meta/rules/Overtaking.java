@@ -22,6 +22,9 @@ import roost.wire.proto.Replaces;
  * again. See journal/late-requests.md.
  */
 public record Overtaking(Command command, Touched touched) {
+  /** An import's start and its replacement of a file hold earlier imports back. */
+  public static final int IMPORTS_SINCE_FORMAT = 8;
+
   private static final int RIGHTS_FIRST_SINCE_FORMAT = 7;
 
   public boolean hasHappened(View view) {
@@ -45,6 +48,7 @@ public record Overtaking(Command command, Touched touched) {
   private boolean takesOnlyFreeNames() {
     return touched.way() instanceof Touched.MakesLater
         || (touched.way() instanceof Touched.Saves(CreateFiles save)
+            && !(save.getUpdatesImport() && command.getFormat() >= IMPORTS_SINCE_FORMAT)
             && save.getFilesList().stream()
                 .allMatch(file -> file.getReplaces() == Replaces.NO_FILE));
   }

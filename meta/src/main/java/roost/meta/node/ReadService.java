@@ -13,6 +13,7 @@ import roost.meta.access.Rotations;
 import roost.meta.access.Withdrawals;
 import roost.meta.audit.Deeds;
 import roost.meta.blocks.Catalog;
+import roost.meta.cluster.Clusters;
 import roost.meta.jobs.Provenances;
 import roost.meta.jobs.Timelines;
 import roost.meta.namespace.FilePath;
@@ -25,6 +26,7 @@ import roost.meta.namespace.Snapshots;
 import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
 import roost.meta.reads.ReadRecorder;
+import roost.meta.stored.ClusterRecord;
 import roost.meta.stored.Link;
 import roost.wire.Frames;
 import roost.wire.GroupParts;
@@ -167,6 +169,11 @@ final class ReadService {
       Rights rights = Rights.of(snapshot, caller.owner());
       boolean readsAll = rights.readsEverything();
       Occupants.Builder reply = Occupants.newBuilder().setMarksPurges(true);
+      ClusterRecord cluster = Clusters.read(snapshot);
+      reply.setLogIndex(cluster.getLastIndex()).setFormat(cluster.getFormat());
+      if (cluster.getFormat() >= 8) {
+        reply.setTaggedSinceMillis(cluster.getFormat8SinceMillis());
+      }
       PurgeMarks marks = new PurgeMarks(snapshot);
       FilePath top =
           request.getPurgedBelow().isEmpty() ? null : FilePath.parse(request.getPurgedBelow());

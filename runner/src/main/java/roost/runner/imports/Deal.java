@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.Emitter;
@@ -19,7 +20,7 @@ import roost.runner.imports.ImportOrder.Flag;
 /**
  * The import's map, which lists the source and deals its new files out. Those pairs have one key,
  * so a reducer gets them in the order of dealing. For --delete, the source's files and the stored
- * ones meet under their tags.
+ * ones meet under digests of their names.
  */
 final class Deal implements Mapper<Bytes, Bytes, Finding> {
   private final Bytes key = new Bytes();
@@ -48,15 +49,17 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
           importer -> {
             requireAll(importer.absentAmong(order.excluded()));
             importer.leaveForLater(order.unfinished());
-            boolean whole = importer.deal(order.reduces(), order.excluded(), shares(out));
+            Set<String> excluded = importer.deal(order.reduces(), order.excluded(), shares(out));
             if (!dealtAny) {
               importer.makeTarget(attempt.id().getJob());
             }
-            if (order.has(Flag.DELETE) && whole && progress.filesFound() > 0) {
-              importer.listOwn((tag, path) -> tell(tag, new Finding.Stored(path), out));
+            if (order.has(Flag.DELETE) && progress.filesFound() > 0) {
+              importer
+                  .vanished()
+                  .list(
+                      excluded, (key, path, tag) -> tell(key, new Finding.Stored(path, tag), out));
             } else if (order.has(Flag.DELETE)) {
-              String why = whole ? "it has no files" : "not all of it could be listed";
-              pass(order.source() + ": " + why + ", so --delete removed nothing", out);
+              pass(order.source() + ": it has no files, so --delete removed nothing", out);
             }
           });
       context.count(ImportJob.FILES_FOUND, progress.filesFound());

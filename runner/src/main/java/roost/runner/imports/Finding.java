@@ -28,10 +28,10 @@ sealed interface Finding {
   /** A line for the report. */
   record Problem(String text) implements Finding {}
 
-  /** Under a file's tag: an earlier import stored it here. */
-  record Stored(String path) implements Finding {}
+  /** Under a file's key: it is stored here, with this tag, or with 0 if that leaves doubt. */
+  record Stored(String path, long tag) implements Finding {}
 
-  /** Under a file's tag: the source still has it. */
+  /** Under a file's key: the source still has it. */
   record Present() implements Finding {}
 
   private static Bytes encode(Finding finding) {
@@ -39,7 +39,7 @@ sealed interface Finding {
       case Missing(ImportEntry entry) -> encode(entry.folder() ? FOLDER : FILE, entry);
       case Changed(ImportEntry entry) -> encode(CHANGED, entry);
       case Problem(String text) -> encode(PROBLEM, 0, Instant.EPOCH, text);
-      case Stored(String path) -> encode(STORED, 0, Instant.EPOCH, path);
+      case Stored(String path, long tag) -> encode(STORED, tag, Instant.EPOCH, path);
       case Present() -> Bytes.of(new byte[] {PRESENT});
     };
   }
@@ -66,7 +66,7 @@ sealed interface Finding {
     String text = new String(encoded.array(), bytes.position(), bytes.remaining(), UTF_8);
     return switch (kind) {
       case PROBLEM -> new Problem(text);
-      case STORED -> new Stored(text);
+      case STORED -> new Stored(text, size);
       default -> {
         String[] names = text.split("\0", 2);
         ImportEntry entry = new ImportEntry(names[0], kind == FOLDER, size, modified, names[1]);

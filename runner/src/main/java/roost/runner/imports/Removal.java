@@ -22,10 +22,10 @@ final class Removal implements Mapper<Finding, Bytes, Bytes>, AutoCloseable {
   public void map(Finding finding, Emitter<Bytes, Bytes> unused) throws IOException {
     switch (finding) {
       case Finding.Problem(String text) -> report.add(text);
-      case Finding.Stored(String path) ->
+      case Finding.Stored(String path, long tag) ->
           progress.run(
               importer -> {
-                if (importer.removeIfVanished(path, attempt.id().getJob())) {
+                if (importer.vanished().remove(path, tag, attempt.id().getJob())) {
                   attempt.context().count(ImportJob.FILES_REMOVED, 1);
                 }
               });
