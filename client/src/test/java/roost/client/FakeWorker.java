@@ -63,6 +63,7 @@ final class FakeWorker implements AutoCloseable {
   private volatile Fault fault;
   volatile String refusal;
   volatile Duration refusalDelay = Duration.ZERO;
+  volatile Duration readDelay = Duration.ZERO;
   volatile boolean full;
 
   /** Its mate's disk takes nothing, whatever the leader believes. */
@@ -97,6 +98,7 @@ final class FakeWorker implements AutoCloseable {
         StoreMethods.READ,
         (request, exchange) -> {
           reads.add(request);
+          Thread.sleep(readDelay.toMillis());
           if (!Files.exists(folder.block(request.getBlock()))) {
             throw new RoostException(ErrorCode.NOT_FOUND, "It has no copy");
           }

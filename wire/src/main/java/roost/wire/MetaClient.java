@@ -6,11 +6,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
 import roost.wire.methods.MetaMethods;
@@ -35,7 +31,6 @@ public final class MetaClient {
   private static final Duration ADVICE_PAUSE = Duration.ofSeconds(20);
   private static final AtomicLong ADVICE_DUE_NANOS = new AtomicLong(System.nanoTime());
 
-  private static final long HEAD_START_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 200;
 
   /** One try against one member. It may be run again, against another. */
@@ -43,15 +38,13 @@ public final class MetaClient {
     R against(String address) throws IOException;
   }
 
-  /** A guess is a member that has neither answered nor been named as the leader. */
-  private record Target(String address, boolean guess) {}
-
   private final Rpc rpc;
   private final MemberList members;
   private final Duration patience;
   private final CommandDates dates;
   private final ReadSpread spread;
-  private volatile Target current;
+  private final LeaderSearch leader;
+  private final Retries retries = new Retries();
   private volatile WorkerList lastPeers = WorkerList.getDefaultInstance();
 
   public MetaClient(Rpc rpc, List<String> members) {
@@ -65,8 +58,8 @@ public final class MetaClient {
     this.patience = patience;
     this.dates = new CommandDates(rpc);
     this.spread = new ReadSpread(rpc, this.members);
-    this.current = new Target(members.get(0), true);
-    this.members.keepFresh(() -> current.address());
+    this.leader = new LeaderSearch(rpc, this.members);
+    this.members.keepFresh(leader::current);
   }
 
   public Rpc rpc() {
@@ -92,14 +85,14 @@ public final class MetaClient {
 
   /** How long a member may stay silent in a {@link #read}. */
   public Duration readTimeout(String address) {
-    return address.equals(current.address()) || !spread.uses(address)
+    return address.equals(leader.current()) || !spread.uses(address)
         ? MEMBER_TIMEOUT
         : ReadSpread.SLOW;
   }
 
   /** As {@link #retry}, for a conversation that every member serves. */
   public <R> R read(Attempt<R> attempt) throws IOException {
-    String first = spread.choose(current.address());
+    String first = spread.choose(leader.current());
     Attempt<R> timed =
         address -> {
           long start = System.nanoTime();
@@ -166,7 +159,11 @@ public final class MetaClient {
     for (int tries = 0; ; tries++) {
       long tried = System.nanoTime();
       try {
-        return attempt.against(address);
+        R reply = attempt.against(address);
+        if (tries > 0) {
+          retries.gotThrough();
+        }
+        return reply;
       } catch (RoostException e) {
         if (e.isRefusedConnection()) {
           refusers.add(address);
@@ -186,7 +183,7 @@ public final class MetaClient {
         long now = System.nanoTime();
         if (!e.failure().getHeldBack()) {
           spread.failed(address);
-          moveOn(address, e.failure().getLeader(), tries);
+          leader.moveOn(address, e.failure().getLeader(), tries);
           left.memberFailed(now - tried, members().size());
         }
         int toldMillis = e.failure().getRetryAfterMillis();
@@ -197,9 +194,15 @@ public final class MetaClient {
           throw gaveUp(verdict, advice == null || e.failure().getHeldBack() ? e : advice);
         }
         try {
-          pause(toldMillis > 0 ? toldMillis : pauseMillis(tries));
-          address = toldMillis > 0 ? address : choose();
-        } catch (InterruptedIOException interrupt) {
+          if (toldMillis > 0) {
+            Thread.sleep(toldMillis);
+          } else {
+            Thread.sleep(pauseMillis(tries));
+            retries.awaitTurn(left.nanosLeft(System.nanoTime()));
+            address = leader.choose();
+          }
+        } catch (InterruptedException cause) {
+          InterruptedIOException interrupt = interrupted();
           throw verdict == ErrorCode.OUTCOME_UNKNOWN ? gaveUp(verdict, interrupt) : interrupt;
         }
       }
@@ -217,70 +220,15 @@ public final class MetaClient {
   }
 
   private String choose() throws InterruptedIOException {
-    Target target = current;
-    if (target.guess()) {
-      target = new Target(firstToRespond(target.address()), false);
-      current = target;
-    }
-    return target.address();
-  }
-
-  /**
-   * Knocks at one member after another, giving each a head start, so that a silent one costs no
-   * timeout. No request is sent, so nothing can be applied twice.
-   */
-  private String firstToRespond(String start) throws InterruptedIOException {
-    List<String> members = members();
-    int from = Math.max(0, members.indexOf(start));
-    BlockingQueue<String> responded = new ArrayBlockingQueue<>(members.size());
     try {
-      for (int i = 0; i < members.size(); i++) {
-        String address = members.get((from + i) % members.size());
-        Threads.startDaemon("meta-probe", () -> probe(address, responded));
-        String first = responded.poll(HEAD_START_MILLIS, TimeUnit.MILLISECONDS);
-        if (first != null) {
-          return first;
-        }
-      }
-      return responded.take();
+      return leader.choose();
     } catch (InterruptedException e) {
       throw interrupted();
-    }
-  }
-
-  private void probe(String address, Queue<String> responded) {
-    try {
-      rpc.knock(address, MEMBER_TIMEOUT);
-    } catch (IOException ignored) {
-      // The call itself meets the same failure, and reports it.
-    } finally {
-      responded.add(address);
-    }
-  }
-
-  /** Every so often ignores the hint, which may name a leader that this client can't reach. */
-  private void moveOn(String failed, String hint, int tries) {
-    if (!hint.isEmpty()) {
-      rpc.offerDetour(hint, failed);
-    }
-    if (current.address().equals(failed)) {
-      boolean follow = !hint.isEmpty() && !hint.equals(failed) && tries % 4 != 3;
-      List<String> members = members();
-      String next = members.get((members.indexOf(failed) + 1) % members.size());
-      current = follow ? new Target(hint, false) : new Target(next, true);
     }
   }
 
   private long pauseMillis(int tries) {
     return Numbers.clamp(10L * (tries - members().size()), 0, LONGEST_PAUSE_MILLIS);
-  }
-
-  private static void pause(long millis) throws InterruptedIOException {
-    try {
-      Thread.sleep(millis);
-    } catch (InterruptedException e) {
-      throw interrupted();
-    }
   }
 
   private static InterruptedIOException interrupted() {

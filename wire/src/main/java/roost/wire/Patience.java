@@ -41,7 +41,11 @@ final class Patience {
     }
   }
 
+  long nanosLeft(long now) {
+    return start + nanos - now;
+  }
+
   boolean isOver(long now) {
-    return now - start > nanos;
+    return nanosLeft(now) < 0;
   }
 }

@@ -38,6 +38,7 @@ public final class BlockReader {
   private final @Nullable LocalBlocks local;
   private final HolderReader holders;
   private final SweepSize sweepSize = new SweepSize();
+  private final LoadTurns turns = new LoadTurns();
 
   public BlockReader(MetaClient meta, Workers workers, @Nullable LocalBlocks local) {
     this.meta = meta;
@@ -48,6 +49,10 @@ public final class BlockReader {
 
   public void requireCopies(StatReply file) throws IOException {
     new CopyProof(holders, meta).require(file);
+  }
+
+  LoadTurns turns() {
+    return turns;
   }
 
   SweepSize sweepSize() {

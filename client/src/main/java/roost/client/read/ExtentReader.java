@@ -126,15 +126,15 @@ final class ExtentReader implements FileReader {
     Page page = new Page(extent.getBlock(), frame, end);
     page.addTicket(data, extentIndex);
     if (extentStart == 0 && frame == extent.getOffset() && page.length() <= Frames.FULL_BYTES) {
-      page.buffer = ByteBuffer.allocate(page.length());
-      scope.load(List.of(page));
+      scope.load(List.of(page), LoadTurns.Kind.LOOK);
       top = page;
       return page;
     }
-    boolean fits = last != null && last.buffer.capacity() >= page.length();
-    page.buffer = last != null && fits ? last.buffer : ByteBuffer.allocate(page.length());
+    if (last != null && last.buffer.capacity() >= page.length()) {
+      page.buffer = last.buffer;
+    }
     aside = null;
-    scope.load(List.of(page));
+    scope.load(List.of(page), LoadTurns.Kind.LOOK);
     aside = page;
     return page;
   }

@@ -81,9 +81,18 @@ final class Page {
     return offset >= runs.get(low).start();
   }
 
-  /** For a page whose buffer came from the pool. */
+  /** Takes a buffer, unless it has one: from the pool, or one of its own size from the heap. */
+  void makeRoom(boolean pooled) {
+    if (buffer.capacity() == 0) {
+      buffer = pooled ? PagePool.take() : ByteBuffer.allocate(length());
+    }
+  }
+
+  /** For a page whose buffer came from the pool, if it has got one. */
   void release() {
-    PagePool.giveBack(buffer);
+    if (buffer.capacity() > 0) {
+      PagePool.giveBack(buffer);
+    }
     buffer = UNLOADED;
   }
 

@@ -21,10 +21,13 @@ public final class PagePool {
   public static ByteBuffer take() {
     ByteBuffer page;
     synchronized (IDLE) {
-      lent++;
       page = IDLE.pollFirst();
     }
-    return page == null ? ByteBuffer.allocateDirect(PAGE_BYTES) : page.clear();
+    page = page == null ? ByteBuffer.allocateDirect(PAGE_BYTES) : page.clear();
+    synchronized (IDLE) {
+      lent++;
+    }
+    return page;
   }
 
   public static void giveBack(ByteBuffer page) {

@@ -23,7 +23,7 @@ import roost.wire.Threads;
  * doesn't drag it along, and the page before it is kept for readers that step back.
  */
 final class ReadAhead implements RangeScan {
-  /** Platform threads, since reading a file would block a virtual thread's carrier. */
+  /** Platform threads, since reading a local file would block a virtual thread's carrier. */
   private static final Executor LOADERS =
       Executors.newCachedThreadPool(Threads.daemons("read-ahead"));
 
@@ -96,7 +96,7 @@ final class ReadAhead implements RangeScan {
     int ahead = scope.sweepPages();
     int reach = cursor + ahead * sweepsAtOnce();
     while (ahead > 0 && loads.size() < pages.size() && loads.size() <= reach) {
-      order(ahead, LOADERS);
+      order(ahead, scope.hasDisks() ? LOADERS : Threads::start);
     }
   }
 
@@ -123,9 +123,6 @@ final class ReadAhead implements RangeScan {
       end++;
     }
     List<Page> sweep = pages.subList(first, end);
-    for (Page page : sweep) {
-      page.buffer = PagePool.take();
-    }
     // One disk is best read in order, while a shared file's chunks come from many caches at once.
     boolean mayBeOnAnotherDisk =
         scope.hasSeveralDisks()
@@ -134,17 +131,17 @@ final class ReadAhead implements RangeScan {
     Executor threads = Priorities.carriedTo(loader);
     lastLoad =
         scope.shared() || isStreaming() || mayBeOnAnotherDisk
-            ? CompletableFuture.supplyAsync(() -> load(sweep), threads)
-            : lastLoad.handleAsync((loaded, failure) -> load(sweep), threads);
+            ? CompletableFuture.supplyAsync(() -> load(sweep, first), threads)
+            : lastLoad.handleAsync((loaded, failure) -> load(sweep, first), threads);
     while (loads.size() < end) {
       loads.add(lastLoad);
     }
   }
 
-  private List<Page> load(List<Page> sweep) {
+  private List<Page> load(List<Page> sweep, int first) {
     try {
       checkOpen();
-      scope.sweep(sweep);
+      scope.load(sweep, first == 0 ? LoadTurns.Kind.FIRST_SWEEP : LoadTurns.Kind.LATER_SWEEP);
       return sweep;
     } catch (IOException e) {
       throw new CompletionException(e);

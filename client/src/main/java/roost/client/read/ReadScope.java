@@ -17,6 +17,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
+import roost.wire.rpc.Turns;
 
 /** Reads for one purpose, which share their knowledge of locations and a meter. Thread-safe. */
 public final class ReadScope {
@@ -107,27 +108,23 @@ public final class ReadScope {
     return blocks.disks() > 1;
   }
 
-  /** Loads a scan's pages, and learns how long its next sweeps should be. */
-  void sweep(List<Page> pages) throws IOException {
-    load(pages, blocks.sweepSize());
-  }
-
-  void load(List<Page> pages) throws IOException {
-    load(pages, null);
-  }
-
   /** Fills ascending pages of one block. When no holder delivers, asks where the group is now. */
-  private void load(List<Page> pages, @Nullable SweepSize sweeps) throws IOException {
+  void load(List<Page> pages, LoadTurns.Kind kind) throws IOException {
     int group = Frames.group(pages.get(0).block);
     GroupLocation location = locations.get(group);
-    long start = System.nanoTime();
+    boolean sweeps = kind != LoadTurns.Kind.LOOK;
+    long start = 0;
     for (int round = 1; ; round++) {
       if (location == null || round > 1) {
         location = blocks.locate(group);
         locations.put(group, location);
       }
-      try {
-        blocks.load(pages, location, this, sweeps);
+      Turns.Turn turn = blocks.turns().await(kind);
+      start = round == 1 ? System.nanoTime() : start;
+      try (turn) {
+        pages.forEach(page -> page.makeRoom(sweeps));
+        blocks.load(pages, location, this, sweeps ? blocks.sweepSize() : null);
+        turn.succeeded();
         return;
       } catch (RoostException e) {
         boolean tired = round > 1 && System.nanoTime() - start > PATIENCE_NANOS;

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -32,8 +31,14 @@ public final class Exchange implements AutoCloseable {
   private static final int FAILURE = -1;
   private static final ByteBuffer[] NO_PAYLOAD = {};
 
+  /** Hears how an exchange has ended. */
+  interface Ending {
+    /** Only the link of a finished exchange is still open. */
+    void ended(boolean finished);
+  }
+
   private final Link link;
-  private final Consumer<Link> reuse;
+  private final Ending ending;
   private final Allowance.Share memory;
   private final ReentrantLock sending = new ReentrantLock();
   private final AtomicBoolean over = new AtomicBoolean();
@@ -43,10 +48,10 @@ public final class Exchange implements AutoCloseable {
   private int payloadLeft;
   private boolean peerFailed;
 
-  Exchange(Link link, Consumer<Link> reuse, Allowance.Share memory) {
+  Exchange(Link link, Ending ending, Allowance.Share memory) {
     this.memory = memory;
     this.link = link;
-    this.reuse = reuse;
+    this.ending = ending;
   }
 
   /**
@@ -163,7 +168,7 @@ public final class Exchange implements AutoCloseable {
   /** A client's word that both sides have said everything, so the connection can serve again. */
   public void finish() {
     if (over.compareAndSet(false, true)) {
-      reuse.accept(link);
+      ending.ended(true);
     }
   }
 
@@ -172,6 +177,7 @@ public final class Exchange implements AutoCloseable {
   public void close() {
     if (over.compareAndSet(false, true)) {
       link.close();
+      ending.ended(false);
     }
   }
 

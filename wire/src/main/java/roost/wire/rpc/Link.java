@@ -31,9 +31,6 @@ final class Link implements AutoCloseable, Watchdog.Watched {
   private static final int BUFFER_BYTES = 8 << 10;
   private static final ByteBuffer NO_BUFFER = ByteBuffer.allocate(0);
 
-  /** A long wait draws pings only towards its end. */
-  private static final long PINGING_NANOS = 5_000_000_000L;
-
   /** A hastier caller's time-out says nothing of the node. */
   private static final long TELLING_SILENCE_NANOS = 1_500_000_000;
 
@@ -357,7 +354,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     // A peer that keeps talking is holding a write back on purpose.
     long since = Math.min(readingSince, Math.max(writingSince, readAt));
     long waited = since == NEVER ? 0 : now - since;
-    if (node != null && hasGoneSilent(node, waited)) {
+    if (node != null && node.isSilentFor(silenceNanos, waited)) {
       if (silenceNanos >= TELLING_SILENCE_NANOS) {
         node.lost();
       }
@@ -379,12 +376,6 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     if (node != null && node.holdsUp(stalled.toNanos())) {
       throw new RoostException(ErrorCode.CONNECTION_LOST, peer + ": " + node.obstacle());
     }
-  }
-
-  private boolean hasGoneSilent(Peer node, long waited) {
-    long limit = silenceNanos;
-    long pingAfter = Math.max(Math.min(Peer.PING_AFTER_NANOS, limit / 3), limit - PINGING_NANOS);
-    return waited >= pingAfter && node.silenceNanos(waited, pingAfter) >= limit;
   }
 
   /** Every two seconds, the probes of a cluster's idle connections would be a load of their own. */

@@ -1,11 +1,10 @@
 package roost.wire.rpc;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import roost.wire.Threads;
@@ -19,6 +18,9 @@ final class Peer {
   /** Streams that wait show life twice a second, so they draw no pings. */
   static final long PING_AFTER_NANOS = 700_000_000;
 
+  /** A long wait draws pings only towards its end. */
+  private static final long PINGING_NANOS = 5_000_000_000L;
+
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
   private static final Duration KNOCK_TIMEOUT = Duration.ofSeconds(2);
   private static final long BETWEEN_KNOCKS_NANOS = 900_000_000;
@@ -31,15 +33,12 @@ final class Peer {
   /** After this, a node that is gone for good costs no more knocks. */
   private static final long LOSS_REMEMBERED_NANOS = Duration.ofMinutes(10).toNanos();
 
-  /** More at once would displace one another from the node's lobby, and do so again at each try. */
-  private static final int MOST_HANDSHAKES = Lobby.SEATS / 8;
-
   private final String address;
   private final Credential credential;
   private final Pinger pinger;
   private final AtomicBoolean onTrial = new AtomicBoolean();
   private final AtomicBoolean knocking = new AtomicBoolean();
-  private final Semaphore handshakes = new Semaphore(MOST_HANDSHAKES, true);
+  private final Map<Integer, Lane> lanes = new ConcurrentHashMap<>();
   private volatile @Nullable InetSocketAddress resolved;
   private volatile long heardAt = LONG_AGO;
   private volatile long lostAt = LONG_AGO;
@@ -67,25 +66,22 @@ final class Peer {
     return found;
   }
 
-  /** Gives up as a link does: after {@code silence}, or much later if the node shows life. */
-  void awaitTurnToConnect(Duration silence) throws IOException {
-    long since = Watchdog.now();
-    try {
-      while (!handshakes.tryAcquire(Watchdog.TICK_NANOS, TimeUnit.NANOSECONDS)) {
-        long waited = Watchdog.now() - since;
-        if (silenceNanos(waited, PING_AFTER_NANOS) > silence.toNanos()
-            || waited > Exchange.longestStall(silence).toNanos()) {
-          throw new IOException(address + ": no answer in time");
-        }
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException(address + ": interrupted");
-    }
+  Lane lane(Method<?, ?> method) {
+    return lanes.computeIfAbsent(method.id(), unused -> new Lane(this));
   }
 
-  void endTurnToConnect() {
-    handshakes.release();
+  /** Whether a call that has no connection yet should give up, as a link would. Never blocks. */
+  boolean outlasts(Duration silence, long stalledNanos) {
+    return isSilentFor(silence.toNanos() + Watchdog.TICK_NANOS, stalledNanos)
+        || stalledNanos > Exchange.longestStall(silence).toNanos()
+        || holdsUp(stalledNanos);
+  }
+
+  /** For a caller that has heard nothing for {@code quietNanos}. Asking pings. Never blocks. */
+  boolean isSilentFor(long limitNanos, long quietNanos) {
+    long pingAfter =
+        Math.max(Math.min(PING_AFTER_NANOS, limitNanos / 3), limitNanos - PINGING_NANOS);
+    return quietNanos >= pingAfter && silenceNanos(quietNanos, pingAfter) >= limitNanos;
   }
 
   void heard() {

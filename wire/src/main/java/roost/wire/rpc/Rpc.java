@@ -17,7 +17,8 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Joined;
 
 /**
- * The calling side of RPC, which keeps a connection to each peer. Thread-safe.
+ * The calling side of RPC, which keeps a connection to each peer. Any number of threads may call at
+ * once, and wait in {@link Lane}s.
  *
  * <p>Slow is not dead: a timeout is how long a peer may show no sign of life, on any connection or
  * to pings. See {@link Exchange#timeout(Duration)}. A failure is UNREACHABLE if the request was
@@ -89,7 +90,8 @@ public final class Rpc implements AutoCloseable {
       exchange.finish();
       return reply;
     } catch (RoostException e) {
-      if (exchange.peerFailed()) {
+      // A node that has no place for the connection hangs up after saying so.
+      if (exchange.peerFailed() && e.code() != ErrorCode.UNREACHABLE) {
         exchange.finish();
       }
       throw e;
@@ -100,7 +102,32 @@ public final class Rpc implements AutoCloseable {
   public <Q extends Message> Exchange open(
       String address, Method<Q, ?> method, Q request, Duration timeout) throws RoostException {
     Duration greeting = Collections.min(List.of(timeout, SILENCE));
-    return start(link(peer(address), greeting), method, request, timeout);
+    Peer peer = peer(address);
+    Lane lane = peer.lane(method);
+    Turns.Turn turn;
+    Link link;
+    try {
+      turn = lane.awaitTurn(greeting);
+    } catch (IOException e) {
+      throw notConnected(e);
+    }
+    try {
+      link = link(peer, lane, greeting);
+    } catch (RoostException e) {
+      turn.close();
+      throw e;
+    }
+    Exchange.Ending ending =
+        finished -> {
+          if (finished) {
+            turn.succeeded();
+            if (!lane.handOver(link)) {
+              idle.add(link);
+            }
+          }
+          turn.close();
+        };
+    return start(link, ending, method, request, timeout);
   }
 
   /**
@@ -119,7 +146,7 @@ public final class Rpc implements AutoCloseable {
       }
       link.rename(name);
     }
-    return start(link, method, request, ENDLESS);
+    return start(link, keptIfFinished(link), method, request, ENDLESS);
   }
 
   /**
@@ -191,9 +218,18 @@ public final class Rpc implements AutoCloseable {
     return peers.computeIfAbsent(address, unused -> new Peer(address, credential));
   }
 
-  private <Q extends Message> Exchange start(
-      Link link, Method<Q, ?> method, Q request, Duration timeout) throws RoostException {
-    Exchange exchange = new Exchange(link, idle::add, Allowance.UNLIMITED);
+  private Exchange.Ending keptIfFinished(Link link) {
+    return finished -> {
+      if (finished) {
+        idle.add(link);
+      }
+    };
+  }
+
+  private static <Q extends Message> Exchange start(
+      Link link, Exchange.Ending ending, Method<Q, ?> method, Q request, Duration timeout)
+      throws RoostException {
+    Exchange exchange = new Exchange(link, ending, Allowance.UNLIMITED);
     exchange.timeout(timeout);
     try {
       exchange.sendRequest(method.id(), request);
@@ -204,10 +240,10 @@ public final class Rpc implements AutoCloseable {
     return exchange;
   }
 
-  private Link link(Peer peer, Duration timeout) throws RoostException {
+  private Link link(Peer peer, Lane lane, Duration timeout) throws RoostException {
     Peer via = peer.detour();
     try {
-      return via == null ? direct(peer, timeout) : joined(peer, via, timeout);
+      return via == null ? direct(peer, lane, timeout) : joined(peer, via, timeout);
     } catch (IOException e) {
       if (via != null) {
         peer.detour(null);
@@ -222,23 +258,14 @@ public final class Rpc implements AutoCloseable {
         : new RoostException(ErrorCode.UNREACHABLE, "Cannot reach " + cause.getMessage(), cause);
   }
 
-  private Link direct(Peer peer, Duration timeout) throws IOException {
+  private Link direct(Peer peer, Lane lane, Duration timeout) throws IOException {
     boolean lost = peer.isOutOfReach() && peer.isLost();
     Link link = lost ? null : idle.wake(peer.address());
     if (link != null) {
       return link;
     }
     Duration silence = lost ? Collections.min(List.of(timeout, SECOND_CHANCE)) : timeout;
-    peer.awaitTurnToConnect(silence);
-    try {
-      return connect(peer, silence);
-    } finally {
-      peer.endTurnToConnect();
-    }
-  }
-
-  private Link connect(Peer peer, Duration timeout) throws IOException {
-    return greeted(Link.connect(peer, timeout));
+    return lane.awaitLink(silence, () -> greeted(Link.connect(peer, silence)));
   }
 
   private Link greeted(Link link) throws IOException {
@@ -257,11 +284,12 @@ public final class Rpc implements AutoCloseable {
     if (link != null) {
       return link;
     }
-    link = direct(via, timeout);
+    link = direct(via, via.lane(Detours.JOIN), timeout);
     link.rename(name);
     try {
       Detour request = Detour.newBuilder().setTo(peer.address()).build();
-      Joined joined = start(link, Detours.JOIN, request, timeout).receive(Joined.parser());
+      Joined joined =
+          start(link, unused -> {}, Detours.JOIN, request, timeout).receive(Joined.parser());
       link.agreeOnProtocol(0, joined.getProtocol());
       return link;
     } catch (IOException e) {
