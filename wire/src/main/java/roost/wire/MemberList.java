@@ -1,6 +1,8 @@
 package roost.wire;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -30,15 +32,14 @@ final class MemberList {
     return addresses;
   }
 
-  /** Until the Rpc is closed. The member in use is asked first, since it has a connection. */
+  /** Until the Rpc is closed. */
   void keepFresh(Supplier<String> inUse) {
     Threads.start(
         () -> {
           try {
-            for (Thread.sleep(REFRESH.toMillis());
-                !rpc.isClosed();
-                Thread.sleep(REFRESH.toMillis())) {
-              refresh(inUse.get());
+            Thread.sleep(REFRESH.toMillis());
+            while (!rpc.isClosed()) {
+              Thread.sleep(Math.max(REFRESH.toMillis(), refresh(inUse.get())));
             }
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -46,15 +47,31 @@ final class MemberList {
         });
   }
 
-  private void refresh(String first) {
-    for (String address : Stream.concat(Stream.of(first), addresses.stream()).distinct().toList()) {
+  /** Returns how many milliseconds the member wants until the next time. */
+  private long refresh(String inUse) {
+    for (String address : inOrderOfAsking(inUse)) {
       try {
-        learn(rpc.call(address, MemberMethods.MOVED, Empty.getDefaultInstance(), Rpc.SILENCE));
-        return;
+        MovedMembers moved =
+            rpc.call(address, MemberMethods.MOVED, Empty.getDefaultInstance(), Rpc.SILENCE);
+        learn(moved);
+        return moved.getAskAgainMillis();
       } catch (RoostException away) {
         // The next one may know.
       }
     }
+    return 0;
+  }
+
+  /** One that costs no handshake, or else any, so that idle clients don't all go to the leader. */
+  private List<String> inOrderOfAsking(String inUse) {
+    List<String> shuffled = new ArrayList<>(addresses);
+    Collections.shuffle(shuffled);
+    Stream<String> connected =
+        Stream.concat(Stream.of(inUse), shuffled.stream()).filter(rpc::hasIdleConnection);
+    return Stream.of(connected, shuffled.stream(), Stream.of(inUse))
+        .flatMap(some -> some)
+        .distinct()
+        .toList();
   }
 
   private void learn(MovedMembers moved) {

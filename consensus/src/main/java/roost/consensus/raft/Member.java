@@ -108,7 +108,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     server.handle(MemberMethods.STATUS, _ -> status());
     server.handle(MemberMethods.RECOVER, membership::recover);
     server.handle(MemberMethods.REPLACE, membership::replace);
-    server.handle(MemberMethods.MOVED, membership::moved);
+    server.handle(MemberMethods.MOVED, _ -> membership.moved(server.clientConnections()));
     server.handle(MemberMethods.JOIN, membership::join);
     server.handle(MemberMethods.VOTE, gate::vote);
     server.handle(MemberMethods.APPEND, gate::append);

@@ -16,6 +16,9 @@ import roost.wire.rpc.Addresses;
 
 /** Serves the requests that change who takes part: admission, replacement and recovery. */
 final class Membership {
+  /** How many clients a member wants to be asked by for its list, however many it has. */
+  private static final int IDLE_CLIENTS_A_SECOND = 50;
+
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
   private final Peers peers;
@@ -52,11 +55,13 @@ final class Membership {
     return proposer.commit(MemberChange.newBuilder().setAdmit(request).build());
   }
 
-  MovedMembers moved(Empty request) throws IOException {
+  MovedMembers moved(int clients) throws IOException {
     if (!driver.status().getCaughtUp()) {
       throw peers.notLeader(engine.role());
     }
-    return peers.movedMembers();
+    return peers.movedMembers().toBuilder()
+        .setAskAgainMillis(clients * 1000 / IDLE_CLIENTS_A_SECOND)
+        .build();
   }
 
   Empty replace(ReplaceRequest request) throws IOException {

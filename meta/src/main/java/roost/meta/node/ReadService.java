@@ -59,6 +59,7 @@ import roost.wire.proto.StatRequest;
 import roost.wire.proto.Timeline;
 import roost.wire.proto.TimelineRequest;
 import roost.wire.rpc.Exchange;
+import roost.wire.rpc.FairGate;
 import roost.wire.rpc.RpcServer;
 
 /** The linearizable reads that any member serves, each from one snapshot. */
@@ -70,6 +71,7 @@ final class ReadService {
   private final UnaryOperator<GroupLocation> hints;
   private final Credential secret;
   private final ReadRecorder recorder;
+  private final FairGate longListings = ListingTurns.newGate();
 
   ReadService(
       ReplicatedLog log,
@@ -264,12 +266,13 @@ final class ReadService {
 
   private void list(ListRequest request, Caller caller, Exchange exchange) throws IOException {
     FilePath path = FilePath.parse(request.getPath());
-    try (View.Snapshot snapshot = log.readLatest()) {
+    try (View.Snapshot snapshot = log.readLatest();
+        ListingTurns turns = new ListingTurns(longListings, caller)) {
       // This member may have heard of a rotation only as it caught up.
       AnalystIdentity.refuseIfReplaced(
           caller.identity(), owner -> Rotations.serialOf(snapshot, owner));
       Rights rights = Rights.of(snapshot, caller.owner());
-      Pager pager = new Pager(snapshot, rights, request, caller, exchange);
+      Pager pager = new Pager(snapshot, rights, request, caller, exchange, turns);
       Sight sight = new Sight(snapshot, rights);
       String action = request.getToRead() ? "read" : "list";
       Rights.Step top = enter(sight, path, caller, action);
@@ -296,7 +299,7 @@ final class ReadService {
       } else {
         sight.walk(path, request.getRecursive(), visitor);
       }
-      exchange.send(pager.page.setLast(true).build());
+      pager.send(true);
     }
   }
 
@@ -371,12 +374,20 @@ final class ReadService {
     private final View view;
     private final ListRequest request;
     private final Exchange exchange;
+    private final ListingTurns turns;
     private final @Nullable Issuer issuer;
     private final Set<Integer> located = new HashSet<>();
     private final ListPage.Builder page = ListPage.newBuilder();
     private long pageBytes;
 
-    Pager(View view, Rights rights, ListRequest request, Caller caller, Exchange exchange) {
+    Pager(
+        View view,
+        Rights rights,
+        ListRequest request,
+        Caller caller,
+        Exchange exchange,
+        ListingTurns turns) {
+      this.turns = turns;
       issuer =
           request.getToRead() && caller.needsTickets() ? new Issuer(view, rights, caller) : null;
       this.view = view;
@@ -386,6 +397,7 @@ final class ReadService {
 
     @Override
     public void visit(String path, Link link, Rights.Step right) throws RoostException {
+      turns.beforeEntry();
       Entry plain = entry(path, link, request.getWithExtents());
       boolean closed = link.getSnapshot() != 0 && !right.clearance().read();
       Entry entry =
@@ -396,10 +408,15 @@ final class ReadService {
       page.addEntries(entry).addAllLocations(locateNew(view, entry, located));
       pageBytes += entry.getSerializedSize();
       if (pageBytes >= PAGE_BYTES) {
-        exchange.send(page.build());
-        page.clear();
-        pageBytes = 0;
+        send(false);
       }
+    }
+
+    void send(boolean last) throws RoostException {
+      turns.endTurn();
+      exchange.send(page.setLast(last).build());
+      page.clear();
+      pageBytes = 0;
     }
   }
 }

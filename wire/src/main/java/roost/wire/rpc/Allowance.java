@@ -8,13 +8,12 @@ import roost.wire.access.Role;
 import roost.wire.proto.ErrorCode;
 
 /**
- * Bounds what callers other than nodes can take of a server: connections, and memory for messages.
- * Nodes never wait here, so no client can hold up heartbeats or replication. Thread-safe.
+ * Bounds what callers other than nodes can take of a server's memory for messages. Nodes never wait
+ * here, so no client can hold up heartbeats or replication. Thread-safe.
  */
 final class Allowance {
   static final int MOST_MESSAGE_BYTES = 16 << 20;
   private static final int MOST_BYTES_IN_ALL = 24 << 20;
-  private static final int MOST_CONNECTIONS = 6000;
 
   /** A smaller message never waits, and is bounded by the number of connections. */
   private static final int FREE_BYTES = 4 << 10;
@@ -22,29 +21,19 @@ final class Allowance {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
   /** One connection's part. Only its reader uses it. */
-  interface Share extends AutoCloseable {
+  interface Share {
     /** Waits until there is room for a message. */
     default void take(int bodyBytes, int payloadBytes) throws RoostException {}
 
     default void giveBack() {}
-
-    @Override
-    default void close() {}
   }
 
   static final Share UNLIMITED = new Share() {};
 
   private final Semaphore bytes = new Semaphore(MOST_BYTES_IN_ALL, true);
-  private final Semaphore connections = new Semaphore(MOST_CONNECTIONS);
 
-  Share shareFor(Role caller, Link link) throws RoostException {
-    if (caller == Role.NODE) {
-      return UNLIMITED;
-    }
-    if (!connections.tryAcquire()) {
-      throw new RoostException(ErrorCode.UNAVAILABLE, link.peer() + " is one client too many");
-    }
-    return new Limited();
+  Share shareFor(Role caller) {
+    return caller == Role.NODE ? UNLIMITED : new Limited();
   }
 
   private final class Limited implements Share {
@@ -80,12 +69,6 @@ final class Allowance {
         bytes.release(held);
         held = 0;
       }
-    }
-
-    @Override
-    public void close() {
-      giveBack();
-      connections.release();
     }
   }
 }

@@ -14,7 +14,6 @@ import java.util.function.LongSupplier;
 import roost.wire.Numbers;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
-import roost.wire.access.Role;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
 
@@ -35,10 +34,7 @@ public final class FairGate {
 
   private static final int TURNS_REMEMBERED = 64;
 
-  /** An analyst's jobs are apart from her own commands. */
-  private record Who(String owner, Role role) {}
-
-  private static final class Party {
+  private static final class Line {
     final Set<Seat> seated = new LinkedHashSet<>();
     final Deque<Seat> waiting = new ArrayDeque<>();
 
@@ -50,31 +46,31 @@ public final class FairGate {
     /** When the last of those who were turned away is due. */
     long bookedUntil;
 
-    Party(long now) {
+    Line(long now) {
       bookedUntil = now;
     }
   }
 
   /** One request's place. Closing it lets the next one in. */
-  final class Seat implements AutoCloseable {
-    private final Who who;
+  public final class Seat implements AutoCloseable {
     private final Party party;
+    private final Line line;
     private final Condition news = lock.newCondition();
     private long takenAt;
 
-    private Seat(Who who, Party party) {
-      this.who = who;
+    private Seat(Party party, Line line) {
       this.party = party;
+      this.line = line;
     }
 
     @Override
     public void close() {
       lock.lock();
       try {
-        if (party.seated.remove(this) || party.waiting.remove(this)) {
-          moveUp(party);
-          if (party.seated.isEmpty()) {
-            parties.remove(who, party);
+        if (line.seated.remove(this) || line.waiting.remove(this)) {
+          moveUp(line);
+          if (line.seated.isEmpty()) {
+            lines.remove(party, line);
           }
         }
       } finally {
@@ -86,7 +82,7 @@ public final class FairGate {
   private final int seats;
   private final LongSupplier clock;
   private final Lock lock = new ReentrantLock();
-  private final Map<Who, Party> parties = new HashMap<>();
+  private final Map<Party, Line> lines = new HashMap<>();
 
   /** There must be enough seats to keep the service busy. */
   public FairGate(int seats) {
@@ -104,21 +100,21 @@ public final class FairGate {
    * @param insists whether to queue however long the queue is
    */
   Seat enter(Caller caller, boolean insists) throws RoostException, InterruptedException {
-    Who who = new Who(caller.owner(), caller.role());
+    Party party = Party.of(caller);
     lock.lock();
     try {
       long now = clock.getAsLong();
-      Party party = parties.computeIfAbsent(who, unused -> new Party(now));
-      moveUp(party);
-      long queueNanos = party.waiting.size() * party.turnNanos;
+      Line line = lines.computeIfAbsent(party, unused -> new Line(now));
+      moveUp(line);
+      long queueNanos = line.waiting.size() * line.turnNanos;
       if (queueNanos > LONGEST_QUEUE.toNanos() && !insists) {
-        throw turnAway(who, party, now);
+        throw turnAway(party, line, now);
       }
-      if (party.waiting.isEmpty()) {
-        party.movedAt = now;
+      if (line.waiting.isEmpty()) {
+        line.movedAt = now;
       }
-      Seat seat = new Seat(who, party);
-      party.waiting.addLast(seat);
+      Seat seat = new Seat(party, line);
+      line.waiting.addLast(seat);
       awaitTurn(seat, now);
       return seat;
     } finally {
@@ -126,13 +122,19 @@ public final class FairGate {
     }
   }
 
+  /** For a slice of long work. Whoever else is ready to run goes first. */
+  public Seat enterToCompute(Caller caller) throws RoostException, InterruptedException {
+    Starvation.giveWay();
+    return enter(caller, true);
+  }
+
   private void awaitTurn(Seat seat, long arrival) throws RoostException, InterruptedException {
-    Party party = seat.party;
+    Line line = seat.line;
     try {
-      for (moveUp(party); !party.seated.contains(seat); moveUp(party)) {
+      for (moveUp(line); !line.seated.contains(seat); moveUp(line)) {
         long now = clock.getAsLong();
         if (now - arrival > LONGEST_WAIT.toNanos()) {
-          throw turnAway(seat.who, party, now);
+          throw turnAway(seat.party, line, now);
         }
         long unused = seat.news.awaitNanos(LONGEST_QUEUE.toNanos());
       }
@@ -142,31 +144,31 @@ public final class FairGate {
     }
   }
 
-  private void moveUp(Party party) {
+  private void moveUp(Line line) {
     long now = clock.getAsLong();
-    while (!party.waiting.isEmpty() && hasRoom(party, now)) {
-      Seat next = party.waiting.removeFirst();
+    while (!line.waiting.isEmpty() && hasRoom(line, now)) {
+      Seat next = line.waiting.removeFirst();
       next.takenAt = now;
-      party.seated.add(next);
-      party.turnNanos += (now - party.movedAt - party.turnNanos) / TURNS_REMEMBERED;
-      party.movedAt = now;
+      line.seated.add(next);
+      line.turnNanos += (now - line.movedAt - line.turnNanos) / TURNS_REMEMBERED;
+      line.movedAt = now;
       next.news.signal();
     }
   }
 
-  private boolean hasRoom(Party party, long now) {
-    if (party.seated.size() < Numbers.ceilDiv(seats, parties.size())) {
+  private boolean hasRoom(Line line, long now) {
+    if (line.seated.size() < Numbers.ceilDiv(seats, lines.size())) {
       return true;
     }
-    Seat oldest = party.seated.iterator().next();
-    return now - oldest.takenAt > SEAT_LASTS.toNanos() && party.seated.remove(oldest);
+    Seat oldest = line.seated.iterator().next();
+    return now - oldest.takenAt > SEAT_LASTS.toNanos() && line.seated.remove(oldest);
   }
 
   /** Each gets a later time than the last, so that they return no faster than seats come free. */
-  private static RoostException turnAway(Who who, Party party, long now) {
-    long delay = Math.max(party.bookedUntil - now, LONGEST_QUEUE.toNanos()) + party.turnNanos;
+  private static RoostException turnAway(Party party, Line line, long now) {
+    long delay = Math.max(line.bookedUntil - now, LONGEST_QUEUE.toNanos()) + line.turnNanos;
     delay = Math.min(delay, LONGEST_WAIT.toNanos());
-    party.bookedUntil = now + delay;
+    line.bookedUntil = now + delay;
     return new RoostException(
         Failure.newBuilder()
             .setCode(ErrorCode.NOT_LEADER)
@@ -174,7 +176,7 @@ public final class FairGate {
             .setRetryAfterMillis((int) Duration.ofNanos(delay).toMillis())
             .setMessage(
                 "The metadata service has too many requests of %s. Use fewer clients or threads"
-                    .formatted(who.owner))
+                    .formatted(party.owner()))
             .build());
   }
 }

@@ -76,6 +76,7 @@ public final class RpcServer implements AutoCloseable {
 
   private final Security security;
   private final Lobby lobby = new Lobby();
+  private final Places places = new Places();
   private final Allowance allowance = new Allowance();
   private final TaskGate tasks;
   private final Port port;
@@ -117,6 +118,11 @@ public final class RpcServer implements AutoCloseable {
 
   public String address() {
     return address;
+  }
+
+  /** The connections of callers other than nodes. */
+  public int clientConnections() {
+    return places.taken();
   }
 
   /** Whether any open connection has got to read within this time. */
@@ -340,10 +346,29 @@ public final class RpcServer implements AutoCloseable {
   }
 
   private void serve(Link link, Caller caller) throws RoostException {
-    try (Visit visit = new Visit(link, caller, allowance.shareFor(caller.role(), link))) {
+    Places.Place place;
+    try {
+      place = places.take(caller, link);
+    } catch (RoostException refusal) {
+      turnAway(link, refusal.failure());
+      return;
+    }
+    try (Visit visit = new Visit(link, caller, place, allowance.shareFor(caller.role()))) {
       if (port.calls().isOpen()) {
         serveAll(visit);
       }
+    }
+  }
+
+  /** Answers the first request. The lobby bounds those who have none to send. */
+  private void turnAway(Link link, Failure why) throws RoostException {
+    lobby.enter(link);
+    try (Exchange first = new Exchange(link, unused -> {}, Allowance.UNLIMITED)) {
+      first.readHeader();
+      first.skipMessage();
+      first.sendFailure(why);
+    } finally {
+      lobby.leave(link);
     }
   }
 
@@ -376,6 +401,7 @@ public final class RpcServer implements AutoCloseable {
     exchange.timeout(IdleLinks.lifetimeFor(visit.caller.role()).multipliedBy(2));
     link.shrink();
     int method = exchange.readHeader();
+    visit.place.busy();
     exchange.timeout(STALL_TIMEOUT);
     Route route = null;
     try {

@@ -23,10 +23,17 @@ final class Starvation {
         });
   }
 
-  /** Call it after a wait for a socket. A platform thread would only give its core away. */
-  @SuppressWarnings("ThreadPriorityCheck") // No other call moves a thread to another queue.
+  /** Call it after a wait for a socket. */
   static void letOthersRun() {
-    if (WAITING.get() > 0 && Threads.currentIsVirtual()) {
+    if (WAITING.get() > 0) {
+      giveWay();
+    }
+  }
+
+  /** A platform thread would only give its core away. */
+  @SuppressWarnings("ThreadPriorityCheck") // No other call moves a thread to another queue.
+  static void giveWay() {
+    if (Threads.currentIsVirtual()) {
       WAITING.incrementAndGet();
       Thread.yield();
       WAITING.decrementAndGet();

@@ -12,11 +12,13 @@ final class Visit implements AutoCloseable {
   final Link link;
   final Caller caller;
   final Allowance.Share memory;
+  final Places.Place place;
   boolean isForemost;
   private FairGate.@Nullable Seat seat;
   private boolean wasTurnedAway;
 
-  Visit(Link link, Caller caller, Allowance.Share memory) {
+  Visit(Link link, Caller caller, Places.Place place, Allowance.Share memory) {
+    this.place = place;
     this.link = link;
     this.caller = caller;
     this.memory = memory;
@@ -35,6 +37,7 @@ final class Visit implements AutoCloseable {
   }
 
   void endRequest() {
+    place.idle();
     memory.giveBack();
     if (seat != null) {
       seat.close();
@@ -45,6 +48,6 @@ final class Visit implements AutoCloseable {
   @Override
   public void close() {
     endRequest();
-    memory.close();
+    place.close();
   }
 }
