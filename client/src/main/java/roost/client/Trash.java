@@ -22,6 +22,11 @@ import roost.wire.proto.Restore;
 
 /** What has been removed and can still be brought back, by the paths that it had. Thread-safe. */
 public final class Trash {
+  private static final String MARKED =
+      """
+      . The metadata has lost changes, so imports now leave this path out. Check its spelling. \
+      If its files had another path before those changes, purge that one too""";
+
   /** Receives a listing. */
   public interface Visitor {
     void visit(Removed removed) throws IOException;
@@ -150,6 +155,7 @@ public final class Trash {
             .setRefuseIfBelow(true);
     Set<Long> snapshots = new TreeSet<>();
     boolean changed = false;
+    boolean marked = false;
     String doubtful = "";
     do {
       Purged purged;
@@ -165,6 +171,7 @@ public final class Trash {
                 .formatted(path, purged.getRefusal()));
       }
       changed |= purged.getAny();
+      marked |= purged.getMarked();
       snapshots.addAll(purged.getSnapshotsList());
       doubtful = doubtful.isEmpty() ? purged.getDoubtful() : doubtful;
       purge.setFromId(purged.getNextId());
@@ -181,7 +188,8 @@ public final class Trash {
     }
     if (!changed) {
       throw new RoostException(
-          ErrorCode.NOT_FOUND, path + " does not exist, and is not in the trash");
+          ErrorCode.NOT_FOUND,
+          path + " does not exist, and is not in the trash" + (marked ? MARKED : ""));
     }
     return snapshots;
   }

@@ -6,6 +6,8 @@ import static roost.meta.Refusals.assertRefused;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.IssueCredential;
@@ -37,8 +39,10 @@ class RotationsTest {
         .isGreaterThan(log.run(issue(true)).getSerial());
   }
 
-  @Test
-  void whatAWorkerRemembersOnlyRaisesIt() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"7, 1", "8, 3"})
+  void whatAWorkerRemembersOnlyRaisesIt(int format, int rise) throws IOException {
+    TestLog log = TestLog.withBlock(format);
     log.run(withdraw());
     long before = log.state.revocations().getIndex();
     for (long serial : new long[] {9, 5, 9}) {
@@ -49,7 +53,7 @@ class RotationsTest {
     }
 
     assertThat(log.state.revocations().getSerialsMap()).isEqualTo(Map.of("ann", 9L));
-    assertThat(log.state.revocations().getIndex()).isEqualTo(before + 1);
+    assertThat(log.state.revocations().getIndex()).isEqualTo(before + rise);
     assertThat(log.state.revocations().getWithdrawnList()).containsExactly("ann");
   }
 

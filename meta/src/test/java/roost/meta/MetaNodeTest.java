@@ -5,41 +5,55 @@ import static roost.meta.Refusals.assertRefused;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import roost.consensus.View;
+import roost.folders.Trees;
 import roost.meta.node.MetaConfig;
 import roost.meta.node.MetaNode;
 import roost.meta.rules.Limits;
+import roost.meta.tables.Table;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
+import roost.wire.Versions;
 import roost.wire.access.Credential;
 import roost.wire.access.Receipts;
 import roost.wire.access.Security;
 import roost.wire.methods.AccessMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.StoreMethods;
+import roost.wire.methods.UpgradeMethods;
+import roost.wire.proto.BackupHeader;
+import roost.wire.proto.ChangeGroup;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
+import roost.wire.proto.EndedRight;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
@@ -59,6 +73,7 @@ import roost.wire.proto.Reply;
 import roost.wire.proto.Revocations;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
+import roost.wire.proto.StatePage;
 import roost.wire.proto.SubmitJob;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.Upkeep;
@@ -83,6 +98,8 @@ class MetaNodeTest {
   private MetaClient meta;
   private RpcServer witness;
 
+  private final Set<String> entrusted = ConcurrentHashMap.newKeySet();
+
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
     String address;
@@ -100,7 +117,12 @@ class MetaNodeTest {
             Duration.ofMinutes(1),
             Duration.ofSeconds(7));
     witness = new RpcServer("127.0.0.1:0", SECRET);
-    witness.handle(StoreMethods.WITNESS, _ -> Empty.getDefaultInstance());
+    witness.handle(
+        StoreMethods.WITNESS,
+        applied -> {
+          entrusted.addAll(applied.getRevocations().getWithdrawnList());
+          return Empty.getDefaultInstance();
+        });
     witness.start();
     node = MetaNode.start(config);
     meta = new MetaClient(rpc, List.of(address));
@@ -182,6 +204,110 @@ class MetaNodeTest {
       }
     }
     assertThat(withdrawn).containsExactly("bob", "eve");
+  }
+
+  @Test
+  void aWorkerHasAWithdrawalBeforeItIsAcknowledged() throws IOException {
+    register("a", witness.address());
+    report("a");
+
+    meta.mutate(Command.newBuilder().setWithdraw(Withdraw.newBuilder().setAnalyst("bob")));
+
+    assertThat(entrusted).containsExactly("bob");
+  }
+
+  @Test
+  void aLaterRevocationHidesNothingThatALateWorkerRemembers() throws Exception {
+    register("a", witness.address());
+    report("a");
+    meta.mutate(
+        Command.newBuilder().setChangeGroup(ChangeGroup.newBuilder().setName("lab").addAdd("dan")));
+    meta.mutate(Command.newBuilder().setWithdraw(Withdraw.newBuilder().setAnalyst("carl")));
+
+    Revocations logged =
+        reportUntil(
+            Revocations.newBuilder()
+                .setIndex(1)
+                .addWithdrawn("bob")
+                .putSerials("ann", 5)
+                .addEnded(EndedRight.newBuilder().setIndex(1).setGroup("lab").setWho("dan")),
+            told -> told.getEndedCount() > 0);
+
+    assertThat(logged.getWithdrawnList()).containsExactly("bob", "carl");
+    assertThat(logged.getSerialsMap()).containsEntry("ann", 5L);
+    assertThat(meta.call(AccessMethods.PEOPLE, Empty.getDefaultInstance()).getGroupsList())
+        .isEmpty();
+  }
+
+  @Test
+  void aRotationOutlastsABackupOfAFormatThatHasNone(@TempDir Path folder) throws Exception {
+    restore(TestLog.withBlock(6), folder);
+
+    Revocations logged =
+        reportUntil(
+            Revocations.newBuilder().setIndex(100).putSerials("ann", 5),
+            told -> told.getSerialsCount() > 0);
+
+    assertThat(logged.getSerialsMap()).containsEntry("ann", 5L);
+    assertThat(activeFormat()).isEqualTo(7);
+  }
+
+  @Test
+  void soDoesAFinishedUpgrade(@TempDir Path folder) throws Exception {
+    restore(TestLog.withBlock(7), folder);
+
+    reportUntil(
+        Revocations.newBuilder().setIndex(100).setFormat(8).addWithdrawn("bob"),
+        told -> told.getWithdrawnCount() > 0);
+
+    assertThat(activeFormat()).isEqualTo(8);
+  }
+
+  private int activeFormat() throws IOException {
+    return meta.call(UpgradeMethods.STATE, Empty.getDefaultInstance()).getActiveFormat();
+  }
+
+  /** Goes on from a backup of this state, with the worker "a". */
+  private void restore(TestLog backedUp, Path folder) throws IOException {
+    StatePage.Builder page = StatePage.newBuilder().setLast(true);
+    for (Table table : Table.values()) {
+      try (View.Cursor rows = table.scan(backedUp.store)) {
+        while (rows.next()) {
+          page.addKeys(ByteString.copyFrom(rows.key()))
+              .addValues(ByteString.copyFrom(rows.value()));
+        }
+      }
+    }
+    Path backup = folder.resolve("backup.gz");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(backup))) {
+      BackupHeader.newBuilder()
+          .setFormat("roost metadata backup, format 1")
+          .build()
+          .writeDelimitedTo(out);
+      page.build().writeDelimitedTo(out);
+    }
+    node.close();
+    Trees.delete(config.folder().resolve("member"));
+    MetaNode.restore(backup, config.folder(), List.of("m1"));
+    node = MetaNode.start(config);
+    register("a", witness.address());
+  }
+
+  /** Returns the list that the worker "a" was told last. */
+  private Revocations reportUntil(Revocations.Builder remembered, Predicate<Revocations> done)
+      throws Exception {
+    Heartbeat beat =
+        Heartbeat.newBuilder()
+            .setWorker("a")
+            .setIncarnation(incarnations.get("a"))
+            .setRemembered(remembered)
+            .build();
+    Revocations told = Revocations.getDefaultInstance();
+    for (int i = 0; i < 500 && !done.test(told); i++) {
+      Thread.sleep(20);
+      told = meta.call(MetaMethods.HEARTBEAT, beat).getRevocations();
+    }
+    return told;
   }
 
   @Test
@@ -376,7 +502,9 @@ class MetaNodeTest {
     WorkerInfo.Builder worker =
         WorkerInfo.newBuilder().setName(name).setRack("r").setMachine(name).setAddress(address);
     Command.Builder register =
-        Command.newBuilder().setRegisterWorker(RegisterWorker.newBuilder().setWorker(worker));
+        Command.newBuilder()
+            .setRegisterWorker(
+                RegisterWorker.newBuilder().setWorker(worker).setSoftware(Versions.software()));
     incarnations.put(name, meta.mutate(register).getRegistration().getIncarnation());
   }
 

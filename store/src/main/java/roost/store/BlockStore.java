@@ -30,6 +30,7 @@ import roost.store.write.WriteService;
 import roost.throttle.Throttle;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
+import roost.wire.access.RevocationLists;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.AppliedIndex;
@@ -41,6 +42,7 @@ import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.RegisterWorker;
 import roost.wire.proto.Registration;
 import roost.wire.proto.Reply;
+import roost.wire.proto.Revocations;
 import roost.wire.proto.SpaceUse;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Nonces;
@@ -225,6 +227,9 @@ public final class BlockStore implements AutoCloseable {
     if (!applied.getClusterId().equals(clusterId)) {
       throw new RoostException(ErrorCode.DENIED, "This worker belongs to another cluster");
     }
+    if (applied.hasRevocations()) {
+      ids.remember(applied.getRevocations());
+    }
     ids.witness(applied.getIndex(), applied.getReign());
     return Empty.getDefaultInstance();
   }
@@ -307,10 +312,12 @@ public final class BlockStore implements AutoCloseable {
     reconciler.report(heartbeat);
     localWorker.throttle().reportLinks(heartbeat);
     ids.report(heartbeat);
-    if (heartbeat.getRemembered().getIndex() <= guard.revocations().getIndex()) {
-      heartbeat.clearRemembered();
-    }
+    ids.known().beyond(revocationsAsTold()).ifPresent(heartbeat::setRemembered);
     return heartbeat.build();
+  }
+
+  private Revocations revocationsAsTold() {
+    return RevocationLists.inFormat(guard.revocations(), lastReply.getActiveFormat());
   }
 
   private void obey(HeartbeatReply reply) {
@@ -325,7 +332,7 @@ public final class BlockStore implements AutoCloseable {
     lastReply = reply;
     guard.hear(reply);
     localWorker.throttle().obey(reply);
-    ids.known().learnRevocations(guard.revocations());
+    ids.known().learnRevocations(revocationsAsTold());
     reconciler.assign(reply.getAssignmentsList(), reply.getRepairReserveBytes());
     writes.retireSealed(reply.getSealedBlocksList());
     if (reply.getShunned()) {

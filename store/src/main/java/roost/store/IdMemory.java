@@ -21,6 +21,7 @@ import roost.wire.proto.Era;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.Horizon;
+import roost.wire.proto.Revocations;
 import roost.wire.proto.SpentIds;
 
 /**
@@ -119,6 +120,12 @@ final class IdMemory implements KnownEras {
     } finally {
       witnessing.unlock();
     }
+  }
+
+  /** Returns once a disk has them, unless all are full. */
+  void remember(Revocations revocations) throws IOException {
+    known.learnRevocations(revocations);
+    disk.run(this::saveOnOneDisk);
   }
 
   void report(Heartbeat.Builder heartbeat) {

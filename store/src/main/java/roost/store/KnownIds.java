@@ -3,10 +3,12 @@ package roost.store;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import roost.wire.Horizons;
 import roost.wire.RoostException;
+import roost.wire.access.RevocationLists;
 import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Era;
 import roost.wire.proto.ErrorCode;
@@ -59,10 +61,15 @@ public final class KnownIds {
 
   /** So that a withdrawal or a revocation outlasts the restore of an older backup. */
   synchronized void learnRevocations(Revocations told) {
-    if (told.getIndex() > revocations.getIndex()) {
-      changes++;
-      revocations = told;
-    }
+    Revocations both = RevocationLists.union(revocations, told);
+    changes += both.equals(revocations) ? 0 : 1;
+    revocations = both;
+  }
+
+  /** All that it remembers, if the leader's list lacks some of it. */
+  synchronized Optional<Revocations> beyond(Revocations told) {
+    return Optional.of(revocations)
+        .filter(own -> !RevocationLists.lost(own, told).equals(Revocations.getDefaultInstance()));
   }
 
   synchronized AppliedIndex applied() {
@@ -76,7 +83,7 @@ public final class KnownIds {
 
   synchronized SpentIds toStored() {
     SpentIds.Builder stored = SpentIds.newBuilder();
-    if (revocations.getIndex() > 0) {
+    if (!revocations.equals(Revocations.getDefaultInstance())) {
       stored.setRevocations(revocations);
     }
     return stored
@@ -112,12 +119,6 @@ public final class KnownIds {
         .setLastEra(lastListed)
         .setAppliedIndex(applied.getIndex())
         .setReign(applied.getReign());
-    if (revocations.getWithdrawnCount()
-            + revocations.getEndedCount()
-            + revocations.getSerialsCount()
-        > 0) {
-      heartbeat.setRemembered(revocations);
-    }
     if (!eras.isEmpty()) {
       heartbeat.setHighestEra(eras.lastEntry().getValue());
     }

@@ -75,7 +75,11 @@ class BackupTest {
       assertThat(cluster.roost("status").out()).contains("roost meta resume");
       assertThat(cluster.roost("job", "status", job, "--json").out()).contains("cancelled");
       List<Path> before = cluster.blockFiles();
-      cluster.ok("meta", "resume", "--check", "--anyway");
+      assertThat(cluster.ok("meta", "resume", "--check", "--anyway").err())
+          .contains("repeat every purge", "repeat each `drain`");
+      Outcome repeated = cluster.roost("rm", "--purge", "/later");
+      assertThat(repeated.exitCode()).isEqualTo(3);
+      assertThat(repeated.err()).contains("imports now leave this path out");
       assertHolds(cluster, "/kept", kept);
       assertThat(cluster.roost("ls", "/later").exitCode()).isEqualTo(3);
       assertThat(cluster.blockFiles()).as("a frozen cluster deletes nothing").containsAll(before);

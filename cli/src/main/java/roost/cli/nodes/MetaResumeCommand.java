@@ -3,6 +3,7 @@ package roost.cli.nodes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -12,6 +13,7 @@ import roost.cli.options.ConfOption;
 import roost.cli.terminal.Terminal;
 import roost.client.RoostClient;
 import roost.meta.blocks.CopyRanking;
+import roost.meta.cluster.Setback;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.AccessMethods;
@@ -61,6 +63,7 @@ public final class MetaResumeCommand implements Callable<Integer> {
           relocate.getInventoriesCount(),
           health.getBlocks() - health.getMissing(),
           health.getBlocks());
+      printSteps();
       if (health.getFreed() > 0) {
         System.out.printf(
             "%d blocks lack bytes that were freed since. `roost fsck --files` lists the files that are unreadable.%n",
@@ -87,6 +90,13 @@ public final class MetaResumeCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private static void printSteps() {
+    System.err.println("The metadata is that of an earlier moment. For what was done since:");
+    for (Setback setback : EnumSet.complementOf(EnumSet.of(Setback.NONE))) {
+      System.err.println("- " + setback.step());
+    }
   }
 
   /** The workers would refuse others too, but they keep no audit trail. */

@@ -1,5 +1,7 @@
 package roost.meta.access;
 
+import static roost.wire.access.RevocationLists.COMPARABLE_SINCE_FORMAT;
+
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -46,26 +48,36 @@ public final class Withdrawals {
     }
   }
 
-  public static void apply(Transaction store, Withdraw request) throws RoostException {
+  public static void apply(Transaction store, long index, int format, Withdraw request)
+      throws RoostException {
     String analyst = request.getAnalyst();
     requireAnalyst(analyst);
     Set<String> withdrawn = new TreeSet<>(read(store).getWithdrawnList());
     if (request.getUndo()) {
       withdrawn.remove(analyst);
+      if (format >= COMPARABLE_SINCE_FORMAT) {
+        save(store, read(store).toBuilder().putReadmitted(analyst, index));
+      }
     } else if (withdrawn.add(analyst) && request.getRemembered()) {
-      noteRemembered(store);
+      noteRemembered(store, format);
     }
     save(store, read(store).toBuilder().clearWithdrawn().addAllWithdrawn(withdrawn));
   }
 
   /** Each took an entry in the lost log, so this overtakes no later list that a worker has. */
-  public static void noteRemembered(Transaction store) {
-    note(store, read(store).getIndex() + 1);
+  public static void noteRemembered(Transaction store, int format) {
+    if (format < COMPARABLE_SINCE_FORMAT) {
+      note(store, read(store).getIndex() + 1, format);
+    }
   }
 
   /** Makes every node check again what it has allowed so far. */
-  public static void note(Transaction store, long index) {
-    save(store, read(store).toBuilder().setIndex(index));
+  public static void note(Transaction store, long index, int format) {
+    Revocations.Builder list = read(store).toBuilder();
+    if (format >= COMPARABLE_SINCE_FORMAT && !list.hasReadmittedSince()) {
+      list.setReadmittedSince(list.getIndex());
+    }
+    save(store, list.setIndex(index));
   }
 
   /** Makes the workers check their readers again. Jobs, and what they keep, are not concerned. */

@@ -40,6 +40,15 @@ public final class MaintenanceRecords {
     }
   }
 
+  /** After lost changes, any of them may have ended. Repair must not wait for such a worker. */
+  public static void endAll(Topology topology, Groups groups) {
+    topology.workers().stream()
+        .map(info -> topology.worker(info.getName()))
+        .filter(worker -> worker.getMaintenanceSince() != 0)
+        .toList()
+        .forEach(worker -> set(worker, 0, 0, groups));
+  }
+
   private static void set(WorkerRecord worker, long since, long millis, Groups groups) {
     groups.update(
         worker.toBuilder().setMaintenanceSince(since).setMaintenanceMillis(millis).build());

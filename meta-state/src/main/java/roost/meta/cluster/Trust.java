@@ -60,6 +60,11 @@ public enum Trust {
     return cluster.getHeldForStrays() ? STRAYS : NORMAL;
   }
 
+  /** At any time, whether or not it has resumed since. */
+  public static boolean mayHaveLostChanges(ClusterRecord cluster, long recovery) {
+    return of(cluster, recovery) != NORMAL || cluster.getResumedIndex() > 0;
+  }
+
   public static boolean isUnresumed(long recovery, ClusterRecord cluster) {
     return recovery != 0 && recovery != cluster.getResumedRecovery();
   }

@@ -52,19 +52,24 @@ record IssueCredentialRules(IssueCredential request) implements CommandRules {
   public RightsChange apply(LogEntry entry) throws RoostException {
     Transaction store = entry.store();
     String analyst = request.getAnalyst();
+    int format = entry.actor().format();
     Withdrawals.requireAnalyst(analyst);
     if (request.getRemembered() != 0) {
       if (Rotations.raise(store, analyst, request.getRemembered())) {
-        Withdrawals.noteRemembered(store);
+        Withdrawals.noteRemembered(store, format);
       }
-      return RightsChange.ended(RightsChange.Notice.NONE);
+      return RightsChange.endedAgain(format);
     }
     long present = Rotations.serialOf(store, analyst);
     if (request.getRotate()) {
       // A count would come again after a restore, and with it a credential that was ended.
       long next = Math.max(present + 1, entry.actor().millis());
       var _ = Rotations.raise(store, analyst, next);
-      Withdrawals.apply(store, Withdraw.newBuilder().setAnalyst(analyst).setUndo(true).build());
+      Withdrawals.apply(
+          store,
+          entry.index(),
+          format,
+          Withdraw.newBuilder().setAnalyst(analyst).setUndo(true).build());
       entry.reply().setSerial(next);
       return RightsChange.ended(RightsChange.Notice.NEW_INDEX);
     }

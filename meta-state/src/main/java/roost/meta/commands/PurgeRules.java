@@ -2,7 +2,11 @@ package roost.meta.commands;
 
 import java.util.List;
 import roost.meta.audit.Deeds;
+import roost.meta.cluster.Trust;
 import roost.meta.namespace.Actor;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.LostPurges;
+import roost.meta.namespace.Tree;
 import roost.meta.objects.PathPurge;
 import roost.meta.removal.Removals;
 import roost.meta.rules.Audit;
@@ -67,13 +71,25 @@ record PurgeRules(Command command, Purge request) implements CommandRules {
     if (request.getPath().isEmpty()) {
       new Removals(entry.store(), entry.index(), entry.actor()).purgeParts(request);
     } else {
-      entry
-          .reply()
-          .setPurged(
-              new PathPurge(entry.store(), entry.index(), entry.actor(), entry.blocks())
-                  .apply(request));
+      Purged purged =
+          new PathPurge(entry.store(), entry.index(), entry.actor(), entry.blocks()).apply(request);
+      if (mayRepeatALostOne(entry, purged)) {
+        LostPurges.mark(entry.store(), FilePath.parse(request.getPath()));
+        purged = purged.toBuilder().setMarked(true).build();
+      }
+      entry.reply().setPurged(purged);
     }
     return RightsChange.NONE;
+  }
+
+  private boolean mayRepeatALostOne(LogEntry entry, Purged purged) throws RoostException {
+    return entry.actor().format() >= LostPurges.SINCE_FORMAT
+        && entry.actor().admin()
+        && Trust.mayHaveLostChanges(entry.cluster(), command.getRecovery())
+        && request.getFromId() == 0
+        && !purged.getAny()
+        && purged.getRefusal().isEmpty()
+        && Tree.current(entry.store()).find(FilePath.parse(request.getPath())) == null;
   }
 
   @Override
@@ -96,6 +112,8 @@ record PurgeRules(Command command, Purge request) implements CommandRules {
     if (purged.getSnapshotsCount() > 0) {
       deeds.forEach(
           deed -> Deeds.detailed(deed, "changed the snapshots " + purged.getSnapshotsList()));
+    } else if (purged.getMarked()) {
+      deeds.forEach(deed -> Deeds.detailed(deed, "found nothing, and marked the path"));
     } else if (outcome.isExact() && outcome.reply().hasPurged() && !purged.getAny()) {
       return List.of();
     }

@@ -2,6 +2,7 @@ package roost.meta.commands;
 
 import java.util.List;
 import roost.meta.audit.Deeds;
+import roost.meta.blocks.MaintenanceRecords;
 import roost.meta.cluster.Trust;
 import roost.meta.namespace.Actor;
 import roost.meta.rules.Audit;
@@ -22,6 +23,7 @@ import roost.wire.proto.Command;
 
 /** Gives up the open blocks and task results, which lost changes may have freed. */
 record RedoOpenWorkRules(Command command) implements CommandRules {
+  private static final int ENDS_MAINTENANCE_SINCE_FORMAT = 8;
 
   @Override
   public Terms terms() {
@@ -48,6 +50,9 @@ record RedoOpenWorkRules(Command command) implements CommandRules {
   public RightsChange apply(LogEntry entry) throws RoostException {
     entry.topology().groups().forEach(group -> group.getOpenList().forEach(entry.groups()::seal));
     entry.jobs().withdrawAllResults();
+    if (entry.actor().format() >= ENDS_MAINTENANCE_SINCE_FORMAT) {
+      MaintenanceRecords.endAll(entry.topology(), entry.groups());
+    }
     entry.setCluster(Trust.afterRedo(entry.cluster(), command.getRecovery()));
     return RightsChange.NONE;
   }

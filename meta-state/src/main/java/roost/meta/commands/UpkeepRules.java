@@ -68,7 +68,7 @@ record UpkeepRules(Upkeep request) implements CommandRules {
     if (request.hasHeldForStrays() && !request.getHeldForStrays()) {
       entry.groups().reviseAll();
     }
-    if (entry.cluster().getFrozen()) {
+    if (RevocationLog.mayRepeat(entry.cluster().getFrozen(), entry.actor().format())) {
       RevocationLog.repeat(store, request.getEndAgainList());
     }
     entry.jobs().sweep(request.getReap());
@@ -76,7 +76,7 @@ record UpkeepRules(Upkeep request) implements CommandRules {
     new FolderTotals(store, entry.index()).count(request.getCount());
     entry.setCluster(Trust.afterUpkeep(entry.cluster(), request));
     return request.getEndAgainCount() > 0
-        ? RightsChange.ended(RightsChange.Notice.NONE)
+        ? RightsChange.endedAgain(entry.actor().format())
         : RightsChange.NONE;
   }
 

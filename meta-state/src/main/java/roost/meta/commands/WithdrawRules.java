@@ -45,9 +45,11 @@ record WithdrawRules(Command command, Withdraw request) implements CommandRules 
 
   @Override
   public RightsChange apply(LogEntry entry) throws RoostException {
-    Withdrawals.apply(entry.store(), request);
-    return RightsChange.ended(
-        request.getRemembered() ? RightsChange.Notice.NONE : RightsChange.Notice.NEW_INDEX);
+    int format = entry.actor().format();
+    Withdrawals.apply(entry.store(), entry.index(), format, request);
+    return request.getRemembered()
+        ? RightsChange.endedAgain(format)
+        : RightsChange.ended(RightsChange.Notice.NEW_INDEX);
   }
 
   @Override

@@ -92,6 +92,16 @@ public final class PurgeMarks {
     }
   }
 
+  /** Neither the size nor the age is known, so it covers any source. Returns whether it is new. */
+  static boolean addAbsent(Transaction store, FilePath path) {
+    List<Long> way = new PurgeMarks(store).foldersAbove(path);
+    byte[] mark = PurgeMark.newBuilder().setUntilNanos(Long.MAX_VALUE).build().toByteArray();
+    List<byte[]> keys = depths(way, path).mapToObj(depth -> key(way, depth, path)).toList();
+    boolean isNew = keys.stream().anyMatch(key -> store.get(key) == null);
+    keys.forEach(key -> store.put(key, mark));
+    return isNew;
+  }
+
   /** For a path that an entry had before a move. */
   static void addPast(Transaction store, PastPath past, Link purged) {
     PurgeMark mark =

@@ -1,11 +1,8 @@
 package roost.meta.namespace;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.access.Members;
@@ -14,6 +11,7 @@ import roost.meta.access.Withdrawals;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
+import roost.wire.access.RevocationLists;
 import roost.wire.proto.ChangeGroup;
 import roost.wire.proto.EndedRight;
 import roost.wire.proto.Revocations;
@@ -24,9 +22,6 @@ import roost.wire.proto.Shares;
  * backup can end them again. Later gifts are not repeated, so this errs only on the private side.
  */
 public final class RevocationLog {
-  /** They are in every heartbeat from a restore until the next revocation. */
-  private static final int MOST = 200;
-
   private RevocationLog() {}
 
   /** All that the workers are told of rights. */
@@ -56,18 +51,14 @@ public final class RevocationLog {
     add(store, ended);
   }
 
-  /** Those that a worker remembers, and that the log lacks though they are not too old for it. */
-  public static List<EndedRight> lost(List<EndedRight> remembered, List<EndedRight> logged) {
-    Set<EndedRight> known = new HashSet<>(logged);
-    long forgotten = logged.size() < MOST ? 0 : logged.getFirst().getIndex();
-    return remembered.stream()
-        .filter(each -> each.getIndex() > forgotten && !known.contains(each))
-        .toList();
+  /** Earlier formats did so only between a restore and its resume. */
+  public static boolean mayRepeat(boolean frozen, int format) {
+    return frozen || format >= RevocationLists.COMPARABLE_SINCE_FORMAT;
   }
 
-  /** Only for a frozen cluster, since new folders take the ids of those that the backup lacks. */
+  /** A new folder may have taken a lost one's id, and then loses a share too. */
   public static void repeat(Transaction store, List<EndedRight> remembered) throws RoostException {
-    List<EndedRight> lost = lost(remembered, read(store));
+    List<EndedRight> lost = RevocationLists.lost(remembered, read(store));
     for (EndedRight each : lost) {
       if (each.getGroup().isEmpty()) {
         FolderShares.revoke(store, each.getFolder(), each.getWho());
@@ -88,10 +79,7 @@ public final class RevocationLog {
 
   public static void add(Transaction store, List<EndedRight> more) {
     if (!more.isEmpty()) {
-      List<EndedRight> all = new ArrayList<>(read(store));
-      all.addAll(more);
-      all.sort(Comparator.comparingLong(EndedRight::getIndex));
-      List<EndedRight> latest = all.subList(Math.max(0, all.size() - MOST), all.size());
+      List<EndedRight> latest = RevocationLists.latest(read(store), more);
       store.put(
           Table.ENDED_RIGHTS.key(),
           Revocations.newBuilder().addAllEnded(latest).build().toByteArray());

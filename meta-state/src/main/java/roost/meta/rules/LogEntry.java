@@ -104,7 +104,7 @@ public final class LogEntry {
       throws RoostException {
     List<EndJob> forfeited = JobRights.forfeited(store, epoch, actor.format());
     switch (notice) {
-      case NEW_INDEX -> Withdrawals.note(store, index());
+      case NEW_INDEX -> Withdrawals.note(store, index(), actor.format());
       case AS_A_MOVE -> Withdrawals.noteMove(store, index());
       case NONE -> {}
     }

@@ -1,6 +1,7 @@
 package roost.meta.rules;
 
 import java.util.List;
+import roost.wire.access.RevocationLists;
 import roost.wire.proto.EndedRight;
 
 /**
@@ -34,6 +35,13 @@ public sealed interface RightsChange {
 
   static RightsChange ended(Notice notice) {
     return new Ended(notice, List.of());
+  }
+
+  /** For what a worker remembers from changes that were lost. */
+  static RightsChange endedAgain(int format) {
+    // In earlier formats, a new index would hide the lists of workers that have yet to report.
+    return ended(
+        format >= RevocationLists.COMPARABLE_SINCE_FORMAT ? Notice.NEW_INDEX : Notice.NONE);
   }
 
   /** These analysts and groups have lost {@code right}, which lacks only their names. */

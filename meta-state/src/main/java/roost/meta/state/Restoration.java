@@ -3,6 +3,7 @@ package roost.meta.state;
 import roost.consensus.Transaction;
 import roost.meta.blocks.Blocks;
 import roost.meta.blocks.Groups;
+import roost.meta.blocks.MaintenanceRecords;
 import roost.meta.blocks.Relocation;
 import roost.meta.blocks.Topology;
 import roost.meta.cluster.Clusters;
@@ -34,6 +35,8 @@ public final class Restoration {
     long index = raftIndex + cluster.getIndexOffset();
     Topology topology = Topology.load(state);
     Groups groups = new Groups(topology, index);
+    MaintenanceRecords.endAll(topology, groups);
+    groups.publish();
     Blocks blocks = new Blocks(state, groups);
     Jobs jobs =
         new Jobs(state, 0, index, blocks, new Actor("", true, cluster.getStampMillis(), format));

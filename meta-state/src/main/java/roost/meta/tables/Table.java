@@ -88,7 +88,10 @@ public enum Table {
   OWNER_QUOTAS('o'),
   /** An owner's name to the Totals by which payers change her use. */
   ATTIC_BILLS('$'),
-  /** Folder id and the digest of a purged path below it, to PurgeMark. */
+  /**
+   * Folder id and the digest of a purged path below it, to PurgeMark. The letter alone leads to the
+   * number of roost.meta.namespace.LostPurges.
+   */
   PURGE_MARKS('!'),
   /**
    * The id of a purged folder whose entries' past paths have no marks yet, to a PastPath with the

@@ -3,8 +3,6 @@ package roost.meta.node;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
@@ -13,7 +11,6 @@ import roost.meta.commands.Commands;
 import roost.meta.leader.Controller;
 import roost.meta.leader.JobCodes;
 import roost.meta.leader.Manifests;
-import roost.meta.namespace.RevocationLog;
 import roost.meta.rules.CommandRules;
 import roost.meta.rules.Terms;
 import roost.meta.state.MetaState;
@@ -24,12 +21,10 @@ import roost.wire.access.Credential;
 import roost.wire.access.Role;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
-import roost.wire.proto.EndedRight;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
-import roost.wire.proto.IssueCredential;
 import roost.wire.proto.KeepBlocks;
 import roost.wire.proto.KeptBlocks;
 import roost.wire.proto.Manifest;
@@ -39,8 +34,6 @@ import roost.wire.proto.PeersRequest;
 import roost.wire.proto.Reply;
 import roost.wire.proto.Revocations;
 import roost.wire.proto.Sender;
-import roost.wire.proto.Upkeep;
-import roost.wire.proto.Withdraw;
 import roost.wire.proto.WorkerList;
 import roost.wire.rpc.RpcServer;
 
@@ -60,12 +53,14 @@ final class LeaderService {
   private final StopService stops;
   private final Duration deleteDelay;
   private final BulkLane bulk;
+  private final LostRevocations lostRevocations;
 
   LeaderService(Leadership leadership, Proposer proposer, MetaState state, Duration deleteDelay) {
     this.leadership = leadership;
     this.proposer = proposer;
     this.log = proposer.log();
     this.bulk = new BulkLane(proposer);
+    this.lostRevocations = new LostRevocations(proposer);
     this.state = state;
     this.deleteDelay = deleteDelay;
     stops = new StopService(leadership, log, state);
@@ -163,6 +158,7 @@ final class LeaderService {
             : proposer.await(current.checkHolders(command));
     if (rules.terms().witness().isNeededFor(reply)) {
       current.awaitWitness();
+      current.entrustRevocations();
     }
     return reply;
   }
@@ -225,56 +221,12 @@ final class LeaderService {
         current.call(leader -> leader.heartbeat(beat)).toBuilder().mergeFrom(ids);
     reply.setWantsWitness(current.hearWitness(beat, ids));
     Revocations revocations = state.revocations();
-    if (beat.getRemembered().getIndex() > revocations.getIndex()) {
-      repeatWithdrawals(beat, revocations, current);
-      repeatRotations(beat, revocations, current);
-    }
-    if (state.isFrozen()) {
-      repeatRevocations(beat, revocations, current);
-    }
+    lostRevocations.repeat(beat, current.losses());
     return (revocations.getIndex() == beat.getRevokedIndex()
                 && revocations.getMoved() == beat.getMovedIndex()
             ? reply
             : reply.setRevocations(revocations))
         .build();
-  }
-
-  /** The worker knows them from changes that a restore or a recovery has lost. */
-  private void repeatWithdrawals(Heartbeat beat, Revocations logged, Term current) {
-    for (String analyst : beat.getRemembered().getWithdrawnList()) {
-      Command.Builder again =
-          Command.newBuilder()
-              .setWithdraw(Withdraw.newBuilder().setAnalyst(analyst).setRemembered(true));
-      if (!logged.getWithdrawnList().contains(analyst)) {
-        repeat(again, beat, current);
-      }
-    }
-  }
-
-  private void repeatRotations(Heartbeat beat, Revocations logged, Term current) {
-    for (Map.Entry<String, Long> hers : beat.getRemembered().getSerialsMap().entrySet()) {
-      if (hers.getValue() > logged.getSerialsOrDefault(hers.getKey(), 0)) {
-        IssueCredential.Builder again =
-            IssueCredential.newBuilder().setAnalyst(hers.getKey()).setRemembered(hers.getValue());
-        repeat(Command.newBuilder().setIssueCredential(again), beat, current);
-      }
-    }
-  }
-
-  private void repeatRevocations(Heartbeat beat, Revocations logged, Term current) {
-    List<EndedRight> lost =
-        RevocationLog.lost(beat.getRemembered().getEndedList(), logged.getEndedList());
-    if (!lost.isEmpty()) {
-      repeat(
-          Command.newBuilder().setUpkeep(Upkeep.newBuilder().addAllEndAgain(lost)), beat, current);
-    }
-  }
-
-  private void repeat(Command.Builder again, Heartbeat beat, Term current) {
-    if (state.topology().isCurrent(beat.getWorker(), beat.getIncarnation())
-        && current.losses().setFloor(again)) {
-      var _ = proposer.propose(again);
-    }
   }
 
   private Manifest manifest(ManifestRequest request) throws RoostException {

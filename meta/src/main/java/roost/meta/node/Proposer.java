@@ -51,10 +51,19 @@ record Proposer(
     Published.newFilesOf(rules).redeem(command, receipts);
   }
 
+  /** For the leader's own command. Its entry raises the active format to this one. */
+  CompletableFuture<Reply> proposeIn(int format, Command.Builder command) {
+    return stamp(command, format).log(_ -> {});
+  }
+
   Ready prepareAdmitted(Command.Builder command) {
+    return stamp(command, state.activeFormat());
+  }
+
+  private Ready stamp(Command.Builder command, int format) {
     command.setRecovery(log.lastRecovery()).setTimeMillis(clock.millis());
     try {
-      return rehearse(command.setFormat(state.activeFormat()).build());
+      return rehearse(command.setFormat(format).build());
     } catch (RoostException refusal) {
       return refused(refusal);
     }

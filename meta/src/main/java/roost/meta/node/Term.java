@@ -36,6 +36,7 @@ import roost.meta.rules.Published;
 import roost.meta.state.MetaState;
 import roost.scheduler.space.Outlook;
 import roost.wire.RoostException;
+import roost.wire.access.RevocationLists;
 import roost.wire.health.HealthView;
 import roost.wire.health.Vitals;
 import roost.wire.proto.AppliedIndex;
@@ -46,6 +47,7 @@ import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.RemovedPart;
 import roost.wire.proto.Reply;
+import roost.wire.proto.Revocations;
 import roost.wire.proto.RoomReply;
 import roost.wire.proto.RoomRequest;
 import roost.wire.proto.StandIn;
@@ -228,6 +230,20 @@ final class Term implements AutoCloseable {
             ErrorCode.OUTCOME_UNKNOWN,
             "A change counts only once a worker has recorded it, and none has. Start a worker");
       }
+    }
+  }
+
+  /** So that a right that has just been taken away stays so, even if the log is lost at once. */
+  void entrustRevocations() throws InterruptedException {
+    MetaState state = proposer.state();
+    Revocations list = state.revocations();
+    if (witnesses.lack(list)) {
+      Set<String> slow = witnesses.slow();
+      witnesses.entrust(
+          call(leader -> leader.witnesses(slow)),
+          losses.applied().toBuilder()
+              .setRevocations(RevocationLists.inFormat(list, state.activeFormat()))
+              .build());
     }
   }
 

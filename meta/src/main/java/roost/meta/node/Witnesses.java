@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -16,6 +18,7 @@ import roost.wire.RoostException;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Empty;
+import roost.wire.proto.Revocations;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.Rpc;
 
@@ -72,6 +75,7 @@ final class Witnesses {
   private long waitingSinceNanos;
 
   private final AtomicLong unwitnessed = new AtomicLong();
+  private final AtomicLong entrustedIndex = new AtomicLong();
 
   Witnesses(Rpc rpc) {
     this.rpc = rpc;
@@ -161,6 +165,25 @@ final class Witnesses {
     } finally {
       lock.unlock();
     }
+  }
+
+  boolean lack(Revocations list) {
+    return list.getIndex() > entrustedIndex.get();
+  }
+
+  /**
+   * Returns once one of these workers has synced the revocations, or all have failed. Heartbeats'
+   * replies bring them to the others.
+   */
+  void entrust(List<String> addresses, AppliedIndex applied) throws InterruptedException {
+    BlockingQueue<Boolean> answers = new LinkedBlockingQueue<>();
+    addresses.forEach(
+        address -> Thread.startVirtualThread(() -> answers.add(call(address, applied))));
+    boolean synced = false;
+    for (int left = addresses.size(); left > 0 && !synced; left--) {
+      synced = answers.take();
+    }
+    entrustedIndex.accumulateAndGet(applied.getRevocations().getIndex(), Math::max);
   }
 
   private Line ask(String address, AppliedIndex applied) {
