@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -124,6 +127,22 @@ class MountTest extends AnalystsTools {
         () ->
             trail("admin", "bob", "/ann/shared/b").stream()
                 .anyMatch(entry -> entry.getAction().equals("read") && !entry.getRefused()));
+  }
+
+  @Test
+  void andOneThatIsOnlySentOn() throws Exception {
+    run("echo sent | roost put - /ann/sent/s");
+    client("ann").access().share("/ann/sent", List.of("bob"), List.of());
+    try (FileChannel open = FileChannel.open(scratch.resolve("b/ann/sent/s"));
+        FileChannel sink = FileChannel.open(Path.of("/dev/null"), StandardOpenOption.WRITE)) {
+      MappedByteBuffer mapped = open.map(FileChannel.MapMode.READ_ONLY, 0, 5);
+      assertThat(open.transferTo(0, 5, sink)).isEqualTo(5);
+      assertThat(mapped.isLoaded()).isTrue();
+      client("ann").access().revoke("/ann/sent", List.of("bob"));
+
+      TestCluster.await(() -> !mapped.isLoaded());
+      assertThatThrownBy(() -> open.transferTo(0, 5, sink)).isInstanceOf(IOException.class);
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package roost.mount.fuse;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static roost.mount.fuse.Libfuse.Function.DROP_PAGES;
 import static roost.mount.fuse.Libfuse.Function.SESSION_LOOP;
 import static roost.mount.fuse.Libfuse.Function.SESSION_MOUNT;
 import static roost.mount.fuse.Libfuse.Function.SESSION_NEW;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -53,7 +55,17 @@ public final class FuseSession {
               : "This machine has no /dev/fuse. Install the package fuse3, and run `sudo modprobe fuse`. A container must be given the device.");
     }
     Operations operations = new Operations(tree, Structs.Owner.ofThisProcess(), failures);
-    return start(operations, List.of("roost", "-o", OPTIONS), folder.toString());
+    FuseSession mounted = start(operations, List.of("roost", "-o", OPTIONS), folder.toString());
+    Thread.ofPlatform().daemon().name("mount-pages").start(() -> mounted.sweep(operations.pages()));
+    return mounted;
+  }
+
+  /** An adopted mount needs none of this: its job ends when it loses a right. */
+  private void sweep(CachedPages pages) {
+    while (!unmounted.get()) {
+      LockSupport.parkNanos(CachedPages.BETWEEN_SWEEPS.toNanos());
+      pages.sweep(inode -> DROP_PAGES.call(session, inode, 0, 0));
+    }
   }
 
   /** Takes over a mount that the root of a user namespace has made, by its open device. */

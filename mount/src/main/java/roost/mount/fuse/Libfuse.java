@@ -49,6 +49,7 @@ final class Libfuse {
     REPLY_OPEN("fuse_reply_open"),
     REPLY_BYTES("fuse_reply_buf"),
     REPLY_STATFS("fuse_reply_statfs"),
+    DROP_PAGES("fuse_lowlevel_notify_inval_inode"),
     ADD_ENTRY("fuse_add_direntry_plus");
 
     private final long address;

@@ -64,12 +64,17 @@ final class Operations {
   private final Inodes inodes = new Inodes(INODE_BYTES);
   private final Map<Long, OpenFile> files = new ConcurrentHashMap<>();
   private final Map<Long, OpenFolder> folders = new ConcurrentHashMap<>();
+  private final CachedPages pages = new CachedPages(System::nanoTime, Thread::startVirtualThread);
   private final AtomicLong handles = new AtomicLong();
 
   Operations(Tree tree, Structs.Owner owner, Consumer<Throwable> failures) {
     this.tree = tree;
     this.owner = owner;
     this.failures = failures;
+  }
+
+  CachedPages pages() {
+    return pages;
   }
 
   /** The arguments are those of the callback in C. A throw would end the JVM. */
@@ -151,7 +156,7 @@ final class Operations {
   private void describe(Arena arena, long request, long inode, long fileInfo) throws IOException {
     OpenFile file = fileInfo == 0 ? null : files.get(Structs.handleIn(fileInfo));
     if (file != null) {
-      file.content.confirm();
+      pages.confirmAnd(inode, file.content, () -> {});
     }
     Node node = file == null ? nodeOf(inode) : file.node;
     double valid = file != null || node.folder() ? VALID_SECONDS : 0;
@@ -161,7 +166,9 @@ final class Operations {
   private void open(long request, long inode, long fileInfo) throws IOException {
     Node node = nodeOf(inode);
     long handle = handles.incrementAndGet();
-    files.put(handle, new OpenFile(inode, node, tree.open(node).orElseThrow(Stale::new)));
+    Tree.Content content = tree.open(node).orElseThrow(Stale::new);
+    files.put(handle, new OpenFile(inode, node, content));
+    pages.opened(inode, content);
     Structs.keepCachedPages(fileInfo);
     replyOpen(request, fileInfo, handle);
   }
@@ -184,6 +191,7 @@ final class Operations {
     folders.remove(handle);
     OpenFile file = files.remove(handle);
     if (file != null) {
+      pages.closed(file.inode, file.content);
       file.content.close();
     }
   }
@@ -193,7 +201,8 @@ final class Operations {
     long length = Math.clamp(file.node.size() - position, 0, wanted);
     MemorySegment bytes = buffer(length);
     if (length > 0) {
-      file.content.read(position, bytes.asByteBuffer());
+      pages.confirmAnd(
+          file.inode, file.content, () -> file.content.read(position, bytes.asByteBuffer()));
     }
     REPLY_BYTES.call(request, bytes.address(), length);
   }
