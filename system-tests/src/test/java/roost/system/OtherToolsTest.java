@@ -1,6 +1,7 @@
 package roost.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,6 +126,27 @@ class OtherToolsTest {
             + "rclone cat roost:roost/tree/big | cmp - tree/big");
     assertThat(shell.run(env.formatted("bob") + "! rclone lsf roost:roost 2>&1"))
         .contains("InvalidAccessKeyId");
+  }
+
+  /** Presigning resolves the endpoint, and sends nothing. */
+  @Test
+  void amazonsClientsChooseThisEndpointOrNone() throws Exception {
+    assumeTrue(Files.exists(Path.of("/usr/bin/aws")), "The package awscli is not installed");
+    String chosen =
+        shell.run(
+            "export AWS_ENDPOINT_URL_S3=http://127.0.0.1:1\n"
+                + asAnn
+                + """
+                boto='import boto3; print(boto3.client("s3").meta.endpoint_url)'
+                refusal='ignores AWS_ENDPOINT_URL'
+                { /usr/bin/aws s3 presign s3://roost/tree/big 2>&1 || true; } |
+                  grep -F -e "$AWS_ENDPOINT_URL/roost/" -e "$refusal"
+                { /usr/bin/python3 -c "$boto" 2>&1 || true; } |
+                  grep -F -e "$AWS_ENDPOINT_URL" -e "$refusal"
+                /usr/bin/aws --endpoint-url "$AWS_ENDPOINT_URL" s3 cp s3://roost/tree/big - |
+                  cmp - tree/big
+                """);
+    assertThat(chosen.lines()).hasSize(2);
   }
 
   @Test

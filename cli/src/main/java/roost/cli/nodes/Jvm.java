@@ -67,7 +67,7 @@ public final class Jvm {
     throw new IOException("Cannot run " + words.getFirst());
   }
 
-  private static String home() {
+  public static String home() {
     return Objects.requireNonNull(System.getProperty("roost.home"), "Start Roost with bin/roost");
   }
 }

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import roost.cli.nodes.Jvm;
 import roost.cli.options.ConfOption;
 import roost.s3.S3Keys;
 
@@ -56,6 +57,11 @@ final class S3EnvCommand implements Callable<Integer> {
     export("AWS_ACCESS_KEY_ID", keys.id());
     export("AWS_SECRET_ACCESS_KEY", keys.secret());
     export("AWS_ENDPOINT_URL", url);
+    // Either would overrule that one.
+    export("AWS_ENDPOINT_URL_S3", "");
+    export("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "false");
+    // Older AWS CLIs and boto3s ignore all three. They find no valid host in this folder's list.
+    export("AWS_DATA_PATH", Path.of(Jvm.home(), "lib", "aws").toString());
     // Without a region of our own, boto3 would presign URLs with the old Signature Version 2.
     export("AWS_DEFAULT_REGION", "roost");
     export("AWS_REGION", "roost");
