@@ -8,13 +8,17 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 import roost.client.MemoryFile;
 import roost.client.RoostClient;
 import roost.client.jobs.JobClient;
 import roost.runner.imports.ImportJob;
 import roost.wire.RoostException;
+import roost.wire.methods.UpgradeMethods;
+import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
@@ -58,6 +62,11 @@ final class Submission {
 
   JobRecord submit(RoostClient client, JobSpec spec, List<Path> attachments, MemoryFile... inMemory)
       throws IOException {
+    ParseResult given = command.commandLine().getParseResult();
+    ReleasedOptions.require(
+        given.commandSpec().name(),
+        given.matchedOptions().stream().map(OptionSpec::longestName).toList(),
+        () -> client.meta().call(UpgradeMethods.STATE, Empty.getDefaultInstance()));
     JobSpec.Builder whole =
         spec.toBuilder().setCommand(commandLine()).setPriority(priority).setLabel(label);
     if (deadline != null) {
