@@ -49,6 +49,34 @@ class MaintenanceTest {
     }
   }
 
+  @Test
+  void oneMetadataNodeMayStopAndARollLeavesOthersMaintenanceAlone() throws Exception {
+    try (TestCluster cluster = TestCluster.start(scratch)) {
+      String leader = cluster.leader();
+      List<String> others =
+          Stream.of("meta1", "meta2", "meta3").filter(name -> !name.equals(leader)).toList();
+      cluster.ok("maintain", "--wait", others.get(0));
+      TestCluster.kill(cluster.processes(List.of(leader)));
+      cluster.startNodes();
+      for (String command : List.of("maintain", "can-stop")) {
+        TestCluster.Outcome second = cluster.roost(command, others.get(1));
+        assertThat(second.exitCode()).isEqualTo(5);
+        assertThat(second.err()).contains(others.get(0) + " is in maintenance");
+      }
+      assertThat(cluster.roost("maintain", "--roll", "false", others.get(0)).out())
+          .contains("Passed over");
+      cluster.ok("maintain", "--end", others.get(0));
+      cluster.ok("maintain", "--wait", others.get(1));
+
+      String meanwhile =
+          "'%s' maintain --wait --minutes 600 r1w1 --conf '%s'; "
+              .formatted(
+                  TestCluster.CHECKOUT.resolve("bin/roost"), cluster.dir().resolve("client.conf"));
+      cluster.ok("maintain", "--roll", meanwhile + restart(cluster), "r1w1");
+      assertThat(cluster.roost("status").out()).containsPattern("r1w1.*maintenance");
+    }
+  }
+
   private static String restart(TestCluster cluster) {
     StringBuilder script = new StringBuilder("case $ROOST_NODES in ");
     cluster

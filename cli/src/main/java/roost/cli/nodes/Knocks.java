@@ -33,10 +33,17 @@ final class Knocks {
   }
 
   private static void knock(WorkerInfo worker, Rpc rpc, Map<String, String> closed) {
-    try {
-      rpc.knock(worker.getAddress(), Rpc.SILENCE);
-    } catch (IOException e) {
+    if (!answers(worker.getAddress(), rpc)) {
       closed.put(worker.getName(), worker.getAddress());
+    }
+  }
+
+  static boolean answers(String address, Rpc rpc) {
+    try {
+      rpc.knock(address, Rpc.SILENCE);
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 }

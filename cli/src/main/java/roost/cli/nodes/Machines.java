@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -29,7 +30,11 @@ final class Machines {
   private final Consent consent;
   private final List<Machine> left;
 
-  private Machines(Consent consent, List<Machine> left) {
+  /** Empty for all. */
+  private final List<String> named;
+
+  private Machines(Consent consent, List<Machine> left, List<String> named) {
+    this.named = named;
     this.consent = consent;
     this.left = left;
   }
@@ -63,9 +68,10 @@ final class Machines {
             "There is no node named '" + name + "'. `roost status` lists them");
       }
     }
-    all.removeIf(machine -> machine.members.isEmpty() && retired.containsAll(machine.workers));
+    all.forEach(machine -> machine.workers.removeAll(retired));
+    all.removeIf(machine -> machine.nodes().isEmpty());
     all.removeIf(machine -> !nodes.isEmpty() && Collections.disjoint(machine.nodes(), nodes));
-    return new Machines(consent, all);
+    return new Machines(consent, all, nodes);
   }
 
   private static Machine at(String label, String address, Map<String, Machine> byLabel) {
@@ -99,39 +105,51 @@ final class Machines {
     left.removeAll(done);
   }
 
-  /** Those with metadata nodes go first, one by one, and the leader's last of them. */
-  List<List<Machine>> waves() throws IOException {
-    List<List<Machine>> waves = new ArrayList<>(ofMembers());
-    waves.addAll(ofWorkers(List.of()));
-    return waves;
+  /** The nodes that share a machine with a named one, and were not named. */
+  List<String> neighbours() {
+    return nodesOf(left).stream().filter(name -> !named.contains(name)).toList();
   }
 
-  /** It asks the leader for a plan only once all metadata nodes have restarted. */
-  List<Machine> nextWave(List<Machine> without) throws IOException {
-    List<List<Machine>> members = ofMembers();
-    return (members.isEmpty() ? ofWorkers(without) : members).getFirst();
+  /**
+   * Those with metadata nodes go one by one, and the leader's last of them. They go first, unless
+   * only their worker was named: on the way back from an upgrade, the newer leader should stay.
+   */
+  List<List<Machine>> waves(List<Machine> without) throws IOException {
+    List<Machine> due = left.stream().filter(machine -> !without.contains(machine)).toList();
+    Map<Boolean, List<List<Machine>>> byHaste =
+        ofMembers(due).stream()
+            .collect(
+                Collectors.partitioningBy(
+                    machine -> named.isEmpty() || !Collections.disjoint(machine.members, named),
+                    Collectors.mapping(List::of, Collectors.toList())));
+    return Stream.of(
+            byHaste.getOrDefault(true, List.of()),
+            ofWorkers(due),
+            byHaste.getOrDefault(false, List.of()))
+        .flatMap(List::stream)
+        .toList();
   }
 
-  private List<List<Machine>> ofMembers() {
+  private List<Machine> ofMembers(List<Machine> due) {
     List<String> leaders =
         consent.census().members().values().stream()
             .filter(MemberStatus::getLeader)
             .map(MemberStatus::getName)
             .toList();
-    return left.stream()
+    return due.stream()
         .filter(machine -> !machine.members.isEmpty())
         .sorted(Comparator.comparing(machine -> !Collections.disjoint(machine.members, leaders)))
-        .map(List::of)
         .toList();
   }
 
-  private List<List<Machine>> ofWorkers(List<Machine> without) throws IOException {
+  private List<List<Machine>> ofWorkers(List<Machine> due) throws IOException {
     Map<String, Machine> byWorker = new LinkedHashMap<>();
-    left.stream()
-        .filter(machine -> machine.members.isEmpty() && !without.contains(machine))
+    due.stream()
+        .filter(machine -> machine.members.isEmpty())
         .forEach(machine -> machine.workers.forEach(name -> byWorker.put(name, machine)));
     return consent.waves(List.copyOf(byWorker.keySet())).stream()
         .map(wave -> wave.stream().map(byWorker::get).distinct().toList())
+        .distinct()
         .toList();
   }
 }

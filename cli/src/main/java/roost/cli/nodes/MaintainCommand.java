@@ -44,7 +44,7 @@ public final class MaintainCommand implements Callable<Integer> {
     @Option(names = "--wait", description = "Wait until they may stop.")
     boolean wait;
 
-    @Option(names = "--end", description = "Put the workers back in service.")
+    @Option(names = "--end", description = "Put the nodes back in service.")
     boolean end;
 
     @Option(
@@ -77,19 +77,36 @@ public final class MaintainCommand implements Callable<Integer> {
     Duration time = Duration.ofMillis((long) Math.ceil(minutes * 60_000));
     String names = String.join(", ", nodes);
     if (mode.roll != null) {
-      return new Roll(consent, Machines.of(consent, nodes), mode.roll, time).run();
+      Consent own = consent.forARoll();
+      return new Roll(own, Machines.of(own, nodes), mode.roll, time).run();
     } else if (mode.plan) {
-      for (List<Machines.Machine> wave : Machines.of(consent, nodes).waves()) {
+      for (List<Machines.Machine> wave : Machines.of(consent, nodes).waves(List.of())) {
         say(String.join(" ", Machines.nodesOf(wave)));
       }
     } else if (mode.end) {
-      consent.release(consent.workersAmong(nodes));
+      consent.release(nodes);
       say("Back in service: " + names + ".");
     } else {
       Consent.require(nodes, mode.wait, () -> consent.reserve(nodes, time));
-      say("%s may stop now, for %d min.".formatted(names, (long) Math.ceil(minutes)));
+      grant(consent);
     }
     return 0;
+  }
+
+  private void grant(Consent consent) throws IOException {
+    String names = String.join(", ", nodes);
+    if (consent.reservable(nodes, consent.workers()).equals(nodes)) {
+      say("%s may stop now, for %d min.".formatted(names, (long) Math.ceil(minutes)));
+    } else {
+      say(names + " may stop now, but only before you ask for another metadata node.");
+      say("The leader runs an older Roost, which can't put one in maintenance.");
+    }
+    List<String> neighbours = Machines.of(consent, nodes).neighbours();
+    if (!neighbours.isEmpty()) {
+      say(
+          "%s must stay up. To stop whole machines, name all their nodes."
+              .formatted(String.join(", ", neighbours)));
+    }
   }
 
   private static void say(String line) {

@@ -6,11 +6,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import roost.cli.nodes.Machines.Machine;
 import roost.cli.terminal.Terminal;
 import roost.wire.members.Census;
-import roost.wire.proto.MemberStatus;
+import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerState;
 
 /**
@@ -26,8 +27,8 @@ final class Roll {
   private final List<Machine> passedOver = new ArrayList<>();
   private List<Machine> wave = List.of();
 
-  /** What each node of the wave ran before its command. */
-  private final Map<String, Long> incarnations = new HashMap<>();
+  /** From just before the wave was reserved. */
+  private @Nullable Census latest;
 
   Roll(Consent consent, Machines machines, String command, Duration time) {
     this.consent = consent;
@@ -41,7 +42,11 @@ final class Roll {
     try {
       for (int number = 1; reserveNext(); number++) {
         say("Wave %d: %s".formatted(number, names(wave)));
-        restart();
+        try (Restarts restarts =
+            new Restarts(
+                Machines.nodesOf(wave), Objects.requireNonNull(latest), consent::answers)) {
+          restart(restarts);
+        }
         machines.remove(wave);
       }
     } catch (IOException e) {
@@ -64,13 +69,17 @@ final class Roll {
 
   private String tryNext() throws IOException {
     Census census = consent.census();
-    if (census.workerList() == null) {
+    WorkerList list = census.workerList();
+    if (list == null) {
       return "no metadata leader answers";
     }
     List<Machine> absent =
         machines.left().stream()
-            .filter(machine -> machine.members().isEmpty())
-            .filter(machine -> machine.workers().stream().anyMatch(name -> isAway(name, census)))
+            .filter(
+                machine ->
+                    machine.workers().stream().anyMatch(name -> isSilent(name, census))
+                        || machine.nodes().stream()
+                            .anyMatch(name -> consent.isAnothers(name, list)))
             .toList();
     if (absent.size() == machines.left().size()) {
       passedOver.addAll(absent);
@@ -78,26 +87,24 @@ final class Roll {
       wave = List.of();
       return "";
     }
-    wave = machines.nextWave(absent);
+    wave = machines.waves(absent).getFirst();
     List<String> nodes = Machines.nodesOf(wave);
-    nodes.forEach(
-        name -> incarnationOf(name, census).ifPresent(now -> incarnations.put(name, now)));
-    return keepsMaintenance(census) ? consent.reserve(nodes, time) : consent.objections(nodes);
+    latest = census;
+    return keepsMaintenance(list) ? consent.reserve(nodes, time) : consent.objections(nodes);
   }
 
-  private boolean isAway(String worker, Census census) {
+  private static boolean isSilent(String worker, Census census) {
     WorkerState state = census.workers().get(worker);
-    return state == null
-        || state.getWorker().getSilent()
-        || (state.getInMaintenance() && !Machines.nodesOf(wave).contains(worker));
+    return state == null || state.getWorker().getSilent();
   }
 
   /** The leader of an earlier release neither does, nor tells incarnations. */
-  private static boolean keepsMaintenance(Census census) {
-    return census.workers().values().stream().anyMatch(worker -> worker.getIncarnation() != 0);
+  private static boolean keepsMaintenance(WorkerList list) {
+    return list.hasHolds()
+        || list.getWorkersList().stream().anyMatch(worker -> worker.getIncarnation() != 0);
   }
 
-  private void restart() throws IOException, InterruptedException {
+  private void restart(Restarts restarts) throws IOException, InterruptedException {
     long deadline = System.nanoTime() + time.toNanos();
     Map<Machine, Process> running = new HashMap<>();
     try {
@@ -117,15 +124,16 @@ final class Roll {
           requireSuccess(running);
         }
         Census census = consent.census();
-        missing = Machines.nodesOf(wave).stream().filter(name -> !isBack(name, census)).toList();
+        missing =
+            Machines.nodesOf(wave).stream().filter(name -> !restarts.isBack(name, census)).toList();
         renewIfForgotten(census, Duration.ofNanos(deadline - System.nanoTime()));
       }
       requireSuccess(running);
     } finally {
       running.values().forEach(Process::destroy);
     }
-    if (keepsMaintenance(consent.census())) {
-      consent.release(consent.workersAmong(Machines.nodesOf(wave)));
+    if (keepsMaintenance(consent.workers())) {
+      consent.release(Machines.nodesOf(wave));
     }
   }
 
@@ -157,29 +165,17 @@ final class Roll {
     }
   }
 
-  private boolean isBack(String node, Census census) {
-    MemberStatus member = census.members().get(node);
-    WorkerState worker = census.workers().getOrDefault(node, WorkerState.getDefaultInstance());
-    long before = incarnations.getOrDefault(node, 0L);
-    return (member != null ? member.getCaughtUp() : worker.getCaughtUp())
-        && incarnationOf(node, census).filter(now -> now == 0 || now != before).isPresent();
-  }
-
-  private static Optional<Long> incarnationOf(String node, Census census) {
-    return Optional.ofNullable(census.members().get(node))
-        .map(MemberStatus::getIncarnation)
-        .or(() -> Optional.ofNullable(census.workers().get(node)).map(WorkerState::getIncarnation));
-  }
-
-  /** Until an upgrade from format 6 is finished, a new leader knows of no maintenance. */
+  /** Until an upgrade is finished, a new leader may know nothing of a maintenance. */
   private void renewIfForgotten(Census census, Duration left) throws IOException {
-    List<String> workers = consent.workersAmong(Machines.nodesOf(wave));
-    if (keepsMaintenance(census)
-        && left.toMillis() > 0
-        && workers.stream()
-            .map(census.workers()::get)
-            .anyMatch(worker -> worker != null && !worker.getInMaintenance())) {
-      var _ = consent.order(workers, left);
+    WorkerList list = census.workerList();
+    if (list != null && keepsMaintenance(list) && left.toMillis() > 0) {
+      List<String> forgotten =
+          consent.reservable(Machines.nodesOf(wave), list).stream()
+              .filter(name -> !Consent.isInMaintenance(name, list))
+              .toList();
+      if (!forgotten.isEmpty()) {
+        var _ = consent.order(forgotten, left);
+      }
     }
   }
 

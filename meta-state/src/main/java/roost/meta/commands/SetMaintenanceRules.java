@@ -1,6 +1,8 @@
 package roost.meta.commands;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import roost.meta.audit.Deeds;
 import roost.meta.blocks.MaintenanceRecords;
 import roost.meta.namespace.Actor;
@@ -20,7 +22,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.SetMaintenance;
 
-/** Begins, renews or ends the maintenance of workers. */
+/** Begins, renews or ends the maintenance of nodes. */
 record SetMaintenanceRules(Command command, SetMaintenance request) implements CommandRules {
 
   @Override
@@ -49,6 +51,13 @@ record SetMaintenanceRules(Command command, SetMaintenance request) implements C
   @Override
   public RightsChange apply(LogEntry entry) throws RoostException {
     MaintenanceRecords.apply(request, entry.topology(), entry.groups(), entry.index());
+    if (request.getMembersCount() > 0) {
+      entry.setCluster(
+          entry.cluster().toBuilder()
+              .setMemberMaintenance(
+                  MaintenanceRecords.after(
+                      request, entry.cluster().getMemberMaintenance(), entry.actor().millis())));
+    }
     return RightsChange.NONE;
   }
 
@@ -58,6 +67,7 @@ record SetMaintenanceRules(Command command, SetMaintenance request) implements C
         List.of(
             Deeds.detailed(
                 Deeds.deed(request.getMillis() > 0 ? "maintain" : "end-maintenance"),
-                String.join(",", request.getWorkersList()))));
+                Stream.concat(request.getMembersList().stream(), request.getWorkersList().stream())
+                    .collect(Collectors.joining(",")))));
   }
 }

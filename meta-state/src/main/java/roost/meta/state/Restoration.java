@@ -49,7 +49,8 @@ public final class Restoration {
     new Relocation(topology, groups).fenceWorkers();
     blocks.save();
     groups.save(state);
-    cluster = cluster.toBuilder().setFormat(format).setFrozen(true).build();
+    cluster =
+        cluster.toBuilder().setFormat(format).setFrozen(true).clearMemberMaintenance().build();
     state.put(Table.CLUSTER.key(), cluster.toByteArray());
   }
 }

@@ -146,7 +146,9 @@ final class LeaderService {
       return current.saves().save(complete);
     }
     return command.hasSetMaintenance()
-        ? stops.maintain(command.getSetMaintenance(), () -> witnessed(current, complete, rules))
+        ? stops.maintain(
+            command.getSetMaintenance(),
+            order -> witnessed(current, complete.setSetMaintenance(order), rules))
         : witnessed(current, complete, rules);
   }
 

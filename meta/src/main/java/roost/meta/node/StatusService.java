@@ -16,6 +16,7 @@ import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.WatchMethods;
 import roost.wire.proto.Health;
+import roost.wire.proto.MaintenanceHolds;
 import roost.wire.proto.WorkerList;
 import roost.wire.rpc.RpcServer;
 
@@ -32,6 +33,8 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
     try (View.Snapshot snapshot = log.readLocal()) {
       WorkerList.Builder workers = current.callWithLog(Controller::workers).toBuilder();
       workers.setUnwitnessedSaves(current.unwitnessedSaves());
+      workers.setHolds(
+          MaintenanceHolds.newBuilder().putAllHolders(current.holds().holders(workers.build())));
       workers.setFailingChore(current.failingChore());
       TrashListing.totals(snapshot).ifPresent(workers::setRemoved);
       workers.setRemovedButFrozenBytes(TrashGain.heldBytes(snapshot));

@@ -1,11 +1,14 @@
 package roost.meta.node;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.blocks.MaintenanceRecords;
 import roost.meta.jobs.JobRecords;
+import roost.meta.leader.Controller;
 import roost.meta.leader.JobCodes;
 import roost.meta.state.MetaState;
 import roost.wire.RoostException;
@@ -17,10 +20,10 @@ import roost.wire.proto.SetMaintenance;
 import roost.wire.proto.WorkerNames;
 import roost.wire.rpc.RpcServer;
 
-/** Tells operators which workers may stop, and takes their orders for maintenance. */
+/** Tells operators which nodes may stop, and takes their orders for maintenance. */
 record StopService(Leadership leadership, ReplicatedLog log, MetaState state) {
   interface Logging {
-    Reply log() throws IOException, InterruptedException;
+    Reply log(SetMaintenance order) throws IOException, InterruptedException;
   }
 
   void serveOn(RpcServer server) {
@@ -35,44 +38,83 @@ record StopService(Leadership leadership, ReplicatedLog log, MetaState state) {
     Objections ofData = current.call(leader -> leader.objectionsToStopping(workers.getNamesList()));
     return ofData.toBuilder()
         .addAllReasons(objectionsOfJobs(workers.getNamesList(), current))
+        .addAllReasons(current.holds().objectionsToStopping(workers.getMembersList()))
         .build();
   }
 
-  /** Checks an order, and has it logged if the active format allows. */
+  /** Checks an order, and has as much of it logged as the active format allows. */
   Reply maintain(SetMaintenance order, Logging logging) throws IOException, InterruptedException {
-    Term current = leadership.term();
     try {
-      check(order);
+      MaintenanceRecords.checkLimits(order);
+      leadership.confirm();
+      for (String name : order.getWorkersList()) {
+        state.topology().require(name);
+      }
     } catch (RoostException e) {
       if (e.code() == ErrorCode.NOT_LEADER) {
         throw e;
       }
       return Reply.newBuilder().setFailure(e.failure()).build();
     }
-    boolean logged = state.activeFormat() >= MaintenanceRecords.SINCE_FORMAT;
+    Term current = order.getMillis() > 0 ? withFreshReports() : leadership.term();
+    current.holds().ordering.lockInterruptibly();
     try {
-      return logged ? logging.log() : Reply.getDefaultInstance();
+      return order.getMillis() > 0 ? begin(order, current, logging) : end(order, current, logging);
     } finally {
-      if (logged || order.getMillis() == 0) {
-        current.run(leader -> leader.release(order.getWorkersList()));
-      }
+      current.holds().ordering.unlock();
     }
   }
 
-  private void check(SetMaintenance order) throws RoostException, InterruptedException {
-    MaintenanceRecords.checkLimits(order);
-    leadership.confirm();
-    for (String name : order.getWorkersList()) {
-      state.topology().require(name);
+  private Reply begin(SetMaintenance order, Term current, Logging logging)
+      throws IOException, InterruptedException {
+    List<String> reasons = new ArrayList<>(objectionsOfJobs(order.getWorkersList(), current));
+    reasons.addAll(current.holds().objectionsToStopping(order.getMembersList()));
+    heldByOthers(order, current)
+        .forEach(name -> reasons.add(name + " is in maintenance for somebody else"));
+    if (reasons.isEmpty()) {
+      reasons.addAll(current.call(leader -> leader.reserve(order)).getReasonsList());
     }
-    if (order.getMillis() > 0) {
-      Term current = withFreshReports();
-      List<String> reasons = objectionsOfJobs(order.getWorkersList(), current);
-      if (reasons.isEmpty()) {
-        reasons = current.call(leader -> leader.reserve(order)).getReasonsList();
+    if (reasons.isEmpty()) {
+      return carryOut(order, current, logging);
+    }
+    RoostException refusal = new RoostException(ErrorCode.UNAVAILABLE, String.join("; ", reasons));
+    return Reply.newBuilder().setFailure(refusal.failure()).build();
+  }
+
+  private Reply end(SetMaintenance order, Term current, Logging logging)
+      throws IOException, InterruptedException {
+    Predicate<String> isOwn = Predicate.not(heldByOthers(order, current)::contains);
+    SetMaintenance own =
+        SetMaintenance.newBuilder()
+            .addAllWorkers(order.getWorkersList().stream().filter(isOwn).toList())
+            .addAllMembers(order.getMembersList().stream().filter(isOwn).toList())
+            .build();
+    return carryOut(own, current, logging);
+  }
+
+  private static List<String> heldByOthers(SetMaintenance order, Term current)
+      throws RoostException {
+    return current.holds().heldByOthers(order, current.callWithLog(Controller::workers));
+  }
+
+  private Reply carryOut(SetMaintenance order, Term current, Logging logging)
+      throws IOException, InterruptedException {
+    boolean logged = state.activeFormat() >= MaintenanceRecords.SINCE_FORMAT;
+    SetMaintenance loggable =
+        current.holds().areLogged()
+            ? order
+            : order.toBuilder().clearMembers().clearHolder().build();
+    boolean refused = false;
+    try {
+      Reply reply = logged ? logging.log(loggable) : Reply.getDefaultInstance();
+      refused = reply.hasFailure() || reply.getOvertaken() || reply.getOutdated();
+      return reply;
+    } finally {
+      if (!refused) {
+        current.holds().note(order);
       }
-      if (!reasons.isEmpty()) {
-        throw new RoostException(ErrorCode.UNAVAILABLE, String.join("; ", reasons));
+      if (logged || order.getMillis() == 0) {
+        current.run(leader -> leader.release(order.getWorkersList()));
       }
     }
   }

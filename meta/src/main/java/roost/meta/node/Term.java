@@ -89,6 +89,7 @@ final class Term implements AutoCloseable {
   private final Rpc rpc;
   private final Witnesses witnesses;
   private final Saves saves;
+  private final Holds holds;
   private final Publications publications;
   private final TrashCollector trash;
   private final RepairPurges repairPurges;
@@ -112,6 +113,7 @@ final class Term implements AutoCloseable {
     this.onTick = onTick;
     this.controller = controller;
     this.proposer = proposer;
+    this.holds = new Holds(proposer.state(), proposer.clock());
     this.saves = new Saves(this, proposer);
     this.publications = new Publications(this, proposer.log());
     this.trash = new TrashCollector(proposer, losses);
@@ -137,6 +139,10 @@ final class Term implements AutoCloseable {
 
   HealthView healthView() {
     return controller.healthView();
+  }
+
+  Holds holds() {
+    return holds;
   }
 
   Saves saves() {

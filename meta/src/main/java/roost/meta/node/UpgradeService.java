@@ -1,6 +1,7 @@
 package roost.meta.node;
 
 import java.util.Map;
+import java.util.Optional;
 import roost.meta.blocks.Topology;
 import roost.meta.leader.Controller;
 import roost.wire.RoostException;
@@ -70,12 +71,17 @@ record UpgradeService(
     return state();
   }
 
-  /** Maintenance that was granted under format 6 must outlast this leader from now on. */
+  /** Maintenance that was granted under an older format must outlast this leader from now on. */
   private void logReservations() throws RoostException, InterruptedException {
     Term current = leadership.term();
     for (SetMaintenance order : current.call(Controller::reservations)) {
       log(Command.newBuilder().setSetMaintenance(order));
       current.run(leader -> leader.release(order.getWorkersList()));
+    }
+    Optional<SetMaintenance> ofAMember = current.holds().unlogged();
+    if (ofAMember.isPresent() && current.holds().areLogged()) {
+      log(Command.newBuilder().setSetMaintenance(ofAMember.get()));
+      current.holds().note(ofAMember.get());
     }
   }
 
