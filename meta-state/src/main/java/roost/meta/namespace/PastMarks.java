@@ -1,10 +1,12 @@
 package roost.meta.namespace;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
+import roost.consensus.View;
 import roost.meta.stored.Link;
 import roost.meta.stored.PastPath;
 import roost.meta.tables.Table;
@@ -13,12 +15,17 @@ import roost.wire.RoostException;
 import roost.wire.proto.RemovedPart;
 
 /**
- * One log entry's {@link PurgeMarks} at the {@link PastPaths} of all that a purge takes. The {@link
- * Reaper} marks those of a tree that is too large for it.
+ * One log entry's {@link PurgeMarks} at the {@link PastPaths} of all that a purge takes. A tree
+ * that is too large for it is marked by the purge's further rounds, or else by the {@link Reaper}.
  */
 public final class PastMarks {
+  public static final int IN_ROUNDS_SINCE_FORMAT = 8;
+
   /** In look-ups. */
   private static final int MOST_WORK = 20_000;
+
+  /** Finding the next one passes the rows that this entry has deleted. */
+  private static final int WORK_FOR_A_FOLDER = 100;
 
   private final Transaction store;
   private final FilePath named;
@@ -97,6 +104,47 @@ public final class PastMarks {
     store.put(
         Table.UNMARKED_FOLDERS.key(folder),
         PastPath.newBuilder().addAllNames(named.names()).build().toByteArray());
+  }
+
+  public static boolean areDue(View view) {
+    try (View.Cursor rows = Table.UNMARKED_FOLDERS.scan(view)) {
+      return rows.next();
+    }
+  }
+
+  /** Does one entry's share of what was left to the reaper, which waits for running jobs. */
+  public static void catchUp(Transaction store) {
+    int work = 0;
+    while (work < MOST_WORK) {
+      long folder;
+      PastPath due;
+      try (View.Cursor rows = Table.UNMARKED_FOLDERS.scan(store)) {
+        if (!rows.next()) {
+          return;
+        }
+        folder = Table.number(rows.key());
+        due = Values.parse(PastPath.parser(), rows.value());
+      }
+      PastMarks marks = new PastMarks(store, new FilePath(due.getNamesList()));
+      marks.work = work + WORK_FOR_A_FOLDER;
+      marks.continueIn(folder, due);
+      work = marks.work;
+    }
+  }
+
+  private void continueIn(long folder, PastPath due) {
+    try (Children children = Tree.current(store).children(folder, due.getResume().toByteArray())) {
+      for (Children.Child child = children.next(); child != null; child = children.next()) {
+        if (++work > MOST_WORK) {
+          store.put(
+              Table.UNMARKED_FOLDERS.key(folder),
+              due.toBuilder().setResume(ByteString.copyFrom(child.name)).build().toByteArray());
+          return;
+        }
+        var _ = addLate(child.link.parse());
+      }
+    }
+    forget(store, folder);
   }
 
   /** Null unless the entries of a folder need {@link #addLate}. */

@@ -45,7 +45,7 @@ public final class Removals {
    */
   private static final int ERASED_AT_ONCE = 8000;
 
-  /** As a purge's next id: the trash is done, and only snapshots are left. */
+  /** As a purge's next id: the trash is done, and only snapshots and marks are left. */
   public static final long PAST_THE_TRASH = Long.MAX_VALUE;
 
   /** The first format in which a purge reaches uploads, the feed and replaced empty files. */
@@ -217,6 +217,9 @@ public final class Removals {
   public Purged purgePath(Purge request) throws RoostException {
     long firstErasure = Erasures.end(store);
     if (request.getFromId() == PAST_THE_TRASH) {
+      if (marksInRounds()) {
+        PastMarks.catchUp(store);
+      }
       // The path went in an earlier round, so whatever is there now was saved since.
       return eraseFromSnapshots(request, firstErasure, Purged.newBuilder());
     }
@@ -276,10 +279,15 @@ public final class Removals {
     } else {
       purged.addAllSnapshots(erase(ERASED_AT_ONCE));
     }
-    if (purged.getNextId() == 0 && Erasures.hasWork(store)) {
+    if (purged.getNextId() == 0
+        && (Erasures.hasWork(store) || (marksInRounds() && PastMarks.areDue(store)))) {
       purged.setNextId(PAST_THE_TRASH);
     }
     return purged.build();
+  }
+
+  private boolean marksInRounds() {
+    return actor.format() >= PastMarks.IN_ROUNDS_SINCE_FORMAT;
   }
 
   private static boolean allHadThePath(List<RemovedPart> parts, FilePath path) {
