@@ -53,7 +53,7 @@ class RotationTest extends Institutions {
   }
 
   @Test
-  void aWithdrawnAnalystGetsOnlyARotatedOne() {
+  void aWithdrawnAnalystGetsOnlyARotatedOne() throws Exception {
     cluster.ok("withdraw", "eve");
     Outcome refused = issue("eve", "eve2");
     assertThat(refused.exitCode()).isEqualTo(5);
@@ -64,6 +64,10 @@ class RotationTest extends Institutions {
     assertThat(works("eve2")).isTrue();
     cluster.ok("withdraw", "eve", "--undo");
     assertThat(works("eve")).isFalse();
+    await(
+        () ->
+            trail("admin", "eve", "").stream()
+                .anyMatch(entry -> entry.getAction().equals("connect") && entry.getRefused()));
   }
 
   @Test

@@ -67,6 +67,7 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
                 return Withdrawals.has(latest, owner);
               }
             });
+    config.security().reportRefusals(recorder::noteEndedCredential);
     new AccessService(log, config.security().credential(), recorder).serveOn(server);
     new StandingService(log, config.security()).serveOn(server);
     new UpgradeService(leadership, proposer, config.addressesByName(), rpc).serveOn(server);

@@ -10,9 +10,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.meta.audit.Deeds;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.Runs;
+import roost.wire.access.AnalystIdentity;
 import roost.wire.access.Caller;
 import roost.wire.access.TaskIdentity;
 import roost.wire.proto.AuditEntries;
@@ -72,6 +74,10 @@ public final class ReadRecorder implements AutoCloseable {
     if ((task.isPresent() || deed.getAction().equals("list")) && isRepeat(deed.build())) {
       return;
     }
+    add(deed);
+  }
+
+  private void add(AuditEntry.Builder deed) throws RoostException {
     try {
       if (!waiting.offer(
           deed.setMillis(System.currentTimeMillis()).setAnsweredAt(lastIndex.getAsLong()).build(),
@@ -83,6 +89,22 @@ public final class ReadRecorder implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new RoostException(ErrorCode.UNAVAILABLE, "The node is stopping", e);
+    }
+  }
+
+  /** For a caller who has proved to hold a withdrawn or replaced one. It never fails. */
+  public void noteEndedCredential(String identity) {
+    Optional<AnalystIdentity> analyst = AnalystIdentity.parse(identity);
+    if (analyst.isEmpty()) {
+      return;
+    }
+    AuditEntry.Builder deed = Deeds.deed("connect").setRefused(true).setWho(analyst.get().owner());
+    try {
+      if (!isRepeat(deed.build())) {
+        add(deed);
+      }
+    } catch (RoostException e) {
+      LOG.warn("The trail lacks a try of {}: {}", identity, e.getMessage());
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import roost.wire.RoostException;
@@ -25,6 +26,7 @@ public final class Security {
   private final Set<String> withdrawn;
   private volatile Supplier<Revocations> heard = Revocations::getDefaultInstance;
   private volatile WithdrawalCheck latest = unused -> true;
+  private volatile Consumer<String> refusals = unused -> {};
   private final String issuer = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
 
   /** {@code withdrawn} names the analysts whose credentials no longer count. */
@@ -100,10 +102,20 @@ public final class Security {
 
   /** The same, but it makes sure that this node has not missed her readmission. */
   public boolean confirmsWithdrawal(String identity) throws IOException {
-    return hasWithdrawn(identity)
-        && (withdrawn.contains(ownerOf(identity))
-            || isReplaced(identity)
-            || latest.stillHolds(ownerOf(identity)));
+    boolean holds =
+        hasWithdrawn(identity)
+            && (withdrawn.contains(ownerOf(identity))
+                || isReplaced(identity)
+                || latest.stillHolds(ownerOf(identity)));
+    if (holds) {
+      refusals.accept(identity);
+    }
+    return holds;
+  }
+
+  /** It hears each identity whose withdrawal is confirmed, which is asked only of a caller's. */
+  public void reportRefusals(Consumer<String> refusals) {
+    this.refusals = refusals;
   }
 
   /** An analyst's tasks are withdrawn with her. */
