@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import java.util.List;
 import roost.consensus.UnknownFormatException;
 import roost.meta.blocks.Topology;
+import roost.meta.stored.ClusterRecord;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
 import roost.wire.Versions;
@@ -24,6 +25,8 @@ public final class Formats {
 
   /** From this format on, an entry says which was active. Replay needs this never to change. */
   private static final int FIRST_STAMPED_AS_ACTIVE = 5;
+
+  private static final int DATED_FORMAT = 8;
 
   public static final Parser<Command> KNOWN_FIELDS =
       DiscardUnknownFieldsParser.wrap(Command.parser());
@@ -69,6 +72,16 @@ public final class Formats {
     }
     requireKnown("The metadata", raise.getFormat());
     return Math.max(active, raise.getFormat());
+  }
+
+  /** By a {@link RaiseFormat}, or by an entry that is stamped with a newer one. It never falls. */
+  public static ClusterRecord.Builder raise(
+      ClusterRecord.Builder cluster, int format, long millis) {
+    int before = cluster.getFormat();
+    if (before > 0 && before < DATED_FORMAT && format >= DATED_FORMAT) {
+      cluster.setFormat8SinceMillis(millis);
+    }
+    return cluster.setFormat(Math.max(before, format));
   }
 
   /** Throws unless this build understands all of the entry. */

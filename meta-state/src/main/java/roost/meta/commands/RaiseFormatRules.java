@@ -17,15 +17,12 @@ import roost.meta.rules.Terms.Senders;
 import roost.meta.rules.Terms.Witness;
 import roost.meta.rules.Terms.Work;
 import roost.meta.rules.Touched;
-import roost.meta.stored.ClusterRecord;
 import roost.wire.RoostException;
 import roost.wire.proto.AuditEntry;
 import roost.wire.proto.RaiseFormat;
 
 /** Finishes an upgrade. */
 record RaiseFormatRules(RaiseFormat request) implements CommandRules {
-  private static final int DATED_FORMAT = 8;
-
   @Override
   public Terms terms() {
     return new Terms(Senders.LEADER, Witness.ON_SUCCESS, Frozen.REFUSED, Work.UNBOUNDED);
@@ -50,11 +47,7 @@ record RaiseFormatRules(RaiseFormat request) implements CommandRules {
   @Override
   public RightsChange apply(LogEntry entry) throws RoostException {
     int raised = Formats.raised(request, entry.cluster().getFormat(), entry.topology());
-    ClusterRecord.Builder cluster = entry.cluster().toBuilder();
-    if (cluster.getFormat() < DATED_FORMAT && raised >= DATED_FORMAT) {
-      cluster.setFormat8SinceMillis(entry.actor().millis());
-    }
-    entry.setCluster(cluster.setFormat(raised));
+    entry.setCluster(Formats.raise(entry.cluster().toBuilder(), raised, entry.actor().millis()));
     return RightsChange.NONE;
   }
 

@@ -241,8 +241,10 @@ public final class MetaState implements StateMachine {
     long step =
         Math.clamp(command.getTimeMillis() - cluster.getStampMillis(), 0, LONGEST_STEP_MILLIS);
     ClusterRecord.Builder next =
-        Witnessed.before(command, term, cluster)
-            .setFormat(Math.max(cluster.getFormat(), Formats.of(command, cluster.getFormat())))
+        Formats.raise(
+                Witnessed.before(command, term, cluster),
+                Formats.of(command, cluster.getFormat()),
+                command.getTimeMillis())
             .setIndexOffset(indexOffset)
             .setLastIndex(index + indexOffset)
             .setTermOffset(Math.max(cluster.getTermOffset(), least.getEpoch() - term))
