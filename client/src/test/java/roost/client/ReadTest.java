@@ -228,6 +228,15 @@ class ReadTest extends ClusterTestBase {
     assertThat(read(cluster.client(null), "/f")).isEqualTo(CONTENT);
   }
 
+  @Test
+  void goesBackToAHolderOnceItIsPastItsDamage() throws IOException {
+    write(client, "/f", CONTENT);
+    for (int i = 0; i < 11; i++) {
+      cluster.members(1).get(i % 3).flipBit(BLOCK, 8L * i * Frames.FULL_BYTES + 100);
+    }
+    assertThat(read(cluster.client(null), "/f")).isEqualTo(CONTENT);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"HANGS_UP", "STALLS"})
   void getsPastAHolderThatFailsAndRemembersIt(Fault fault) throws IOException {

@@ -76,6 +76,9 @@ final class HedgedRead {
   /** The holders that have the next frame, and find it bad. */
   private final Set<String> spoiled = new HashSet<>();
 
+  /** Sources that answered, and could not give the next frame. They may have the later ones. */
+  private final List<Source> lackingNext = new ArrayList<>();
+
   /** Whether each source that failed was reached, and had no good frame. */
   private boolean allLackIt = true;
 
@@ -182,6 +185,8 @@ final class HedgedRead {
     long offset = next;
     next += chunk.frames().remaining();
     spoiled.clear();
+    waiting.addAll(lackingNext);
+    lackingNext.clear();
     sink.accept(chunk.frames(), offset, chunk.cameFrom());
     waitingSince = System.nanoTime();
     winner.consumed.release();
@@ -203,6 +208,8 @@ final class HedgedRead {
     if (failed.cause() instanceof RoostException e
         && (e.code() == ErrorCode.UNREACHABLE || e.code() == ErrorCode.CONNECTION_LOST)) {
       suspects.add(worker);
+    } else {
+      lackingNext.add(failed.stream().source);
     }
     allLackIt &=
         failed.cause() instanceof RoostException e
