@@ -91,7 +91,27 @@ class CohortSpellingsTest extends ScanFixture {
     String gene = geneOf(Files.readAllLines(folder.resolve("list")), new Plan(700, 3, 2));
     files.clear();
     files.putAll(plainFiles);
+    assertThat(countsOf(gene)).isEqualTo(countsOf(geneOf(ids, Plan.SIMPLE)));
+    // A gene's missing calls stand for the mean of their batch.
+    files.clear();
+    for (int first : IntStream.of(batchOf).distinct().toArray()) {
+      writePlain(
+          "b" + first, IntStream.range(0, PEOPLE).filter(i -> batchOf[i] == first).toArray());
+    }
     assertEqualButForLastDigits(gene, geneOf(ids, Plan.SIMPLE));
+  }
+
+  private static List<List<String>> countsOf(String genes) {
+    return Scans.rows(genes).stream().map(row -> row.subList(0, 9)).toList();
+  }
+
+  private void writePlain(String stem, int[] batch) {
+    List<Marker> own = new ArrayList<>();
+    for (Marker m : markers) {
+      String calls = IntStream.of(batch).mapToObj(i -> "" + m.call(i)).collect(joining());
+      own.add(new Marker(m.contig(), m.position(), m.id(), m.ref(), m.alt(), calls));
+    }
+    writeVcf(stem, own, IntStream.of(batch).mapToObj(people::get).map(this::vcfId).toList(), false);
   }
 
   private static boolean isInTable(int person) {

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scan.MemoryJob.Plan;
-import roost.testing.KnownBug;
 
 /** Gene tests of a clinic with more cases, whose kit has other variants than the cohort's. */
 class GeneKitsTest extends ScanFixture {
@@ -241,7 +240,6 @@ class GeneKitsTest extends ScanFixture {
   }
 
   @Test
-  @KnownBug("For a disease, kits in pooled batches are told apart only roughly")
   void norForADisease() throws IOException {
     assertThat(hitsIn("CASE/", 4, 2, "")).containsOnly("G0");
   }

@@ -115,6 +115,7 @@ public final class Result {
   public void allowForVariance(double times) {
     double root = Math.sqrt(times);
     log10P = log10P < 0 ? PValues.log10Normal(PValues.normalDeviate(log10P) / root) : 0;
+    statistic /= root;
     beta /= times;
     standardError /= root;
   }

@@ -19,8 +19,11 @@ final class Batches {
   /** A smaller batch would lose over an eighth of its information to an intercept of its own. */
   private static final int LEAST_ALONE = 8;
 
-  /** A design numbers its levels in 16 bits, and gaps may halve the strata. */
-  static final int MOST_STRATA = 1 << 14;
+  /** Fewer samples are not cut off from their batch for being in other lists. */
+  private static final int LEAST_PIECE = 20;
+
+  /** A design numbers its levels in 16 bits, and lists that overlap may cut the strata. */
+  private static final int MOST_STRATA = 1 << 14;
 
   private final SampleLists lists;
   private final SampleClasses classes;
@@ -31,6 +34,9 @@ final class Batches {
   private final int[] batchOfClass;
 
   private final int count;
+  private final int leastAlone;
+  private final int[] groupOfSlot;
+  private final int[] groupSizes;
   private final BitSet pooled = new BitSet();
   private final Strata strata;
 
@@ -49,9 +55,19 @@ final class Batches {
       sizeOfClass[classes.classOf(slot)]++;
       sizeOfBatch[batchOf(slot)]++;
     }
-    int tiny = Math.max(LEAST_ALONE, lists.slots() / MOST_STRATA);
-    all.stream().filter(slot -> sizeOfBatch[batchOf(slot)] < tiny).forEach(pooled::set);
-    strata = new Strata(lists.slots(), slot -> pooled.get(slot) ? POOL : batchOf(slot));
+    leastAlone = Math.max(LEAST_ALONE, lists.slots() / MOST_STRATA);
+    strata = new Strata(lists.slots(), slot -> tinyBatchOf(slot) > 0 ? POOL : batchOf(slot));
+    all.stream().filter(this::mayLackAnIntercept).forEach(pooled::set);
+    Strata groups =
+        new Strata(lists.slots(), slot -> pooled.get(slot) ? POOL : classes.classOf(slot));
+    groupOfSlot = all.stream().map(groups::of).toArray();
+    groupSizes = new int[groups.count()];
+    Arrays.stream(groupOfSlot).forEach(group -> groupSizes[group]++);
+  }
+
+  private boolean mayLackAnIntercept(int slot) {
+    int size = sizeOfClass[classes.classOf(slot)];
+    return tinyBatchOf(slot) > 0 || (size < LEAST_PIECE && size < sizeOfBatch[batchOf(slot)]);
   }
 
   private int[] joinOverlapping() {
@@ -83,17 +99,19 @@ final class Batches {
     return count;
   }
 
-  /** Whether the tiny batches have samples enough to hide a kit. */
-  boolean poolsMany() {
-    return pooled.cardinality() >= Gaps.leastAmong(lists.slots());
+  /** A number above 0 for each of the batches that share a stratum, and otherwise 0. */
+  int tinyBatchOf(int slot) {
+    return sizeOfBatch[batchOf(slot)] < leastAlone ? batchOf(slot) + 1 : 0;
   }
 
-  /** Takes the tiny batches out of their strata, but for single samples. */
-  Strata unpooled(Strata others) {
-    return new Strata(
-        lists.slots(),
-        slot ->
-            pooled.get(slot) && sizeOfBatch[batchOf(slot)] > 1 ? ~batchOf(slot) : others.of(slot));
+  /** Slots in the same lists are a group, and the {@link #pooled} ones are one more. */
+  int groupOf(int slot) {
+    return groupOfSlot[slot];
+  }
+
+  /** A new array. */
+  int[] groupSizes() {
+    return groupSizes.clone();
   }
 
   /** One for each batch, and one for all tiny ones. */
@@ -101,7 +119,7 @@ final class Batches {
     return strata;
   }
 
-  /** The slots of the tiny batches. Not to be changed. */
+  /** The slots whose stratum may have other lists than they. Not to be changed. */
   BitSet pooled() {
     return pooled;
   }
@@ -149,7 +167,7 @@ final class Batches {
     Map<Integer, Integer> pools = new HashMap<>();
     int[] pooledSizes = new int[classes.count()];
     for (int own : covered) {
-      if (sizes[pieces[own]] < Strata.TINY) {
+      if (sizes[pieces[own]] < LEAST_PIECE) {
         pieces[own] = pools.computeIfAbsent(batchOfClass[own], _ -> own);
       }
       pooledSizes[pieces[own]] += sizeOfClass[own];
@@ -163,7 +181,7 @@ final class Batches {
       int piece = pieces[own];
       boolean stays =
           piece == largest.getOrDefault(batchOfClass[own], piece)
-              || pooledSizes[piece] < Strata.TINY;
+              || pooledSizes[piece] < LEAST_PIECE;
       pieces[own] = stays ? 0 : piece + 1;
     }
     return Arrays.stream(pieces).anyMatch(piece -> piece > 0) ? pieces : null;

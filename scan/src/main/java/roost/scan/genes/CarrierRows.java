@@ -72,6 +72,10 @@ final class CarrierRows {
     return end;
   }
 
+  int levelOf(int sample) {
+    return levels[sample];
+  }
+
   int slopes() {
     return slopes;
   }

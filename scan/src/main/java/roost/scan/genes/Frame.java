@@ -159,9 +159,8 @@ final class Frame {
     return strata.count() <= 1;
   }
 
-  /** By the study's slots. */
-  Strata strata() {
-    return strata;
+  int studySlotOf(int slot) {
+    return studySlots[slot];
   }
 
   int slotOf(int studySlot) {

@@ -1,138 +1,130 @@
 package roost.scan.genes;
 
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
 import roost.scan.sums.SampleLists;
 
 /**
- * Finds the kits that no batch shows, because their files were merged or are tiny. Each leaves a
- * gap: many samples that have no call at some of a set's variants. Where batches list only what
- * they carry, every variant has another gap, and a kit shows in how much its samples lack.
+ * Gathers the calls that a set's samples lack although others of their batch have them: where files
+ * were merged, batches are tiny, or calls failed. Each stands for the mean of the batch's calls.
  */
 final class Gaps {
-  /** A gap leaves out at least this share of the samples. */
-  private static final double LEAST_SHARE = 0.02;
-
-  /**
-   * Two are one if they differ in under this share of their smaller side, by stray missing calls.
-   */
-  private static final double ALIKE = 0.5;
-
-  private static final int MOST = 16;
-
-  /** The samples are also cut at these quantiles of what they lack. */
-  private static final double[] CUTS = {0.125, 0.25, 0.5, 0.75};
-
-  /**
-   * @param weight about the bias that it could cause
-   */
-  private record Gap(BitSet slots, double weight) {}
+  /** The largest of a variant's means has so many units, which take two bytes. */
+  private static final int UNITS = (1 << 14) - 1;
 
   private final SampleLists lists;
-  private final BitSet pooled;
-  private final int pooledSlots;
-  private final List<Gap> gaps = new ArrayList<>();
+  private final Batches batches;
+  private final SparseStore store;
+  private final List<Lack> lacks = new ArrayList<>();
 
-  /** By slot: the copies that it would have on average in all of its gaps. */
-  private float[] lacked = {};
+  /** Places among those. A kit's variants all lack the same samples. */
+  private final Map<Sparse, Integer> ofColumns = new HashMap<>();
 
-  private boolean dropped;
+  private final Map<Integer, Integer> ofCells = new HashMap<>();
+  private int[] patterns = {};
+  private long variants;
 
-  Gaps(SampleLists lists, Batches batches) {
+  Gaps(SampleLists lists, Batches batches, SparseStore store) {
     this.lists = lists;
-    pooled = batches.pooled();
-    pooledSlots = pooled.cardinality();
+    this.batches = batches;
+    this.store = store;
   }
 
-  static double leastAmong(int samples) {
-    return Math.max(Strata.TINY, LEAST_SHARE * samples);
+  /** Takes a variant that has a column of its own. */
+  Lacked addColumn(Member variant) throws IOException {
+    int[] slots = lacking(variant);
+    if (slots.length == 0) {
+      return Lacked.none(variant.copies());
+    }
+    double[] means = meansOf(variant, slots);
+    double largest = Double.MIN_NORMAL;
+    for (int slot : slots) {
+      largest = Math.max(largest, means[batches.groupOf(slot)]);
+    }
+    Sparse.Builder builder = new Sparse.Builder();
+    for (int slot : slots) {
+      builder.add(slot, (int) Math.round(means[batches.groupOf(slot)] / largest * UNITS));
+    }
+    Sparse shares = builder.build();
+    Integer place = ofColumns.get(shares);
+    if (place == null) {
+      place = lacks.size();
+      Sparse kept = store.keep(shares);
+      lacks.add(new Lack.Few(kept));
+      ofColumns.put(kept, place);
+    }
+    return Lacked.of(place, largest / UNITS, variant.copies());
   }
 
-  void add(Member variant) {
-    int listed = variant.listed(lists);
-    double least = leastAmong(listed);
-    if (variant.missing().length + pooledSlots < least) {
+  /** Takes a rare variant, which counts only in the sum of those that are in the same rows. */
+  void addRare(int cell, Member variant) {
+    int[] slots = lacking(variant);
+    if (slots.length == 0) {
       return;
     }
-    BitSet slots = (BitSet) pooled.clone();
-    slots.andNot(lists.slotsOf(variant.lists()));
-    for (int slot : variant.missing()) {
-      slots.set(slot);
+    if (ofCells.putIfAbsent(cell, lacks.size()) == null) {
+      lacks.add(new Lack.All(new float[lists.slots()]));
     }
-    int size = slots.cardinality();
-    if (size < least) {
-      return;
-    }
-    int called = listed - variant.missing().length;
-    float mean = (float) (variant.copies() / called);
-    lacked = lacked.length == 0 ? new float[lists.slots()] : lacked;
-    slots.stream().forEach(slot -> lacked[slot] += mean);
-    int smaller = Math.min(size, called);
-    if (smaller < Strata.TINY) {
-      dropped = true;
-    } else {
-      add(new Gap(slots, (double) mean * smaller), smaller);
+    if (lacks.get(ofCells.getOrDefault(cell, 0)) instanceof Lack.All(float[] copies)) {
+      double[] means = meansOf(variant, slots);
+      for (int slot : slots) {
+        copies[slot] += (float) means[batches.groupOf(slot)];
+      }
     }
   }
 
-  private void add(Gap gap, int smallerSide) {
-    for (int i = 0; i < gaps.size(); i++) {
-      Gap known = gaps.get(i);
-      BitSet differing = (BitSet) gap.slots().clone();
-      differing.xor(known.slots());
-      if (differing.cardinality() < ALIKE * smallerSide) {
-        gap.slots().and(known.slots());
-        gaps.set(i, new Gap(gap.slots(), gap.weight() + known.weight()));
-        return;
-      }
-    }
-    gaps.add(gap);
-    gaps.sort(Comparator.comparingDouble(Gap::weight).reversed());
-    if (gaps.size() > MOST) {
-      gaps.removeLast();
-      dropped = true;
-    }
+  /** Takes the copies that its rare variants have. */
+  Lacked ofCell(int cell, double copies) {
+    Integer place = ofCells.get(cell);
+    return place == null ? Lacked.none(copies) : Lacked.of(place, 1, copies);
   }
 
-  /** They stand for the gaps that were too many or too narrow to hold. */
-  private Stream<BitSet> cuts(BitSet covered) {
-    if (!dropped) {
-      return Stream.empty();
+  /** The slots that lack a variant, in order. It becomes a part of their patterns. */
+  private int[] lacking(Member variant) {
+    int[] slots = variant.missing();
+    if (!batches.pooled().isEmpty()) {
+      BitSet all = (BitSet) batches.pooled().clone();
+      all.andNot(lists.slotsOf(variant.lists()));
+      for (int slot : slots) {
+        all.set(slot);
+      }
+      slots = all.stream().toArray();
     }
-    double[] sorted =
-        covered.stream()
-            .mapToDouble(slot -> lacked[slot])
-            .filter(own -> own > 0)
-            .sorted()
-            .toArray();
-    return Arrays.stream(sorted.length == 0 ? new double[0] : CUTS)
-        .map(share -> sorted[(int) (share * sorted.length)])
-        .distinct()
-        .mapToObj(
-            bound -> {
-              BitSet above = new BitSet();
-              covered.stream().filter(slot -> lacked[slot] > bound).forEach(above::set);
-              return above;
-            });
+    patterns = slots.length > 0 && patterns.length == 0 ? new int[lists.slots()] : patterns;
+    int mark = (int) CarrierGroups.mixed(++variants);
+    for (int slot : slots) {
+      patterns[slot] += mark;
+    }
+    return slots;
   }
 
-  /** Of each gap, the smaller side among the set's samples. */
-  List<BitSet> among(BitSet covered) {
-    List<BitSet> sides = new ArrayList<>();
-    for (BitSet gap : Stream.concat(gaps.stream().map(Gap::slots), cuts(covered)).toList()) {
-      BitSet side = (BitSet) gap.clone();
-      side.and(covered);
-      if (2 * side.cardinality() > covered.cardinality()) {
-        side.xor(covered);
-      }
-      if (side.cardinality() >= Strata.TINY) {
-        sides.add(side);
-      }
+  /** By {@link Batches#groupOf group}. One without calls gets the mean of all. */
+  private double[] meansOf(Member variant, int[] lacking) {
+    int[] called = batches.groupSizes();
+    for (int slot : lacking) {
+      called[batches.groupOf(slot)]--;
     }
-    return sides;
+    double[] means = new double[called.length];
+    for (Sparse.Cursor entry = variant.carriers().cursor(); entry.next(); ) {
+      means[batches.groupOf(entry.place)] += entry.copies();
+    }
+    double ofAll = variant.copies() / (variant.listed(lists) - variant.missing().length);
+    for (int group = 0; group < means.length; group++) {
+      means[group] = called[group] > 0 ? means[group] / called[group] : ofAll;
+    }
+    return means;
+  }
+
+  List<Lack> lacks() {
+    return lacks;
+  }
+
+  /** By slot: a hash of the variants that it lacks. Empty if none lacks any. */
+  int[] patterns() {
+    return patterns;
   }
 }

@@ -34,8 +34,9 @@ record Gene(
    * A genotype to test: that of a variant, or one made from several.
    *
    * @param frequency its minor frequency
+   * @param usualCopies Σg² / Σg
    */
-  record Column(Sparse byGroup, double frequency) {
+  record Column(Sparse byGroup, double frequency, double usualCopies, Lacked lacked) {
     /** (1 − f)²⁴, the density of Beta(1, 25) but for a constant. */
     double weight() {
       double cube = (1 - frequency) * (1 - frequency) * (1 - frequency);
@@ -48,19 +49,11 @@ record Gene(
    * One mask and bin. It names columns by their places in the gene.
    *
    * @param carriers the groups with a g of at least a half at some variant
-   * @param plain the sum of its parts
    * @param parts the columns of SKAT and ACAT-V
    * @param calls its variants' calls among each of the study's sets of usable samples
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Row(
-      Bytes label,
-      int variants,
-      int[] carriers,
-      int burden,
-      int plain,
-      int[] parts,
-      long[] calls) {}
+  record Row(Bytes label, int variants, int[] carriers, int burden, int[] parts, long[] calls) {}
 
   @FunctionalInterface
   interface CarrierTaker {
@@ -106,7 +99,8 @@ record Gene(
   long bytes() {
     long entries = slots.length + (long) groupEnds.length;
     for (Column column : columns) {
-      entries += 8 + column.byGroup().bytes() / Integer.BYTES;
+      entries +=
+          24 + 3L * column.lacked().places().length + column.byGroup().bytes() / Integer.BYTES;
     }
     for (Row row : rows) {
       entries += 32 + row.parts().length + 2L * row.calls().length;

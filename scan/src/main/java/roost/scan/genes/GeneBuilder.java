@@ -10,6 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.Bytes;
+import roost.scan.genes.ColumnMaker.Common;
 import roost.scan.text.Counts;
 import roost.scan.text.Names;
 
@@ -19,7 +20,7 @@ final class GeneBuilder {
   private static final int HANDFUL = 10;
 
   /** The variants that are in exactly the same rows. */
-  private record Cell(int number, CallCounts calls, Merged rare, List<Sparse> common) {}
+  private record Cell(int number, CallCounts calls, Merged rare, List<Common> common) {}
 
   private final GeneStudy study;
   private final Masks masks;
@@ -53,7 +54,7 @@ final class GeneBuilder {
     held = 0;
     Coverage coverage = new Coverage(study.lists());
     FoundNames names = new FoundNames();
-    Gaps gaps = new Gaps(study.lists(), study.batches());
+    Gaps gaps = new Gaps(study.lists(), study.batches(), store);
     fewestListed = Integer.MAX_VALUE;
     // Missing calls are not held, but those of a variant whose bin depends on who is yet to come.
     List<Member> undecided = new ArrayList<>();
@@ -79,7 +80,7 @@ final class GeneBuilder {
     }
     names.refuseAmbiguous(SetKey.name(key));
     counts.add(GeneCount.NAMES_FOUND, names.count());
-    return cells.isEmpty() ? null : assemble(key, coverage, kitsOf(coverage, gaps));
+    return cells.isEmpty() ? null : assemble(key, coverage, gaps);
   }
 
   private void add(Member member, BitSet rows, FoundNames names, Gaps gaps) throws IOException {
@@ -99,14 +100,14 @@ final class GeneBuilder {
                     new Merged(study.lists().slots()),
                     new ArrayList<>()));
     cell.calls().add(member);
-    gaps.add(member);
     fewestListed = Math.min(fewestListed, member.listed(study.lists()));
     if (member.alleles() <= HANDFUL) {
       held -= cell.rare().bytes();
       cell.rare().add(member.carriers());
       held += cell.rare().bytes();
+      gaps.addRare(cell.number(), member);
     } else {
-      cell.common().add(store.keep(member.carriers()));
+      cell.common().add(new Common(store.keep(member.carriers()), gaps.addColumn(member)));
     }
   }
 
@@ -114,7 +115,7 @@ final class GeneBuilder {
   private CarrierGroups groupCarriers() throws IOException {
     List<Sparse> genotypes = new ArrayList<>();
     for (Cell cell : cells.values()) {
-      genotypes.addAll(cell.common());
+      cell.common().forEach(variant -> genotypes.add(variant.genotypes()));
       genotypes.add(cell.rare().largest());
       genotypes.add(sums ? cell.rare().sum() : Sparse.EMPTY);
     }
@@ -122,7 +123,9 @@ final class GeneBuilder {
     genotypes.clear();
     for (Cell cell : cells.values()) {
       for (int i = 0; i < cell.common().size(); i++) {
-        cell.common().set(i, store.replace(cell.common().get(i), groups::byGroup));
+        Common bySlot = cell.common().get(i);
+        Sparse byGroup = store.replace(bySlot.genotypes(), groups::byGroup);
+        cell.common().set(i, new Common(byGroup, bySlot.lacked()));
       }
     }
     return groups;
@@ -133,10 +136,11 @@ final class GeneBuilder {
     return new Kits(
         batches.piecesOf(coverage.lists()),
         fewestListed == batches.sizeOf(coverage.lists()),
-        gaps.among(coverage.slots()));
+        gaps.lacks(),
+        gaps.patterns());
   }
 
-  private Gene assemble(Bytes key, Coverage coverage, Kits kits) throws IOException {
+  private Gene assemble(Bytes key, Coverage coverage, Gaps gaps) throws IOException {
     Bytes shown = SetKey.cells(key);
     CarrierGroups groups = groupCarriers();
     int contig = SetKey.contig(key);
@@ -148,12 +152,14 @@ final class GeneBuilder {
     List<Gene.Row> rows = new ArrayList<>();
     for (int row = 0; row < masks.labels().size(); row++) {
       List<Merged> rare = new ArrayList<>();
-      List<Sparse> common = new ArrayList<>();
+      List<Lacked> ofRare = new ArrayList<>();
+      List<Common> common = new ArrayList<>();
       long[] called = new long[study.usables().size()];
       for (Map.Entry<BitSet, Cell> cell : cells.entrySet()) {
         if (cell.getKey().get(row)) {
           if (cell.getValue().rare().variants() > 0) {
             rare.add(cell.getValue().rare());
+            ofRare.add(gaps.ofCell(cell.getValue().number(), rare.getLast().sum().copies()));
           }
           common.addAll(cell.getValue().common());
           for (int i = 0; i < called.length; i++) {
@@ -165,7 +171,7 @@ final class GeneBuilder {
       String label = masks.labels().get(row);
       refuseTooMany(common.size() + (rare.isEmpty() ? 0 : 1), key, label);
       if (!rare.isEmpty() || !common.isEmpty()) {
-        rows.add(maker.row(Names.bytes(label), rare, common, called));
+        rows.add(maker.row(Names.bytes(label), rare, Lacked.sum(ofRare), common, called));
       }
     }
     groups.release();
@@ -179,6 +185,7 @@ final class GeneBuilder {
     for (long word : uncovered.toLongArray()) {
       pattern = CarrierGroups.mixed(CarrierGroups.mixed(pattern + 1) ^ word);
     }
+    Kits kits = kitsOf(coverage, gaps);
     return new Gene(
         shown, contig, uncovered, pattern, groups.slots, groups.ends, maker.columns(), rows, kits);
   }

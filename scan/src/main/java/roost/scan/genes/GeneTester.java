@@ -61,7 +61,7 @@ final class GeneTester {
 
   private final GeneStudy study;
   private final Runnable progress;
-  private final KitAdjuster adjuster;
+  private final Pieces pieces;
 
   /** Those of the study's frames, and of the last one that a set needed for itself. */
   private final Map<Frame, Bench> benches = new HashMap<>();
@@ -69,7 +69,7 @@ final class GeneTester {
   GeneTester(GeneStudy study, Runnable progress) {
     this.study = study;
     this.progress = progress;
-    adjuster = new KitAdjuster(study, progress);
+    pieces = new Pieces(study, progress);
   }
 
   void endGene() {
@@ -77,7 +77,7 @@ final class GeneTester {
   }
 
   void endPanel() {
-    adjuster.endPanel();
+    pieces.endPanel();
   }
 
   private Bench benchOf(Frame frame) {
@@ -90,7 +90,7 @@ final class GeneTester {
   Tested test(Gene gene, Model usual) {
     Bench bench = benchOf(usual.fit().frame);
     Subject subject = usual.on(bench.take(gene));
-    Model model = adjuster.adjust(gene, subject);
+    Model model = pieces.modelOf(gene, subject);
     if (model == null) {
       var _ = bench.tester.scoresOf(subject);
       return new Tested(
@@ -114,11 +114,12 @@ final class GeneTester {
       scores = bench.tester.scoresOf(subject);
     }
     if (!hasLostDigits(bench, subject)) {
+      SetTester.Rows rows = bench.tester.rowsOf(subject, scores);
       return new Tested(
           subject.fit(),
           model.hasRedundantCovariates(gene, subject.fit()),
-          hasOwnStrata,
-          bench.tester.rowsOf(subject, scores));
+          hasOwnStrata || rows.hasOwnFit(),
+          rows.results());
     }
     int[] slots = model.slotsOf(gene);
     float[] own = model.valuesOn(gene, values);
@@ -156,10 +157,11 @@ final class GeneTester {
     SetTester tester =
         new SetTester(study, covariates, () -> new Tiles(covariates), _ -> Double.NaN, progress);
     tester.take(gene);
+    SetTester.Rows rows = tester.rowsOf(subject, tester.scoresOf(subject));
     return new Tested(
         fit,
         model.hasRedundantCovariatesExactly(gene, fit),
-        hasOwnStrata,
-        tester.rowsOf(subject, tester.scoresOf(subject)));
+        hasOwnStrata || rows.hasOwnFit(),
+        rows.results());
   }
 }

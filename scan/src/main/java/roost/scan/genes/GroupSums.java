@@ -14,6 +14,7 @@ final class GroupSums {
    * @param squares Σg²w
    * @param whitened L⁻¹Σgwx
    * @param error what a fit of one step may have done to Z
+   * @param shortfall the share of itself by which small levels leave a disease's V too small
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Score(
@@ -23,14 +24,15 @@ final class GroupSums {
       double weight,
       double squares,
       double[] whitened,
-      double error) {
+      double error,
+      double shortfall) {
     boolean varies() {
       return carriers > 0 && variance > Called.MONOMORPHIC * squares;
     }
 
     /** With a score of 0, and another variance. */
     Score withoutEvidence(double left) {
-      return new Score(carriers, 0, left, left, left, new double[whitened.length], error);
+      return new Score(carriers, 0, left, left, left, new double[whitened.length], error, 0);
     }
 
     double z() {
@@ -205,9 +207,10 @@ final class GroupSums {
     fit.equations.whiten(whitened);
     double explained = Vectors.dot(whitened, whitened);
     double variance = squares - explained;
+    double shortfall = linear ? 0 : shortfallOf(column, fit.shortfalls, squares);
     if (linear || !fit.isOneStep || carriers == 0) {
       score -= Vectors.dot(whitened, fit.score);
-      return new Score(carriers, score, variance, weight, squares, whitened, 0);
+      return new Score(carriers, score, variance, weight, squares, whitened, 0, shortfall);
     }
     // No weight is off by a larger share, so the covariates' whitened score is at most `left`.
     double stale = StrictMath.expm1(fit.farthestMove);
@@ -216,6 +219,17 @@ final class GroupSums {
     double ofVariance = ofScore * squares / weight + explained * stale;
     double root = Math.sqrt(variance);
     double error = ofScore / root + ofVariance / variance * (1 + Math.abs(score) / root) / 2;
-    return new Score(carriers, score, variance, weight, squares, whitened, error);
+    return new Score(carriers, score, variance, weight, squares, whitened, error, shortfall);
+  }
+
+  /** The mean of its carriers' levels. */
+  private double shortfallOf(Gene.Column column, double[] byLevel, double squares) {
+    double sum = 0;
+    for (Sparse.Cursor entry = column.byGroup().cursor(); byLevel.length > 0 && entry.next(); ) {
+      for (int i = entry.place == 0 ? 0 : ends[entry.place - 1]; i < ends[entry.place]; i++) {
+        sum += entry.copies() * entry.copies() * weights[i] * byLevel[rows.levelOf(i)];
+      }
+    }
+    return sum > 0 ? sum / squares : 0;
   }
 }

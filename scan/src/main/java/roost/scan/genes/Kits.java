@@ -1,6 +1,5 @@
 package roost.scan.genes;
 
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,13 +8,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pieces see {@link Batches#piecesOf}
  * @param sameSites whether all lists that cover it have all variants of its rows
- * @param gaps see {@link Gaps#among}
+ * @param patterns see {@link Gaps#patterns}
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Kits(int @Nullable [] pieces, boolean sameSites, List<BitSet> gaps) {
+record Kits(int @Nullable [] pieces, boolean sameSites, List<Lack> lacks, int[] patterns) {
   /** About the heap that it takes. */
   long bytes() {
-    return (pieces == null ? 0L : (long) Integer.BYTES * pieces.length)
-        + gaps.stream().mapToLong(gap -> gap.size() / Byte.SIZE).sum();
+    return (long) Integer.BYTES * (patterns.length + (pieces == null ? 0 : pieces.length))
+        + lacks.stream().mapToLong(Lack::bytes).sum();
   }
 }

@@ -1,85 +1,102 @@
 package roost.scan.genes;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import java.util.BitSet;
-import roost.scan.genes.GroupSums.Score;
-import roost.scan.stats.LinearFit;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import roost.scan.stats.LinearRow;
 import roost.scan.stats.PValues;
 import roost.scan.stats.Result;
-import roost.scan.sums.Design;
+import roost.scan.stats.Result.Outcome;
+import roost.scan.tails.Shape;
 import roost.scan.tails.TailTest;
 
 /**
  * Tests a set's columns against a linear phenotype, as the scan tests variants. Not thread-safe.
  */
 final class LinearColumns {
-  private final Design design;
-  private final TailTest tails = new TailTest();
+  /**
+   * What least squares found for a column.
+   *
+   * @param variance V, in residual variances
+   * @param copySquares Σg²
+   * @param ofCalled how many times V the spread of its called samples makes it
+   * @param squares Σr² without the column
+   */
+  record Found(
+      double score,
+      double variance,
+      double copySquares,
+      double ofCalled,
+      double squares,
+      int samples,
+      int rank) {}
 
-  LinearColumns(Design design) {
-    this.design = design;
-  }
+  private final TailTest tails = new TailTest();
+  private @Nullable Subject subject;
 
   /** Comes before that subject's columns. */
-  void take(Subject subject) {
-    tails.takeForOneSet(subject.model().shape);
+  void take(Subject next) {
+    subject = next;
+    tails.takeForOneSet(next.model().shape);
   }
 
-  Result test(Subject subject, Gene.Column column, Score score) {
-    double spread = spreadLeft(subject, score);
+  Columns.Tested test(Found sums, Gene.Column column, Supplier<LinearRow.Samples> samples) {
+    int freedom = sums.samples() - sums.rank();
+    double explained = sums.score() * sums.score() / sums.variance();
+    double left = Math.max(sums.squares() - explained, 1e-14 * sums.squares()) / (freedom - 1);
+    double scale = left * sums.ofCalled();
     Result result = new Result();
-    result.setScore(score.score() / (spread * spread), score.variance() / (spread * spread), 0);
-    result.setLog10P(PValues.log10StudentT(score.z() / spread, subject.freedom() - 1));
+    result.setScore(sums.score() / scale, sums.variance() / scale, 0);
+    result.setLog10P(PValues.log10StudentT(result.statistic(), freedom - 1));
+    Supplier<LinearRow> row = () -> new Row(requireNonNull(subject), column, sums, samples);
     if (tails.concerns(result.statistic())) {
-      tails.correct(new Row(subject, column, score), result);
+      tails.correct(row.get(), result);
     }
-    return result;
-  }
-
-  /** The residuals' standard deviation, with the column in the model. */
-  private static double spreadLeft(Subject subject, Score score) {
-    double squares = subject.fit().squares;
-    double left = Math.max(squares - score.z() * score.z(), 1e-14 * squares);
-    return Math.sqrt(left / (subject.freedom() - 1));
+    double ratio = Math.max(sums.ofCalled(), tails.varianceRatio(row));
+    return new Columns.Tested(
+        Outcome.TESTED,
+        result,
+        sums.score(),
+        sums.variance() * ratio * sums.squares() / freedom,
+        sums.variance() / sums.copySquares());
   }
 
   /**
-   * A tested column's score, shrunk until it is no farther out than a normal one of the usual
-   * variance would be. Widening that variance instead would let any one column speak for the set.
+   * Null if normal scores will do.
+   *
+   * @param residuals by slot, and NaN outside the set's fit
+   * @param variance that of those
    */
-  double normalScore(Subject subject, Gene.Column column, Score score, Result result) {
-    double ratio = tails.varianceRatio(() -> new Row(subject, column, score));
-    double size = Math.abs(score.score()) / Math.sqrt(Math.max(1, ratio));
-    if (!result.skewed()) {
-      return size;
-    }
-    double deviation = Math.sqrt(score.variance() * subject.variance());
-    return Math.min(size, deviation * PValues.normalDeviate(result.log10P()));
+  @Nullable Draws drawsOf(Gene.Row row, IntToDoubleFunction residuals, double variance) {
+    Subject own = requireNonNull(subject);
+    Shape shape = own.model().shape;
+    return shape == null ? null : new CarrierPools(own, row, residuals).draws(shape, variance);
   }
 
-  private final class Row implements LinearRow {
+  private static final class Row implements LinearRow {
     private final Subject subject;
     private final Gene.Column column;
-    private final Score score;
     private final Sums sums;
+    private final Supplier<Samples> samples;
 
-    Row(Subject subject, Gene.Column column, Score score) {
+    Row(Subject subject, Gene.Column column, Found found, Supplier<Samples> samples) {
       this.subject = subject;
       this.column = column;
-      this.score = score;
+      this.samples = samples;
       double most = 0;
       for (Sparse.Cursor entry = column.byGroup().cursor(); entry.next(); ) {
         most = Math.max(most, entry.copies());
       }
-      SetFit fit = subject.fit();
       sums =
           new Sums(
-              score.score(),
-              score.variance(),
-              subject.variance(),
-              fit.samples,
-              fit.equations.rank(),
+              found.score() / Math.sqrt(found.ofCalled()),
+              found.variance(),
+              found.squares() / (found.samples() - found.rank()),
+              found.samples(),
+              found.rank(),
               most);
     }
 
@@ -101,16 +118,7 @@ final class LinearColumns {
 
     @Override
     public Samples samples() {
-      Gene gene = subject.gene();
-      int[] slots = subject.model().slotsOf(gene);
-      double[] bySlot = new double[design.slots()];
-      gene.forCarriers(column, (carrier, copies) -> bySlot[gene.slots()[carrier]] = copies);
-      double[] g = Arrays.stream(slots).mapToDouble(slot -> bySlot[slot]).toArray();
-      double[] r = NullFit.picked(slots, subject.values());
-      SetFit fit = subject.fit();
-      LinearFit.subtractFit(design, fit.equations, score.whitened(), slots, g);
-      LinearFit.subtractFit(design, fit.equations, fit.score, slots, r);
-      return new Samples(slots, g, r);
+      return samples.get();
     }
   }
 }

@@ -81,6 +81,10 @@ final class NullFit {
         cacheBytes / (256 + (long) Double.BYTES * covariates.design().layout().sampleSums());
   }
 
+  String name() {
+    return study.traits().get(index).name();
+  }
+
   /** The same phenotype's model in a frame with finer strata. */
   Model adjustedTo(Frame finer, float[] fetched) {
     Fitted fitted =
@@ -229,7 +233,7 @@ final class NullFit {
   /** This disease, for exact fits on a gene's samples. */
   SetDisease disease(Gene gene, float[] fetched) {
     return new SetDisease(
-        Trait.ofDisease(index, study.traits().get(index).name(), sums.samples, rank),
+        Trait.ofDisease(index, name(), sums.samples, rank),
         covariates.columns(),
         fetched,
         bitsOf(gene),

@@ -56,6 +56,11 @@ final class Odds {
     return Math.abs(signed) < HIGHEST && Math.abs(signed) > 1 / HIGHEST;
   }
 
+  /** μ. */
+  static double chance(double signed) {
+    return Math.abs(signed) / (1 + Math.abs(signed));
+  }
+
   /** μ(1 − μ). */
   static double weight(double signed) {
     double ifControl = 1 / (1 + Math.abs(signed));

@@ -12,6 +12,9 @@ import roost.scan.sums.NarrowSums;
 
 /** A null model's sums over some samples: Σwxxᵀ, Σrx, and how many there are. Immutable. */
 final class SampleSums {
+  /** An intercept for so many samples changes Z by under a quarter of its stated accuracy. */
+  private static final int LARGE_LEVEL = 200;
+
   final int samples;
   final int cases;
 
@@ -97,13 +100,14 @@ final class SampleSums {
     return (int) Arrays.stream(byLevel).filter(size -> size > 0).count();
   }
 
-  /** See {@link SetFit#shortfall}. */
-  double shortfall() {
-    double more = 0;
-    for (int level = 0; level < byLevel.length; level++) {
-      more += byLevel[level] < 2 ? 0 : sums[design.layout().weights(level)] / (byLevel[level] - 1);
-    }
-    return more > 0 && weight > 0 ? 1 + more / weight : 1;
+  /**
+   * By level: the share of itself by which a disease's V is too small there, since an intercept
+   * that is fitted to m samples takes an m-th of their weight away. Empty if no level is small.
+   */
+  double[] shortfalls() {
+    return Arrays.stream(byLevel).noneMatch(size -> size > 1 && size < LARGE_LEVEL)
+        ? new double[0]
+        : Arrays.stream(byLevel).mapToDouble(size -> size > 1 ? 1.0 / (size - 1) : 0).toArray();
   }
 
   int terms() {

@@ -13,11 +13,8 @@ final class SetFit {
   /** Σw. */
   final double weight;
 
-  /**
-   * How many times a disease's V understates the variance. An intercept that is fitted to m samples
-   * takes an m-th of their weight away.
-   */
-  final double shortfall;
+  /** See {@link SampleSums#shortfalls}. */
+  final double[] shortfalls;
 
   /** What is added to the coefficients of the fit on all samples. Empty for nothing. */
   final double[] shift;
@@ -56,7 +53,7 @@ final class SetFit {
     samples = sums.samples;
     cases = sums.cases;
     weight = sums.weight;
-    shortfall = sums.shortfall();
+    shortfalls = sums.shortfalls();
     score = sums.whitenedScore(equations);
     squares = sums.squares - Vectors.dot(score, score);
     if (isOneStep) {

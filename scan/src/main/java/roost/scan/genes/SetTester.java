@@ -1,58 +1,26 @@
 package roost.scan.genes;
 
-import static java.util.Objects.requireNonNull;
-
-import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import roost.scan.exact.Tiles;
 import roost.scan.genes.GroupSums.Score;
 import roost.scan.stats.Called;
 import roost.scan.stats.Equations;
-import roost.scan.stats.PValues;
 import roost.scan.stats.RawCovariates;
-import roost.scan.stats.Reporting;
-import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Vectors;
+import roost.scan.sums.Design;
 
 /** Makes a set's rows from its sums, with one design of the covariates. Not thread-safe. */
 final class SetTester {
-  /**
-   * A column with its P, and if it is a burden its effect.
-   *
-   * @param widened for a disease, the variance that would give a normal score that P
-   * @param counted the score as SKAT counts it
-   */
-  private record Column(
-      Score score,
-      Outcome outcome,
-      Result result,
-      double cotangent,
-      double widened,
-      double counted) {
-    double log10P() {
-      return result.log10P();
-    }
-  }
-
   /** Half of the stated accuracy of Z. */
   private static final double Z_ERROR = 0.01;
 
   private static final double Z_ERROR_SHARE = 0.005;
-
-  /** A fifth of the stated accuracies of SKAT's log₁₀ P. */
-  private static final double LINEAR_SKAT_ERROR = 0.002;
-
-  private static final double DISEASE_SKAT_ERROR = 0.02;
 
   /** Stands for the V of carriers who could have had no other outcome. */
   private static final double NO_INFORMATION = 1e-16;
@@ -60,6 +28,18 @@ final class SetTester {
   /** With less V, the weights may hide whether the covariates explain a column. */
   private static final double LEAST_CLEAR_VARIANCE = 1e-6;
 
+  /**
+   * A set's rows.
+   *
+   * @param hasOwnFit whether the shared model would not do
+   */
+  record Rows(List<RowResult> results, boolean hasOwnFit) {}
+
+  final Runnable progress;
+
+  private final GeneStudy study;
+  private final Design design;
+  private final GapSums.Room room;
   private final GroupSums sums;
   private final DiseaseColumn disease;
   private final LinearColumns linearColumns;
@@ -76,11 +56,14 @@ final class SetTester {
       Supplier<Tiles> tiles,
       ToDoubleFunction<double[]> mostPredicted,
       Runnable progress) {
-
+    this.study = study;
+    this.progress = progress;
+    design = covariates.design();
+    room = new GapSums.Room(design.slots());
     sums = new GroupSums(new CarrierRows(covariates.design(), study.budget().task() / 8));
     overlaps = new Overlaps(progress);
     disease = new DiseaseColumn(tiles, mostPredicted, sums, progress);
-    linearColumns = new LinearColumns(covariates.design());
+    linearColumns = new LinearColumns();
   }
 
   void take(Gene gene) {
@@ -126,29 +109,38 @@ final class SetTester {
   }
 
   /** Takes the scores that were made last. */
-  List<RowResult> rowsOf(Subject subject, List<Score> scores) {
+  Rows rowsOf(Subject subject, List<Score> scores) {
     linearColumns.take(subject);
-    Rows rows = new Rows(subject, scores);
-    List<RowResult> results = new ArrayList<>();
-    Map<List<Object>, RowResult> alike = new HashMap<>();
-    for (Gene.Row row : subject.gene().rows()) {
-      List<Object> columns =
-          List.of(row.burden(), IntBuffer.wrap(row.parts()), sums.countOf(row.carriers()));
-      results.add(alike.computeIfAbsent(columns, _ -> rows.test(row)));
+    Columns shared = new SharedFit(subject, scores, sums, design, linearColumns, disease);
+    SetRows usual = new SetRows(subject, shared, scores, this);
+    List<Gene.Row> rows = subject.gene().rows();
+    GapSums gaps = GapSums.of(subject, room);
+    Distortion distortion = new Distortion(subject, scores, gaps);
+    if (subject.whyUntestable() != null || rows.stream().noneMatch(distortion::matters)) {
+      return new Rows(rows.stream().map(usual::resultOf).toList(), false);
     }
-    return results;
+    boolean isBound = study.traits().get(subject.model().index).boundToBatch();
+    IntUnaryOperator batchOf = isBound ? _ -> 0 : study.batches()::tinyBatchOf;
+    OwnFit fit = new OwnFit(subject, batchOf, gaps, room, linearColumns, progress);
+    if (fit.whyUntestable() == Outcome.UNEVEN_CALLS) {
+      return new Rows(untested(subject, Outcome.UNEVEN_CALLS), false);
+    }
+    SetRows own = new SetRows(subject, fit, scores, this);
+    return new Rows(
+        rows.stream().map(row -> (distortion.matters(row) ? own : usual).resultOf(row)).toList(),
+        true);
   }
 
   /** The same if no row can be tested. */
   List<RowResult> untested(Subject subject, Outcome why) {
     return subject.gene().rows().stream()
-        .map(row -> RowResult.untested(why, sums.countOf(row.carriers())))
+        .map(row -> RowResult.untested(why, carriersOf(row)))
         .toList();
   }
 
   /** Whether a fit of one step will do. */
   static boolean areAccurate(Subject subject, List<Score> scores) {
-    return whyUntestable(subject) == Outcome.NO_CASE_OR_CONTROL
+    return subject.whyUntestable() == Outcome.NO_CASE_OR_CONTROL
         || scores.stream().allMatch(SetTester::isAccurate);
   }
 
@@ -156,188 +148,35 @@ final class SetTester {
     return score.error() == 0 || score.error() <= Z_ERROR + Z_ERROR_SHARE * Math.abs(score.z());
   }
 
-  private static @Nullable Outcome whyUntestable(Subject subject) {
-    SetFit fit = subject.fit();
-    if (!subject.model().linear && (fit.cases == 0 || fit.cases == fit.samples)) {
-      return Outcome.NO_CASE_OR_CONTROL;
-    }
-    if (subject.freedom() < 2) {
-      return Outcome.TOO_FEW_SAMPLES;
-    }
-    return subject.model().isPerfect(fit) ? Outcome.PERFECT_FIT : null;
+  /** The usable ones, by the scores that were made last. */
+  int carriersOf(Gene.Row row) {
+    return sums.countOf(row.carriers());
   }
 
-  /** One subject's rows, which share their columns. */
-  private final class Rows {
-    private final Subject subject;
-    private final boolean linear;
-    private final List<Score> scores;
-    private final @Nullable Column[] columns;
-    private final BitSet burdens = new BitSet();
-
-    Rows(Subject subject, List<Score> scores) {
-      this.subject = subject;
-      this.scores = scores;
-      linear = subject.model().linear;
-      columns = new Column[scores.size()];
-      subject.gene().rows().forEach(row -> burdens.set(row.burden()));
+  /** GᵀWG of some columns, less what the covariates explain. It is valid until the next. */
+  double[] covarianceOf(List<Sparse> columns, List<Score> scores) {
+    int entries = Skat.at(columns.size(), 0);
+    if (covariance.length < entries) {
+      covariance = new double[entries];
     }
-
-    RowResult test(Gene.Row row) {
-      Score score = scores.get(row.burden());
-      int carriers = sums.countOf(row.carriers());
-      int[] live =
-          IntStream.range(0, row.parts().length)
-              .filter(part -> scores.get(row.parts()[part]).varies())
-              .toArray();
-      Outcome why = whyUntestable(subject);
-      if (why != null || !score.varies() || live.length == 0) {
-        boolean isConstant = why == null || (why == Outcome.PERFECT_FIT && !score.varies());
-        return RowResult.untested(isConstant ? Outcome.MONOMORPHIC : requireNonNull(why), carriers);
-      }
-      if (column(row.burden()).outcome() != Outcome.TESTED) {
-        return RowResult.untested(column(row.burden()).outcome(), carriers);
-      }
-
-      double burden = column(row.burden()).log10P();
-      double skat = live.length == 1 ? column(row.parts()[live[0]]).log10P() : skat(row, live);
-      Cauchy acatV = new Cauchy();
-      for (int part : live) {
-        Column column = column(row.parts()[part]);
-        double frequency = subject.gene().columns().get(row.parts()[part]).frequency();
-        double weight = subject.gene().columns().get(row.parts()[part]).weight();
-        acatV.add(
-            column.log10P(), column.cotangent(), weight * weight * frequency * (1 - frequency));
-      }
-      Result effect = column(row.burden()).result();
-
-      double scale = subject.model().unit * (Gene.isHalved(subject.gene().contig()) ? 2 : 1);
-      double combined = acatV.log10P();
-      double all = new Cauchy().add(burden).add(skat).add(combined).log10P();
-      return new RowResult(
-          Outcome.TESTED,
-          carriers,
-          scale * effect.beta(),
-          scale * effect.standardError(),
-          burden,
-          skat,
-          combined,
-          all,
-          effect.skewed());
-    }
-
-    private Column column(int place) {
-      if (columns[place] == null) {
-        columns[place] = linear ? linearColumn(place) : diseaseColumn(place);
-      }
-      return requireNonNull(columns[place]);
-    }
-
-    private Column linearColumn(int place) {
-      Score score = scores.get(place);
-      Gene.Column column = subject.gene().columns().get(place);
-      Result result = linearColumns.test(subject, column, score);
-      return new Column(
-          score,
-          Outcome.TESTED,
-          result,
-          Cauchy.cotangentOf(result.log10P()),
-          score.variance(),
-          linearColumns.normalScore(subject, column, score, result));
-    }
-
-    private Column diseaseColumn(int place) {
-      Score score = scores.get(place);
-      Gene gene = subject.gene();
-      Result result = new Result();
-      Outcome outcome =
-          disease.test(subject, gene.columns().get(place), score, burdens.get(place), result);
-      double widened = score.variance();
-      if (outcome != Outcome.TESTED) {
-        result.setLog10P(0);
-      }
-      if (!Reporting.isNormal(score.z())) {
-        double deviate = PValues.normalDeviate(Math.min(result.log10P(), -1e-9));
-        widened = score.score() * score.score() / (deviate * deviate);
-      }
-      if (!subject.model().frame.isPlain()) {
-        // A batch may have few samples with this disease's phenotype.
-        result.allowForVariance(subject.fit().shortfall);
-        widened *= subject.fit().shortfall;
-      }
-      return new Column(
-          score, outcome, result, Cauchy.cotangentOf(result.log10P()), widened, score.score());
-    }
-
-    private double skat(Gene.Row row, int[] live) {
-      setCovariance(row, live);
-      double[] factors = new double[live.length];
-      Arrays.fill(factors, 1);
-      double scale = linear ? subject.variance() : widen(row, live, factors);
-      double statistic = 0;
-      for (int j = 0, at = 0; j < live.length; j++) {
-        int place = row.parts()[live[j]];
-        double weight = subject.gene().columns().get(place).weight();
-        double weighted = weight * column(place).counted();
-        statistic += weighted * weighted;
-        factors[j] *= weight;
-        for (int k = 0; k <= j; k++) {
-          covariance[at++] *= factors[j] * factors[k];
+    double[][] byTerm = new double[sums.rows.terms()][columns.size()];
+    double[] line = new double[columns.size()];
+    for (int j = 0; j < columns.size(); j++) {
+      Score score = scores.get(j);
+      Arrays.fill(line, 0, j, 0);
+      for (int term = 0; term < byTerm.length; term++) {
+        double own = score.whitened()[term];
+        double[] others = byTerm[term];
+        others[j] = own;
+        // With many levels, most have no carrier.
+        for (int k = 0; own != 0 && k < j; k++) {
+          line[k] -= own * others[k];
         }
       }
-      return Skat.log10P(
-          statistic / scale,
-          covariance,
-          live.length,
-          linear ? LINEAR_SKAT_ERROR : DISEASE_SKAT_ERROR);
+      line[j] = score.variance();
+      System.arraycopy(line, 0, covariance, Skat.at(j, 0), j + 1);
     }
-
-    /** Sets what each column's deviation is raised by, and returns what all variances are. */
-    private double widen(Gene.Row row, int[] live, double[] factors) {
-      double total = 0;
-      for (int j = 0, at = 0; j < live.length; j++, at++) {
-        Column column = column(row.parts()[live[j]]);
-        factors[j] = Math.sqrt(Math.max(1, column.widened() / column.score().variance()));
-        double sum = 0;
-        for (int k = 0; k < j; k++) {
-          sum += covariance[at++] * factors[k];
-        }
-        total += factors[j] * (2 * sum + factors[j] * covariance[at]);
-      }
-      return scores.get(row.plain()).varies()
-          ? Math.max(1, column(row.plain()).widened() / total)
-          : 1;
-    }
-
-    /** GᵀWG, less what the covariates explain. */
-    private void setCovariance(Gene.Row row, int[] live) {
-      int entries = Skat.at(live.length, 0);
-      if (covariance.length < entries) {
-        covariance = new double[entries];
-      }
-      double[][] byTerm = new double[sums.rows.terms()][live.length];
-      double[] line = new double[live.length];
-      for (int j = 0; j < live.length; j++) {
-
-        Score score = scores.get(row.parts()[live[j]]);
-        Arrays.fill(line, 0, j, 0);
-        for (int term = 0; term < byTerm.length; term++) {
-          double own = score.whitened()[term];
-          double[] others = byTerm[term];
-          others[j] = own;
-          // With many levels, most have no carrier.
-          for (int k = 0; own != 0 && k < j; k++) {
-            line[k] -= own * others[k];
-          }
-        }
-        line[j] = score.variance();
-        System.arraycopy(line, 0, covariance, Skat.at(j, 0), j + 1);
-      }
-      List<Sparse> parts =
-          Arrays.stream(live)
-              .mapToObj(part -> subject.gene().columns().get(row.parts()[part]).byGroup())
-              .toList();
-      overlaps.add(parts, sums::weightOf, covariance);
-    }
+    overlaps.add(columns, sums::weightOf, covariance);
+    return covariance;
   }
 }

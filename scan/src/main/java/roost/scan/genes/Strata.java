@@ -11,11 +11,6 @@ import org.jspecify.annotations.Nullable;
  * groups give equal numbers. Immutable.
  */
 final class Strata {
-  /**
-   * Fewer samples are not cut off from their batch, since stray missing calls could pass for them.
-   */
-  static final int TINY = 20;
-
   private final int[] ofSlot;
   private final int count;
 
@@ -40,26 +35,6 @@ final class Strata {
 
   int count() {
     return count;
-  }
-
-  /**
-   * Cuts each stratum by the labels of its slots, unless that leaves a tiny piece.
-   *
-   * @param side 0 or 1, or else −1 for a slot that doesn't count and stays with the 0s
-   */
-  Strata halved(IntUnaryOperator side) {
-    int[][] sizes = new int[2][count];
-    for (int slot = 0; slot < ofSlot.length; slot++) {
-      int own = side.applyAsInt(slot);
-      sizes[Math.max(0, own)][ofSlot[slot]] += own < 0 ? 0 : 1;
-    }
-    return new Strata(
-        ofSlot.length,
-        slot -> {
-          int own = ofSlot[slot];
-          boolean cuts = Math.min(sizes[0][own], sizes[1][own]) >= TINY;
-          return cuts && side.applyAsInt(slot) == 1 ? ~own : own;
-        });
   }
 
   @Override

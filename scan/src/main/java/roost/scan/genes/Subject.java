@@ -1,5 +1,8 @@
 package roost.scan.genes;
 
+import org.jspecify.annotations.Nullable;
+import roost.scan.stats.Result.Outcome;
+
 /**
  * One gene and one phenotype.
  *
@@ -9,6 +12,17 @@ package roost.scan.genes;
 record Subject(Gene gene, NullFit model, float[] values, SetFit fit) {
   Model withoutGene() {
     return new Model(model, values);
+  }
+
+  /** Null if a column that varies can be tested. */
+  @Nullable Outcome whyUntestable() {
+    if (!model.linear && (fit.cases == 0 || fit.cases == fit.samples)) {
+      return Outcome.NO_CASE_OR_CONTROL;
+    }
+    if (freedom() < 2) {
+      return Outcome.TOO_FEW_SAMPLES;
+    }
+    return model.isPerfect(fit) ? Outcome.PERFECT_FIT : null;
   }
 
   /** Of the null model. */

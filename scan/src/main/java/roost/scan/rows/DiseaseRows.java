@@ -8,6 +8,7 @@ import roost.scan.exact.Answer;
 import roost.scan.exact.ExactRow;
 import roost.scan.exact.ExactTester;
 import roost.scan.stats.Result;
+import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Trait;
 
 /**
@@ -24,6 +25,7 @@ final class DiseaseRows implements DiseaseTester.Rows {
   private final Study study;
   private final Core core;
   private final Core.Task task;
+  private final ConditionalRows conditional;
   private final List<Waiting> waiting = new ArrayList<>();
   private int sinceFirst;
 
@@ -31,6 +33,7 @@ final class DiseaseRows implements DiseaseTester.Rows {
     this.study = study;
     this.core = core;
     this.task = task;
+    conditional = new ConditionalRows(study, task);
   }
 
   @Override
@@ -48,12 +51,20 @@ final class DiseaseRows implements DiseaseTester.Rows {
       if (answer instanceof ExactRow row) {
         waiting.add(new Waiting(entry, trait, alleles, row, result));
       } else {
-        entry.set(trait, alleles, answer.outcome(), result);
+        set(entry, trait, alleles, answer.outcome(), result);
       }
     }
     if (!waiting.isEmpty() && ++sinceFirst == MOST_PASSED) {
       finish();
     }
+  }
+
+  private void set(
+      Block.Entry entry, Trait trait, Alleles alleles, Outcome outcome, Result result) {
+    if (outcome == Outcome.TESTED && study.isConditional()) {
+      conditional.correct(entry.variant, trait, alleles, result);
+    }
+    entry.set(trait, alleles, outcome, result);
   }
 
   /** Fits the rows that wait. */
@@ -72,7 +83,7 @@ final class DiseaseRows implements DiseaseTester.Rows {
     study.cores().share(core, work);
     for (Waiting each : waiting) {
       if (each.entry().isWanted()) {
-        each.entry().set(each.trait(), each.alleles(), each.row().outcome(), each.result());
+        set(each.entry(), each.trait(), each.alleles(), each.row().outcome(), each.result());
       }
     }
     waiting.clear();

@@ -1,11 +1,15 @@
 package roost.scan.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -13,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
 import roost.scan.casecontrol.Disease;
 import roost.scan.casecontrol.Diseases;
+import roost.scan.exact.DiseaseFit;
+import roost.scan.levels.SmallLevels;
 import roost.scan.results.InOrder;
+import roost.scan.stats.Trait;
 import roost.scan.sums.BlockSums;
 import roost.scan.sums.Design;
 import roost.scan.sums.ListSums;
@@ -40,6 +47,7 @@ final class Models implements Residents.Sized {
   private final int line;
   private final List<TraitGroup> groups = new ArrayList<>();
   private final @Nullable Diseases diseases;
+  private final Map<Integer, SmallLevels> smallLevels = new ConcurrentHashMap<>();
   private final DoubleStore store;
   private final DoubleStore shapeStore;
   private final AtomicLong listSumsRoom;
@@ -196,6 +204,19 @@ final class Models implements Residents.Sized {
   List<Share> shares() {
     int count = (int) indexesOf(Phenotype.Kind.CASE_CONTROL).count();
     return Share.of(groups.size(), count, study.budget().slots());
+  }
+
+  /** Valid until the buffer's next use. */
+  DiseaseFit disease(Trait trait, DoubleStore.Buffer buffer) {
+    int place = (int) indexesOf(Phenotype.Kind.CASE_CONTROL).filter(i -> i < trait.index()).count();
+    return requireNonNull(diseases).fetch(place, buffer);
+  }
+
+  /** Made on first use. */
+  SmallLevels smallLevels(Trait disease) {
+    return smallLevels.computeIfAbsent(
+        disease.index(),
+        _ -> new SmallLevels(design, disease(disease, new DoubleStore.Buffer()).odds()));
   }
 
   /** Null if all phenotypes are linear. */

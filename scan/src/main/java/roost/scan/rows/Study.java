@@ -34,6 +34,7 @@ public final class Study {
   private final Map<Integer, Double> spreads = new ConcurrentHashMap<>();
 
   private final boolean predicted;
+  private final boolean conditional;
   private final Residents<Models> residents;
   private final Passes<Block, Core> passes;
   private @Nullable Samples diseaseSamples;
@@ -42,10 +43,18 @@ public final class Study {
   /** Each sample list has the table's row for each column, or {@link Table#NO_ROW}. */
   public static Study build(
       Table table, List<int[]> sampleLists, Budget budget, TaskContext context) throws IOException {
-    return new Study(table, new Slots(table, sampleLists), budget, context);
+    return new Study(table, new Slots(table, sampleLists), budget, true, context);
   }
 
-  private Study(Table table, Slots slots, Budget budget, TaskContext context) throws IOException {
+  /** One whose rows skip the {@link ConditionalRows}, so that the plain model's can be checked. */
+  static Study unconditional(
+      Table table, List<int[]> sampleLists, Budget budget, TaskContext context) throws IOException {
+    return new Study(table, new Slots(table, sampleLists), budget, false, context);
+  }
+
+  private Study(Table table, Slots slots, Budget budget, boolean conditional, TaskContext context)
+      throws IOException {
+    this.conditional = conditional;
     this.table = table;
     this.budget = budget;
     lists = slots.lists();
@@ -161,6 +170,10 @@ public final class Study {
 
   Cores<Core> cores() {
     return passes.cores();
+  }
+
+  boolean isConditional() {
+    return conditional;
   }
 
   Table table() {

@@ -59,7 +59,9 @@ class AccuracySweepTest {
     System.out.printf(
         "Design %d, %s: %d samples, %d rows%n", seed, kind, cohort.samples, rows.size());
     cohort.variants.addFirst(new double[0]); // Positions count from 1.
-    assertThat(new CaseControlJudge(cohort, "CASE").misses(rows)).as("%s", kind).isEmpty();
+    assertThat(new CaseControlJudge(cohort, "CASE").missesBesideSmallLevels(rows))
+        .as("%s", kind)
+        .isEmpty();
   }
 
   /** Returns the scan's flags. */

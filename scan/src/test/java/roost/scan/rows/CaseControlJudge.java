@@ -12,6 +12,22 @@ public record CaseControlJudge(Cohort cohort, String phenotype) {
   /** An SE beyond this stands for the infinite one of carriers who can only be controls. */
   static final double NO_INFORMATION = 1e3;
 
+  /** A level that takes more of V may make a row conditional. */
+  private static final double SMALL_LEVEL = 0.01;
+
+  /** The same for rows that may be conditional, which {@link SmallLevelsTest} holds to account. */
+  List<String> missesBesideSmallLevels(List<Row> rows) {
+    return misses(rows.parallelStream().filter(row -> !isConditional(row)).toList());
+  }
+
+  private boolean isConditional(Row row) {
+    Regression data = new Regression(cohort, phenotype, cohort.variants.get(row.variant()));
+    return !data.factors.isEmpty()
+        && !Double.isNaN(row.log10P())
+        && row.samples() == data.y.length
+        && new LogisticOracle(data).shortfall() > SMALL_LEVEL;
+  }
+
   List<String> misses(List<Row> rows) {
     return rows.parallelStream().map(this::miss).filter(miss -> !miss.isEmpty()).toList();
   }

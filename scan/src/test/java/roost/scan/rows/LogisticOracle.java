@@ -120,6 +120,23 @@ final class LogisticOracle {
     Arrays.setAll(logOdds, i -> logOdds[i] + share * step[i]);
   }
 
+  /** The most that the intercept of a level takes of V, as a share, among the levels with a say. */
+  double shortfall() {
+    double[] weights = weights(logOdds);
+    double most = 0;
+    for (double[] factor : data.factors) {
+      double[] levels = Arrays.stream(factor).distinct().toArray();
+      for (double level : levels) {
+        double[] own = each(i -> factor[i] == level ? weights[i] : 0);
+        double sum = Arrays.stream(own).sum();
+        if (levels.length > 1 && dot(own, times(adjusted, adjusted)) > 0.01 * variance) {
+          most = Math.max(most, dot(own, own) / (sum * sum));
+        }
+      }
+    }
+    return most;
+  }
+
   boolean isSeparated() {
     return Arrays.stream(each(i -> Math.abs(miss(i)))).sum() < 1e-3;
   }

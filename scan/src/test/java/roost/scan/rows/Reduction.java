@@ -82,6 +82,9 @@ final class Reduction {
   long seed;
   boolean halved;
 
+  /** Whether small levels are allowed for, which the plain model's oracles don't do. */
+  boolean conditional;
+
   /** Whether reducers test their last blocks at the same time. */
   boolean sideBySide;
 
@@ -110,7 +113,10 @@ final class Reduction {
     Budget budget = new Budget(memory, 2 * memory);
     table = cohort.table(folder, phenotypes, new TableRoom(1 << 30, budget.machine()));
     Limits.check(table, budget);
-    study = Study.build(table, lists, budget, task.context(0));
+    study =
+        conditional
+            ? Study.build(table, lists, budget, task.context(0))
+            : Study.unconditional(table, lists, budget, task.context(0));
     tally = new RowTally(phenotypes.size());
     int count = cohort.variants.size();
     InOrder<ByteWriter> ends = new InOrder<>(reducers, this::addNote);

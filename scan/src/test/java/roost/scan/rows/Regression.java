@@ -16,6 +16,9 @@ final class Regression {
   /** Orthonormal, by column, without those that are redundant. */
   final List<double[]> x;
 
+  /** Each categorical covariate's values. */
+  final List<double[]> factors = new ArrayList<>();
+
   Regression(Cohort cohort, String phenotype, double[] copies) {
     double[] values = cohort.columns.get(phenotype);
     int[] rows =
@@ -33,6 +36,7 @@ final class Regression {
     for (String name : cohort.covariates) {
       double[] column = pick(cohort.columns.get(name), rows);
       if (cohort.categorical.contains(name)) {
+        factors.add(column);
         for (double level : Arrays.stream(column).distinct().toArray()) {
           columns.add(Arrays.stream(column).map(value -> value == level ? 1 : 0).toArray());
         }

@@ -1,0 +1,181 @@
+package roost.scan.genes;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import roost.scan.levels.ConditionalFit;
+import roost.scan.levels.LevelFit;
+import roost.scan.levels.LevelFit.Genotype;
+import roost.scan.levels.LevelFit.Score;
+import roost.scan.levels.Levels;
+import roost.scan.stats.LinearRow;
+import roost.scan.stats.Result;
+import roost.scan.stats.Result.Outcome;
+import roost.scan.stats.Vectors;
+import roost.scan.sums.Design;
+
+/**
+ * A set's columns under a fit with its {@link GapLevels}. Where a level has several patterns, a gap
+ * counts as the mean of the calls, which leaves a score's mean at 0 even if the fit misses a kit.
+ */
+final class OwnFit implements Columns {
+  private final Subject subject;
+  private final Gene gene;
+  private final Frame frame;
+  private final GapLevels chosen;
+  private final LevelFit fit;
+  private final LinearColumns linear;
+
+  /** Null for a linear phenotype. */
+  private final @Nullable ConditionalFit disease;
+
+  private final Map<Integer, Score> scores = new HashMap<>();
+  private final Runnable progress;
+
+  /** Σr², or for a disease Σw. */
+  private final double spread;
+
+  private final GapSums gaps;
+
+  /** Takes the sums of the shared model, and the room in which they were made. */
+  OwnFit(
+      Subject subject,
+      IntUnaryOperator batchOf,
+      GapSums shared,
+      GapSums.Room room,
+      LinearColumns linear,
+      Runnable progress) {
+    this.subject = subject;
+    this.linear = linear;
+    this.progress = progress;
+    gene = subject.gene();
+    frame = subject.model().frame;
+    chosen = new GapLevels(subject, batchOf, shared);
+    Design design = frame.covariates.design();
+    float[] values = subject.values();
+    if (subject.model().linear) {
+      disease = null;
+      fit = LevelFit.linear(design, chosen.covariates, chosen.levels, slot -> values[slot]);
+      spread = Vectors.dot(fit.residuals(), fit.residuals());
+      gaps = gapSums(room);
+    } else {
+      disease =
+          new ConditionalFit(
+              design,
+              chosen.covariates,
+              chosen.levels,
+              slot -> values[slot] > 0,
+              slot -> Odds.logOf(values[slot]),
+              progress);
+      fit = disease.fit();
+      spread = fit.weight();
+      gaps = shared;
+    }
+  }
+
+  private Score scoreOf(int place) {
+    progress.run();
+    return scores.computeIfAbsent(place, _ -> fit.scoreOf(genotype(place)));
+  }
+
+  private int freedom() {
+    return fit.levels().samples() - fit.rank();
+  }
+
+  private GapSums gapSums(GapSums.Room room) {
+    Arrays.fill(room.excesses, 0);
+    Levels levels = fit.levels();
+    double variance = spread / (levels.samples() - levels.count());
+    for (int i = 0; variance > 0 && i < levels.samples(); i++) {
+      double residual = fit.residuals()[i];
+      double expected = 1 - 1.0 / levels.size(levels.levelOf(i));
+      room.excesses[frame.studySlotOf(levels.slotOf(i))] =
+          (float) (residual * residual / variance - expected);
+    }
+    return new GapSums(gene.kits().lacks(), room);
+  }
+
+  private Genotype genotype(int place) {
+    Gene.Column column = gene.columns().get(place);
+    Lacked lacked = column.lacked();
+    return sink -> {
+      gene.forCarriers(column, (carrier, copies) -> sink.add(gene.slots()[carrier], copies));
+      for (int i = 0; i < lacked.places().length && !chosen.unmatched.isEmpty(); i++) {
+        Lack lack = gene.kits().lacks().get(lacked.places()[i]);
+        lack.addTo(
+            lacked.times()[i],
+            (slot, copies) -> {
+              if (chosen.unmatched.get(frame.slotOf(slot))) {
+                sink.add(frame.slotOf(slot), copies);
+              }
+            });
+      }
+    };
+  }
+
+  @Override
+  public @Nullable Outcome whyUntestable() {
+    boolean hasGaps = !gene.kits().lacks().isEmpty();
+    if (hasGaps && Fitted.isDetermined(subject.fit().spread(disease == null), spread)) {
+      return Outcome.UNEVEN_CALLS;
+    }
+    if (disease != null && spread < NullFit.SEPARATED) {
+      return Outcome.PERFECT_FIT;
+    }
+    return freedom() < 2 ? Outcome.TOO_FEW_SAMPLES : null;
+  }
+
+  @Override
+  public boolean varies(int place) {
+    return scoreOf(place).varies();
+  }
+
+  @Override
+  public Tested test(int place, boolean withEffect) {
+    Score score = scoreOf(place);
+    if (disease == null) {
+      Gene.Column column = gene.columns().get(place);
+      return linear.test(
+          new LinearColumns.Found(
+              score.score(),
+              score.variance(),
+              score.squares(),
+              1 + gaps.varianceOf(column) / score.variance(),
+              spread,
+              fit.levels().samples(),
+              fit.rank()),
+          column,
+          () -> samplesOf(place));
+    }
+    Result result = new Result();
+    disease.test(genotype(place), score, withEffect ? 0 : Double.NEGATIVE_INFINITY, result);
+    return new Tested(Outcome.TESTED, result, score.score(), score.variance(), 0);
+  }
+
+  /** In the order of their slots. */
+  private LinearRow.Samples samplesOf(int place) {
+    double[] adjusted = fit.adjusted(fit.copiesOf(genotype(place)), scoreOf(place));
+    int[] slots = subject.model().slotsOf(gene);
+    return new LinearRow.Samples(
+        slots,
+        IntStream.of(slots).mapToDouble(slot -> adjusted[fit.sampleOf(slot)]).toArray(),
+        IntStream.of(slots).mapToDouble(slot -> fit.residuals()[fit.sampleOf(slot)]).toArray());
+  }
+
+  @Override
+  public @Nullable Draws drawsOf(Gene.Row row) {
+    if (disease == null) {
+      return linear.drawsOf(
+          row,
+          slot -> fit.sampleOf(slot) < 0 ? Double.NaN : fit.residuals()[fit.sampleOf(slot)],
+          spread / freedom());
+    }
+    ConditionalFit own = disease;
+    return new Draws.OfDisease(
+        carrier -> own.chanceOf(gene.slots()[carrier]),
+        carrier -> subject.values()[gene.slots()[carrier]] > 0);
+  }
+}

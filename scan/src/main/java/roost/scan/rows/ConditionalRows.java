@@ -1,0 +1,115 @@
+package roost.scan.rows;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import roost.scan.exact.DiseaseFit;
+import roost.scan.levels.ConditionalFit;
+import roost.scan.levels.LevelFit;
+import roost.scan.levels.Levels;
+import roost.scan.levels.SmallLevels;
+import roost.scan.stats.Reporting;
+import roost.scan.stats.Result;
+import roost.scan.stats.Trait;
+import roost.scan.sums.Calls;
+import roost.scan.support.DoubleStore;
+
+/**
+ * Makes a case/control row conditional on each level's number of cases, if its carriers' levels are
+ * so small that this matters. Not thread-safe.
+ */
+final class ConditionalRows {
+  /** Up to this shortfall of V, raising V comes near the conditional test. */
+  private static final double MILD = 0.1;
+
+  private static final double LOG10_FAR_FROM_A_HIT = -3;
+
+  /** A variant that so many of the usable samples have starts from the fit on all. */
+  private static final double NEARLY_ALL = 0.8;
+
+  /** The present disease. Its fit on all of its samples is made on first use. */
+  private final class Disease {
+    final Trait trait;
+    final SmallLevels levels;
+    private @Nullable DiseaseFit plain;
+    private @Nullable ConditionalFit whole;
+
+    Disease(Trait trait) {
+      this.trait = trait;
+      levels = task.models().smallLevels(trait);
+    }
+
+    ConditionalFit fitOn(Calls calls, int called) {
+      IntStream slots = calls.calledSlots(study.lists()).stream();
+      if (called < NEARLY_ALL * trait.usable()) {
+        return fit(slots, plain().offsets());
+      }
+      if (whole == null) {
+        whole = fit(IntStream.range(0, study.design().slots()), plain().offsets());
+      }
+      return called == trait.usable() ? whole : fit(slots, whole::logOddsOf);
+    }
+
+    private DiseaseFit plain() {
+      if (plain == null) {
+        plain = task.models().disease(trait, buffer);
+      }
+      return plain;
+    }
+
+    private ConditionalFit fit(IntStream among, IntToDoubleFunction start) {
+      DiseaseFit own = plain();
+      int[] slots = among.filter(own::has).toArray();
+      Levels all =
+          Levels.of(slots, Arrays.stream(slots).mapToLong(study.design()::level).toArray());
+      return new ConditionalFit(
+          study.design(), List.of(), all, own::isCase, start, task.progress());
+    }
+  }
+
+  private final Study study;
+  private final Core.Task task;
+  private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
+  private @Nullable Disease disease;
+
+  ConditionalRows(Study study, Core.Task task) {
+    this.study = study;
+    this.task = task;
+  }
+
+  /** Takes a row that the plain model has tested. */
+  void correct(Variant variant, Trait trait, Alleles alleles, Result result) {
+    if (disease == null || disease.trait.index() != trait.index()) {
+      disease = new Disease(trait);
+    }
+    Calls calls = variant.calls();
+    double shortfall =
+        disease.levels.shortfall(
+            calls.carriers(),
+            alleles.counted(),
+            (double) alleles.samples() / trait.usable(),
+            () -> study.usableSlots(trait),
+            () -> calls.calledSlots(study.lists()));
+    if (shortfall <= SmallLevels.SLIGHT) {
+      return;
+    }
+    // A fit of its own is for rows that matter, and for studies of matched sets, which are small.
+    boolean matters =
+        !Reporting.isNormal(result.statistic()) || disease.levels.meanShortfall() > MILD;
+    if (result.log10P() > LOG10_FAR_FROM_A_HIT && (shortfall <= MILD || !matters)) {
+      result.allowForVariance(1 + shortfall);
+      return;
+    }
+    ConditionalFit fit = disease.fitOn(calls, alleles.samples());
+    LevelFit.Genotype genotype = LevelFit.Genotype.of(calls.carriers());
+    LevelFit.Score score = fit.fit().scoreOf(genotype);
+    if (score.varies()) {
+      int rank = result.rank();
+      fit.test(genotype, score, task.filters().maxLog10P(), result);
+      result.setRank(rank);
+      result.setTier(Result.Tier.FULL);
+    }
+  }
+}
