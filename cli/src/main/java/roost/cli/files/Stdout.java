@@ -12,6 +12,8 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.HexFormat;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import roost.cli.terminal.Terminal;
 import roost.cli.terminal.WatchedOutput;
 
 /**
@@ -36,19 +38,28 @@ public final class Stdout implements WritableByteChannel {
     private final WritableByteChannel out;
     private final StringWriter line = new StringWriter();
     private final StringBuilder pending = new StringBuilder();
-    private boolean json;
+    private final boolean onTerminal = Terminal.isAt(1);
+
+    /** What stands before a control character's digits, or null if it stays as it is. */
+    private @Nullable String escape;
 
     Lines(WritableByteChannel out) {
       this.out = out;
     }
 
     public void text(String text) {
-      json = false;
+      escape = "\\x";
+      line.write(text);
+    }
+
+    /** For a program that needs every character as it is. A terminal still gets escapes. */
+    void exact(String text) {
+      escape = onTerminal ? "\\x" : null;
       line.write(text);
     }
 
     public JsonWriter jsonLine() {
-      json = true;
+      escape = "\\u00";
       return new JsonWriter(line);
     }
 
@@ -58,8 +69,8 @@ public final class Stdout implements WritableByteChannel {
       for (int i = 0; i < text.length(); i++) {
         char c = text.charAt(i);
         // Gson leaves DEL and the C1 controls as they are.
-        if (Character.isISOControl(c)) {
-          pending.append(json ? "\\u00" : "\\x").append(HexFormat.of().toHexDigits((byte) c));
+        if (escape != null && Character.isISOControl(c)) {
+          pending.append(escape).append(HexFormat.of().toHexDigits((byte) c));
         } else {
           pending.append(c);
         }

@@ -1,8 +1,5 @@
 package roost.cli.terminal;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.function.Supplier;
 
@@ -68,7 +65,7 @@ public final class ProgressLine implements AutoCloseable {
 
   private synchronized void redraw() {
     try {
-      for (wait(REDRAW_MILLIS); !closed && onTerminal(); wait(REDRAW_MILLIS)) {
+      for (wait(REDRAW_MILLIS); !closed && Terminal.isAt(2); wait(REDRAW_MILLIS)) {
         System.err.print(ERASE + WRAP_OFF + text.get() + WRAP_ON);
         System.err.flush();
         drawn = true;
@@ -83,16 +80,6 @@ public final class ProgressLine implements AutoCloseable {
       System.err.print(ERASE);
       System.err.flush();
       drawn = false;
-    }
-  }
-
-  /** System.console() knows only of stdin and stdout. */
-  private static boolean onTerminal() {
-    try {
-      String device = Files.readSymbolicLink(Path.of("/proc/self/fd/2")).toString();
-      return device.startsWith("/dev/pts/") || device.startsWith("/dev/tty");
-    } catch (IOException e) {
-      return false;
     }
   }
 }

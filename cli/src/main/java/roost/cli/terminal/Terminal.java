@@ -1,8 +1,24 @@
 package roost.cli.terminal;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
 /** Keeps users' text from acting on a terminal. */
 public final class Terminal {
   private Terminal() {}
+
+  /**
+   * Whether that file descriptor is one. System.console() knows only of stdin and stdout together.
+   */
+  public static boolean isAt(int descriptor) {
+    try {
+      String device = Files.readSymbolicLink(Path.of("/proc/self/fd/" + descriptor)).toString();
+      return device.startsWith("/dev/pts/") || device.startsWith("/dev/tty");
+    } catch (IOException e) {
+      return false;
+    }
+  }
 
   /** Replaces control characters, other than tabs and newlines, with visible escapes. */
   public static String printable(String text) {

@@ -1,13 +1,16 @@
 package roost.client.tree;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import roost.folders.Syncs;
 
 /** Gives a finished local file its final name, beside it, and never replaces another file. */
@@ -25,7 +28,7 @@ public final class LocalDraft {
     } catch (FileAlreadyExistsException e) {
       throw new FileAlreadyExistsException(target.toString());
     } catch (FileSystemException | UnsupportedOperationException noHardLinks) {
-      reserveAndRename(draft, target);
+      renameIfFree(draft, target);
       return;
     }
     Files.delete(draft);
@@ -46,13 +49,18 @@ public final class LocalDraft {
     }
   }
 
-  private static void reserveAndRename(Path draft, Path target) throws IOException {
-    Files.createFile(target);
-    try {
-      Files.move(draft, target, ATOMIC_MOVE);
-    } catch (IOException e) {
-      Files.deleteIfExists(target);
-      throw e;
+  /**
+   * Java's rename only looks for the target first, so rivals for a name take turns. A reserved name
+   * would be left empty by a kill, while a lock goes with its process.
+   */
+  static synchronized void renameIfFree(Path draft, Path target) throws IOException {
+    int name = String.valueOf(target.getFileName()).toLowerCase(Locale.ROOT).hashCode();
+    Path lock = target.resolveSibling(".roost-%08x.lock".formatted(name));
+    try (FileChannel file = FileChannel.open(lock, CREATE, WRITE)) {
+      var unused = file.lock();
+      Files.move(draft, target);
+    } finally {
+      Files.deleteIfExists(lock);
     }
   }
 }

@@ -3,16 +3,9 @@ package roost.client.tree;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -29,6 +22,7 @@ import roost.client.FileReader;
 import roost.client.Progress;
 import roost.client.RangeScan;
 import roost.client.ReadMeter;
+import roost.client.cluster.EntrySpool;
 import roost.client.cluster.EntryStream;
 import roost.client.cluster.Namespace;
 import roost.client.cluster.RoostPaths;
@@ -96,10 +90,7 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
       if (!merging) {
         checkFree(local, false);
       }
-      // A listing can't stay open for hours of copying, and may not fit in memory.
-      Path spoolFile = Files.createTempFile("roost-get", ".list");
-      try (FileChannel spool = FileChannel.open(spoolFile, READ, WRITE, DELETE_ON_CLOSE)) {
-        OutputStream out = new BufferedOutputStream(Channels.newOutputStream(spool));
+      try (EntrySpool spool = new EntrySpool()) {
         for (Entry entry = first; entry != null; entry = entries.next()) {
           Path target = target(local, path, entry);
           checkLength(target, entry);
@@ -107,11 +98,9 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
             checkFree(target, entry.getFolder());
           }
           progress.addFound(entry.getFolder() ? 0 : 1, entry.getData().getSize());
-          entry.writeDelimitedTo(out);
+          spool.add(entry);
         }
-        out.flush();
-        InputStream listing = new BufferedInputStream(Channels.newInputStream(spool.position(0)));
-        copyTree(listing, path, local, scope(entries));
+        copyTree(spool, path, local, scope(entries));
       }
     }
   }
@@ -166,12 +155,12 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
         target + " already exists, and get never overwrites. Remove it or choose another path.");
   }
 
-  private void copyTree(InputStream listing, String path, Path local, ReadScope scope)
+  private void copyTree(EntrySpool listing, String path, Path local, ReadScope scope)
       throws IOException {
     Files.createDirectories(local);
     try (BoundedWork work = new BoundedWork("get", THREADS)) {
       List<Wanted> wave = new ArrayList<>();
-      for (Entry entry; (entry = Entry.parseDelimitedFrom(listing)) != null; ) {
+      for (Entry entry; (entry = listing.next()) != null; ) {
         Path target = target(local, path, entry);
         if (entry.getFolder()) {
           Files.createDirectories(target);

@@ -15,18 +15,25 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalDraftTest {
   @TempDir Path folder;
   private final CyclicBarrier together = new CyclicBarrier(2);
 
-  @Test
-  void ofTwoDraftsForOneNameExactlyOneGetsIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ofTwoDraftsForOneNameExactlyOneGetsItAndIsNeverSeenEmpty(boolean hardLinks)
+      throws Exception {
     try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
       for (int round = 0; round < 2000; round++) {
         Path target = folder.resolve("f" + round);
-        Future<Boolean> first = threads.submit(publishing("first", target));
-        Future<Boolean> second = threads.submit(publishing("second", target));
+        Future<Boolean> first = threads.submit(publishing("first", target, hardLinks));
+        Future<Boolean> second = threads.submit(publishing("second", target, hardLinks));
+        while (!first.isDone() || !second.isDone()) {
+          assertThat(Files.exists(target) && Files.size(target) == 0).isFalse();
+        }
         assertThat(first.get()).isNotEqualTo(second.get());
         assertThat(target).hasContent(first.get() ? "first" : "second");
       }
@@ -51,12 +58,17 @@ class LocalDraftTest {
         .containsSubsequence(draft.toString(), folder.toString());
   }
 
-  private Callable<Boolean> publishing(String text, Path target) throws IOException {
+  private Callable<Boolean> publishing(String text, Path target, boolean hardLinks)
+      throws IOException {
     Path draft = Files.writeString(folder.resolve(text), text);
     return () -> {
       together.await();
       try {
-        LocalDraft.publish(draft, target);
+        if (hardLinks) {
+          LocalDraft.publish(draft, target);
+        } else {
+          LocalDraft.renameIfFree(draft, target);
+        }
         return true;
       } catch (FileAlreadyExistsException e) {
         return false;
