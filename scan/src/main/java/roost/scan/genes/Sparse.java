@@ -1,8 +1,9 @@
 package roost.scan.genes;
 
+import static java.util.Objects.requireNonNull;
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.scan.text.ByteReader;
@@ -14,6 +15,15 @@ import roost.scan.text.ByteWriter;
  */
 final class Sparse {
   static final Sparse EMPTY = new Builder().build();
+
+  /** Where the packed bytes of one lie that is not in the heap. */
+  @FunctionalInterface
+  interface Blocks {
+    /** Fills an array of {@link #BLOCK} bytes. */
+    void read(int index, byte[] into);
+  }
+
+  static final int BLOCK = 512;
 
   /** Takes entries by rising place, and passes over those of 0. */
   static final class Builder {
@@ -28,7 +38,7 @@ final class Sparse {
     }
 
     Sparse build() {
-      return new Sparse(ByteBuffer.wrap(out.view().copy()));
+      return new Sparse(out.view().copy());
     }
   }
 
@@ -39,10 +49,12 @@ final class Sparse {
 
     int units;
 
-    private int at;
+    private final byte[] block = stored == null ? packed : new byte[BLOCK];
+    private int at = stored == null ? 0 : BLOCK;
+    private int left = length;
 
     boolean next() {
-      if (at == packed.limit()) {
+      if (left == 0) {
         place = Integer.MAX_VALUE;
         return false;
       }
@@ -58,7 +70,12 @@ final class Sparse {
     private int varint() {
       int value = 0;
       for (int shift = 0; ; shift += 7) {
-        byte part = packed.get(at++);
+        if (at == block.length) {
+          requireNonNull(stored).read((length - left) / BLOCK, block);
+          at = 0;
+        }
+        left--;
+        byte part = block[at++];
         value |= (part & 0x7f) << shift;
         if (part >= 0) {
           return value;
@@ -67,10 +84,23 @@ final class Sparse {
     }
   }
 
-  private final ByteBuffer packed;
+  /** Empty if they are stored. */
+  private final byte[] packed;
 
-  Sparse(ByteBuffer packed) {
+  private final @Nullable Blocks stored;
+  private final int length;
+
+  private Sparse(byte[] packed) {
     this.packed = packed;
+    stored = null;
+    length = packed.length;
+  }
+
+  /** Takes so many bytes that {@link #packed} gave. */
+  Sparse(Blocks stored, int length) {
+    packed = new byte[0];
+    this.stored = stored;
+    this.length = length;
   }
 
   /** Takes the units of every place. */
@@ -83,17 +113,29 @@ final class Sparse {
   }
 
   static Sparse read(ByteReader in) {
-    return new Sparse(ByteBuffer.wrap(in.getSized(new Bytes()).copy()));
+    return new Sparse(in.getSized(new Bytes()).copy());
   }
 
-  ByteBuffer packed() {
-    return packed.asReadOnlyBuffer();
+  /** Not to be changed. */
+  byte[] packed() {
+    if (stored == null) {
+      return packed;
+    }
+    byte[] all = new byte[length];
+    byte[] block = new byte[BLOCK];
+    for (int from = 0; from < length; from += BLOCK) {
+      stored.read(from / BLOCK, block);
+      System.arraycopy(block, 0, all, from, Math.min(BLOCK, length - from));
+    }
+    return all;
+  }
+
+  boolean isStored() {
+    return stored != null;
   }
 
   void write(ByteWriter out) {
-    byte[] bytes = new byte[packed.limit()];
-    packed.get(0, bytes);
-    out.putSized(Bytes.of(bytes));
+    out.putSized(Bytes.of(packed()));
   }
 
   Cursor cursor() {
@@ -101,7 +143,7 @@ final class Sparse {
   }
 
   boolean isEmpty() {
-    return packed.limit() == 0;
+    return length == 0;
   }
 
   /** Raises each place's units to its own. */
@@ -128,16 +170,18 @@ final class Sparse {
 
   /** About the room that it takes. */
   long bytes() {
-    return 32L + packed.limit();
+    return 32L + length;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Sparse sparse && packed.equals(sparse.packed);
+    return other instanceof Sparse sparse
+        && length == sparse.length
+        && Arrays.equals(packed(), sparse.packed());
   }
 
   @Override
   public int hashCode() {
-    return packed.hashCode();
+    return Arrays.hashCode(packed());
   }
 }

@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.UnaryOperator;
+import roost.scan.text.CheckedBytes;
 
 /**
  * Holds one set's columns in the heap while they fit, and then in a mapped file. A long gene's
@@ -17,6 +19,7 @@ import java.util.function.UnaryOperator;
  */
 final class SparseStore {
   private static final int CHUNK = 1 << 26;
+  private static final int STORED_BLOCK = Sparse.BLOCK + Integer.BYTES;
 
   private final Path file;
   private final long room;
@@ -41,8 +44,9 @@ final class SparseStore {
       held += column.bytes();
       return column;
     }
-    ByteBuffer packed = column.packed();
+    ByteBuffer packed = withChecksums(column.packed());
     int length = packed.remaining();
+    long start = end;
     try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
       if (free.remaining() < length) {
         free = channel.map(FileChannel.MapMode.READ_WRITE, end, Math.max(CHUNK, length));
@@ -52,14 +56,33 @@ final class SparseStore {
         end += channel.write(packed, end);
       }
     }
-    Sparse mapped = new Sparse(free.slice(free.position(), length));
+    ByteBuffer mapped = free.slice(free.position(), length);
     free.position(free.position() + length);
-    return mapped;
+    return new Sparse(
+        (index, into) -> {
+          // A page may come from the disk again at any time, so each read checks its own copy.
+          int at = index * STORED_BLOCK;
+          mapped.get(at, into);
+          CheckedBytes.verify(into, start + at, mapped.getInt(at + Sparse.BLOCK));
+        },
+        column.packed().length);
+  }
+
+  /** In blocks, as they will lie at the file's end. */
+  private ByteBuffer withChecksums(byte[] bytes) {
+    ByteBuffer blocks =
+        ByteBuffer.allocate(Math.ceilDiv(bytes.length, Sparse.BLOCK) * STORED_BLOCK);
+    for (int from = 0; from < bytes.length; from += Sparse.BLOCK) {
+      byte[] block = Arrays.copyOfRange(bytes, from, from + Sparse.BLOCK);
+      int checksum = CheckedBytes.checksum(block, end + blocks.position());
+      blocks.put(block).putInt(checksum);
+    }
+    return blocks.flip();
   }
 
   /** Keeps what is made from a column, in its place. */
   Sparse replace(Sparse kept, UnaryOperator<Sparse> change) throws IOException {
-    held -= kept.packed().isDirect() ? 0 : kept.bytes();
+    held -= kept.isStored() ? 0 : kept.bytes();
     return keep(change.apply(kept));
   }
 
