@@ -255,7 +255,8 @@ class CodingsTest extends ScanFixture {
   @Test
   void aHaploidCallIsHomozygous() throws IOException {
     records("X 5000000 . A C . . . GT 0 0/1 0/0 1 1/1 1", "Y 1 . A C . . . GT 0 0 0 1 1 1");
-    assertThat(effects("--test recessive")).containsExactly("2.58333 0.583333 3", "2.58333 0.5 3");
+    // On X, the mean of the effects in men and in women.
+    assertThat(effects("--test recessive")).containsExactly("3.4375 0.583333 3", "2.58333 0.5 3");
     assertThat(effects("--test dominant")).containsExactly("1.6875 0.583333 2", "2.58333 0.5 3");
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import roost.scan.stats.Called;
+import roost.scan.stats.LinearRow;
 import roost.scan.stats.Vectors;
 import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Carriers;
@@ -168,8 +169,19 @@ public final class LevelFit {
         whitened);
   }
 
+  /** A column's and the residuals, in the order of their slots. */
+  public LinearRow.Samples samplesOf(Genotype genotype, Score score) {
+    double[] adjusted = adjusted(copiesOf(genotype), score);
+    int[] slots =
+        IntStream.range(0, sampleOfSlot.length).filter(slot -> sampleOf(slot) >= 0).toArray();
+    return new LinearRow.Samples(
+        slots,
+        IntStream.of(slots).mapToDouble(slot -> adjusted[sampleOf(slot)]).toArray(),
+        IntStream.of(slots).mapToDouble(slot -> residuals[sampleOf(slot)]).toArray());
+  }
+
   /** A new array, by sample. */
-  public double[] copiesOf(Genotype genotype) {
+  double[] copiesOf(Genotype genotype) {
     double[] all = new double[weights.length];
     genotype.addTo(
         (slot, value) -> {
@@ -181,7 +193,7 @@ public final class LevelFit {
   }
 
   /** A new array with what the levels and covariates leave of a column's copies. */
-  public double[] adjusted(double[] ofSamples, Score score) {
+  double[] adjusted(double[] ofSamples, Score score) {
     double[] adjusted = ofSamples.clone();
     within.centre(weights, adjusted);
     Vectors.addScaled(adjusted, -1, within.fitted(score.whitened()));

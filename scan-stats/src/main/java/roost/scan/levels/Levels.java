@@ -3,6 +3,7 @@ package roost.scan.levels;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import roost.scan.sums.Design;
 
 /** Some slots, level after level. A <em>sample</em> is a place in that order. Immutable. */
 public final class Levels {
@@ -29,6 +30,11 @@ public final class Levels {
       ordered[next[Arrays.binarySearch(distinct, keys[i])]++] = slots[i];
     }
     return new Levels(ordered, starts);
+  }
+
+  /** Those of a design. */
+  public static Levels of(int[] slots, Design design) {
+    return of(slots, Arrays.stream(slots).mapToLong(design::level).toArray());
   }
 
   private Levels(int[] slots, int[] starts) {

@@ -128,7 +128,7 @@ public final class LinearTest {
     summed = true;
     result.rank = equations.rank();
     double unit = subject.trait().unit();
-    set(result, unit * beta, unit * Math.sqrt(left / freedom / adjusted.variance), freedom);
+    result.setStudents(unit * beta, unit * Math.sqrt(left / freedom / adjusted.variance), freedom);
     return true;
   }
 
@@ -188,15 +188,7 @@ public final class LinearTest {
     squares = variance;
     summed = false;
     double error = Math.sqrt(left / freedom / variance);
-    set(result, called.sign * beta, error, freedom);
+    result.setStudents(called.sign * beta, error, freedom);
     return Outcome.TESTED;
-  }
-
-  private static void set(Result result, double beta, double error, int freedom) {
-    result.skewed = false;
-    result.beta = beta;
-    result.standardError = error;
-    result.statistic = beta / error;
-    result.log10P = PValues.log10StudentT(result.statistic, freedom);
   }
 }

@@ -10,7 +10,8 @@ public final class Result {
     NO_CASE_OR_CONTROL,
     MONOMORPHIC,
     PERFECT_FIT,
-    UNEVEN_CALLS;
+    UNEVEN_CALLS,
+    UNKNOWN_SEX;
 
     /** The word for a row's NOTE. */
     public String note(boolean skewed, boolean hasRedundantCovariates) {
@@ -94,6 +95,15 @@ public final class Result {
     rank = columns;
     statistic = score / Math.sqrt(variance);
     Reporting.setNormal(variance, this);
+  }
+
+  /** From least squares, with so many degrees of freedom. */
+  public void setStudents(double effect, double error, int freedom) {
+    skewed = false;
+    beta = effect;
+    standardError = error;
+    statistic = effect / error;
+    log10P = PValues.log10StudentT(statistic, freedom);
   }
 
   public void setRank(int columns) {

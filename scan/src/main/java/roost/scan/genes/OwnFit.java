@@ -4,14 +4,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.scan.levels.ConditionalFit;
 import roost.scan.levels.LevelFit;
 import roost.scan.levels.LevelFit.Genotype;
 import roost.scan.levels.LevelFit.Score;
 import roost.scan.levels.Levels;
-import roost.scan.stats.LinearRow;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Vectors;
@@ -148,21 +146,11 @@ final class OwnFit implements Columns {
               fit.levels().samples(),
               fit.rank()),
           column,
-          () -> samplesOf(place));
+          () -> fit.samplesOf(genotype(place), score));
     }
     Result result = new Result();
     disease.test(genotype(place), score, withEffect ? 0 : Double.NEGATIVE_INFINITY, result);
     return new Tested(Outcome.TESTED, result, score.score(), score.variance(), 0);
-  }
-
-  /** In the order of their slots. */
-  private LinearRow.Samples samplesOf(int place) {
-    double[] adjusted = fit.adjusted(fit.copiesOf(genotype(place)), scoreOf(place));
-    int[] slots = subject.model().slotsOf(gene);
-    return new LinearRow.Samples(
-        slots,
-        IntStream.of(slots).mapToDouble(slot -> adjusted[fit.sampleOf(slot)]).toArray(),
-        IntStream.of(slots).mapToDouble(slot -> fit.residuals()[fit.sampleOf(slot)]).toArray());
   }
 
   @Override

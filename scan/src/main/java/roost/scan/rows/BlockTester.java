@@ -1,6 +1,9 @@
 package roost.scan.rows;
 
 import java.util.List;
+import roost.scan.levels.LevelFit;
+import roost.scan.levels.Levels;
+import roost.scan.levels.RefittedRow;
 import roost.scan.stats.LinearTest;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
@@ -119,10 +122,29 @@ final class BlockTester {
             study, trait, (int) samples[Layout.COUNT], (long) carriers[Layout.COPIES]);
     if (entry.admits(trait, alleles)) {
       Outcome outcome = linear.test(subject, floats, sumInDoubles, result);
-      if (outcome == Outcome.TESTED && tails.concerns(result.statistic())) {
+      SexesOnX sexes = entry.variant.sexes();
+      if (outcome == Outcome.TESTED && sexes != null) {
+        outcome = sexes.areTooVague() ? Outcome.UNKNOWN_SEX : testBeside(sexes, subject);
+      } else if (outcome == Outcome.TESTED && tails.concerns(result.statistic())) {
         tails.correct(linear.row(subject, result), result);
       }
       entry.set(trait, alleles, outcome, result);
     }
+  }
+
+  private Outcome testBeside(SexesOnX sexes, Subject subject) {
+    int[] slots = subject.usable(subject.calls().calledSlots(study.lists()));
+    LevelFit fit =
+        LevelFit.linear(
+            design,
+            sexes.covariates(design.slots()),
+            Levels.of(slots, design),
+            slot -> subject.panel().residual(slot, subject.lane()));
+    RefittedRow row = new RefittedRow(fit, subject.calls().carriers());
+    Outcome outcome = row.test(subject.trait().unit(), result);
+    if (outcome == Outcome.TESTED) {
+      tails.correct(row, result);
+    }
+    return outcome;
   }
 }

@@ -35,6 +35,8 @@ final class CallsBuilder {
   private final Ploidies ploidies;
   private BitSet present = new BitSet();
   private @Nullable Haploids haploids;
+  private boolean findsSexes;
+  private @Nullable SexesOnX sexes;
   private boolean listTwice;
   private boolean dosages;
   private int covered;
@@ -175,6 +177,8 @@ final class CallsBuilder {
         ploidies.mayHaveHaploids()
             ? ploidies.haploids(missing.calledAmong(present), calls.carriers())
             : null;
+    sexes =
+        findsSexes && ploidies.zone().isOnX() ? ploidies.sexes(missing.calledAmong(present)) : null;
     if (zygosities != null) {
       zygosities.end(ploidies);
     }
@@ -186,6 +190,16 @@ final class CallsBuilder {
     missing.clear();
     carriers.clear();
     return calls;
+  }
+
+  /** From now on, each variant gets its {@link #sexes}. */
+  void findSexes() {
+    findsSexes = true;
+  }
+
+  /** Of the variant that was just built, if they were asked for and it lies on X. */
+  @Nullable SexesOnX sexes() {
+    return sexes;
   }
 
   /** The haploid calls of the variant that was just built, if it has any. */

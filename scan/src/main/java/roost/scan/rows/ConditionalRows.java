@@ -1,6 +1,5 @@
 package roost.scan.rows;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -12,13 +11,14 @@ import roost.scan.levels.Levels;
 import roost.scan.levels.SmallLevels;
 import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
+import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Trait;
 import roost.scan.sums.Calls;
 import roost.scan.support.DoubleStore;
 
 /**
  * Makes a case/control row conditional on each level's number of cases, if its carriers' levels are
- * so small that this matters. Not thread-safe.
+ * so small that this matters. The same fit allows for the {@link SexesOnX}. Not thread-safe.
  */
 final class ConditionalRows {
   /** Up to this shortfall of V, raising V comes near the conditional test. */
@@ -41,15 +41,15 @@ final class ConditionalRows {
       levels = task.models().smallLevels(trait);
     }
 
-    ConditionalFit fitOn(Calls calls, int called) {
+    ConditionalFit fitOn(Calls calls, int called, List<float[]> more) {
       IntStream slots = calls.calledSlots(study.lists()).stream();
-      if (called < NEARLY_ALL * trait.usable()) {
-        return fit(slots, plain().offsets());
+      if (called < NEARLY_ALL * trait.usable() || !more.isEmpty()) {
+        return fit(slots, more, plain().offsets());
       }
       if (whole == null) {
-        whole = fit(IntStream.range(0, study.design().slots()), plain().offsets());
+        whole = fit(IntStream.range(0, study.design().slots()), List.of(), plain().offsets());
       }
-      return called == trait.usable() ? whole : fit(slots, whole::logOddsOf);
+      return called == trait.usable() ? whole : fit(slots, more, whole::logOddsOf);
     }
 
     private DiseaseFit plain() {
@@ -59,13 +59,10 @@ final class ConditionalRows {
       return plain;
     }
 
-    private ConditionalFit fit(IntStream among, IntToDoubleFunction start) {
+    private ConditionalFit fit(IntStream among, List<float[]> more, IntToDoubleFunction start) {
       DiseaseFit own = plain();
-      int[] slots = among.filter(own::has).toArray();
-      Levels all =
-          Levels.of(slots, Arrays.stream(slots).mapToLong(study.design()::level).toArray());
-      return new ConditionalFit(
-          study.design(), List.of(), all, own::isCase, start, task.progress());
+      Levels all = Levels.of(among.filter(own::has).toArray(), study.design());
+      return new ConditionalFit(study.design(), more, all, own::isCase, start, task.progress());
     }
   }
 
@@ -80,11 +77,20 @@ final class ConditionalRows {
   }
 
   /** Takes a row that the plain model has tested. */
-  void correct(Variant variant, Trait trait, Alleles alleles, Result result) {
+  Outcome correct(Variant variant, Trait trait, Alleles alleles, Result result) {
     if (disease == null || disease.trait.index() != trait.index()) {
       disease = new Disease(trait);
     }
     Calls calls = variant.calls();
+    SexesOnX sexes = variant.sexes();
+    if (sexes != null) {
+      return sexes.areTooVague()
+          ? Outcome.UNKNOWN_SEX
+          : test(
+              disease.fitOn(calls, alleles.samples(), sexes.covariates(study.design().slots())),
+              calls,
+              result);
+    }
     double shortfall =
         disease.levels.shortfall(
             calls.carriers(),
@@ -93,23 +99,30 @@ final class ConditionalRows {
             () -> study.usableSlots(trait),
             () -> calls.calledSlots(study.lists()));
     if (shortfall <= SmallLevels.SLIGHT) {
-      return;
+      return Outcome.TESTED;
     }
     // A fit of its own is for rows that matter, and for studies of matched sets, which are small.
     boolean matters =
         !Reporting.isNormal(result.statistic()) || disease.levels.meanShortfall() > MILD;
     if (result.log10P() > LOG10_FAR_FROM_A_HIT && (shortfall <= MILD || !matters)) {
       result.allowForVariance(1 + shortfall);
-      return;
+      return Outcome.TESTED;
     }
-    ConditionalFit fit = disease.fitOn(calls, alleles.samples());
+    // Carriers in levels with one outcome keep the plain row, which says nothing either.
+    var _ = test(disease.fitOn(calls, alleles.samples(), List.of()), calls, result);
+    return Outcome.TESTED;
+  }
+
+  private Outcome test(ConditionalFit fit, Calls calls, Result result) {
     LevelFit.Genotype genotype = LevelFit.Genotype.of(calls.carriers());
     LevelFit.Score score = fit.fit().scoreOf(genotype);
-    if (score.varies()) {
-      int rank = result.rank();
-      fit.test(genotype, score, task.filters().maxLog10P(), result);
-      result.setRank(rank);
-      result.setTier(Result.Tier.FULL);
+    if (!score.varies()) {
+      return Outcome.MONOMORPHIC;
     }
+    int rank = result.rank();
+    fit.test(genotype, score, task.filters().maxLog10P(), result);
+    result.setRank(rank);
+    result.setTier(Result.Tier.FULL);
+    return Outcome.TESTED;
   }
 }

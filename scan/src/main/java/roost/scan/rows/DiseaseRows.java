@@ -61,10 +61,12 @@ final class DiseaseRows implements DiseaseTester.Rows {
 
   private void set(
       Block.Entry entry, Trait trait, Alleles alleles, Outcome outcome, Result result) {
-    if (outcome == Outcome.TESTED && study.isConditional()) {
-      conditional.correct(entry.variant, trait, alleles, result);
-    }
-    entry.set(trait, alleles, outcome, result);
+    boolean mayChange = outcome == Outcome.TESTED && study.isConditional();
+    entry.set(
+        trait,
+        alleles,
+        mayChange ? conditional.correct(entry.variant, trait, alleles, result) : outcome,
+        result);
   }
 
   /** Fits the rows that wait. */

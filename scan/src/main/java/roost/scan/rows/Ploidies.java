@@ -5,6 +5,7 @@ import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.scan.genotype.Piece;
 import roost.scan.ploidy.Ploidy;
@@ -163,6 +164,21 @@ final class Ploidies {
           case Y, MT -> 0;
         };
     return slots & ~written[word];
+  }
+
+  /** Null unless men may have one copy here. */
+  @Nullable SexesOnX sexes(BitSet called) {
+    if (zone() != Zone.X && zone() != Zone.EDGE_OF_X) {
+      return null;
+    }
+    BitSet male = BitSet.valueOf(men);
+    male.or(BitSet.valueOf(written));
+    male.and(called);
+    BitSet unknown = (BitSet) called.clone();
+    unknown.andNot(male);
+    unknown.andNot(
+        BitSet.valueOf(IntStream.range(0, men.length).mapToLong(this::surelyDiploid).toArray()));
+    return new SexesOnX(male, unknown, called.cardinality());
   }
 
   /** One word of the slots whose calls are written as haploid. */

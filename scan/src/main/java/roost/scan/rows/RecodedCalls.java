@@ -57,7 +57,7 @@ final class RecodedCalls {
   }
 
   /** Returns the variant of the pieces so far, or null if its smaller class is too small. */
-  @Nullable Variant recode(Variant additive) {
+  @Nullable Variant recode(Variant additive, @Nullable SexesOnX sexes) {
     recoded.clear();
     int[] starts = new int[held.size()];
     for (int i = 0; i < starts.length; i++) {
@@ -83,7 +83,10 @@ final class RecodedCalls {
             tested,
             null,
             additive.lacking(),
-            new Variant.Copies(additive.calls(), new Haploids(everyone)));
+            new Variant.Copies(
+                additive.calls(),
+                new Haploids(everyone),
+                sexes == null || sexes.areAlike() ? null : sexes));
   }
 
   /** As {@link CallsBuilder#release}. */

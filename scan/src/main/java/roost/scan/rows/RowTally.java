@@ -173,6 +173,8 @@ public final class RowTally {
       case PERFECT_FIT -> "the phenotype is fully predicted";
       case UNEVEN_CALLS ->
           "the batch or kit nearly determines the phenotype, and they differ in their sites";
+      case UNKNOWN_SEX ->
+          "on X, and nothing shows who is male. Give the sex as a covariate named SEX";
     };
   }
 }

@@ -103,6 +103,9 @@ public final class RowWriter implements VariantSink {
     pieces = new HeldPieces(study.lists(), calls);
     recoded =
         content.coding() == Coding.ADDITIVE ? null : new RecodedCalls(content.coding(), study);
+    if (recoded != null && !SexesOnX.areAmong(study.table().covariates().names())) {
+      calls.findSexes();
+    }
     this.filters = filters;
 
     long bytesEach =
@@ -187,7 +190,7 @@ public final class RowWriter implements VariantSink {
               haploids,
               calls.ploidies().lacking(),
               null);
-      Variant tested = recoded == null ? additive : recoded.recode(additive);
+      Variant tested = recoded == null ? additive : recoded.recode(additive, calls.sexes());
       if (tested != null) {
         hold(tested);
         return;

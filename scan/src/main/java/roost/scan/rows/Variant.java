@@ -24,8 +24,18 @@ record Variant(
     @Nullable Copies copies) {
   /**
    * @param everyone all slots, which sum a phenotype's units as haploid ones do
+   * @param sexes null unless the model must allow for them
    */
-  record Copies(Calls calls, Haploids everyone) {}
+  record Copies(Calls calls, Haploids everyone, @Nullable SexesOnX sexes) {
+    long bytes() {
+      return calls.bytes() + (sexes == null ? 0 : sexes.bytes());
+    }
+  }
+
+  /** Null unless its rows must allow for them, which their usual model doesn't. */
+  @Nullable SexesOnX sexes() {
+    return copies == null ? null : copies.sexes();
+  }
 
   /** Takes a phenotype's called samples, and their units of the counted allele. */
   Alleles alleles(Study study, Trait trait, int called, long units) {
@@ -50,7 +60,7 @@ record Variant(
   long bytes() {
     return site.cells().length()
         + calls.bytes()
-        + (copies == null ? 0 : copies.calls().bytes())
+        + (copies == null ? 0 : copies.bytes())
         + (haploids == null ? 0 : haploids.bytes());
   }
 }
