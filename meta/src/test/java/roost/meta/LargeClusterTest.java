@@ -133,7 +133,7 @@ class LargeClusterTest {
 
   private Upkeep tick() {
     return leader
-        .upkeep(new LogFacts(Trust.NORMAL, 0, Long.MAX_VALUE, Versions.format()))
+        .upkeep(new LogFacts(Trust.NORMAL, Long.MAX_VALUE, Versions.format()))
         .orElse(Upkeep.getDefaultInstance());
   }
 

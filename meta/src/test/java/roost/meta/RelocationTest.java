@@ -9,7 +9,6 @@ import roost.meta.blocks.CopyRanking;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Relocation;
 import roost.meta.blocks.Topology;
-import roost.meta.cluster.Trust;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.RoostException;
@@ -211,14 +210,13 @@ class RelocationTest {
   }
 
   @Test
-  void outsidersKeepABlockUntilThreeServeItOnlyIfItsGroupIsOlderThanAResume()
-      throws RoostException {
+  void outsidersKeepABlockUntilThreeServeIt() throws RoostException {
     TestCluster cluster = new TestCluster(1, 3, 1);
     GroupRecord group = cluster.write("r1w1");
     long block = Frames.blockId(group.getId(), 1);
     cluster.stop("r1w2", "r1w3");
     cluster.run(5);
-    assertThat(isScarce(cluster, block)).isFalse();
+    assertThat(isScarce(cluster, block)).as("before the resume").isTrue();
 
     resumeAfterLostChanges(
         cluster,
@@ -331,8 +329,7 @@ class RelocationTest {
   }
 
   private static boolean isScarce(TestCluster cluster, long block) {
-    long resumedIndex = Trust.resumedIndex(cluster.log.store);
-    return cluster.leader.copiesOf(Frames.group(block)).isScarce(block, resumedIndex);
+    return !cluster.leader.copiesOf(Frames.group(block)).keepersOf(block).canSpare(List.of());
   }
 
   private static void resumeAfterLostChanges(TestCluster cluster, Relocate.Builder relocate)

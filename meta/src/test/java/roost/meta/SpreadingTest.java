@@ -164,7 +164,7 @@ class SpreadingTest {
 
     CopyCounts counts = cluster.leader.copiesOf(1);
     Deal deal = cluster.leader.dealOf(1);
-    assertThat(counts.damaged().keySet())
+    assertThat(counts.lacked().toList())
         .allMatch(block -> counts.of(block) + deal.takersOf(block).size() == 3)
         .flatExtracting(block -> deal.takersOf(block))
         .containsExactlyInAnyOrder("r1w5", "r1w5", "r1w5", "r1w6", "r1w6", "r1w6");

@@ -17,6 +17,7 @@ import roost.meta.blocks.Catalog;
 import roost.meta.blocks.Topology;
 import roost.meta.cluster.Trust;
 import roost.meta.leader.Controller;
+import roost.meta.leader.Manifests;
 import roost.meta.leader.Shortage;
 import roost.meta.liveness.CopyCounts;
 import roost.meta.liveness.LogFacts;
@@ -34,6 +35,8 @@ import roost.wire.proto.GroupStep;
 import roost.wire.proto.Health;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
+import roost.wire.proto.Manifest;
+import roost.wire.proto.ManifestRequest;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.SetDraining;
 import roost.wire.proto.SetMaintenance;
@@ -59,6 +62,9 @@ final class TestCluster {
     /** The blocks that it has as a stand-in. */
     final Set<Long> stoodIn = new TreeSet<>();
 
+    /** Those of them that it has yet to verify, as after a restart. */
+    final Set<Long> unverified = new TreeSet<>();
+
     final Set<Long> damaged = new TreeSet<>();
     final Set<Long> strays = new TreeSet<>();
     final Set<Long> open = new TreeSet<>();
@@ -70,6 +76,9 @@ final class TestCluster {
 
     /** It reports the groups that it lacks. */
     boolean isEmptied;
+
+    /** It reports its damaged blocks as bytes that it has yet to fetch. */
+    boolean reportsBacklog;
 
     /** Each block that it copies takes from {@link #freeBytes}, and it stops where they end. */
     boolean fillsUp;
@@ -260,6 +269,11 @@ final class TestCluster {
     }
     for (GroupRecord group : groupsOf(worker.name)) {
       reportParts(worker, group, beat);
+      if (worker.reportsBacklog && Topology.sources(group).contains(worker.name)) {
+        beat.addMendingBuilder()
+            .setGroup(group.getId())
+            .setLackingBytes((long) worker.damaged.size() * BLOCK_BYTES);
+      }
       if (group.getHoldersList().contains(worker.name)
           && worker.isEmptied
           && !worker.copies.containsKey(group.getId())) {
@@ -295,7 +309,10 @@ final class TestCluster {
       if (standIn.getWorker().equals(worker.name)) {
         List<Long> blocks = blocksOf(standIn, group);
         List<Long> lacking =
-            blocks.stream().filter(block -> !worker.stoodIn.contains(block)).toList();
+            blocks.stream()
+                .filter(
+                    block -> !worker.stoodIn.contains(block) || worker.unverified.contains(block))
+                .toList();
         beat.addPartCopiesBuilder()
             .setGroup(group.getId())
             .setPart(standIn.getPart())
@@ -313,15 +330,22 @@ final class TestCluster {
     boolean fills = assignment.getFillsParts() && (copying || fillingParts);
     for (StandIn standIn : group.getStandInsList()) {
       if (standIn.getWorker().equals(worker.name) && !worker.failing) {
-        CopyCounts counts = leader.copiesOf(group.getId());
-        blocksOf(standIn, group).stream()
-            .filter(block -> counts.of(block) > 0)
+        List<Long> own = blocksOf(standIn, group);
+        manifestFor(worker.name, group.getId()).getBlocksList().stream()
+            .filter(state -> own.contains(state.getBlock()) && state.getCopies() > 0)
             .filter(
-                block ->
-                    assignment.getAwaitedList().contains(block) || (fills && counts.of(block) < 3))
+                state ->
+                    assignment.getAwaitedList().contains(state.getBlock())
+                        || (fills && state.getCopies() < 3))
+            .map(BlockState::getBlock)
             .forEach(worker.stoodIn::add);
       }
     }
+  }
+
+  Manifest manifestFor(String keeper, int id) throws RoostException {
+    ManifestRequest request = ManifestRequest.newBuilder().setGroup(id).setKeeper(keeper).build();
+    return Manifests.of(request, log.store, leader.copiesOf(id), Deal.NONE, Trust.NORMAL).build();
   }
 
   private List<Long> blocksOf(StandIn standIn, GroupRecord group) throws RoostException {

@@ -14,6 +14,8 @@ import roost.wire.proto.WorkerInfo;
  * block's part follows from its number, so cutting a group moves no bytes and changes no file.
  */
 public final class GroupParts {
+  public static final int SINCE_FORMAT = 7;
+
   private GroupParts() {}
 
   /** The part of a block, in a group that is cut into so many. One that isn't cut has part 0. */

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -119,8 +119,13 @@ public final class Catalog {
     return group;
   }
 
-  private WorkerInfo worker(String name) {
+  public Optional<WorkerInfo> findWorker(String name) {
     byte[] key = Table.WORKERS.key(name.getBytes(UTF_8));
-    return Objects.requireNonNull(Values.find(view, key, WorkerRecord.parser()), name).getInfo();
+    return Optional.ofNullable(Values.find(view, key, WorkerRecord.parser()))
+        .map(WorkerRecord::getInfo);
+  }
+
+  private WorkerInfo worker(String name) {
+    return findWorker(name).orElseThrow(() -> new IllegalStateException("No worker " + name));
   }
 }

@@ -252,7 +252,7 @@ public final class Controller {
     if (roster.isUnsteady(request.getHead())
         && roster.workersTakingData().stream()
             .map(WorkerInfo::getName)
-            .filter(name -> !roster.isUnsteady(name) && !roster.cutOff().contains(name))
+            .filter(roster::isDependable)
             .anyMatch(name -> !request.getAvoidList().contains(name))) {
       throw new RoostException(
           ErrorCode.UNAVAILABLE,
@@ -267,7 +267,7 @@ public final class Controller {
     maintenance.expire(upkeep);
     roster.findCuts();
     writes.look();
-    commits.look();
+    commits.look(log.format());
     leases.expire(roster.nowMillis(), upkeep);
     moves.plan(log.format()).stream()
         .filter(step -> !writes.holdUp(step))

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
+import roost.wire.GroupParts;
 import roost.wire.health.Status;
 import roost.wire.proto.KeepBlocks;
 import roost.wire.proto.KeptBlocks;
@@ -25,7 +26,7 @@ public final class CommitCheck {
   private final Topology topology;
   private final Roster roster;
   private final Copies copies;
-  private boolean spanRacks;
+  private boolean hasStandIns;
 
   public CommitCheck(Topology topology, Roster roster) {
     this.topology = topology;
@@ -34,8 +35,8 @@ public final class CommitCheck {
   }
 
   /** Call it at each tick. */
-  public void look() {
-    spanRacks = copies.mustSpanRacks();
+  public void look(int format) {
+    hasStandIns = format >= GroupParts.SINCE_FORMAT;
   }
 
   /** Whether a block is sealed, or lacks three live machines or a second rack. */
@@ -46,8 +47,7 @@ public final class CommitCheck {
     }
     List<String> holders = group.getHoldersList();
     return holders.stream().anyMatch(this::isLost)
-        || copies.machines(holders) < Frames.COPIES
-        || (copies.racks(holders) == 1 && spanRacks);
+        || !copies.asKeepers(copies.infos(holders)).isSpread();
   }
 
   /** The open blocks that must refuse a command. Empty until their holders' fate is known. */
@@ -65,10 +65,14 @@ public final class CommitCheck {
     return blocks.stream()
         .filter(
             block ->
-                !Copies.areEnough(
-                    byGroup.computeIfAbsent(Frames.group(block), copies::counts).keepersOf(block),
-                    spanRacks))
+                !isSecure(
+                    byGroup.computeIfAbsent(Frames.group(block), copies::counts).keepersOf(block)))
         .toList();
+  }
+
+  /** Only a stand-in can make up for a holder that is cut off. */
+  private boolean isSecure(Keepers keepers) {
+    return hasStandIns ? keepers.isSecure() : keepers.isSpread();
   }
 
   /** A few of the silent or hung workers that should have these blocks. */

@@ -2,6 +2,7 @@ package roost.meta.liveness;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,6 +29,7 @@ final class Contact {
   Map<Integer, GroupCopy> complete = Map.of();
   Map<Integer, TreeSet<Long>> damagedByGroup = Map.of();
   Map<Integer, Map<Integer, ReportedPart>> partsByGroup = Map.of();
+  Map<Integer, List<Long>> straysByGroup = Map.of();
   long backlogBytes;
 
   Contact(long incarnation, Vitals vitals, Stalls stalls) {
@@ -51,6 +53,8 @@ final class Contact {
                 Collectors.groupingBy(
                     PartCopy::getGroup,
                     Collectors.toMap(PartCopy::getPart, ReportedPart::of, (first, _) -> first)));
+    straysByGroup =
+        beat.getStrayBlocksList().stream().collect(Collectors.groupingBy(Frames::group));
     backlogBytes = beat.getMendingList().stream().mapToLong(Mending::getLackingBytes).sum();
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
@@ -44,11 +45,12 @@ public final class Copies {
   /** Whether the joiner lacks only blocks of which no live worker has a good copy. */
   public boolean joinerHasAllThatIsLeft(GroupRecord group) {
     String joiner = group.getJoining();
-    CopyCounts others = counts(group).only((name, _) -> !name.equals(joiner));
+    CopyCounts counts = counts(group);
+    Predicate<Keepers> hasOther =
+        keepers -> keepers.readable().stream().anyMatch(each -> !each.getName().equals(joiner));
     return roster.hasChecked(joiner, group)
-        && IntStream.range(0, others.parts())
-            .anyMatch(part -> !others.usualKeepersIn(part).isEmpty())
-        && roster.damagedBlocks(joiner, group).stream().allMatch(block -> others.of(block) == 0);
+        && counts.all().anyMatch(hasOther)
+        && roster.damagedBlocks(joiner, group).stream().map(counts::keepersOf).noneMatch(hasOther);
   }
 
   /** Whether some block of the group has one good copy at most. */
@@ -64,7 +66,7 @@ public final class Copies {
 
   public CopyCounts counts(int id) {
     GroupRecord group = topology.findGroup(id);
-    return group == null ? CopyCounts.NONE : counts(group);
+    return counts(group == null ? GroupRecord.getDefaultInstance() : group);
   }
 
   /** The good copies that the group's blocks have at this moment. */
@@ -78,17 +80,31 @@ public final class Copies {
         lacking.computeIfAbsent(GroupParts.of(block, parts), _ -> new HashSet<>()).add(block);
       }
       WorkerInfo worker = topology.info(source);
+      boolean dependable = roster.isDependable(source);
       for (int part = 0; part < parts; part++) {
-        byPart.get(part).add(new CopyCounts.Copy(worker, lacking.getOrDefault(part, Set.of())));
+        byPart
+            .get(part)
+            .add(new CopyCounts.Copy(worker, dependable, lacking.getOrDefault(part, Set.of())));
       }
     }
     for (StandIn standIn : group.getStandInsList()) {
+      String name = standIn.getWorker();
       roster
           .copyOf(standIn, group)
-          .map(copy -> new CopyCounts.Copy(topology.info(standIn.getWorker()), copy.lacking()))
+          .map(
+              copy ->
+                  new CopyCounts.Copy(
+                      topology.info(name), roster.isDependable(name), copy.lacking()))
           .ifPresent(byPart.get(standIn.getPart())::add);
     }
-    return new CopyCounts(group.getFormed(), byPart);
+    return new CopyCounts(byPart, roster.prospects());
+  }
+
+  /** What these workers would be worth if each had a good copy of a block. */
+  public Keepers asKeepers(List<WorkerInfo> workers) {
+    List<WorkerInfo> dependable =
+        workers.stream().filter(worker -> roster.isDependable(worker.getName())).toList();
+    return new Keepers(workers, dependable, roster.prospects());
   }
 
   /** Whether a worker has a missing block of a group that it is not in. */
@@ -98,7 +114,9 @@ public final class Copies {
         .filter(roster::isWorking)
         .anyMatch(
             name ->
-                roster.strayBlocks(name).stream().anyMatch(block -> isOnlyOutside(block, name)));
+                roster.strayBlocks(name).values().stream()
+                    .flatMap(List::stream)
+                    .anyMatch(block -> isOnlyOutside(block, name)));
   }
 
   private boolean isOnlyOutside(long block, String worker) {
@@ -117,18 +135,7 @@ public final class Copies {
 
   /** Whether the workers in service make a second rack possible. */
   public boolean mustSpanRacks() {
-    return roster.spansRacks(
-        topology.workers().stream()
-            .filter(
-                worker ->
-                    roster.isWorking(worker.getName()) && roster.isInService(worker.getName()))
-            .toList());
-  }
-
-  /** Whether these keepers of a block keep the promise that was made at its close. */
-  public static boolean areEnough(List<WorkerInfo> keepers, boolean mustSpanRacks) {
-    return CopyCounts.machines(keepers) >= Frames.COPIES
-        && (!mustSpanRacks || CopyCounts.racks(keepers) > 1);
+    return roster.prospects().twoRacks();
   }
 
   /** See {@link HealthCount}. */
@@ -137,14 +144,14 @@ public final class Copies {
   }
 
   public long machines(List<String> workers) {
-    return CopyCounts.machines(infos(workers));
+    return Keepers.machines(infos(workers));
   }
 
   public long racks(List<String> workers) {
-    return CopyCounts.racks(infos(workers));
+    return Keepers.racks(infos(workers));
   }
 
-  private List<WorkerInfo> infos(List<String> workers) {
+  public List<WorkerInfo> infos(List<String> workers) {
     List<WorkerInfo> infos = new ArrayList<>(workers.size());
     workers.forEach(worker -> infos.add(topology.info(worker)));
     return infos;

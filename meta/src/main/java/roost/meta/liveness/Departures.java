@@ -7,6 +7,7 @@ import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.health.Status;
 import roost.wire.proto.Drain;
+import roost.wire.proto.WorkerInfo;
 
 /**
  * The one rule for when the cluster can do without a worker whose groups have moved away. It ends
@@ -70,17 +71,18 @@ public final class Departures {
   private boolean mayHaveScarceBlock(String worker) {
     Optional<List<Integer>> listed = roster.groupsOnDisks(worker);
     if (listed.isPresent()) {
-      return listed.get().stream().anyMatch(id -> isScarce(topology.findGroup(id)));
+      return listed.get().stream()
+          .anyMatch(id -> needs(topology.findGroup(id), List.of(topology.info(worker))));
     }
     if (anyGroupIsScarce == null) {
-      anyGroupIsScarce = topology.groups().stream().anyMatch(this::isScarce);
+      anyGroupIsScarce = topology.groups().stream().anyMatch(group -> needs(group, List.of()));
     }
     return anyGroupIsScarce;
   }
 
-  private boolean isScarce(@Nullable GroupRecord group) {
+  private boolean needs(@Nullable GroupRecord group, List<WorkerInfo> leavers) {
     return group != null
         && group.getLiveBlocks() > 0
-        && new Copies(topology, roster).counts(group).isAnyScarce(log.resumedIndex());
+        && !new Copies(topology, roster).counts(group).canSpare(leavers);
   }
 }

@@ -9,22 +9,18 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
-import roost.wire.Frames;
 import roost.wire.GroupParts;
 import roost.wire.proto.Health;
 import roost.wire.proto.StandIn;
 import roost.wire.proto.WorkerInfo;
 
-/**
- * Counts all blocks by their good copies, once. Copies that are cut off start no repair, but
- * readers can't count on them.
- */
+/** Counts all blocks by their {@link Keepers}, once. */
 final class HealthCount {
 
   private final Roster roster;
   private final Copies copies;
   private final LongPredicate hasLiveBytes;
-  private final boolean mustSpanRacks;
+
   private final Health.Builder health = Health.newBuilder();
 
   private HealthCount(Topology topology, Roster roster, LongPredicate hasLiveBytes) {
@@ -32,7 +28,6 @@ final class HealthCount {
     this.roster = roster;
     this.hasLiveBytes = hasLiveBytes;
     copies = new Copies(topology, roster);
-    mustSpanRacks = copies.mustSpanRacks();
   }
 
   static Health of(Topology topology, Roster roster, LongPredicate hasLiveBytes) {
@@ -46,7 +41,7 @@ final class HealthCount {
   }
 
   private void add(GroupRecord group) {
-    CopyCounts counts = copies.counts(group).only((name, _) -> !roster.cutOff().contains(name));
+    CopyCounts counts = copies.counts(group);
     long missingBefore = health.getMissing();
     Map<Integer, Long> othersByPart = reportedBlocks(group);
     long others = group.getLiveBlocks();
@@ -69,7 +64,7 @@ final class HealthCount {
     if (health.getMissing() > missingOfLacked) {
       boolean hasNoKeeper =
           IntStream.range(0, counts.parts())
-              .allMatch(part -> counts.usualKeepersIn(part).isEmpty());
+              .allMatch(part -> counts.usualKeepersIn(part).isMissing());
       var _ =
           hasNoKeeper && !unchecked
               ? health.addUnheldGroups(group.getId())
@@ -78,11 +73,11 @@ final class HealthCount {
   }
 
   private void addLacked(long block, CopyCounts counts) {
-    List<WorkerInfo> keepers = counts.keepersOf(block);
+    Keepers keepers = counts.keepersOf(block);
     count(1, keepers);
-    if (keepers.isEmpty()) {
+    if (keepers.isMissing()) {
       health.addDamagedEverywhere(block);
-      if (counts.usualKeepersIn(GroupParts.of(block, counts.parts())).stream()
+      if (counts.usualKeepersIn(GroupParts.of(block, counts.parts())).readable().stream()
           .allMatch(holder -> roster.hasPunched(holder.getName(), block))) {
         health.setFreed(health.getFreed() + 1);
       }
@@ -100,7 +95,7 @@ final class HealthCount {
     List<Integer> worstFirst =
         IntStream.range(0, counts.parts())
             .boxed()
-            .sorted(comparingInt(part -> reliable(counts.usualKeepersIn(part))))
+            .sorted(comparingInt(part -> rank(counts.usualKeepersIn(part))))
             .toList();
     long left = blocks;
     for (int part : worstFirst) {
@@ -123,21 +118,17 @@ final class HealthCount {
     return Topology.sources(group).stream().anyMatch(name -> roster.hasYetToReport(name, group));
   }
 
-  /** A worker that comes and goes makes no third copy. */
-  private int reliable(List<WorkerInfo> keepers) {
-    List<WorkerInfo> steady =
-        keepers.stream().filter(keeper -> !roster.isUnsteady(keeper.getName())).toList();
-    return Math.max(
-        CopyCounts.machines(steady), Math.min(Frames.COPIES - 1, CopyCounts.machines(keepers)));
+  private static int rank(Keepers keepers) {
+    return keepers.isMissing() ? -1 : Keepers.machines(keepers.dependable());
   }
 
-  private void count(long blocks, List<WorkerInfo> keepers) {
+  private void count(long blocks, Keepers keepers) {
     health.setBlocks(health.getBlocks() + blocks);
-    if (keepers.isEmpty()) {
+    if (keepers.isMissing()) {
       health.setMissing(health.getMissing() + blocks);
-    } else if (reliable(keepers) < Frames.COPIES) {
+    } else if (keepers.isUnderReplicated()) {
       health.setUnderReplicated(health.getUnderReplicated() + blocks);
-    } else if (mustSpanRacks && CopyCounts.racks(keepers) == 1) {
+    } else if (!keepers.isSpread()) {
       health.setInOneRack(health.getInOneRack() + blocks);
     }
   }

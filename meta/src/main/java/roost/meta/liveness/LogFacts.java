@@ -9,15 +9,13 @@ import roost.meta.jobs.JobRecords;
 /**
  * What the leader's decisions about storage need from the log, beside the topology.
  *
- * @param resumedIndex the log's index at the last resume, or 0
  * @param oldestJob the id of the oldest running job, or the greatest value
  * @param format the active one
  */
-public record LogFacts(Trust trust, long resumedIndex, long oldestJob, int format) {
+public record LogFacts(Trust trust, long oldestJob, int format) {
   public static LogFacts of(View view, Trust trust) {
     return new LogFacts(
         trust,
-        Trust.resumedIndex(view),
         new JobRecords(view).oldestRunning(),
         Formats.active(Clusters.read(view).getFormat()));
   }

@@ -31,6 +31,7 @@ public final class Roster {
   private final int lastInheritedGroup;
   private final Map<String, Contact> contacts = new HashMap<>();
   private final HealthView health;
+  private final Derived<Prospects> prospects;
   private long nowMillis;
   private long returns;
   private long version;
@@ -44,6 +45,7 @@ public final class Roster {
     space = new Space(this, reserveBytes);
     this.lastInheritedGroup = topology.lastGroupId();
     this.health = health;
+    prospects = new Derived<>(this, () -> Prospects.of(topology, this));
     noteRegistrations();
   }
 
@@ -86,7 +88,11 @@ public final class Roster {
     Contact member = contact(worker);
     if (Topology.isOnlyStandIn(worker, group)) {
       Map<Integer, ReportedPart> parts = member.partsByGroup.getOrDefault(group.getId(), Map.of());
-      return parts.isEmpty() || parts.values().stream().anyMatch(part -> !part.lacking().isEmpty());
+      CopyCounts counts = new Copies(topology, this).counts(group);
+      return parts.isEmpty()
+          || parts.values().stream()
+              .flatMap(part -> part.lacking().stream())
+              .anyMatch(block -> counts.of(block) > 0);
     }
     if (group.getStandInsCount() > 0 && !member.complete.containsKey(group.getId())) {
       return true;
@@ -215,6 +221,15 @@ public final class Roster {
     return contact(worker).vitals.isUnsteady(nowMillis);
   }
 
+  /** Whether its copies can be relied on while it works: it is steady, and not cut off. */
+  public boolean isDependable(String worker) {
+    return !isUnsteady(worker) && !cutOff().contains(worker);
+  }
+
+  Prospects prospects() {
+    return prospects.get();
+  }
+
   /**
    * Whether new data must lie in two racks, with these workers up. Those that come and go make no
    * rack count while another is steady: repair would only take the data off them again.
@@ -282,9 +297,9 @@ public final class Roster {
     return report(worker).getPunchedBlocksList().contains(block);
   }
 
-  /** What a worker kept, at its last report, of groups that it was no holder of. */
-  public List<Long> strayBlocks(String worker) {
-    return report(worker).getStrayBlocksList();
+  /** By group, the blocks that a worker kept at its last report though it was not meant to. */
+  public Map<Integer, List<Long>> strayBlocks(String worker) {
+    return contact(worker).straysByGroup;
   }
 
   /**

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
-import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Objections;
 import roost.wire.proto.WorkerInfo;
@@ -83,11 +82,7 @@ public final class StopCheck {
     boolean isAtRest = group.getStandbysCount() > 0 && group.getJoining().isEmpty();
     return (isAtRest || group.getStandInsCount() > 0)
         && !writes.areIn(group)
-        && copies
-                .counts(group)
-                .only((name, _) -> !roster.isUnsteady(name) && !roster.cutOff().contains(name))
-                .fewest()
-            >= Frames.COPIES;
+        && copies.counts(group).all().noneMatch(Keepers::isUnderReplicated);
   }
 
   /** Those that have blocks of the part, or may at any moment take the place of one that has. */

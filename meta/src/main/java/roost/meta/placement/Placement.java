@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Derived;
+import roost.meta.liveness.Keepers;
 import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
@@ -144,7 +145,7 @@ public final class Placement {
     List<WorkerInfo> sound = new ArrayList<>();
     for (WorkerInfo worker : taking) {
       String name = worker.getName();
-      if (roster.cutOff().contains(name) || roster.isUnsteady(name)) {
+      if (!roster.isDependable(name)) {
         unreliable.add(name);
       } else if (roster.isSlow(name)) {
         slow.add(name);
@@ -152,7 +153,8 @@ public final class Placement {
         sound.add(worker);
       }
     }
-    List<String> shunned = !slow.isEmpty() && Copies.areEnough(sound, spanRacks) ? slow : List.of();
+    List<String> shunned =
+        !slow.isEmpty() && Keepers.areEnough(sound, spanRacks) ? slow : List.of();
     unreliable.addAll(shunned);
     return new Pool(new Candidates(taking), spanRacks, unreliable, shunned);
   }

@@ -4,24 +4,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.CopyCounts;
+import roost.meta.liveness.Keepers;
 import roost.meta.liveness.Roster;
-import roost.meta.placement.Candidates;
 import roost.meta.stored.GroupRecord;
-import roost.wire.Frames;
 import roost.wire.GroupParts;
 import roost.wire.proto.StandIn;
 import roost.wire.proto.WorkerInfo;
 
 /**
- * What stand-ins do for one group at one moment: which parts lack one, which are being filled, and
- * which stand-ins can go. A group that has none is taken as one part.
+ * What stand-ins do for one group at one moment: which parts lack one, and which are being filled.
+ * A group that has none is taken as one part.
  */
 final class Cover {
   final GroupRecord group;
   final CopyCounts counts;
   final int fewestCopies;
+  final boolean isSpread;
 
   private final Round round;
   private final Roster roster;
@@ -38,6 +39,7 @@ final class Cover {
     roster = round.roster;
     counts = round.copies.counts(group);
     fewestCopies = counts.fewest();
+    isSpread = counts.all().allMatch(Keepers::isSpread);
     IntStream.range(0, counts.parts()).forEach(_ -> byPart.add(new ArrayList<>()));
     group.getStandInsList().forEach(standIn -> byPart.get(standIn.getPart()).add(standIn));
   }
@@ -46,24 +48,24 @@ final class Cover {
     return byPart.get(part);
   }
 
-  /** Whether the part's stand-ins are to fetch each block that has too few copies. */
+  /** Whether the part's stand-ins are to fetch each block that lacks a copy or a rack. */
   boolean isToBeFilled(int part) {
-    return absentHolders > 0 && counts.fewestToCopyIn(part) < Frames.COPIES;
+    return absentHolders > 0
+        && counts.in(part).anyMatch(keepers -> !keepers.isMissing() && !keepers.isSpread());
   }
 
   /** Whether a stand-in is on its way to giving a part another copy. */
   boolean isFilling(StandIn standIn) {
+    WorkerInfo worker = round.topology.info(standIn.getWorker());
     return isToBeFilled(standIn.getPart())
-        && isSound(standIn)
+        && isSound(standIn.getWorker())
         && roster
             .copyOf(standIn, group)
-            .map(copy -> copy.lacking().stream().anyMatch(this::canGain))
+            .map(
+                copy ->
+                    copy.lacking().stream()
+                        .anyMatch(block -> counts.keepersOf(block).gainsBy(worker)))
             .orElse(true);
-  }
-
-  private boolean canGain(long block) {
-    int copies = counts.of(block);
-    return copies > 0 && copies < Frames.COPIES;
   }
 
   boolean isAnyFilling() {
@@ -74,29 +76,53 @@ final class Cover {
   List<Integer> unfilledParts() {
     return IntStream.range(0, counts.parts())
         .filter(this::isToBeFilled)
-        .filter(part -> standInsOf(part).stream().filter(this::isSound).count() < absentHolders)
+        .filter(part -> lacksStandIns(part) || lacksRack(part))
         .filter(part -> standInsOf(part).stream().noneMatch(this::isFilling))
         .boxed()
         .toList();
   }
 
+  private boolean lacksStandIns(int part) {
+    return standInsOf(part).stream()
+            .map(StandIn::getWorker)
+            .filter(name -> isSound(name) || isExcused(name))
+            .count()
+        < absentHolders;
+  }
+
+  /** Whether it would stay in one rack even with the members that are away for a moment. */
+  private boolean lacksRack(int part) {
+    List<WorkerInfo> expected = new ArrayList<>(soonToKeepPart(part));
+    Stream.concat(
+            group.getHoldersList().stream(), standInsOf(part).stream().map(StandIn::getWorker))
+        .filter(roster::mayBeBackSoon)
+        .map(round.topology::info)
+        .forEach(expected::add);
+    return round.copies.mustSpanRacks() && Keepers.racks(expected) == 1;
+  }
+
+  private boolean isExcused(String member) {
+    return !roster.isWorking(member) && roster.isExcused(member);
+  }
+
   /** The awaited blocks that won't be secure even when all who are fetching them have them. */
   List<Long> unprovidedBlocks() {
     return awaited.stream()
-        .filter(block -> counts.of(block) > 0 && !round.isEnough(counts.keepersOf(block)))
-        .filter(block -> !round.isEnough(soonToKeep(block)))
+        .filter(block -> counts.of(block) > 0 && !counts.keepersOf(block).isSecure())
+        .filter(block -> !round.copies.asKeepers(soonToKeep(block)).isSecure())
         .toList();
   }
 
+  /** The workers that have the block, or will soon. */
   List<WorkerInfo> soonToKeep(long block) {
-    List<WorkerInfo> keepers = new ArrayList<>(counts.keepersOf(block));
+    List<WorkerInfo> keepers = new ArrayList<>(counts.keepersOf(block).readable());
     keepers.addAll(fetchingIn(GroupParts.of(block, counts.parts())));
     return keepers;
   }
 
   /** The workers that have the part, or will soon. */
   List<WorkerInfo> soonToKeepPart(int part) {
-    List<WorkerInfo> keepers = new ArrayList<>(counts.usualKeepersIn(part));
+    List<WorkerInfo> keepers = new ArrayList<>(counts.usualKeepersIn(part).readable());
     keepers.removeIf(keeper -> round.isFarBehind(keeper.getName(), group));
     keepers.addAll(fetchingIn(part));
     return keepers.stream().distinct().toList();
@@ -107,51 +133,11 @@ final class Cover {
     Topology.sources(group).stream()
         .filter(name -> isSound(name) && !round.isFarBehind(name, group))
         .forEach(names::add);
-    standInsOf(part).stream().filter(this::isSound).map(StandIn::getWorker).forEach(names::add);
+    standInsOf(part).stream().map(StandIn::getWorker).filter(this::isSound).forEach(names::add);
     return names.stream().map(round.topology::info).toList();
-  }
-
-  private boolean isSound(StandIn standIn) {
-    return isSound(standIn.getWorker());
   }
 
   private boolean isSound(String member) {
     return roster.isWorking(member) && !roster.isUnsteady(member) && !roster.isStuck(member, group);
-  }
-
-  /** Those without which their parts have three steady copies. No two rest on each other. */
-  List<StandIn> needless() {
-    if (group.getLiveBlocks() == 0) {
-      return group.getStandInsList();
-    }
-    List<StandIn> needless = new ArrayList<>();
-    for (List<StandIn> ofPart : byPart) {
-      ofPart.reversed().stream().filter(this::isNeedless).findFirst().ifPresent(needless::add);
-    }
-    return needless;
-  }
-
-  private boolean isNeedless(StandIn standIn) {
-    int part = standIn.getPart();
-    List<WorkerInfo> usual = counts.usualKeepersIn(part);
-    // One that hasn't reported may have the only copy of a block.
-    boolean hasReported = roster.copyOf(standIn, group).isPresent();
-    return canSpare(standIn, usual)
-        && counts.lackedIn(part).stream()
-            .map(counts::keepersOf)
-            .allMatch(keepers -> keepers.isEmpty() ? hasReported : canSpare(standIn, keepers));
-  }
-
-  private boolean canSpare(StandIn standIn, List<WorkerInfo> keepers) {
-    List<WorkerInfo> others =
-        keepers.stream()
-            .filter(keeper -> !keeper.getName().equals(standIn.getWorker()))
-            .filter(keeper -> !roster.isUnsteady(keeper.getName()))
-            .toList();
-    // The holders of a group in one rack do without a stand-in that can't give them a second.
-    boolean addsRack =
-        isSound(standIn)
-            && !Candidates.inRackOf(others).test(round.topology.info(standIn.getWorker()));
-    return addsRack ? round.isEnough(others) : CopyCounts.machines(others) >= Frames.COPIES;
   }
 }

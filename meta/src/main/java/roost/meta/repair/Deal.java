@@ -43,7 +43,8 @@ public final class Deal {
             .map(name -> new Hand(name, group, roster))
             .toList();
     List<Long> fewestFirst =
-        counts.damaged().keySet().stream()
+        counts
+            .lacked()
             .filter(block -> counts.of(block) > 0)
             .sorted(Comparator.comparingInt(counts::of).thenComparing(Comparator.naturalOrder()))
             .toList();

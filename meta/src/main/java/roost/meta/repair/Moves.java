@@ -11,7 +11,6 @@ import roost.meta.liveness.Comeback;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
-import roost.wire.Frames;
 import roost.wire.GroupParts;
 import roost.wire.health.Status;
 import roost.wire.health.Vitals;
@@ -106,7 +105,7 @@ public final class Moves {
         .forEach(assignment::addAwaited);
     return assignment
         .setUrgent(cover.fewestCopies <= 1 && mayBeUrgent(group))
-        .setCovered(cover.fewestCopies >= Frames.COPIES)
+        .setCovered(cover.isSpread)
         .setFillsParts(parts.stream().anyMatch(cover::isToBeFilled));
   }
 

@@ -22,6 +22,7 @@ import roost.meta.liveness.Roster;
 import roost.meta.placement.Candidates;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
+import roost.wire.GroupParts;
 import roost.wire.health.RackOutages;
 import roost.wire.health.Status;
 import roost.wire.proto.StandIn;
@@ -32,9 +33,8 @@ import roost.wire.proto.WorkerInfo;
  * alone. A holder that lacks bytes mends itself, and needs no move while it makes progress. Where
  * either would take long, {@link StandIns} make the missing copies first.
  *
- * <p>A holder leaves only in a swap with a joiner that has a verified copy of every live byte, or
- * else stays as a standby until three holders have. So no step drops the only good copy of
- * anything, whatever silent holders may have.
+ * <p>A holder leaves only in a swap, and stays as a standby while any block lacks three other
+ * copies.
  */
 public final class Repair {
   /**
@@ -54,6 +54,7 @@ public final class Repair {
   private final Spreading spreading;
   private final SecondRacks secondRacks;
   private final StandIns standIns;
+  private final Strays strays;
 
   /** The workers that repair may use, if they have room. */
   private final Candidates usable;
@@ -84,6 +85,7 @@ public final class Repair {
             .prefer(worker -> !roster.cutOff().contains(worker.getName()));
     secondRacks = new SecondRacks(round, usable.workers());
     standIns = new StandIns(round, load, usable);
+    strays = new Strays(round, group -> standIns.partsFor(group, covers.size() + 1));
     vanishedRacks =
         topology.workers().stream()
             .filter(
@@ -108,13 +110,17 @@ public final class Repair {
     List<GroupRecord> others = new ArrayList<>();
 
     for (GroupRecord group : agenda.next(round.doubtful())) {
+      if (strays.adopt(group)) {
+        continue;
+      }
       Cover cover = coverOf(group);
       if (group.getStandbysCount() > 0) {
         countRest(group);
       }
-      if (hasNeedlessStandbys(group)) {
-        round.releaseStandbys(group);
-      } else if (group.getJoining().isEmpty()) {
+      if (areStandbysDue(group) && round.releaseStandbys(group)) {
+        continue;
+      }
+      if (group.getJoining().isEmpty()) {
         boolean waitsForStandIns = cover != null && cover.isAnyFilling() && !isHurried(group);
         if (mayStart && isDue(group) && !awaitsMember(group) && !waitsForStandIns) {
           lackingJoiners.add(group.getId());
@@ -196,7 +202,8 @@ public final class Repair {
         .forEach(group -> start(group, urgent.contains(group.getId())));
   }
 
-  private boolean hasNeedlessStandbys(GroupRecord group) {
+  /** A standby may have the only good copy of bytes that the holders report by their lengths. */
+  private boolean areStandbysDue(GroupRecord group) {
     return group.getStandbysCount() > 0
         && group.getJoining().isEmpty()
         && (group.getLiveBlocks() == 0
@@ -227,7 +234,7 @@ public final class Repair {
 
   /** Without stand-ins, an awaited block gets its third copy only if the holder is replaced. */
   private boolean holdsUpACommit(String holder, GroupRecord group) {
-    return round.format < StandIns.SINCE_FORMAT
+    return round.format < GroupParts.SINCE_FORMAT
         && isHurried(group)
         && roster.inMaintenance().contains(holder)
         && !roster.isWorking(holder)

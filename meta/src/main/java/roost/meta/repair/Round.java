@@ -11,19 +11,21 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
+import roost.meta.liveness.CopyCounts;
+import roost.meta.liveness.Keepers;
 import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
-import roost.wire.Frames;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.StandIn;
 import roost.wire.proto.StandInChange;
 import roost.wire.proto.WorkerInfo;
 
-/** One round of decisions about moves: the steps so far, and which workers they keep busy. */
+/**
+ * One round of decisions about moves: the steps so far, and which workers they keep busy. It makes
+ * every step, and none that takes a worker out of a group unless {@link Keepers#canSpare} agrees.
+ */
 final class Round {
   final Topology topology;
   final Roster roster;
@@ -46,12 +48,11 @@ final class Round {
 
   private final FailedTargets failedTargets;
   private final Map<String, Integer> movesByTarget = new HashMap<>();
-  private final Map<String, Map<Integer, Long>> straysByGroup = new HashMap<>();
+
   private final Set<String> busyWithRepair = new HashSet<>();
   private final Set<Integer> stepped = new HashSet<>();
   private final Map<Integer, GroupRecord> doubtful = new HashMap<>();
   private final Set<Integer> repaired = new HashSet<>();
-  private @Nullable Boolean mustSpanRacks;
 
   Round(
       Topology topology,
@@ -94,7 +95,10 @@ final class Round {
     take(group, GroupStep.newBuilder());
   }
 
-  /** Ends a move if its joiner has a verified copy of every live byte. */
+  /**
+   * Ends a move if its joiner has verified every live byte. A leaver that is still needed stands
+   * by.
+   */
   boolean swapIfJoined(GroupRecord group, Supplier<String> leaver) {
     // Read before the report, so that a restart in between voids the swap.
     long incarnation = roster.incarnation(group.getJoining());
@@ -102,10 +106,10 @@ final class Round {
       return false;
     }
     String leaving = leaver.get();
-    // A holder that came in with a part may still need the leaver's copy.
-    boolean standsBy =
-        group.getStandbysCount() > 0 && !copies.areWhole(Relief.without(leaving, group), group);
-    take(group, swap(group, leaving, incarnation).setKeepLeaver(standsBy));
+    // The joiner may have been counted already, as a stand-in or a standby.
+    boolean canGo =
+        canSpare(group.toBuilder().addStandbys(group.getJoining()).build(), List.of(leaving));
+    take(group, swap(group, leaving, incarnation).setKeepLeaver(!canGo));
     return true;
   }
 
@@ -126,12 +130,42 @@ final class Round {
         .setIncarnation(incarnation);
   }
 
-  void releaseStandbys(GroupRecord group) {
+  /** Returns false if some block still needs them. */
+  boolean releaseStandbys(GroupRecord group) {
+    if (!canSpare(group, group.getStandbysList())) {
+      return false;
+    }
     take(group, GroupStep.newBuilder().setReleaseStandbys(true));
+    return true;
   }
 
-  void changeStandIns(GroupRecord group, StandInChange.Builder change) {
-    take(group, GroupStep.newBuilder().setStandIns(change));
+  private boolean canSpare(GroupRecord group, List<String> leavers) {
+    return group.getLiveBlocks() == 0 || copies.counts(group).canSpare(copies.infos(leavers));
+  }
+
+  void addStandIns(GroupRecord group, int parts, List<StandIn> added) {
+    take(
+        group,
+        GroupStep.newBuilder()
+            .setStandIns(StandInChange.newBuilder().setParts(parts).addAllAdd(added)));
+  }
+
+  /** Lets one go from each part that can spare one, the latest first. Returns whether any does. */
+  boolean dropStandIns(GroupRecord group, CopyCounts counts) {
+    StandInChange.Builder change = StandInChange.newBuilder().setParts(group.getParts());
+    Set<Integer> thinned = new HashSet<>();
+    for (StandIn standIn : group.getStandInsList().reversed()) {
+      List<WorkerInfo> leaver = List.of(topology.info(standIn.getWorker()));
+      if (group.getLiveBlocks() == 0
+          || (counts.in(standIn.getPart()).allMatch(keepers -> keepers.canSpare(leaver))
+              && thinned.add(standIn.getPart()))) {
+        change.addDrop(standIn);
+      }
+    }
+    if (change.getDropCount() > 0) {
+      take(group, GroupStep.newBuilder().setStandIns(change));
+    }
+    return change.getDropCount() > 0;
   }
 
   boolean hasStepFor(GroupRecord group) {
@@ -166,14 +200,6 @@ final class Round {
         && !roster.isWhole(holder, group);
   }
 
-  /** See {@link Copies#areEnough}. */
-  boolean isEnough(List<WorkerInfo> keepers) {
-    if (mustSpanRacks == null) {
-      mustSpanRacks = copies.mustSpanRacks();
-    }
-    return Copies.areEnough(keepers, mustSpanRacks);
-  }
-
   void countRelief(String joiner, String relieved) {
     if (topology.draining().contains(relieved)) {
       draining++;
@@ -186,7 +212,7 @@ final class Round {
   long bytesToCopy(GroupRecord group, String target) {
     return group.getStandbysList().contains(target) && roster.serves(target, group)
         ? roster.damagedBytes(target, group)
-        : roster.bytes(group) - bytesKept(group, target) - bytesInParts(group, target);
+        : Math.max(0, roster.bytes(group) - bytesKept(group, target) - bytesInParts(group, target));
   }
 
   /** About what a worker has of the group as a stand-in. */
@@ -210,14 +236,8 @@ final class Round {
    * repair is over. If that share is too hopeful, the joiner stops before its disk is full.
    */
   long bytesKept(GroupRecord group, String target) {
-    long kept =
-        straysByGroup
-            .computeIfAbsent(
-                target,
-                name ->
-                    roster.strayBlocks(name).stream()
-                        .collect(Collectors.groupingBy(Frames::group, Collectors.counting())))
-            .getOrDefault(group.getId(), 0L);
+    long kept = roster.strayBlocks(target).getOrDefault(group.getId(), List.of()).size();
+
     long blocks = Math.max(1, group.getLiveBlocks());
     return kept == 0 ? 0 : roster.bytes(group) / blocks * Math.min(kept, blocks);
   }

@@ -54,7 +54,7 @@ public record Shortfall(int group, LongPredicate blocks, int copies, long bytes,
   /** Of a part's blocks that can be copied, leaving out the {@code damaged} ones. */
   private static int fewestOfOthers(CopyCounts counts, int part, Set<Long> damaged) {
     return IntStream.concat(
-            IntStream.of(CopyCounts.machines(counts.usualKeepersIn(part))),
+            IntStream.of(counts.usualKeepersIn(part).copies()),
             counts.lackedIn(part).stream()
                 .filter(block -> !damaged.contains(block))
                 .mapToInt(counts::of))

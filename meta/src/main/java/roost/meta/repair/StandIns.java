@@ -5,7 +5,7 @@ import static roost.meta.placement.Candidates.inRackOf;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import roost.meta.blocks.Topology;
-import roost.meta.liveness.CopyCounts;
+import roost.meta.liveness.Keepers;
 import roost.meta.liveness.ReportedPart;
 import roost.meta.liveness.Roster;
 import roost.meta.placement.Candidates;
@@ -22,7 +22,6 @@ import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.GroupParts;
 import roost.wire.proto.StandIn;
-import roost.wire.proto.StandInChange;
 import roost.wire.proto.WorkerInfo;
 
 /**
@@ -31,7 +30,6 @@ import roost.wire.proto.WorkerInfo;
  * other. See journal/stand-ins.md.
  */
 final class StandIns {
-  static final int SINCE_FORMAT = 7;
 
   /** Readers are told of each stand-in. Long before this, a group's two sources set the pace. */
   private static final int MOST_PARTS = 61;
@@ -62,7 +60,7 @@ final class StandIns {
 
   /** Whether {@link #add} has anything to try. */
   boolean areWanted(Cover cover) {
-    return round.format >= SINCE_FORMAT
+    return round.format >= GroupParts.SINCE_FORMAT
         && (!cover.unprovidedBlocks().isEmpty()
             || (isWorthCutting(cover.group) && !cover.unfilledParts().isEmpty()));
   }
@@ -77,12 +75,10 @@ final class StandIns {
   /** Lets needless stand-ins go, or else counts the work of the others. */
   void follow(Cover cover) {
     GroupRecord group = cover.group;
-    List<StandIn> needless = cover.needless();
-    if (!needless.isEmpty()) {
-      round.changeStandIns(
-          group, StandInChange.newBuilder().setParts(group.getParts()).addAllDrop(needless));
+    if (round.dropStandIns(group, cover.counts)) {
       return;
     }
+
     List<StandIn> filling = group.getStandInsList().stream().filter(cover::isFilling).toList();
     for (StandIn standIn : filling) {
       long bytes =
@@ -102,7 +98,7 @@ final class StandIns {
    */
   boolean add(Cover cover, boolean urgent, int groups) {
     GroupRecord group = cover.group;
-    int parts = group.getStandInsCount() > 0 ? group.getParts() : partsFor(group, groups);
+    int parts = partsFor(group, groups);
     Map<Integer, Want> forAwaited = wantsOfAwaited(cover, parts);
     Map<Integer, Want> all = new TreeMap<>(forAwaited);
     Candidates sample = sample(group, urgent);
@@ -115,7 +111,10 @@ final class StandIns {
   }
 
   /** Blocks go round a worker's disks by number, so a prime count spreads each part over all. */
-  private int partsFor(GroupRecord group, int groups) {
+  int partsFor(GroupRecord group, int groups) {
+    if (group.getStandInsCount() > 0) {
+      return group.getParts();
+    }
     int most = Math.clamp(PARTS_OF_ALL_GROUPS / groups, 2, MOST_PARTS);
     long wanted = Math.clamp(Math.ceilDiv(roster.bytes(group), round.sizes.partBytes()), 1, most);
     return wanted == 1 ? 1 : BigInteger.valueOf(wanted - 1).nextProbablePrime().intValue();
@@ -131,7 +130,9 @@ final class StandIns {
     for (long block : cover.unprovidedBlocks()) {
       wants.merge(
           GroupParts.of(block, parts),
-          new Want(cover.soonToKeep(block), Math.min(most, round.sizes.blockBytes())),
+          new Want(
+              round.copies.asKeepers(cover.soonToKeep(block)).dependable(),
+              Math.min(most, round.sizes.blockBytes())),
           (first, next) -> new Want(first.keepers, Math.min(most, first.bytes + next.bytes)));
     }
     return wants;
@@ -177,15 +178,12 @@ final class StandIns {
   private boolean place(
       Cover cover, int parts, Map<Integer, Want> wants, Candidates sample, boolean urgent) {
     GroupRecord group = cover.group;
-    Map<StandIn, Long> chosen = new HashMap<>();
-    StandInChange.Builder change = StandInChange.newBuilder().setParts(parts);
+    Map<StandIn, Long> chosen = new LinkedHashMap<>();
     wants.forEach(
         (part, want) -> {
           List<StandIn> present = group.getStandInsCount() > 0 ? cover.standInsOf(part) : List.of();
           choose(group, want, present, sample, urgent)
-              .map(
-                  worker ->
-                      change.addAddBuilder().setWorker(worker.getName()).setPart(part).build())
+              .map(worker -> StandIn.newBuilder().setWorker(worker.getName()).setPart(part).build())
               .ifPresent(
                   standIn -> {
                     chosen.put(standIn, want.bytes);
@@ -196,8 +194,9 @@ final class StandIns {
       chosen.forEach((standIn, bytes) -> load.add(group, standIn.getWorker(), -bytes));
       return false;
     }
-    round.countStandIns(group, cover.unfilledParts().isEmpty() ? List.of() : change.getAddList());
-    round.changeStandIns(group, change);
+    List<StandIn> added = List.copyOf(chosen.keySet());
+    round.countStandIns(group, cover.unfilledParts().isEmpty() ? List.of() : added);
+    round.addStandIns(group, parts, added);
     return true;
   }
 
@@ -208,10 +207,10 @@ final class StandIns {
       return Optional.empty();
     }
     List<String> taken = present.stream().map(StandIn::getWorker).toList();
-    int machines = CopyCounts.machines(want.keepers);
+    int machines = Keepers.machines(want.keepers);
     Predicate<WorkerInfo> near = inRackOf(want.keepers);
     Predicate<WorkerInfo> wellPlaced =
-        machines > 1 && CopyCounts.racks(want.keepers) == 1 ? near.negate() : near;
+        machines > 1 && Keepers.racks(want.keepers) == 1 ? near.negate() : near;
     Candidates choice =
         sample
             .onOtherMachinesThan(want.keepers)

@@ -116,7 +116,7 @@ final class Durability implements Disk.Watcher {
   private boolean isCounted(String worker, Place place) {
     Leader leader = machines.meta.leader();
     return leader != null
-        && leader.copiesOf(place.group()).keepersOf(place.block()).stream()
+        && leader.copiesOf(place.group()).keepersOf(place.block()).readable().stream()
             .anyMatch(keeper -> keeper.getName().equals(worker));
   }
 

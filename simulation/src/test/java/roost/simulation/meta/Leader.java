@@ -213,9 +213,8 @@ public final class Leader {
     done.accept(controller.keep(kept));
   }
 
-  public void manifest(int group, String keeper, Consumer<Manifest> done) {
-    ManifestRequest request =
-        ManifestRequest.newBuilder().setGroup(group).setKeeper(keeper).build();
+  public void manifest(ManifestRequest request, Consumer<Manifest> done) {
+    int group = request.getGroup();
     try {
       done.accept(
           isConfirmed()

@@ -293,7 +293,7 @@ public final class RepairRun {
     for (GroupRecord group : meta.topology().groups()) {
       CopyCounts counts = meta.leader().copiesOf(group.getId());
       IntStream.range(0, counts.parts())
-          .forEach(part -> trios.add(Set.copyOf(counts.usualKeepersIn(part))));
+          .forEach(part -> trios.add(Set.copyOf(counts.usualKeepersIn(part).readable())));
     }
     return trios.size();
   }

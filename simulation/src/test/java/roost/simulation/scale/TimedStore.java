@@ -170,7 +170,7 @@ final class TimedStore implements PaperStore {
         return;
       }
       state.begin();
-      site.meta.leader().manifest(group, info.getName(), latest -> manifest = latest);
+      site.meta.leader().manifest(state.manifestRequest(), latest -> manifest = latest);
       try {
         plan = state.plan(manifest, files, now, now);
       } catch (RoostException e) {

@@ -17,6 +17,7 @@ import roost.wire.Frames;
 import roost.wire.GroupParts;
 import roost.wire.RoostException;
 import roost.wire.proto.Manifest;
+import roost.wire.proto.ManifestRequest;
 import roost.wire.proto.WorkerInfo;
 
 /** Carries out the production plans for one group, with time for other events between steps. */
@@ -41,9 +42,9 @@ final class Keeper {
       busy = true;
       state.begin();
       long askedAt = world.now();
+      ManifestRequest request = state.manifestRequest();
       store.meta.<Manifest>call(
-          (leader, reply) -> leader.manifest(group, store.machine.name(), reply),
-          manifest -> plan(manifest, askedAt));
+          (leader, reply) -> leader.manifest(request, reply), manifest -> plan(manifest, askedAt));
     }
   }
 

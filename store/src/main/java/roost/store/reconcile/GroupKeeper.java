@@ -90,7 +90,7 @@ final class GroupKeeper {
 
   private boolean reconcile() throws IOException, InterruptedException {
     long askedAt = System.nanoTime();
-    Manifest manifest = context.ownManifest(group);
+    Manifest manifest = context.manifest(state.manifestRequest());
     SortedMap<Long, Copy> copies = list();
     if (manifest.getDeletionHeld() && !searchedForHoles) {
       searchForHoles(manifest, copies);
@@ -165,7 +165,7 @@ final class GroupKeeper {
     long askedAt = System.nanoTime();
     state.beginMidway();
     try {
-      Manifest latest = context.ownManifest(group);
+      Manifest latest = context.manifest(state.manifestRequest());
       if (latest.getEpoch() == planned.getEpoch()) {
         SortedMap<Long, Copy> copies = folder.list();
         returnSpace(state.planMidway(latest, copies, askedAt, System.nanoTime()), copies);

@@ -17,6 +17,7 @@ import roost.wire.GroupParts;
 import roost.wire.RoostException;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.WorkerInfo;
 
@@ -24,9 +25,9 @@ import roost.wire.proto.WorkerInfo;
  * Decides what one group's folder needs, from its manifest, its files and the time. Does no I/O,
  * and is owned by one thread.
  *
- * <p>Bytes are destroyed only if two manifests of this worker's own cluster, at one epoch and the
- * delete delay apart, both call them garbage. Nothing of that survives a restart. Outside the group
- * a worker keeps the live bytes of blocks of which it has too few copies.
+ * <p>Bytes are destroyed only if two manifests of this worker's own cluster, with the same holders
+ * and the delete delay apart, both call them garbage. Nothing of that survives a restart. Outside
+ * the group a worker keeps the live bytes of blocks of which it has too few copies.
  */
 public final class GroupPlanner {
   /** Changes arrive through heartbeats, so this is only a safety net. */
@@ -59,14 +60,18 @@ public final class GroupPlanner {
   /** A block's garbage only grows, so its size tells whether there is any that is new. */
   private final Map<Long, Long> punchedBytes = new HashMap<>();
 
-  /** The blocks of which every live range has been read or fetched in this epoch. */
+  /** The blocks of which every live range has been read or fetched since the last move. */
   private final Set<Long> verified = new HashSet<>();
 
   /** The blocks of its parts of which that is so since it became their stand-in. */
   private final Set<Long> vouched = new HashSet<>();
 
   private LongPredicate standsInFor = _ -> false;
-  private long epoch;
+
+  /** The last manifest, without its blocks. */
+  private Manifest last = Manifest.getDefaultInstance();
+
+  private volatile boolean hasOnlyOwnParts = true;
 
   /** Whether a round as a member has ended. The first goes by lengths, so the copy soon counts. */
   private boolean measured;
@@ -112,16 +117,18 @@ public final class GroupPlanner {
           "A manifest came from cluster %s, and this worker belongs to %s. Nothing was changed."
               .formatted(manifest.getClusterId(), clusterId));
     }
-    if (manifest.getEpoch() != epoch) {
-      epoch = manifest.getEpoch();
+    if (manifest.getEpoch() != last.getEpoch() && !differsOnlyInStandIns(manifest)) {
       sightings.clear();
       verified.clear();
     }
+    last = manifest.toBuilder().clearBlocks().build();
+
     sightings.keySet().retainAll(copies.keySet());
     punchedBytes.keySet().retainAll(copies.keySet());
     boolean keepsAll = keepsAll(manifest);
     standsInFor = GroupParts.keptBy(self, manifest.getLocation());
     vouched.removeIf(block -> !standsInFor.test(block));
+    hasOnlyOwnParts = copies.keySet().stream().allMatch(standsInFor::test);
     boolean member = keepsAll || !GroupParts.ofStandIn(self, manifest.getLocation()).isEmpty();
     Map<Long, BlockState> listed = new HashMap<>();
     manifest.getBlocksList().forEach(state -> listed.put(state.getBlock(), state));
@@ -156,6 +163,26 @@ public final class GroupPlanner {
       }
     }
     return new FolderPlan(member, deletes, punches, List.of(), lookAgainAt);
+  }
+
+  /** Stand-ins come and go throughout a refill, and must not put off a purge or a proof. */
+  private boolean differsOnlyInStandIns(Manifest manifest) {
+    GroupLocation before = last.getLocation();
+    GroupLocation now = manifest.getLocation();
+    return before.getStandInsCount() + now.getStandInsCount() > 0
+        && manifest.getEpoch() > last.getEpoch()
+        && !last.getDeletionHeld()
+        && manifest.getJoining().equals(last.getJoining())
+        && sourceNames(now).equals(sourceNames(before));
+  }
+
+  private static List<String> sourceNames(GroupLocation location) {
+    return location.getHoldersList().stream().map(WorkerInfo::getName).toList();
+  }
+
+  /** Whether the last plan found no file outside this worker's parts. Any thread may ask. */
+  boolean hasOnlyOwnParts() {
+    return hasOnlyOwnParts;
   }
 
   void punched(Punch punch) {
@@ -217,16 +244,21 @@ public final class GroupPlanner {
         .anyMatch(holder -> holder.getName().equals(self));
   }
 
-  /** A location lists the standbys after the holders. Only a holder's word lets them go. */
+  /**
+   * A location lists the standbys after the holders. Only a holder's word lets them go, after any
+   * move.
+   */
   private boolean hasStandbys(Manifest manifest) {
     List<WorkerInfo> sources = manifest.getLocation().getHoldersList();
     return sources.size() > HOLDERS
+        && manifest.getJoining().isEmpty()
         && sources.subList(0, HOLDERS).stream().anyMatch(holder -> holder.getName().equals(self));
   }
 
-  private static List<Long> scarceAmong(Map<Long, Copy> copies, Manifest manifest) {
+  private List<Long> scarceAmong(Map<Long, Copy> copies, Manifest manifest) {
     return manifest.getBlocksList().stream()
         .filter(state -> state.getScarce() && state.getLiveCount() > 0)
+        .filter(state -> !standsInFor.test(state.getBlock()))
         .filter(
             state -> copies.getOrDefault(state.getBlock(), Copy.NONE).length() > state.getLive(0))
         .map(BlockState::getBlock)

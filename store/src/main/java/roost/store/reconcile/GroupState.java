@@ -20,6 +20,7 @@ import roost.wire.proto.Assignment;
 import roost.wire.proto.GroupCopy;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.Manifest;
+import roost.wire.proto.ManifestRequest;
 import roost.wire.proto.Traffic;
 
 /**
@@ -180,6 +181,14 @@ public final class GroupState {
     afterWriteAt = Long.MAX_VALUE;
     unsettled = suspects;
     suspects = new HashMap<>();
+  }
+
+  public ManifestRequest manifestRequest() {
+    return ManifestRequest.newBuilder()
+        .setGroup(group)
+        .setKeeper(self)
+        .setOnlyOwnParts(planner.hasOnlyOwnParts())
+        .build();
   }
 
   /** Before {@link #plan}: this round must check a finished copy at these offsets. */

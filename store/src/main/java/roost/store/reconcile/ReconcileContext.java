@@ -25,19 +25,14 @@ record ReconcileContext(
     Runnable onNews) {
 
   Manifest manifest(int group) throws IOException, InterruptedException {
-    return ask(ManifestRequest.newBuilder().setGroup(group));
+    return manifest(ManifestRequest.newBuilder().setGroup(group).build());
   }
 
-  /** Without the blocks that a stand-in has no reason to keep. */
-  Manifest ownManifest(int group) throws IOException, InterruptedException {
-    return ask(
-        ManifestRequest.newBuilder().setGroup(group).setKeeper(localWorker.self().getName()));
-  }
+  Manifest manifest(ManifestRequest request) throws IOException, InterruptedException {
 
-  private Manifest ask(ManifestRequest.Builder request) throws IOException, InterruptedException {
     lookups.acquire();
     try {
-      return meta.call(MetaMethods.MANIFEST, request.build());
+      return meta.call(MetaMethods.MANIFEST, request);
     } finally {
       lookups.release();
     }

@@ -1,8 +1,6 @@
 package roost.store.reconcile;
 
 import java.time.Duration;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Where one disk's scrubber stands, and the schedule that ends its pass within a week of the last.
@@ -18,17 +16,15 @@ record ScrubPass(long lastBlock, long sinceMillis) {
   /** This leaves a day for restarts and repairs. */
   private static final long DUE_MILLIS = Duration.ofDays(6).toMillis();
 
-  /** Earlier releases wrote only the block. */
-  private static final Pattern TEXT = Pattern.compile("([0-9]{1,18})(?: ([0-9]{1,18}))?");
-
-  /** Any other text starts a pass. */
+  /** Earlier releases wrote only the block. Any other text starts a pass. */
   static ScrubPass parse(String text, long nowMillis) {
-    Matcher parts = TEXT.matcher(text);
-    if (!parts.matches()) {
+    String[] numbers = text.split(" ", 2);
+    try {
+      long since = numbers.length == 1 ? nowMillis : Long.parseLong(numbers[1]);
+      return new ScrubPass(Long.parseLong(numbers[0]), Math.min(since, nowMillis));
+    } catch (NumberFormatException e) {
       return new ScrubPass(0, nowMillis);
     }
-    long since = parts.group(2) == null ? nowMillis : Long.parseLong(parts.group(2));
-    return new ScrubPass(Long.parseLong(parts.group(1)), Math.min(since, nowMillis));
   }
 
   String text() {

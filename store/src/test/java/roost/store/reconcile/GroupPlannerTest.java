@@ -111,6 +111,34 @@ class GroupPlannerTest {
   }
 
   @Test
+  void standInsThatComeAndGoPutOffNoPurge() throws RoostException {
+    live(100, 1000);
+    manifest.getLocationBuilder().setParts(2).addStandInsBuilder().addParts(1);
+    plan(0);
+    manifest.setEpoch(4);
+    assertThat(plan(DELAY).punches()).containsExactly(new Punch(BLOCK, List.of(new Range(0, 100))));
+  }
+
+  @Test
+  void aStandInAsksAboutBlocksOutsideItsPartsBeforeItDeletesThem() throws RoostException {
+    manifest.setLocation(heldBy("other"));
+    manifest
+        .getLocationBuilder()
+        .setParts(2)
+        .addStandInsBuilder()
+        .addParts(0)
+        .getWorkerBuilder()
+        .setName("me");
+    assertThat(plan(0).deletes()).isEmpty();
+    assertThat(planner.hasOnlyOwnParts()).isFalse();
+
+    live(0, 1000);
+    manifest.getBlocksBuilder(0).setScarce(true);
+    assertThat(plan(DELAY).deletes()).isEmpty();
+    assertThat(planner.keptForOthers()).containsExactly(BLOCK);
+  }
+
+  @Test
   void aFormerMemberSoonLearnsThatDeletionHasResumed() throws RoostException {
     manifest.setLocation(heldBy("other")).setDeletionHeld(true);
     assertThat(plan(0).lookAgainAt()).isEqualTo(GroupPlanner.WHILE_HELD.toNanos());

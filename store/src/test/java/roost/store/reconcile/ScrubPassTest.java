@@ -6,6 +6,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.wire.Frames;
 
 class ScrubPassTest {
   private static final long MINUTE = Duration.ofMinutes(1).toMillis();
@@ -46,5 +47,12 @@ class ScrubPassTest {
     assertThat(ScrubPass.parse("77 3", 5)).isEqualTo(new ScrubPass(77, 3));
     assertThat(ScrubPass.parse("77 9", 5)).as("from the future").isEqualTo(new ScrubPass(77, 5));
     assertThat(ScrubPass.parse("\0\0", 5)).isEqualTo(new ScrubPass(0, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000_000_000, Integer.MAX_VALUE})
+  void aPlaceWithARealIdIsKept(int group) {
+    ScrubPass pass = new ScrubPass(Frames.blockId(group, 1_000_000_007), 1_800_000_000_000L);
+    assertThat(ScrubPass.parse(pass.text(), pass.sinceMillis() + DAY)).isEqualTo(pass);
   }
 }

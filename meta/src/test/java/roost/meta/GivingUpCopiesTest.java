@@ -1,0 +1,191 @@
+package roost.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.meta.TestCluster.REPAIR_SECONDS;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import roost.meta.blocks.Topology;
+import roost.meta.stored.GroupRecord;
+import roost.wire.GroupParts;
+import roost.wire.RoostException;
+import roost.wire.proto.Assignment;
+import roost.wire.proto.BlockState;
+import roost.wire.proto.StandIn;
+
+/**
+ * One group of five parts' size, whose first two holders share a rack. Stand-ins fetch at once, and
+ * others only when a test lets them.
+ */
+class GivingUpCopiesTest {
+  private TestCluster cluster;
+  private int id;
+  private List<String> holders;
+  private List<Long> blocks;
+
+  @BeforeEach
+  void load() throws RoostException {
+    cluster = new TestCluster(2, 4, 1);
+    id = cluster.write("r1w1").getId();
+    holders = group().getHoldersList();
+    for (int block = 1; block < 60; block++) {
+      cluster.write(cluster.request("r1w1").setPreferGroup(id));
+    }
+    blocks = cluster.blocksOf(id);
+    cluster.run(REPAIR_SECONDS);
+    cluster.copying = false;
+    cluster.fillingParts = true;
+  }
+
+  @Test
+  void aRestartedStandInStaysWhileItVerifiesTheOnlyCopy() throws RoostException {
+    loseDisk(holders.get(0), blocks);
+    List<StandIn> standIns = group().getStandInsList();
+    for (StandIn standIn : standIns) {
+      worker(standIn.getWorker()).unverified.addAll(blocks);
+      cluster.start(standIn.getWorker());
+    }
+    holders.forEach(holder -> worker(holder).damaged.addAll(blocks));
+    cluster.failOver();
+    cluster.run(3 * REPAIR_SECONDS);
+
+    assertThat(group().getStandInsList()).hasSize(5).isEqualTo(standIns);
+    cluster.workers.values().forEach(worker -> worker.unverified.clear());
+    cluster.run(1);
+    assertThat(cluster.health().getMissing()).isZero();
+  }
+
+  @Test
+  void aLeaverStandsByIfTheJoinerWasAlreadyTheThirdCopy() throws RoostException {
+    cluster.stop(holders.get(0));
+    loseDisk(holders.get(1), blocks.subList(0, 30));
+    cluster.run(REPAIR_SECONDS + 5);
+    String joiner = group().getJoining();
+    loseDisk(holders.get(0), blocks.subList(30, 60));
+    cluster.run(5);
+    assertThat(Topology.partsOf(joiner, group())).isNotEmpty();
+    assertThat(cluster.isHealthy()).isTrue();
+
+    cluster.fillingParts = false;
+    worker(joiner).copies.put(id, group().getEpoch());
+    cluster.run(2);
+
+    assertThat(group().getHoldersList()).contains(joiner);
+    assertThat(cluster.isHealthy()).isTrue();
+  }
+
+  @Test
+  void aSilentLeaverStandsByUntilThereAreThreeCopiesWithoutIt() throws RoostException {
+    cluster.percentOfABlock = 1;
+    cluster.run(1);
+    cluster.stop(holders.get(0), holders.get(1));
+    cluster.run(5);
+    worker(group().getJoining()).copies.put(id, group().getEpoch());
+    cluster.run(2);
+    assertThat(Topology.sources(group())).hasSize(4).containsAll(holders);
+
+    cluster.copying = true;
+    cluster.run(REPAIR_SECONDS + 5);
+    assertThat(Topology.members(group())).hasSize(3);
+    assertThat(cluster.isHealthy()).isTrue();
+  }
+
+  @Test
+  void aMissingRackIsRepairedLikeAMissingCopy() throws RoostException {
+    loseDisk(holders.get(1), blocks.subList(0, 30));
+    cluster.fillingParts = false;
+    loseDisk(holders.get(2), blocks.subList(30, 60));
+    for (StandIn standIn : group().getStandInsList()) {
+      if (standIn.getWorker().startsWith("r1")) {
+        worker(standIn.getWorker()).stoodIn.addAll(blocks);
+      }
+    }
+    cluster.run(1);
+    assertThat(cluster.health().getInOneRack()).isPositive();
+    assertThat(cluster.beat(worker(holders.get(2)))).noneMatch(Assignment::getCovered);
+
+    cluster.fillingParts = true;
+    cluster.run(5);
+    assertThat(cluster.isHealthy()).isTrue();
+    assertThat(cluster.health().getInOneRack()).isZero();
+  }
+
+  @Test
+  void aStandInIsNeitherReplacedNorDismissedInItsMaintenance() throws RoostException {
+    loseDisk(holders.get(2), blocks);
+    List<StandIn> standIns = group().getStandInsList();
+    String resting = standIns.getFirst().getWorker();
+    assertThat(cluster.maintain(900, List.of(resting))).isEmpty();
+    cluster.stop(resting);
+    cluster.run(3 * REPAIR_SECONDS);
+
+    assertThat(group().getStandInsList()).isEqualTo(standIns);
+  }
+
+  @Test
+  void aFormerMemberKeepsABlockThatHasTwoCopies() throws RoostException {
+    String outsider = outsider();
+    assertThat(cluster.manifestFor(outsider, id).getBlocksList()).noneMatch(BlockState::getScarce);
+    cluster.stop(holders.get(0));
+    cluster.run(4);
+    assertThat(cluster.manifestFor(outsider, id).getBlocksList()).allMatch(BlockState::getScarce);
+  }
+
+  @Test
+  void aFormerMemberWithAMissingBlockIsBroughtBack() throws RoostException {
+    long lost = blocks.get(7);
+    String outsider = outsider();
+    worker(outsider).strays.add(lost);
+    worker(outsider).stoodIn.add(lost);
+    holders.forEach(holder -> worker(holder).damaged.add(lost));
+    cluster.run(3);
+
+    assertThat(cluster.health().getMissing()).isZero();
+    assertThat(Topology.partsOf(outsider, group()))
+        .containsExactly(GroupParts.of(lost, group().getParts()));
+
+    holders.forEach(holder -> worker(holder).damaged.clear());
+    cluster.run(3);
+    assertThat(Topology.members(group())).isEqualTo(holders);
+  }
+
+  @Test
+  void anAwaitedBlockGetsACopyInPlaceOfOneThatIsCutOff() throws RoostException {
+    String isolated = holders.get(1);
+    cluster.cut = (one, other) -> one.equals(isolated) != other.equals(isolated);
+    worker(isolated).lost.addAll(holders);
+    cluster.workers.values().forEach(worker -> worker.lost.add(isolated));
+    cluster.run(15);
+    assertThat(cluster.leader.cutOff()).containsExactly(isolated);
+
+    Set<Long> awaited = Set.of(blocks.getFirst());
+    assertThat(cluster.leader.secure(awaited)).isFalse();
+    cluster.run(3);
+    assertThat(cluster.leader.secure(awaited)).isTrue();
+    assertThat(cluster.health().getUnderReplicated()).isEqualTo(blocks.size() - 1);
+  }
+
+  private void loseDisk(String holder, List<Long> lost) throws RoostException {
+    worker(holder).damaged.addAll(lost);
+    worker(holder).reportsBacklog = true;
+    cluster.start(holder);
+    cluster.run(4);
+  }
+
+  private String outsider() {
+    return cluster.workers.keySet().stream()
+        .filter(name -> !holders.contains(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private TestCluster.Worker worker(String name) {
+    return cluster.workers.get(name);
+  }
+
+  private GroupRecord group() {
+    return cluster.group(id);
+  }
+}
