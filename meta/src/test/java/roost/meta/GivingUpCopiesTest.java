@@ -153,6 +153,9 @@ class GivingUpCopiesTest {
 
   @Test
   void anAwaitedBlockGetsACopyInPlaceOfOneThatIsCutOff() throws RoostException {
+    cluster.write(cluster.request("r1w1").setPreferGroup(id));
+    long open = cluster.log.block;
+    worker("r1w1").open.add(open);
     String isolated = holders.get(1);
     cluster.cut = (one, other) -> one.equals(isolated) != other.equals(isolated);
     worker(isolated).lost.addAll(holders);
@@ -160,11 +163,12 @@ class GivingUpCopiesTest {
     cluster.run(15);
     assertThat(cluster.leader.cutOff()).containsExactly(isolated);
 
+    assertThat(cluster.leader.unsafeAmong(Set.of(open))).contains(List.of(open));
     Set<Long> awaited = Set.of(blocks.getFirst());
     assertThat(cluster.leader.secure(awaited)).isFalse();
     cluster.run(3);
     assertThat(cluster.leader.secure(awaited)).isTrue();
-    assertThat(cluster.health().getUnderReplicated()).isEqualTo(blocks.size() - 1);
+    assertThat(cluster.health().getUnderReplicated()).isEqualTo(blocks.size());
   }
 
   private void loseDisk(String holder, List<Long> lost) throws RoostException {

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.WorkerState;
 
@@ -56,6 +57,16 @@ class OutagesTest {
     assertThat(cluster.steps).as("last copies are repaired at once").isNotEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoWorkersThatDieInAnOutageAreALossOnceTheRackIsBack(boolean losesPower) throws IOException {
+    silence(2, losesPower, List.of("r1w3", "r1w4"));
+    cluster.run(4);
+    assertThat(cluster.steps).isEmpty();
+    cluster.run(3);
+    assertThat(cluster.steps).as("last copies are repaired").isNotEmpty();
+  }
+
   @Test
   void aDeathDuringAnOutageIsRepairedAndTheRackKeepsItsPlaces() throws IOException {
     cluster.stop(RACK.toArray(String[]::new));
@@ -96,9 +107,13 @@ class OutagesTest {
   }
 
   private void silence(int seconds, boolean losesPower) throws IOException {
+    silence(seconds, losesPower, RACK);
+  }
+
+  private void silence(int seconds, boolean losesPower, List<String> returning) throws IOException {
     cluster.stop(RACK.toArray(String[]::new));
     cluster.run(seconds);
-    for (String name : RACK) {
+    for (String name : returning) {
       cluster.workers.get(name).up = true;
       if (losesPower) {
         cluster.start(name);

@@ -72,6 +72,20 @@ class SlowWorkersTest {
   }
 
   @Test
+  void itIsWrittenToInPlaceOfWorkersThatHaveFailedTheWriter() throws RoostException {
+    TestCluster cluster = withOneSlow(2, 3);
+    assertThat(cluster.workers.get(SLOW).lastReply.getShunned()).isTrue();
+
+    GroupRecord group = cluster.write(cluster.request("r2w1").addAvoid("r1w2").addAvoid("r1w3"));
+    cluster.run(2);
+
+    assertThat(group.getHoldersList()).contains(SLOW);
+    assertThat(cluster.workers.get(SLOW).lastReply.getShunned()).isFalse();
+    cluster.run(30);
+    assertThat(cluster.workers.get(SLOW).lastReply.getShunned()).isTrue();
+  }
+
+  @Test
   void repairUsesItOnlyIfNoOtherWillDo() throws RoostException {
     TestCluster roomy = withOneSlow(3, 5);
     TestCluster four = withOneSlow(1, 4);

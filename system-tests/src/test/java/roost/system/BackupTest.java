@@ -148,11 +148,9 @@ class BackupTest {
 
       cluster.startNodes();
 
-      cluster.awaitInOutput("they delete nothing", "status");
-      cluster.ok("meta", "resume");
+      TestCluster.await(() -> cluster.roost("fsck").exitCode() == 0);
       assertHolds(cluster, "/kept", kept);
-      assertThat(firstHolders(cluster, "/kept")).containsExactlyInAnyOrderElementsOf(late);
-      // The former holders stand by, and count as catching up until their first report after that.
+
       TestCluster.await(() -> cluster.roost("status").exitCode() == 0);
       assertThat(cluster.ok("status").out()).doesNotContain("roost meta resume");
     }
@@ -173,7 +171,7 @@ class BackupTest {
   }
 
   @Test
-  void aHoldForAnOldCopyEndsWhenTheHoldersComeAfterAll() throws Exception {
+  void anOldCopyServesWhileTheHoldersAreAwayAndLeavesNoHold() throws Exception {
     Path backup = scratch.resolve("backup.gz");
     String[] flags = {"--racks=2", "--workers-per-rack=2", "--delete-delay=1", "--repair-delay=5"};
     try (TestCluster cluster = TestCluster.start(scratch, flags)) {
@@ -195,7 +193,8 @@ class BackupTest {
         signal("STOP", all);
         cluster.awaitInOutput("/kept", "fsck", "--files");
         signal("CONT", first);
-        cluster.awaitInOutput("they delete nothing", "status");
+        TestCluster.await(() -> cluster.roost("fsck", "--files").out().isEmpty());
+        assertHolds(cluster, "/kept", kept);
       } finally {
         signal("CONT", all);
       }

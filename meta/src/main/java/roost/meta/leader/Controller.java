@@ -166,6 +166,15 @@ public final class Controller {
     healthView.pingTheQuiet(silence);
   }
 
+  /**
+   * Call it every {@link #TICK}, also while the log is busy. Returns what has changed, in words.
+   */
+  public List<String> weighHealth() {
+    readClock();
+    roster.findCuts();
+    return healthView.newVerdicts();
+  }
+
   /** The live workers that have lost their links to others. Any thread may ask. */
   public Set<String> cutOff() {
     return roster.cutOff();
@@ -236,7 +245,7 @@ public final class Controller {
   public Optional<OpenBlock> place(OpenBlock request) throws RoostException {
     readClock();
     topology.requireCurrent(request.getHead(), request.getIncarnation());
-    requireSteadyHead(request);
+    requireDependableHead(request);
     try {
       return Optional.of(placement.choose(request).setCapacity(settings.blockSize()).build());
     } catch (RoostException refusal) {
@@ -247,16 +256,18 @@ public final class Controller {
     }
   }
 
-  /** Repair would move its new groups away after each return, and it would form more for ever. */
-  private void requireSteadyHead(OpenBlock request) throws RoostException {
-    if (roster.isUnsteady(request.getHead())
+  /** Its blocks would refuse their commits. */
+  private void requireDependableHead(OpenBlock request) throws RoostException {
+    if (!roster.isDependable(request.getHead())
         && roster.workersTakingData().stream()
             .map(WorkerInfo::getName)
             .filter(roster::isDependable)
             .anyMatch(name -> !request.getAvoidList().contains(name))) {
       throw new RoostException(
           ErrorCode.UNAVAILABLE,
-          request.getHead() + " keeps coming and going, so new blocks start on other workers");
+          request.getHead()
+              + (roster.isUnsteady(request.getHead()) ? " keeps coming and going" : " is cut off")
+              + ", so new blocks start on other workers");
     }
   }
 
@@ -269,9 +280,7 @@ public final class Controller {
     writes.look();
     commits.look(log.format());
     leases.expire(roster.nowMillis(), upkeep);
-    moves.plan(log.format()).stream()
-        .filter(step -> !writes.holdUp(step))
-        .forEach(upkeep::addSteps);
+    moves.plan(log).stream().filter(step -> !writes.holdUp(step)).forEach(upkeep::addSteps);
     Forgetting.plan(topology, roster, departures(log), settings.repairDelay, upkeep);
     return Optional.of(upkeep.build()).filter(work -> work.getSerializedSize() > 0);
   }

@@ -39,7 +39,9 @@ public final class CommitCheck {
     hasStandIns = format >= GroupParts.SINCE_FORMAT;
   }
 
-  /** Whether a block is sealed, or lacks three live machines or a second rack. */
+  /**
+   * Whether a block is sealed, or its holders are lost or no longer {@link Keepers#isAsGoodAsNew}.
+   */
   public boolean refuses(long block) {
     GroupRecord group = topology.findGroup(Frames.group(block));
     if (group == null || !group.getOpenList().contains(block)) {
@@ -47,7 +49,7 @@ public final class CommitCheck {
     }
     List<String> holders = group.getHoldersList();
     return holders.stream().anyMatch(this::isLost)
-        || !copies.asKeepers(copies.infos(holders)).isSpread();
+        || !copies.asKeepers(copies.infos(holders)).isAsGoodAsNew();
   }
 
   /** The open blocks that must refuse a command. Empty until their holders' fate is known. */

@@ -68,6 +68,12 @@ public final class Keepers {
         && (!prospects.threeDependable() || areEnough(dependable, prospects.twoDependableRacks()));
   }
 
+  /** Whether it is spread, and a writer would get no more dependable holders by starting again. */
+  boolean isAsGoodAsNew() {
+    boolean needsOthers = prospects.twoRacks() && !prospects.twoDependableRacks();
+    return needsOthers ? isSpread() : isSecure();
+  }
+
   /**
    * The gate that every decision to give up copies passes: whether three dependable machines have
    * the block without these workers, and no second rack goes with them. What the leavers have

@@ -181,7 +181,7 @@ public final class LossWatch {
    *
    * @param haveReported whether the workers have had the time to report to this leader
    */
-  public boolean holdsBack(Command.Builder command, BooleanSupplier haveReported) {
+  public boolean holdsBack(CommandOrBuilder command, BooleanSupplier haveReported) {
     EndJob end = command.getEndJob();
     boolean inheritedSuccess =
         end.getState() == JobState.SUCCEEDED && Runs.jobOf(end.getJob()) <= inheritedIndex;
@@ -189,7 +189,7 @@ public final class LossWatch {
     return (inheritedSuccess && !(hasWitness() && haveReported.getAsBoolean()))
         // Or the next report would show the very loss that it gives up.
         || (command.hasRelocate() && !haveReported.getAsBoolean())
-        || isRedoDue();
+        || (isRedoDue() && !command.hasRedoOpenWork() && !command.hasUpkeep());
   }
 
   private synchronized boolean hasWitness() {
@@ -268,8 +268,8 @@ public final class LossWatch {
   }
 
   /**
-   * Only a resume brings a worker into a group that it got in the changes that were lost. A former
-   * holder looks the same while the present ones are away, so their return ends the hold.
+   * A worker may have got a group in the changes that were lost, and be unable to stand in. A
+   * former holder looks the same while the present ones are away, so their return ends the hold.
    */
   private Optional<Command.Builder> holdForStrays(View snapshot, Controller leader) {
     boolean held = Clusters.read(snapshot).getHeldForStrays();

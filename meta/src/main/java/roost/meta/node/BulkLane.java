@@ -28,13 +28,13 @@ final class BulkLane {
     return command.getCreateFiles().getFilesCount() > FEW_FILES;
   }
 
-  Reply commit(Term term, Command.Builder command) throws RoostException, InterruptedException {
+  Reply commit(Command.Builder command) throws RoostException, InterruptedException {
     int files = Math.min(command.getCreateFiles().getFilesCount(), FILES_AT_EACH_STEP);
     Proposer.Ready ready;
     roomToRehearse.acquire(files);
     try {
       proposer.log().awaitFollowers();
-      ready = proposer.prepare(term.checkHolders(command));
+      ready = proposer.prepare(command);
       roomInLog.acquire(files);
     } finally {
       roomToRehearse.release(files);

@@ -71,7 +71,7 @@ final class KeptMender {
     if (!term.losses().setFloor(command)) {
       throw Term.stillListening();
     }
-    Reply reply = proposer.await(term.checkHolders(command));
+    Reply reply = proposer.await(command);
     if (reply.hasFailure()) {
       LOG.info("Kept output is not mended: {}", reply.getFailure().getMessage());
     } else {

@@ -154,10 +154,7 @@ final class LeaderService {
 
   private Reply witnessed(Term current, Command.Builder command, CommandRules rules)
       throws RoostException, InterruptedException {
-    Reply reply =
-        BulkLane.takes(command.build())
-            ? bulk.commit(current, command)
-            : proposer.await(current.checkHolders(command));
+    Reply reply = BulkLane.takes(command.build()) ? bulk.commit(command) : proposer.await(command);
     if (rules.terms().witness().isNeededFor(reply)) {
       current.awaitWitness();
       current.entrustRevocations();

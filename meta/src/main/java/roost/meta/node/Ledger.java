@@ -177,7 +177,7 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership) impleme
         return CompletableFuture.completedFuture(
             Reply.newBuilder().setFailure(obstacle.get()).build());
       }
-      return proposer.propose(term.checkHolders(command));
+      return proposer.propose(command);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

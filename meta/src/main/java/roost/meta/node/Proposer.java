@@ -1,6 +1,8 @@
 package roost.meta.node;
 
 import java.time.InstantSource;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongConsumer;
@@ -25,7 +27,19 @@ record Proposer(
     InstantSource clock,
     Receipts receipts,
     MetaState state,
-    Rehearsals rehearsals) {
+    Rehearsals rehearsals,
+    Entrance entrance) {
+  /** The last check of every command, after all its waits. */
+  interface Entrance {
+    /**
+     * Fails if the command must wait.
+     *
+     * @param blocks those of its new files
+     * @return those of them that must refuse it
+     */
+    List<Long> unsafeAmong(Command command, Set<Long> blocks) throws RoostException;
+  }
+
   /** A command that has been through its checks, and either goes into the log or is refused. */
   interface Ready {
     CompletableFuture<Reply> log(LongConsumer onMajority);
@@ -61,7 +75,7 @@ record Proposer(
   }
 
   private Ready stamp(Command.Builder command, int format) {
-    command.setRecovery(log.lastRecovery()).setTimeMillis(clock.millis());
+    command.clearUnsafeBlocks().setRecovery(log.lastRecovery()).setTimeMillis(clock.millis());
     try {
       return rehearse(command.setFormat(format).build());
     } catch (RoostException refusal) {
@@ -78,7 +92,19 @@ record Proposer(
           ? _ -> CompletableFuture.failedFuture(refusal)
           : refuseForGood(stamped, refusal);
     }
-    return onMajority -> logEntry(entry, onMajority);
+    Set<Long> blocks = Published.newFilesOf(Commands.rulesOf(stamped)).blocks();
+    return onMajority -> {
+      try {
+        List<Long> unsafe = entrance.unsafeAmong(stamped, blocks);
+        return logEntry(
+            unsafe.isEmpty()
+                ? entry
+                : FormatGate.entry(stamped.toBuilder().addAllUnsafeBlocks(unsafe).build()),
+            onMajority);
+      } catch (RoostException e) {
+        return CompletableFuture.failedFuture(e);
+      }
+    };
   }
 
   /**

@@ -47,7 +47,7 @@ final class Publications {
   }
 
   /**
-   * Why a command can't be logged yet. New files have their own check, {@link Term#checkHolders}.
+   * Why a command can't be logged yet. New files have their own check, {@link Proposer.Entrance}.
    */
   Optional<Failure> obstacleTo(Published published) throws IOException {
     return switch (published) {

@@ -83,8 +83,7 @@ final class Saves {
   private Reply logAndWitness(Command.Builder entry, Runnable makeRoom)
       throws RoostException, InterruptedException {
     LongConsumer onMajority = term.earlyWitnesses().andThen(_ -> makeRoom.run());
-    Reply reply =
-        Proposer.await(proposer.prepareAdmitted(term.checkHolders(entry)).log(onMajority));
+    Reply reply = Proposer.await(proposer.prepareAdmitted(entry).log(onMajority));
     makeRoom.run();
     if (!reply.hasFailure()) {
       term.awaitWitness();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.access.Withdrawals;
@@ -13,7 +14,9 @@ import roost.meta.reads.ReadRecorder;
 import roost.meta.state.MetaState;
 import roost.scheduler.SchedulerHost;
 import roost.wire.MetaClient;
+import roost.wire.RoostException;
 import roost.wire.access.Receipts;
+import roost.wire.proto.Command;
 import roost.wire.proto.JobRecord;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
@@ -35,7 +38,8 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
             InstantSource.system(),
             new Receipts(config.security().credential()),
             state,
-            new Rehearsals(state, log::readLocal));
+            new Rehearsals(state, log::readLocal),
+            this::unsafeAmong);
     leadership =
         new Leadership(
             proposer,
@@ -104,5 +108,9 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
     follow();
     scheduler.close();
     recorder.close();
+  }
+
+  private List<Long> unsafeAmong(Command command, Set<Long> blocks) throws RoostException {
+    return leadership.term().unsafeAmong(command, blocks);
   }
 }

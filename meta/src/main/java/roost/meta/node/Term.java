@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
 import roost.consensus.View;
 import roost.meta.blocks.Catalog;
 import roost.meta.cluster.Trust;
-import roost.meta.commands.Commands;
 import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
 import roost.meta.leader.RepairPurges;
@@ -32,7 +31,6 @@ import roost.meta.liveness.LogFacts;
 import roost.meta.loss.LossWatch;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.repair.RoomNeeds;
-import roost.meta.rules.Published;
 import roost.meta.state.MetaState;
 import roost.scheduler.space.Outlook;
 import roost.wire.RoostException;
@@ -128,6 +126,7 @@ final class Term implements AutoCloseable {
         .start(() -> repeat(this::mendKept, BETWEEN_LOOKS_FOR_LOSSES));
 
     Thread.ofPlatform().daemon().name("meta-upkeep").start(() -> repeat(this::upkeep));
+    Thread.ofPlatform().daemon().name("meta-health").start(() -> repeat(this::weighHealth));
     Thread.ofPlatform().daemon().name("meta-reaper").start(() -> repeat(this::reap));
     Thread.ofPlatform().daemon().name("meta-trash").start(() -> repeat(this::collectTrash));
     Thread.ofPlatform().daemon().name("meta-repair-room").start(() -> repeat(this::purgeForRepair));
@@ -205,20 +204,17 @@ final class Term implements AutoCloseable {
   }
 
   /**
-   * Stamps a command with the blocks that must refuse it, or holds it back while the log may lack
-   * changes that it depends on. Comes just before it is logged.
+   * See {@link Proposer.Entrance}. A command waits while the log may lack changes that it needs.
    */
-  Command.Builder checkHolders(Command.Builder command) throws RoostException {
-    Set<Long> blocks = Published.newFilesOf(Commands.rulesOf(command.build())).blocks();
-    command.clearUnsafeBlocks();
-    if (!blocks.isEmpty()) {
-      command.addAllUnsafeBlocks(
-          call(leader -> leader.unsafeAmong(blocks)).orElseThrow(Term::stillListening));
-    }
+  List<Long> unsafeAmong(Command command, Set<Long> blocks) throws RoostException {
+    List<Long> unsafe =
+        blocks.isEmpty()
+            ? List.of()
+            : call(leader -> leader.unsafeAmong(blocks)).orElseThrow(Term::stillListening);
     if (losses.holdsBack(command, () -> call(Controller::isReadyToPlace))) {
       throw stillListening();
     }
-    return command;
+    return unsafe;
   }
 
   /** Comes before a change is acknowledged. See {@link Witnesses}. */
@@ -324,7 +320,7 @@ final class Term implements AutoCloseable {
     logLosses();
     onTick.run();
     Optional<Upkeep> work = callWithLog(Controller::upkeep);
-    call(leader -> leader.healthView().newVerdicts()).forEach(LOG::info);
+
     if (work.isPresent()) {
       work.get().getStepsList().forEach(this::log);
       work.get().getForgetWorkersMap().keySet().forEach(name -> LOG.info("Forgetting {}", name));
@@ -368,6 +364,14 @@ final class Term implements AutoCloseable {
 
   private boolean mendKept() throws RoostException, InterruptedException {
     mender.look();
+    return false;
+  }
+
+  /**
+   * It logs nothing, since an outage must be known within seconds, and an entry may take longer.
+   */
+  private boolean weighHealth() {
+    call(Controller::weighHealth).forEach(LOG::info);
     return false;
   }
 

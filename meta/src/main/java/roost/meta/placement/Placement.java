@@ -46,6 +46,9 @@ public final class Placement {
   /** A trio gives way once this many percent more workers take data than it was chosen among. */
   private static final int OUTGROWN_PERCENT = 5;
 
+  /** A slow worker that a writer has needed takes its bytes in peace for so long. */
+  private static final long NEEDED_MILLIS = 30_000;
+
   private static final String MACHINES = "it needs " + Frames.COPIES + " machines";
   private static final String SECOND_RACK = "it needs a machine in a second rack";
 
@@ -82,6 +85,7 @@ public final class Placement {
   /** Those that have had their turn in this round. In a small cluster a head has equal ones. */
   private final Set<Trio> served = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private final Map<String, Long> neededUntilMillis = new HashMap<>();
   private final Crossings crossings = new Crossings();
 
   public Placement(Topology topology, Roster roster, RandomGenerator random) {
@@ -111,6 +115,8 @@ public final class Placement {
     Trio trio =
         preferred(request, doubted, pool)
             .or(() -> takeTurn(request.getHead(), doubted, pool))
+            // A slow worker is better than one that has just failed this writer.
+            .or(() -> takeTurnWithShunned(request.getHead(), doubted, avoid, pool))
             // A writer whose earlier head was cut off blames the healthy workers.
             .or(
                 () ->
@@ -126,9 +132,26 @@ public final class Placement {
         .setChosenAmong(trio.chosenAmong);
   }
 
+  private Optional<Trio> takeTurnWithShunned(
+      String head, List<String> doubted, List<String> avoid, Pool pool) {
+    List<String> others =
+        doubted.stream()
+            .filter(name -> avoid.contains(name) || !pool.shunned.contains(name))
+            .toList();
+    Optional<Trio> trio =
+        others.size() == doubted.size() ? Optional.empty() : takeTurn(head, others, pool);
+    trio.stream()
+        .flatMap(chosen -> chosen.members.stream())
+        .filter(pool.shunned::contains)
+        .forEach(name -> neededUntilMillis.put(name, roster.nowMillis() + NEEDED_MILLIS));
+    return trio;
+  }
+
   /** Whether the worker is slow, and no write needs it. */
   public boolean shuns(String worker) {
-    return roster.isSlow(worker) && currentPool.get().shunned.contains(worker);
+    return roster.isSlow(worker)
+        && currentPool.get().shunned.contains(worker)
+        && roster.nowMillis() >= neededUntilMillis.getOrDefault(worker, 0L);
   }
 
   private Pool findPool() {

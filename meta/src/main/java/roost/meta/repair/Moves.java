@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Comeback;
 import roost.meta.liveness.Copies;
+import roost.meta.liveness.LogFacts;
 import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
 import roost.wire.GroupParts;
@@ -109,12 +110,13 @@ public final class Moves {
         .setFillsParts(parts.stream().anyMatch(cover::isToBeFilled));
   }
 
-  /** The steps to take now, in a cluster with this active format. */
-  public List<GroupStep> plan(int format) {
+  /** The steps to take now. */
+  public List<GroupStep> plan(LogFacts log) {
     comeback.look();
-    Round round = new Round(topology, roster, delayMillis, sizes, format, failedTargets, random);
+    Round round =
+        new Round(topology, roster, delayMillis, sizes, log.format(), failedTargets, random);
     awaited.expire(roster.nowMillis());
-    Repair repair = new Repair(round, awaited);
+    Repair repair = new Repair(round, awaited, log.trust());
     for (GroupRecord group : repair.plan(!comeback.isUnderWay(), agenda, last.stuck)) {
       Relief.underWayIn(group).follow(round);
     }

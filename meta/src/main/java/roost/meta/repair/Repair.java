@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.meta.blocks.Topology;
+import roost.meta.cluster.Trust;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Roster;
 import roost.meta.placement.Candidates;
@@ -68,7 +69,7 @@ public final class Repair {
 
   private final Set<Integer> lackingJoiners = new HashSet<>();
 
-  Repair(Round round, AwaitedBlocks awaited) {
+  Repair(Round round, AwaitedBlocks awaited, Trust trust) {
     this.awaited = awaited;
     this.round = round;
     topology = round.topology;
@@ -85,7 +86,7 @@ public final class Repair {
             .prefer(worker -> !roster.cutOff().contains(worker.getName()));
     secondRacks = new SecondRacks(round, usable.workers());
     standIns = new StandIns(round, load, usable);
-    strays = new Strays(round, group -> standIns.partsFor(group, covers.size() + 1));
+    strays = new Strays(round, trust, group -> standIns.partsFor(group, covers.size() + 1));
     vanishedRacks =
         topology.workers().stream()
             .filter(

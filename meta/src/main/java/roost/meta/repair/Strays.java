@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
 import roost.meta.blocks.Topology;
+import roost.meta.cluster.Trust;
 import roost.meta.liveness.CopyCounts;
 import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
@@ -25,10 +26,14 @@ final class Strays {
   private final Map<Integer, List<String>> workersByGroup = new HashMap<>();
 
   /** {@code partsFor} tells into how many parts a group is cut, or would be. */
-  Strays(Round round, ToIntFunction<GroupRecord> partsFor) {
+  Strays(Round round, Trust trust, ToIntFunction<GroupRecord> partsFor) {
     this.round = round;
     this.partsFor = partsFor;
     roster = round.roster;
+    // After lost changes, an admin's resume finds all copies at once.
+    if (round.format < GroupParts.SINCE_FORMAT || trust.compareTo(Trust.SUSPECT) >= 0) {
+      return;
+    }
     for (WorkerInfo worker : round.topology.workers()) {
       String name = worker.getName();
       for (int group : roster.strayBlocks(name).keySet()) {
@@ -44,7 +49,6 @@ final class Strays {
   boolean adopt(GroupRecord group) {
     List<String> workers = workersByGroup.get(group.getId());
     if (workers == null
-        || round.format < GroupParts.SINCE_FORMAT
         || group.getLiveBlocks() == 0
         || Topology.members(group).stream().map(roster::status).anyMatch(Status.AWAITED::equals)) {
       return false;

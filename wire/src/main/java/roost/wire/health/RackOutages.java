@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Tells an outage from a loss. Machines die one by one, so a rack whose workers fall silent
  * together has lost its switch or its power, and still has its disks. Those workers are excused for
- * a minute, each time. See journal/outages-and-maintenance.md.
+ * a minute, each time, or until the rack is back. See journal/outages-and-maintenance.md.
  */
 public final class RackOutages {
   /** Fewer silent workers than this are ordinary failures, even if they are a whole rack. */
@@ -57,6 +57,35 @@ public final class RackOutages {
                 quiet.forEach(each -> each.excuseForOutage(millis));
               }
             });
+    workers.stream()
+        .filter(each -> each.isInOutage(nowMillis))
+        .collect(groupingBy(each -> each.info().getRack()))
+        .forEach(
+            (rack, away) -> {
+              if (isBack(rack, away, workers, nowMillis)) {
+                away.forEach(Vitals::endOutage);
+              }
+            });
+  }
+
+  /**
+   * Whether workers have stopped returning, and the outage no longer explains those that are away.
+   * After a power cut machines take their time, so only a few are then ordinary failures.
+   */
+  private static boolean isBack(
+      String rack, List<Vitals> away, Collection<Vitals> workers, long nowMillis) {
+    long lasted =
+        away.stream().mapToLong(each -> each.unheardMillis(nowMillis)).max().orElseThrow();
+    List<Vitals> back =
+        workers.stream()
+            .filter(each -> each.info().getRack().equals(rack) && !each.isInOutage(nowMillis))
+            .filter(each -> nowMillis - each.outageReturnMillis() < lasted)
+            .toList();
+    return !back.isEmpty()
+        && back.stream()
+            .allMatch(each -> nowMillis - each.outageReturnMillis() >= Vitals.FIRST_CONTACT_MILLIS)
+        && (away.size() < FEWEST_WORKERS
+            || back.stream().filter(Vitals::ranThroughOutage).count() >= away.size());
   }
 
   private static long reporting(String rack, Collection<Vitals> workers, long nowMillis) {

@@ -56,6 +56,8 @@ public final class Vitals {
   private volatile boolean inMaintenance;
   private volatile long outageEndsMillis = LONG_AGO;
   private volatile long lateReturnMillis = LONG_AGO;
+  private volatile long outageReturnMillis = LONG_AGO;
+  private volatile boolean ranThroughOutage;
 
   private boolean attached;
   private long sessionMillis = LONG_AGO;
@@ -114,6 +116,10 @@ public final class Vitals {
     }
     if (outageEndsMillis != LONG_AGO && nowMillis >= outageEndsMillis) {
       lateReturnMillis = nowMillis;
+    }
+    if (isInOutage(nowMillis)) {
+      outageReturnMillis = nowMillis;
+      ranThroughOutage = reported || !restarted;
     }
     outageEndsMillis = LONG_AGO;
     heardMillis = nowMillis;
@@ -211,7 +217,7 @@ public final class Vitals {
     return inMaintenance || isInOutage(nowMillis);
   }
 
-  /** Whether its whole rack has fallen silent, less than a minute ago. */
+  /** Whether its whole rack has fallen silent less than a minute ago, and is not back. */
   public boolean isInOutage(long nowMillis) {
     return nowMillis < outageEndsMillis;
   }
@@ -227,6 +233,21 @@ public final class Vitals {
   /** For so long after its last report, or until its next. */
   void excuseForOutage(long millis) {
     outageEndsMillis = heardMillis + millis;
+  }
+
+  /** Its rack is back without it. */
+  void endOutage() {
+    outageEndsMillis = LONG_AGO;
+  }
+
+  /** When it last came back from an outage in time. */
+  long outageReturnMillis() {
+    return outageReturnMillis;
+  }
+
+  /** Whether it did so without a restart. */
+  boolean ranThroughOutage() {
+    return ranThroughOutage;
   }
 
   long unheardMillis(long nowMillis) {
