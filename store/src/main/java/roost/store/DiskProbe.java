@@ -17,6 +17,9 @@ final class DiskProbe {
   /** With less room than this, a failed write means a full disk and not a broken one. */
   private static final long FULL_BELOW_BYTES = 1 << 20;
 
+  /** The kernel reads a page before it changes a part of it, and would fail on a bad sector. */
+  private static final int PAGE_BYTES = 4096;
+
   private DiskProbe() {}
 
   /** Fails unless the folder is still there and can be written. Only a write reaches the device. */
@@ -27,7 +30,7 @@ final class DiskProbe {
     Path root = folder.root();
     try (FileChannel file = FileChannel.open(root.resolve(FILE), CREATE, WRITE)) {
       if (write) {
-        file.write(ByteBuffer.allocate(1), 0);
+        file.write(ByteBuffer.allocate(PAGE_BYTES), 0);
         file.force(false);
       }
     } catch (IOException e) {

@@ -75,6 +75,13 @@ class HungDiskTest {
   }
 
   @Test
+  void aProbeWritesAWholePageSoThatItNeverReadsOne(@TempDir Path root) throws Exception {
+    try (var _ = DiskSet.acquire(List.of(root), "w1", Map.of())) {
+      assertThat(root.resolve(DiskProbe.FILE)).hasSize(FaultyDisk.PAGE_BYTES);
+    }
+  }
+
+  @Test
   void oneStuckOperationMakesADiskHungUntilItEnds() throws Exception {
     Disk disk = new Disk();
     long later = System.nanoTime() + Duration.ofHours(1).toNanos();

@@ -197,6 +197,33 @@ class ReconcileTest {
   }
 
   @Test
+  void aFolderThatCannotBeListedDoesNotStopTheScrubber() throws Exception {
+    Path disk = cluster.folder("a2").disks().getFirst();
+    Files.createFile(WorkerFolder.group(disk, Frames.group(block) + 1));
+    cluster.flipBit("a2", block, whole.length - 1);
+    cluster.node("a2").store().scrub();
+    await("a2 is repaired", () -> isIntact("a2"));
+  }
+
+  @Test
+  void aBadSectorInTheLastCopyCostsOnlyItsFrame() throws Exception {
+    long bad = last.getOffset() + 10L * Frames.FULL_BYTES;
+
+    cluster
+        .node("a1")
+        .disk()
+        .badPages
+        .add((bad / FaultyDisk.PAGE_BYTES + 2) * FaultyDisk.PAGE_BYTES);
+    cluster.meta.place("a1");
+    cluster.meta.edit(group -> group.setJoining("b2").setEpoch(group.getEpoch() + 1));
+
+    Arrays.fill(whole, (int) bad, (int) bad + Frames.FULL_BYTES, (byte) 0);
+    await(
+        "b2 has all other frames",
+        () -> Files.exists(cluster.folder("b2").block(block)) && isIntact("b2"));
+  }
+
+  @Test
   void theScrubberResumesAfterItsLastBlockAndThenStartsOver() throws Exception {
     Path cursor = WorkerFolder.scrubCursor(cluster.folder("a2").disks().getFirst());
     Files.writeString(cursor, Long.toString(block));

@@ -1,6 +1,7 @@
 package roost.store.disk;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import roost.wire.Frames;
 import roost.wire.RoostException;
@@ -16,9 +17,45 @@ public interface FrameSource {
    */
   default void readGoodFrames(ByteBuffer buffer, long block, long offset, long end)
       throws IOException {
-    read(buffer.clear().limit((int) Math.min(buffer.capacity(), end - offset)), offset);
-    buffer.flip();
+    buffer.clear().limit((int) Math.min(buffer.capacity(), end - offset));
+    try {
+      read(buffer, offset);
+      buffer.flip();
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException e) {
+      int readable = readUpToBadSector(buffer, offset);
+      if (readable == 0) {
+        throw e;
+      }
+      buffer.position(0).limit(readable);
+    }
     buffer.limit(goodBytes(buffer, block, offset));
+  }
+
+  /** A bad sector fails all of a read, and must cost only the frames that it lies in. */
+  private int readUpToBadSector(ByteBuffer buffer, long offset) throws InterruptedIOException {
+    int at = 0;
+    try {
+      while (buffer.limit() - at > Frames.HEADER_BYTES) {
+        read(buffer.slice(at, Frames.HEADER_BYTES), offset + at);
+        int length = buffer.getInt(at);
+        if (length <= 0 || length > buffer.limit() - at - Frames.HEADER_BYTES) {
+          break;
+        }
+        ByteBuffer frame = buffer.slice(at, Frames.HEADER_BYTES + length);
+        read(frame, offset + at);
+        if (frame.hasRemaining()) {
+          break;
+        }
+        at += frame.limit();
+      }
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException ignored) {
+      // The frame at this place is the bad one.
+    }
+    return at;
   }
 
   /** How many bytes at the buffer's start are whole, good frames. */

@@ -1,6 +1,8 @@
 package roost.store.reconcile;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -109,9 +111,17 @@ public final class Scrubber {
   private NavigableMap<Long, Long> listBlocks() throws IOException {
     NavigableMap<Long, Long> lengths = new TreeMap<>();
     for (int group : GroupFolder.groupsIn(localWorker)) {
-      new GroupFolder(localWorker, group)
-          .list(disk)
-          .forEach((block, copy) -> lengths.put(block, copy.length()));
+      try {
+        new GroupFolder(localWorker, group)
+            .list(disk)
+            .forEach((block, copy) -> lengths.put(block, copy.length()));
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException | UncheckedIOException e) {
+        LOG.warn("Cannot list group {} on {}: {}", group, disk, e.toString());
+        // Its keeper then stops counting the copy.
+        damage.suspect(Frames.blockId(group, 0), 0);
+      }
     }
     return lengths;
   }
