@@ -57,6 +57,7 @@ final class Cluster {
     durability = new Durability(machines, settings.deleteDelay());
     oracle = new Oracle(meta, durability);
     meta.addWitness(oracle);
+    meta.addWitness(new Decisions(this));
     world.afterEveryEvent(durability::check);
     int racks = 1 + world.random.nextInt(4);
     for (int rack = 1; rack <= racks; rack++) {

@@ -1,5 +1,6 @@
 package roost.simulation.cluster;
 
+import static roost.simulation.store.Machine.LONGEST_UNNOTICED_DEATH;
 import static roost.simulation.world.Violation.require;
 
 import java.time.Duration;
@@ -22,8 +23,6 @@ import roost.wire.proto.FileData;
 
 /** Watches every disk, and holds the product to its promises about stored bytes. */
 final class Durability implements Disk.Watcher {
-  /** Silence takes 3 s to tell. Before that a report may be late, and after it the log slow. */
-  private static final long LONGEST_UNNOTICED_DEATH = 20 * World.SECOND;
 
   private final World world;
   private final Machines machines;

@@ -19,7 +19,9 @@ import roost.simulation.store.Disk;
 import roost.simulation.store.Machine;
 import roost.simulation.store.Place;
 import roost.simulation.world.Network;
+import roost.simulation.world.RarePath;
 import roost.simulation.world.World;
+import roost.wire.GroupParts;
 import roost.wire.proto.Command;
 import roost.wire.proto.Reply;
 
@@ -28,6 +30,8 @@ import roost.wire.proto.Reply;
  * bytes since all data last had three copies.
  */
 final class Nemesis {
+  private static final int DISKS = 2;
+
   private final Cluster cluster;
   private final World world;
   private final List<Runnable> faults = new ArrayList<>();
@@ -61,6 +65,7 @@ final class Nemesis {
             () -> wound(1, this::replaceFolder),
             () -> wound(2, this::replaceFolder),
             () -> wound(2, this::destroy),
+            () -> wound(2, this::replaceDisk),
             () -> wound(1, this::flipBits),
             this::fillDisk,
             () -> slowDown(anyMachine()),
@@ -80,6 +85,10 @@ final class Nemesis {
     if (world.chance(0.5)) {
       leaveStandInsAlone();
     }
+    if (world.chance(0.5)) {
+      // Real blocks take seconds, so other faults strike amid a repair.
+      cluster.survivors().forEach(each -> each.mendNanos = world.between(30 * MILLI, SECOND));
+    }
     world.after(3 * SECOND, this::strike);
   }
 
@@ -91,6 +100,7 @@ final class Nemesis {
     cluster.meta.setSlowCommits(0);
     for (Machine machine : cluster.survivors()) {
       machine.disk.setFull(false);
+      machine.mendNanos = 0;
       machine.node().resume();
       machine.start();
     }
@@ -191,7 +201,9 @@ final class Nemesis {
     }
   }
 
-  /** Whenever a stand-in is the third copy of a frame, the other two are wiped. */
+  /**
+   * Whenever a stand-in is the third copy of a frame, the other two lose it, and it may restart.
+   */
   private void leaveStandInsAlone() {
     if (stopped) {
       return;
@@ -202,14 +214,23 @@ final class Nemesis {
       return;
     }
     for (Place place : cluster.durability.needed()) {
-      List<Machine> others = new ArrayList<>(cluster.durability.keepers(place));
+      List<Machine> keepers = cluster.durability.keepers(place);
+      List<Machine> others = new ArrayList<>(keepers);
       if (others.removeIf(each -> cluster.durability.standsIn(each.name(), place))
           && others.size() == 2) {
         forgetHealedWounds();
         for (Machine holder : others) {
           wounded.add(holder);
           backups.remove(holder.name());
-          replaceFolder(holder);
+          if (world.chance(0.5)) {
+            replaceFolder(holder);
+          } else {
+            replaceDisk(holder, GroupParts.of(place.block(), DISKS));
+          }
+        }
+        if (world.chance(0.5)) {
+          world.reach(RarePath.LAST_STAND_IN_RESTARTED);
+          keepers.stream().filter(each -> !others.contains(each)).forEach(this::restart);
         }
         cluster.durability.touch();
         return;
@@ -258,6 +279,18 @@ final class Nemesis {
         () ->
             "FAULT " + machine.name() + " gets an " + (old == null ? "empty" : "old") + " folder");
     machine.disk.restore(old == null ? new Disk.Image() : old);
+  }
+
+  private void replaceDisk(Machine machine) {
+    replaceDisk(machine, world.random.nextInt(DISKS));
+  }
+
+  /** Its refill outlasts the faults that follow. */
+  private void replaceDisk(Machine machine, int disk) {
+    restart(machine);
+    world.note(() -> "FAULT " + machine.name() + " gets an empty disk " + disk);
+    machine.disk.restore(machine.disk.without(disk, DISKS));
+    machine.mendNanos = world.between(SECOND, 10 * SECOND);
   }
 
   private void destroy(Machine machine) {

@@ -64,7 +64,7 @@ public final class MetaService {
   /** Without a command, it is a restore. */
   private record LogEntry(long term, Command command, Reply reply) {}
 
-  private record Proposal(Command command, Consumer<Reply> done) {}
+  private record Proposal(Command command, long nanos, Consumer<Reply> done) {}
 
   public final World world;
   public final Network network;
@@ -79,6 +79,7 @@ public final class MetaService {
   private long clockErrorMillis;
   private long lastIndex;
   private long recovery;
+  private long proposedAt;
   private BiConsumer<String, AppliedIndex> witnessing;
   private double slowCommits;
 
@@ -202,7 +203,7 @@ public final class MetaService {
     }
     command.setTimeMillis(START_MILLIS + world.now() / MILLI + clockErrorMillis);
     command.setFormat(Versions.format()).setRecovery(recovery);
-    inFlight.add(new Proposal(command.build(), done));
+    inFlight.add(new Proposal(command.build(), world.now(), done));
     long proposedIn = term;
     world.after(
         world.chance(slowCommits) ? world.between(20 * MILLI, 4 * SECOND) : 2 * MILLI,
@@ -215,7 +216,7 @@ public final class MetaService {
 
   private void commitFirst() {
     Proposal proposal = inFlight.remove();
-    Reply reply = commit(proposal.command);
+    Reply reply = commit(proposal);
     Member member = leading;
     int upTo = log.size();
     member.node.run(
@@ -223,6 +224,16 @@ public final class MetaService {
           catchUp(member, upTo);
           proposal.done.accept(world.chance(slowCommits / 4) ? unknownOutcome() : reply);
         });
+  }
+
+  private Reply commit(Proposal proposal) {
+    proposedAt = proposal.nanos;
+    return commit(proposal.command);
+  }
+
+  /** When the leader decided on the entry that is being committed. */
+  public long proposedAt() {
+    return proposedAt;
   }
 
   /** Commits at once, as if the leader had logged it. */
@@ -280,7 +291,7 @@ public final class MetaService {
     for (int surviving = world.random.nextInt(inFlight.size() + 1); !inFlight.isEmpty(); ) {
       Proposal proposal = inFlight.remove();
       if (surviving-- > 0) {
-        commit(proposal.command);
+        commit(proposal);
         world.reach(RarePath.COMMAND_COMMITTED_WITHOUT_REPLY);
       } else {
         world.reach(RarePath.COMMAND_LOST_WITH_LEADER);

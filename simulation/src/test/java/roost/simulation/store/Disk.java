@@ -1,5 +1,6 @@
 package roost.simulation.store;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -12,6 +13,7 @@ import roost.store.KnownIds;
 import roost.store.reconcile.GroupPlanner.Copy;
 import roost.store.reconcile.Range;
 import roost.wire.Frames;
+import roost.wire.GroupParts;
 
 /** A worker's block files. It outlives the worker's processes. */
 public final class Disk {
@@ -34,6 +36,7 @@ public final class Disk {
   private final World world;
   private final String worker;
   private final Watcher watcher;
+  private final Map<Place, Long> lostAt = new HashMap<>();
   private Image now = new Image();
   private boolean full;
 
@@ -158,7 +161,29 @@ public final class Disk {
     return image;
   }
 
+  /** Whether the frame is spoilt or gone in a way that its file's length doesn't show. */
+  boolean hidesLossOf(Place place) {
+    Copy file = file(place.block());
+    return !keeps(place)
+        && file.length() > place.offset()
+        && (!file.unfinished() || now.slots.containsKey(place));
+  }
+
+  /** What is left after the loss of one of so many disks, which blocks go round by number. */
+  public Image without(int disk, int disks) {
+    Image image = image();
+    image.files.keySet().removeIf(block -> GroupParts.of(block, disks) == disk);
+    image.slots.keySet().removeIf(place -> !image.files.containsKey(place.block()));
+    return image;
+  }
+
+  /** Whether the frame went with a disk that was replaced after that moment. */
+  boolean hasLostSince(Place place, long nanos) {
+    return lostAt.getOrDefault(place, Long.MIN_VALUE) > nanos;
+  }
+
   public void restore(Image image) {
+    now.slots.keySet().forEach(place -> lostAt.put(place, world.now()));
     now = image;
   }
 

@@ -131,7 +131,7 @@ final class Keeper {
 
     private void fetch(Mend mend, Iterator<WorkerInfo> sources) {
       if (isWhole(mend) || !sources.hasNext() || disk.isFull()) {
-        store.node.after(store.diskDelay(), () -> sync(mend));
+        store.node.after(store.diskDelay() + store.machine.mendNanos, () -> sync(mend));
         return;
       }
       state.markDamaged(mend.block());

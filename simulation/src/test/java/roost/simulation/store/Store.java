@@ -129,6 +129,7 @@ final class Store {
   }
 
   private void assign(HeartbeatReply reply) {
+    machine.answered();
     try {
       disk.ids().learn(reply.getHorizon(), reply.getErasList());
     } catch (RoostException idsCameAgain) {
