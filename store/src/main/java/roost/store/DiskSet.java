@@ -11,9 +11,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IOConsumer;
 import org.slf4j.Logger;
@@ -68,6 +70,14 @@ public final class DiskSet implements Closeable {
 
   public WorkerFolder folder() {
     return new WorkerFolder(claims.stream().map(FolderClaim::root).toList());
+  }
+
+  /** Each folder that it does without, and where its disk was last mounted, if that is known. */
+  public Map<Path, Optional<Path>> lostMounts() {
+    return lost.keySet().stream()
+        .collect(
+            Collectors.toMap(
+                folder -> folder, folder -> Optional.ofNullable(mounts.get(folder)).map(Path::of)));
   }
 
   /** Completes when a disk in use fails, with all lost folders and the causes. */

@@ -41,6 +41,7 @@ import roost.wire.rpc.RpcServer;
 import roost.worker.agent.JobAccess;
 import roost.worker.agent.SchedulerLink;
 import roost.worker.agent.TaskAgent;
+import roost.worker.runners.LostDisk;
 import roost.worker.runners.RunnerProcesses;
 import roost.worker.staging.StagingCache;
 
@@ -117,13 +118,23 @@ public final class WorkerNode implements AutoCloseable {
     shuffle.serveOn(server);
     StagingCache cache = new StagingCache(ledger, self.getName().hashCode(), throttle);
     RoostClient client = RoostClient.onWorker(meta, self, folder, throttle);
+    List<LostDisk> givenUp =
+        disks.lostMounts().entrySet().stream()
+            .map(disk -> new LostDisk(disk.getKey(), disk.getValue()))
+            .toList();
     RunnerProcesses runners =
         new RunnerProcesses(
             (own, code) ->
                 config
                     .confinement()
                     .around(
-                        config.runnerCommand(), folder, budgets.path(), own, code, config.slots()),
+                        config.runnerCommand(),
+                        folder,
+                        givenUp,
+                        budgets.path(),
+                        own,
+                        code,
+                        config.slots()),
             config.confinement()::replacesTemporaryFolders,
             config.memory().runnersBytes(),
             () -> runnerConfig(config, self, folder),

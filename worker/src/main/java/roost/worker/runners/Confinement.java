@@ -114,6 +114,7 @@ public record Confinement(
   public List<String> around(
       List<String> runner,
       WorkerFolder worker,
+      List<LostDisk> lost,
       Path budgetFile,
       List<Path> own,
       Runner.Code code,
@@ -151,6 +152,7 @@ public record Confinement(
         rules.put(real(WorkerFolder.tasks(disk)), NEARLY_FULL);
       }
     }
+    lost.forEach(disk -> rules.putIfAbsent(disk.cover(), "lost"));
     for (Path folder : own) {
       rules.put(real(folder), "writable");
     }

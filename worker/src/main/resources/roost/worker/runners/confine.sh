@@ -3,6 +3,7 @@
 # Arguments: the most threads; pairs of a rule and a path, parents first; --; the runner's command.
 # The rules: hidden, read-only, writable; from=FOLDER and size=BYTES, which put that folder or an
 # empty one in memory there, writable; and link=TARGET, which restores a link that was covered.
+# The rule lost is like hidden, for a path that may be missing, or on a disk that has failed.
 # The rule inputs mounts an empty FUSE file system, if the machine lets it, for the runner to serve.
 set -eu
 threads=$1
@@ -18,7 +19,7 @@ paths=() inputs=
 while [[ $1 != -- ]]; do
   if [[ $1 == inputs ]]; then
     inputs=$2
-  elif [[ $1 == hidden ]]; then
+  elif [[ $1 == hidden || $1 == lost ]]; then
     # It needs no source, and may be another account's.
     paths+=("$2") rules[$2]=$1
   elif [[ -r $2 ]]; then
@@ -32,7 +33,7 @@ shift
 
 for path in "${paths[@]}"; do
   source=${sources[$path]:-} rule=${rules[$path]}
-  if [[ -e $path ]]; then
+  if [[ $rule == lost || -e $path ]]; then
     :
   elif [[ $rule == link=* ]]; then
     mkdir --parents "${path%/*}" && ln --symbolic --force --no-target-directory "${rule#link=}" "$path"
@@ -44,6 +45,10 @@ for path in "${paths[@]}"; do
   case $rule in
     link=*) ;;
     hidden) mount --no-mtab --types tmpfs --options size=64k hidden "$path" ;;
+    lost)
+      mount --no-mtab --no-canonicalize --types tmpfs --options size=64k hidden "$path" 2>/dev/null ||
+        [[ ! -e $path ]] || { echo "Cannot hide $path" >&2 && exit 1; }
+      ;;
     size=*) mount --no-mtab --types tmpfs --options "$rule" private "$path" ;;
     *) mount --no-mtab --no-canonicalize --rbind "/proc/self/fd/$source" "$path" ;;
   esac

@@ -9,8 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.folders.WorkerFolder;
 import roost.testing.KnownBug;
 
@@ -25,7 +28,13 @@ class ConfinementTest {
     List<String> line =
         new Confinement(Confinement.Level.FULL, List.of(), List.of(), List.of(), null)
             .around(
-                List.of("true"), worker, disk, List.of(), new Runner.Code(false, "ann", false), 1);
+                List.of("true"),
+                worker,
+                List.of(),
+                disk,
+                List.of(),
+                new Runner.Code(false, "ann", false),
+                1);
 
     assertThat(line).containsSequence("link=" + disk, link.toString());
   }
@@ -39,7 +48,13 @@ class ConfinementTest {
     List<String> line =
         new Confinement(Confinement.Level.FILES, List.of(secrets), List.of(), List.of(), null)
             .around(
-                List.of("true"), new WorkerFolder(link), disk, List.of(), Runner.Code.ROOSTS, 64);
+                List.of("true"),
+                new WorkerFolder(link),
+                List.of(),
+                disk,
+                List.of(),
+                Runner.Code.ROOSTS,
+                64);
 
     assertThat(line).containsSequence("link=" + disk, link.toString());
   }
@@ -72,13 +87,32 @@ class ConfinementTest {
         .doesNotContain("</project>");
   }
 
-  private static List<String> confined(String script, Path disk, List<Path> neighbours)
-      throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostDiskIsHiddenAndAMissingOneStopsNoRunner(
+      boolean shared, @TempDir Path disk, @TempDir Path mount) throws Exception {
+    Path folder = Files.createDirectory(mount.resolve("roost"));
+    Files.writeString(folder.resolve("block"), "genotypes\n");
+    if (shared) {
+      Files.writeString(mount.resolve("program"), "needed\n");
+    }
+    LostDisk readable = new LostDisk(folder, Optional.of(mount.toRealPath()));
+    LostDisk missing = new LostDisk(Path.of("/proc/no/such/disk"), Optional.empty());
+    String script = "cat '%1$s'/roost/* '%1$s'/program 2>/dev/null; echo ran".formatted(mount);
+
+    assertThat(run(confined(script, disk, List.of(), readable, missing)))
+        .isEqualTo(shared ? List.of("needed", "ran") : List.of("ran"));
+    assertThat(readable.cover()).isEqualTo((shared ? folder : mount).toRealPath());
+  }
+
+  private static List<String> confined(
+      String script, Path disk, List<Path> neighbours, LostDisk... lost) throws Exception {
     assumeThat(Confinement.obstacle(Confinement.Level.FULL)).isEmpty();
     return new Confinement(Confinement.Level.FULL, List.of(), neighbours, List.of(), null)
         .around(
             List.of("bash", "-c", script),
             new WorkerFolder(disk),
+            List.of(lost),
             Files.createFile(disk.resolve("budget")),
             List.of(),
             Runner.Code.ROOSTS,
