@@ -330,7 +330,7 @@ public final class BlockStore implements AutoCloseable {
       return;
     }
     lastReply = reply;
-    guard.hear(reply);
+    guard.hear(reply, ids.known().revocations());
     localWorker.throttle().obey(reply);
     ids.known().learnRevocations(revocationsAsTold());
     reconciler.assign(reply.getAssignmentsList(), reply.getRepairReserveBytes());

@@ -66,6 +66,10 @@ public final class KnownIds {
     revocations = both;
   }
 
+  synchronized Revocations revocations() {
+    return revocations;
+  }
+
   /** All that it remembers, if the leader's list lacks some of it. */
   synchronized Optional<Revocations> beyond(Revocations told) {
     return Optional.of(revocations)

@@ -47,6 +47,7 @@ public final class ReadGuard {
   private final Set<RightHeld> confirmed = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Revocations> revocations =
       new AtomicReference<>(Revocations.getDefaultInstance());
+  private volatile long rememberedValidFrom;
   private volatile long heardNanos = System.nanoTime() - TRUSTED_SILENCE.toNanos();
 
   public ReadGuard(MetaClient meta) {
@@ -70,7 +71,11 @@ public final class ReadGuard {
     return now.contains(owner);
   }
 
-  public void hear(HeartbeatReply reply) {
+  /**
+   * @param remembered may know of later revocations, which the metadata has lost
+   */
+  public void hear(HeartbeatReply reply, Revocations remembered) {
+    rememberedValidFrom = Tickets.validFrom(remembered);
     if (reply.hasRevocations()) {
       revocations.set(reply.getRevocations());
     }
@@ -121,9 +126,9 @@ public final class ReadGuard {
     }
   }
 
-  private void requireHeld(ReadRight right, Caller caller) throws IOException {
+  void requireHeld(ReadRight right, Caller caller) throws IOException {
     boolean informed = System.nanoTime() - heardNanos < TRUSTED_SILENCE.toNanos();
-    long revoked = Tickets.validFrom(revocations());
+    long revoked = Math.max(Tickets.validFrom(revocations()), rememberedValidFrom);
     if (informed && right.getChecked() >= revoked) {
       return;
     }
