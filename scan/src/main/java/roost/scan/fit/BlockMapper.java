@@ -39,9 +39,10 @@ public final class BlockMapper implements Mapper<Split, Parcel, Bytes> {
             .get(context.task());
     Sender sender = new Sender(fit.blocks().indexOf(block), out);
     Targets targets = targets();
+    Ancestry ancestry = Ancestry.of(fit, context);
     long bytes =
         (long) block.size() * CallFiles.recordBytes(places) + Probes.bytesFor(places) + OTHER_BYTES;
-    Room.with(bytes, context, () -> run(block, targets, sender));
+    Room.with(bytes, context, () -> run(block, targets, ancestry, sender));
   }
 
   private Targets targets() throws IOException {
@@ -53,12 +54,13 @@ public final class BlockMapper implements Mapper<Split, Parcel, Bytes> {
                 fit.cohort(), new DoubleStore(context.workFolder(), heapBytes), context::progress));
   }
 
-  private void run(CallFiles.Block block, Targets targets, Sender sender) throws IOException {
+  private void run(CallFiles.Block block, Targets targets, Ancestry ancestry, Sender sender)
+      throws IOException {
     context.status("Fitting %d variants of contig %d".formatted(block.size(), block.contig()));
     CallBlock calls = new CallBlock(places, block.size());
     var _ = fit.plan().calls().load(block, places, calls, context);
     new LevelZero(fit.cohort(), calls, fit.variants(), Room.progressOf(context))
-        .run(targets.all(), new Probes(fit, sender.block, context), sender);
+        .run(targets.all(), new Probes(fit, sender.block, ancestry, context), sender);
   }
 
   private static final class Sender implements LevelZero.Sink {

@@ -95,6 +95,38 @@ final class CallBlock {
     }
   }
 
+  /** For each of some sets of the variants' weights, the sum of their expanded rows, by place. */
+  double[][] sums(List<double[]> weights) {
+    double[][] sums = new double[weights.size()][places.size()];
+    float[] strip = new float[size * STRIP];
+    float[] own = new float[STRIP];
+    for (int c = 0; c < chunks.size() && sums.length > 0; c++) {
+      Chunk chunk = chunks.get(c);
+      int end = places.foldStart(chunk.fold()) + places.foldSize(chunk.fold()) - chunk.from();
+      for (int offset = 0; offset < Math.min(end, chunk.length()); offset += STRIP) {
+        expand(c, offset, strip);
+        for (int k = 0; k < sums.length; k++) {
+          sumStrip(strip, weights.get(k), own);
+          for (int lane = 0; lane < Math.min(STRIP, end - offset); lane++) {
+            sums[k][chunk.from() + offset + lane] = own[lane];
+          }
+        }
+      }
+    }
+    return sums;
+  }
+
+  private void sumStrip(float[] strip, double[] weights, float[] into) {
+    for (int lane = 0; lane < STRIP; lane += FLOATS.length()) {
+      FloatVector sum = FloatVector.zero(FLOATS);
+      for (int variant = 0; variant < size; variant++) {
+        FloatVector row = FloatVector.fromArray(FLOATS, strip, variant * STRIP + lane);
+        sum = sum.add(row.mul((float) weights[variant]));
+      }
+      sum.intoArray(into, lane);
+    }
+  }
+
   /**
    * The products of the {@link #expand expanded} rows within one fold, from exact counts. With s a
    * call less 1, m the mark of a missing one and d the mean less 1, a value is s − d + d·m.

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import roost.api.Split;
 import roost.api.TaskContext;
 import roost.scan.text.ByteReader;
@@ -98,24 +99,39 @@ public final class CallFiles {
 
   /** Fills a block, and returns its variants' numbers. */
   int[] load(Block block, Places places, CallBlock into, TaskContext context) throws IOException {
+    long[] records = LongStream.range(block.first(), block.first() + block.size()).toArray();
+    return load(records, places, into, context);
+  }
+
+  /** Fills a block with so many variants from all over the genome. */
+  void loadEvenly(int count, Places places, CallBlock into, TaskContext context)
+      throws IOException {
+    long all = variants();
+    var _ =
+        load(LongStream.range(0, count).map(i -> i * all / count).toArray(), places, into, context);
+  }
+
+  private int[] load(long[] records, Places places, CallBlock into, TaskContext context)
+      throws IOException {
     ByteBuffer record = ByteBuffer.allocate(recordBytes(places)).order(ByteOrder.LITTLE_ENDIAN);
-    int[] numbers = new int[block.size()];
+    int[] numbers = new int[records.length];
     into.clear();
-    long skipped = block.first();
-    for (int part = 0; into.size() < numbers.length; part++) {
-      long end = Math.min(byPart[part], skipped + numbers.length - into.size());
-      if (skipped < end) {
+    long first = 0;
+    for (int part = 0; into.size() < records.length; first += byPart[part++]) {
+      long end = first + byPart[part];
+      if (records[into.size()] < end) {
         Split file = context.temporaryFile(nameOf(part));
-        for (long index = skipped; index < end; index++) {
+        while (into.size() < records.length && records[into.size()] < end) {
           int length = record.clear().capacity();
-          if (file.read(index * length, record.array(), 0, length) < length) {
+          if (file.read((records[into.size()] - first) * length, record.array(), 0, length)
+              < length) {
             throw new EOFException(file.path() + " has fewer variants than its reducers noted");
           }
           numbers[into.size()] = (int) record.getLong();
           into.add(record.getDouble(), record.asLongBuffer());
+          context.progress();
         }
       }
-      skipped = Math.max(0, skipped - byPart[part]);
     }
     return numbers;
   }

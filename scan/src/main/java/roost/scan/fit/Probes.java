@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import roost.api.TaskContext;
 import roost.scan.fit.Places.Chunk;
 import roost.scan.fit.Targets.Target;
@@ -16,8 +17,8 @@ import roost.scan.stats.Vectors;
 
 /**
  * Stand-ins for a tested variant, which one block regresses as if they were phenotypes. Each adds
- * up some variants of another contig with random signs, so only kinship lets the block predict it.
- * See journal/shrunk-effects.md.
+ * up some variants of another contig with random signs, less their {@link Ancestry}, so only
+ * kinship lets the block predict it. See journal/shrunk-effects.md.
  */
 final class Probes {
   /** Chance adds about 0.5 / √(samples × probes) to the measured share. */
@@ -39,7 +40,7 @@ final class Probes {
 
   private final Cohort cohort;
 
-  /** Each by place, less its regression on the covariates. */
+  /** Each by place, less its regression on the covariates and the axes of ancestry. */
   private final double[][] values;
 
   private final double[] ownSquares;
@@ -56,17 +57,24 @@ final class Probes {
   }
 
   /** Those of one of the fit's blocks. */
-  Probes(Fit fit, int block, TaskContext context) throws IOException {
+  Probes(Fit fit, int block, Ancestry ancestry, TaskContext context) throws IOException {
     cohort = fit.cohort();
     Places places = cohort.places();
-    values = new double[countFor(places)][places.size()];
     Random random = new Random(block);
-    CallFiles.Block source = sourceOf(fit, fit.blocks().get(block).contig(), random);
+    CallFiles.Block source =
+        sourceOf(fit, fit.blocks().get(block).contig(), countFor(places), random);
     CallBlock calls = new CallBlock(places, source.size());
     var _ = fit.plan().calls().load(source, places, calls, context);
-    addUp(calls, random);
+    values =
+        calls.sums(
+            Stream.generate(
+                    () -> random.ints(calls.size(), 0, 2).mapToDouble(bit -> 2 * bit - 1).toArray())
+                .limit(countFor(places))
+                .toList());
+    List<double[]> columns =
+        Stream.concat(cohort.columns().stream(), ancestry.axes().stream()).toList();
     for (double[] probe : values) {
-      for (double[] column : cohort.columns()) {
+      for (double[] column : columns) {
         Vectors.addScaled(probe, -Vectors.dot(column, probe) / places.samples(), column);
       }
     }
@@ -83,7 +91,7 @@ final class Probes {
   }
 
   /** Some adjoining variants, around one that is drawn from the other contigs. */
-  private CallFiles.Block sourceOf(Fit fit, int ownContig, Random random) {
+  private CallFiles.Block sourceOf(Fit fit, int ownContig, int probes, Random random) {
     List<CallFiles.Block> others =
         fit.blocks().stream().filter(other -> other.contig() != ownContig).toList();
     int at = random.nextInt(others.stream().mapToInt(CallFiles.Block::size).sum());
@@ -92,31 +100,9 @@ final class Probes {
       at -= others.get(index).size();
     }
     CallFiles.Block drawn = others.get(index);
-    int size = Math.min(drawn.size(), VARIANTS_EACH * values.length);
+    int size = Math.min(drawn.size(), VARIANTS_EACH * probes);
     return new CallFiles.Block(
         drawn.contig(), drawn.first() + Math.min(at, drawn.size() - size), size);
-  }
-
-  private void addUp(CallBlock calls, Random random) {
-    int[][] signs = new int[values.length][];
-    Arrays.setAll(signs, _ -> random.ints(calls.size(), 0, 2).map(bit -> 2 * bit - 1).toArray());
-    float[] strip = new float[calls.size() * STRIP];
-    Places places = cohort.places();
-    for (int c = 0; c < places.chunks().size(); c++) {
-      Chunk chunk = places.chunks().get(c);
-      int end = places.foldStart(chunk.fold()) + places.foldSize(chunk.fold()) - chunk.from();
-      for (int offset = 0; offset < Math.min(end, chunk.length()); offset += STRIP) {
-        calls.expand(c, offset, strip);
-        for (int probe = 0; probe < values.length; probe++) {
-          for (int variant = 0; variant < calls.size(); variant++) {
-            for (int lane = 0; lane < Math.min(STRIP, end - offset); lane++) {
-              values[probe][chunk.from() + offset + lane] +=
-                  signs[probe][variant] * strip[variant * STRIP + lane];
-            }
-          }
-        }
-      }
-    }
   }
 
   int count() {
