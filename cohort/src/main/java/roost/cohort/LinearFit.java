@@ -2,6 +2,7 @@ package roost.cohort;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.math3.linear.DecompositionSolver;
 import org.apache.commons.math3.linear.MatrixUtils;
@@ -14,15 +15,14 @@ import org.apache.commons.math3.special.Beta;
  * Textbook least squares of a phenotype on the intercept, the covariates and one variant together,
  * by inverting the whole normal matrix.
  */
-record LinearFit(double beta, double error, double log10P, double tolerance) implements Reference {
+record LinearFit(
+    double beta, double error, double log10P, double tolerance, Supplier<SkewedRange> skewed)
+    implements Reference {
   private static final double SINGULAR = 1e-7;
   static final double TOLERANCE = 2e-5;
 
   /** With a model, whose predictions are rounded. */
   static final double PREDICTED_TOLERANCE = 5e-4;
-
-  /** A generated phenotype's noise is normal, so no fair tail of it is wider than this. */
-  private static final double MOST_VARIANCE_RATIO = 2;
 
   static Reference of(Called called, double tolerance) {
     int samples = called.size();
@@ -54,7 +54,8 @@ record LinearFit(double beta, double error, double log10P, double tolerance) imp
     double residual = products.getEntry(trait, trait) - betas.dotProduct(withTrait);
     double beta = betas.getEntry(variant);
     double error = Math.sqrt(residual / freedom * inverse.getEntry(variant, variant));
-    return new LinearFit(beta, error, log10P(beta / error, freedom), tolerance);
+    return new LinearFit(
+        beta, error, log10P(beta / error, freedom), tolerance, () -> SkewedRange.of(called));
   }
 
   /** The standard deviation that the covariates leave. */
@@ -97,20 +98,26 @@ record LinearFit(double beta, double error, double log10P, double tolerance) imp
             && (row.isSkewed()
                 ? isRaised(row)
                 : near(row.value("SE"), error, 0) && near(row.log10P(), log10P, 1));
-    return right ? Optional.empty() : Optional.of(toString());
+    return right ? Optional.empty() : Optional.of(expectation(row));
   }
 
-  /** A SKEWED row has a larger P than Student's, and an SE that goes with it. */
+  private String expectation(Row row) {
+    return "BETA %s, SE %s and log10 P %s%s"
+        .formatted(beta, error, log10P, row.isSkewed() ? ", raised to " + skewed.get() : "");
+  }
+
+  /** A SKEWED row has the P of a draw, which is above Student's, and an SE that goes with it. */
   private boolean isRaised(Row row) {
     double raised = row.log10P();
-    return raised > log10P
-        && raised <= greatestSkewedLog10P()
+    SkewedRange range = skewed.get();
+    return raised > Math.max(log10P, range.least())
+        && raised <= range.greatest()
         && near(row.value("SE"), Math.max(error, Math.abs(beta) / Tails.deviate(raised)), 0);
   }
 
   @Override
   public double greatestSkewedLog10P() {
-    return log10P / MOST_VARIANCE_RATIO;
+    return Math.max(greatestLog10P(), skewed.get().greatest());
   }
 
   @Override

@@ -218,7 +218,8 @@ public final class ScanChecker {
     if (Double.isInfinite(maxP)) {
       return Optional.of("No row for " + genome.site(variant).id());
     }
-    return (skewed ? fit.greatestSkewedLog10P() : fit.greatestLog10P()) <= Math.log10(maxP)
+    return fit.greatestLog10P() <= Math.log10(maxP)
+            && (!skewed || fit.greatestSkewedLog10P() <= Math.log10(maxP))
         ? Optional.of("No row for " + genome.site(variant).id() + ", whose P is below " + maxP)
         : Optional.empty();
   }

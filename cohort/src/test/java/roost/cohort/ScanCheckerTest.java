@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,7 +74,8 @@ class ScanCheckerTest {
 
   @Test
   void aSkewedRowMustHaveALargerPAndTheErrorThatGoesWithIt() {
-    LinearFit fit = new LinearFit(2, 0.4, Tails.normal(5), LinearFit.TOLERANCE);
+    LinearFit fit =
+        new LinearFit(2, 0.4, Tails.normal(5), LinearFit.TOLERANCE, () -> new SkewedRange(-5, -3));
     double p = Math.pow(10, Tails.normal(4));
 
     assertThat(fit.objection(linearRow(0.5, p, "SKEWED"))).isEmpty();
@@ -80,6 +83,32 @@ class ScanCheckerTest {
     assertThat(fit.objection(linearRow(0.4, p, "SKEWED"))).isPresent();
     assertThat(fit.objection(linearRow(0.4, 1e-9, "SKEWED"))).isPresent();
     assertThat(fit.objection(linearRow(2, Math.pow(10, Tails.normal(1)), "SKEWED"))).isPresent();
+  }
+
+  @Test
+  void aSkewedRowMustHaveThePOfADraw() {
+    // Of 2,000 values 20 are 30 higher, and two of those are the only carriers'.
+    Random random = new Random(1);
+    double[] y =
+        IntStream.range(0, 2000)
+            .mapToDouble(i -> (i < 20 ? 30 : 0) + random.nextGaussian() / 10)
+            .toArray();
+    double[] g = IntStream.range(0, y.length).mapToDouble(i -> i < 2 ? 1 : 0).toArray();
+    double[][] x = Arrays.stream(y).mapToObj(_ -> new double[] {1}).toArray(double[][]::new);
+
+    SkewedRange range = SkewedRange.of(new Called(x, y, g, new double[y.length]));
+
+    assertThat(range.greatest()).isBetween(-4.0, -3.3);
+    assertThat(range.least()).isBetween(-5.8, -4.0);
+
+    g[2] = 1;
+    g[30] = 1;
+    y[30] = -8;
+    range = SkewedRange.of(new Called(x, y, g, new double[y.length]));
+
+    // Three of four, with the chance 4 / 100³.
+    assertThat(range.greatest()).isBetween(-5.4, -4.6);
+    assertThat(range.least()).isBetween(-6.2, -5.4);
   }
 
   private static Row linearRow(double error, double p, String note) {
@@ -181,7 +210,8 @@ class ScanCheckerTest {
           Called.of(table.design(), table.phenotypes()[0], new double[calls.length], calls);
       Genome.Site site = recipe.genome().site(variant);
       String statistics =
-          LinearFit.of(called, 0) instanceof LinearFit(double beta, double error, double log10P, _)
+          LinearFit.of(called, 0)
+                  instanceof LinearFit(double beta, double error, double log10P, _, _)
               ? beta + "\t" + error + "\t" + beta / error + "\t" + Math.pow(10, log10P)
               : "NA\tNA\tNA\tNA";
       lines.add(site.columns() + "\t" + site.alt() + "\t" + called.size() + "\t" + statistics);
