@@ -13,9 +13,12 @@ public final class Reporting {
 
   private Reporting() {}
 
-  /** A row that {@code --max-p} leaves out needs none. */
+  /**
+   * A row that {@code --max-p} is sure to leave out needs none. Seeking its effect can take a row
+   * to a later tier with another P, so this leaves more than twice what two tiers may differ by.
+   */
   public static boolean needsEffect(double log10P, double maxLog10P) {
-    return log10P <= maxLog10P || maxLog10P == 0;
+    return log10P <= 0.8 * maxLog10P + 1;
   }
 
   public static boolean isNormal(double z) {
