@@ -8,9 +8,11 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import roost.scan.fit.Binary;
 import roost.scan.table.EffectScales;
 import roost.scan.table.Phenotype;
+import roost.scan.table.Predictions;
 
 /**
  * What the summary says of a phenotype before its rows. A later stage gets it without the table.
@@ -31,6 +33,9 @@ record PhenotypeFacts(
     phenotype.skewAmong(lists.genotyped(), studentP).ifPresent(notes::add);
 
     EffectScales.of(phenotype).note().ifPresent(notes::add);
+    Optional.ofNullable(phenotype.predictions())
+        .flatMap(Predictions::noteOnAdded)
+        .ifPresent(notes::add);
     Map<String, Integer> counts = new LinkedHashMap<>();
     int used = lists.genotypedAmong(phenotype.usable());
     counts.put("Samples used", used);

@@ -130,6 +130,22 @@ public final class Result {
     standardError /= root;
   }
 
+  /** Keeps this share of T or Z, and of P's deviate. BETA stays, and SE is widened to match. */
+  public void weaken(double share) {
+    if (share < 1 && log10P < Reporting.LARGEST_LOG10_P) {
+      double deviate = PValues.normalDeviate(log10P);
+      double kept = Math.max(share, PValues.normalDeviate(Reporting.LARGEST_LOG10_P) / deviate);
+      log10P = PValues.log10Normal(kept * deviate);
+      statistic *= kept;
+      standardError /= kept;
+    }
+  }
+
+  public void scaleEffect(double times) {
+    beta *= times;
+    standardError *= times;
+  }
+
   /** From Firth's pair and U, once P is set. */
   public void setEffect(double firthsBeta, double firthsError, double score) {
     beta = firthsBeta;

@@ -60,6 +60,16 @@ public final class Design {
     return even + odd;
   }
 
+  /** Adds a multiple of a slot's covariates and level to a vector of that form. */
+  public void addRow(int slot, double times, double[] vector) {
+    int slopes = layout.slopes();
+    int at = slot * (slopes + 1) + 1;
+    for (int j = 0; j < slopes; j++) {
+      vector[j] += times * rows[at + j];
+    }
+    vector[slopes + level(slot)] += times;
+  }
+
   /** The first slot of a later level, or the number of slots. */
   public int endOfLevel(int slot) {
     return levelEnds[level(slot)];

@@ -209,11 +209,22 @@ public final class Covariates {
     return named.stream().map(Covariate::name).toList();
   }
 
+  /** Those, but for some, that explain more of some rows' values than chance would. */
+  public List<String> explaining(double[] values, int[] chosenRows, List<String> except) {
+    double mean = Arrays.stream(values).average().orElse(0);
+    double[] centred = Arrays.stream(values).map(value -> value - mean).toArray();
+    return named.stream()
+        .filter(covariate -> !except.contains(covariate.name()))
+        .filter(covariate -> Explained.of(covariate, chosenRows, centred).isClear())
+        .map(Covariate::name)
+        .toList();
+  }
+
   List<Covariate> named() {
     return named;
   }
 
-  String covariateOf(int column) {
+  public String covariateOf(int column) {
     return terms.get(column).covariate().name();
   }
 

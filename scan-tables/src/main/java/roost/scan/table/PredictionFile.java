@@ -25,8 +25,9 @@ import roost.scan.text.Names;
  * One phenotype's predictions in a file of which a worker reads only the lines that it needs. A
  * model has one for its own samples. A scan makes a temporary one for all others.
  *
- * <p>It holds the samples' names, each distinct line, a bit for each sample that some line lacks,
- * the {@link EffectScales}, and last its own sizes. Models are stored, so this layout must stay.
+ * <p>It holds the samples' names, each distinct line, in a scan's the names of the {@link
+ * Predictions#added added covariates}, a bit for each sample that some line lacks, the {@link
+ * EffectScales}, and last its own sizes. Models are stored, so this layout must stay.
  */
 public final class PredictionFile {
   /** They are in standard deviations or log odds. */
@@ -129,6 +130,13 @@ public final class PredictionFile {
       return true;
     }
 
+    /** Comes after the last line. */
+    public void noteAdded(List<String> covariates) throws IOException {
+      byte[] bytes = String.join(BETWEEN_NAMES, covariates).getBytes(UTF_8);
+      out.write(bytes);
+      written += bytes.length;
+    }
+
     /** Closes the stream. */
     public void finish(EffectScales scales) throws IOException {
       ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES).putLong(MAGIC).putLong(digest);
@@ -156,6 +164,7 @@ public final class PredictionFile {
   private final Place[] places = new Place[Contigs.X];
   private final BitSet lacking;
   private final EffectScales scales;
+  private final List<String> added;
 
   /** What {@code roost fit} makes of a prediction, which is accurate to 0.001. */
   public static double rounded(double prediction) {
@@ -193,9 +202,17 @@ public final class PredictionFile {
       throw new BadInputException(
           file.path() + " is not as this version of roost fit wrote it. Run the fit again.");
     }
+    long afterLines = nameBytes;
     for (int index = 0; index < places.length; index++) {
       places[index] = new Place(trailer.getLong(), trailer.get());
+      afterLines = Math.max(afterLines, places[index].start + (long) places[index].width * samples);
     }
+    added =
+        afterLines >= lineEnd
+            ? List.of()
+            : List.of(
+                new String(file.read(afterLines, (int) (lineEnd - afterLines)), UTF_8)
+                    .split(BETWEEN_NAMES, -1));
     lacking = BitSet.valueOf(file.read(lineEnd, (int) (end - lineEnd)));
   }
 
@@ -224,6 +241,10 @@ public final class PredictionFile {
   List<String> samples(TaskContext context) throws IOException {
     String joined = new String(open(context).read(0, nameBytes), UTF_8);
     return samples == 0 ? List.of() : List.of(joined.split(BETWEEN_NAMES, -1));
+  }
+
+  List<String> added() {
+    return added;
   }
 
   EffectScales scales() {

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
 import java.util.regex.Pattern;
 import roost.api.BadInputException;
@@ -240,6 +241,20 @@ public final class Predictions {
     }
     context.progress();
     return all;
+  }
+
+  /** The scan's covariates that the fit lacked, and that explain some of the predictions. */
+  public List<String> added() {
+    return parts.getFirst().file.added();
+  }
+
+  /** For the summary. */
+  public Optional<String> noteOnAdded() {
+    return added().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "Warning: the predictions go with %s, so the fit seems to have lacked %s. The scan guards against false hits, which costs power. Fit again with the scan's covariates"
+                .formatted(String.join(", ", added()), added().size() == 1 ? "it" : "them"));
   }
 
   EffectScales scales() {

@@ -3,6 +3,7 @@ package roost.scan.fit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import roost.api.Emitter;
 import roost.api.Mapper;
 import roost.api.Split;
 import roost.api.TaskContext;
+import roost.scan.support.Indexes;
 import roost.scan.table.EffectScales;
 import roost.scan.table.LocoText;
 import roost.scan.table.Phenotype;
@@ -135,12 +137,12 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
       additions.complete(line, values);
       out.add(line, values);
     }
-    out.finish(
-        checkedScales(
-            phenotype,
-            modelsSamples(additions.model()),
-            () -> own.line(ContigSums.LINES, context),
-            additions.scorer()::isPresent));
+    finish(
+        phenotype,
+        modelsSamples(additions.model()),
+        () -> own.line(ContigSums.LINES, context),
+        additions.scorer()::isPresent,
+        out);
   }
 
   private FittedTable.Samples modelsSamples(Model model) throws IOException {
@@ -193,34 +195,53 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
       IntPredicate present = additions == null ? _ -> true : additions.scorer()::isPresent;
       FittedTable.Samples fitted =
           additions == null ? samples(header, path) : modelsSamples(additions.model());
-      out.finish(checkedScales(phenotype, fitted, () -> ofHighest, present));
+      finish(phenotype, fitted, () -> ofHighest, present, out);
     }
   }
 
-  /** Refuses predictions that don't fit the table's phenotype. */
-  private EffectScales checkedScales(
+  /** Refuses predictions that don't fit the table's phenotype, and notes what they need. */
+  private void finish(
       int place,
       FittedTable.Samples samples,
       TaskContext.Builder<double[]> predictions,
-      IntPredicate present)
+      IntPredicate present,
+      PredictionFile.Writer out)
       throws IOException {
     String name = list.phenotypes().get(place);
     Optional<Phenotype> phenotype =
         table.phenotypes().stream().filter(each -> each.name().equals(name)).findFirst();
     if (phenotype.isEmpty()) {
-      return EffectScales.NONE;
+      out.finish(EffectScales.NONE);
+      return;
     }
     String path = list.files().get(place);
     int[] rows = samples.rows();
     FittedTable fitted = FittedTable.of(context, list);
     fitted.check(table, phenotype.get(), samples, predictions, path);
-    Shrinkage shrinkage = fitted.shrinkages().get(name);
-    if (shrinkage == null) {
-      return EffectScales.NONE;
-    }
     BitSet usable = (BitSet) phenotype.get().usable().clone();
     usable.and(table.chosen());
     IntPredicate scanned = present.and(i -> rows[i] != Table.NO_ROW && usable.get(rows[i]));
-    return shrinkage.scales(Kinship.of(context, list).ratio(name, samples.digest(), scanned));
+    out.noteAdded(addedCovariates(rows, scanned, predictions));
+    Shrinkage shrinkage = fitted.shrinkages().get(name);
+    out.finish(
+        shrinkage == null
+            ? EffectScales.NONE
+            : shrinkage.scales(Kinship.of(context, list).ratio(name, samples.digest(), scanned)));
+  }
+
+  /**
+   * A fit's own covariates explain none of its predictions, which tells them from REGENIE's too.
+   */
+  private List<String> addedCovariates(
+      int[] rows, IntPredicate scanned, TaskContext.Builder<double[]> predictions)
+      throws IOException {
+    List<String> fitted = list.isModel() ? Model.of(context, list).covariates() : List.of();
+    if (fitted.containsAll(table.covariates().names())) {
+      return List.of();
+    }
+    double[] values = predictions.build();
+    int[] places = Indexes.below(rows.length, scanned.and(i -> !Double.isNaN(values[i])));
+    int[] own = Arrays.stream(places).map(i -> rows[i]).toArray();
+    return table.covariates().explaining(Indexes.pick(values, places), own, fitted);
   }
 }

@@ -46,6 +46,9 @@ final class Block implements Passes.Load<Block> {
     }
 
     void set(Trait trait, Alleles alleles, Outcome outcome, Result result) {
+      if (outcome == Outcome.TESTED) {
+        models.leaks().correct(trait, variant.calls(), result);
+      }
       rows[trait.index()] = parts.get(trait.index()).take(variant, alleles, outcome, result);
     }
 

@@ -26,6 +26,7 @@ import roost.scan.sums.Design;
 import roost.scan.sums.ListSums;
 import roost.scan.sums.Panel;
 import roost.scan.support.DoubleStore;
+import roost.scan.support.Indexes;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Predictions;
 import roost.scan.tails.Shape;
@@ -44,7 +45,7 @@ final class Models implements Residents.Sized {
   private final Study study;
   private final Design design;
   private final List<Phenotype> phenotypes;
-  private final int line;
+  private final Leaks leaks;
   private final List<TraitGroup> groups = new ArrayList<>();
   private final @Nullable Diseases diseases;
   private final Map<Integer, SmallLevels> smallLevels = new ConcurrentHashMap<>();
@@ -63,7 +64,6 @@ final class Models implements Residents.Sized {
     this.study = study;
     design = study.design();
     phenotypes = study.table().phenotypes();
-    this.line = line;
     Predictions.prepareLine(phenotypes, line, context);
     int[] linear = indexesOf(Phenotype.Kind.LINEAR).toArray();
     long predictionBytes =
@@ -72,7 +72,8 @@ final class Models implements Residents.Sized {
             : Math.min(
                 roomBytes / PREDICTIONS_SHARE,
                 (long) Integer.BYTES * study.table().rows() * linear.length);
-    long heapBytes = roomBytes - predictionBytes;
+    leaks = new Leaks(study, line, roomBytes, context);
+    long heapBytes = roomBytes - predictionBytes - leaks.heapBytes();
     Predictions.Lines predictions = new Predictions.Lines(context.workFolder(), predictionBytes);
     long shapeBytes = Math.min(heapBytes / 4, Shape.mostBytes(design.slots()) * linear.length);
     shapeStore = new DoubleStore(context.workFolder(), shapeBytes);
@@ -101,7 +102,12 @@ final class Models implements Residents.Sized {
       throw e.getCause();
     }
     bytes =
-        predictions.bytes() + shapeStore.bytes() + listBytes + store.bytes() + diseaseStore.bytes();
+        predictions.bytes()
+            + leaks.bytes()
+            + shapeStore.bytes()
+            + listBytes
+            + store.bytes()
+            + diseaseStore.bytes();
   }
 
   @Override
@@ -144,10 +150,9 @@ final class Models implements Residents.Sized {
   }
 
   private NullModel nullModel(int index, Predictions.Lines kept, TaskContext context) {
-    Predictions own = phenotypes.get(index).predictions();
-    return own == null
+    return phenotypes.get(index).predictions() == null
         ? NullModel.of(study, index)
-        : NullModel.less(kept.add(own.line(line, context)), study, index, context::progress);
+        : NullModel.less(kept.add(leaks.offsets(index, context)), study, index, context::progress);
   }
 
   private TraitGroup group(List<NullModel> models, TaskContext context) throws IOException {
@@ -186,15 +191,19 @@ final class Models implements Residents.Sized {
         phenotype.name(),
         phenotype.rank(),
         () -> study.values(index),
-        () -> offsets(phenotype.predictions(), context));
+        () -> offsets(index, context));
   }
 
-  private IntToDoubleFunction offsets(@Nullable Predictions predictions, TaskContext context) {
-    if (predictions == null) {
+  private IntToDoubleFunction offsets(int index, TaskContext context) {
+    if (phenotypes.get(index).predictions() == null) {
       return _ -> 0;
     }
-    double[] bySlot = predictions.of(study.rowOfSlot(), line, context);
+    double[] bySlot = Indexes.pick(leaks.offsets(index, context), study.rowOfSlot());
     return slot -> bySlot[slot];
+  }
+
+  Leaks leaks() {
+    return leaks;
   }
 
   List<TraitGroup> groups() {

@@ -94,15 +94,21 @@ final class NullModel {
     }
   }
 
+  /** What the covariates leave of the usable slots' values. */
+  double[] left(Study study, Runnable progress) {
+    double[] own = Indexes.pick(residuals, usable);
+    if (!isFitted) {
+      LinearFit.removeRawCovariates(study.covariates(), usable, progress, own);
+    }
+    return own;
+  }
+
   /** Null if Student's P is to stand in every row. */
   @Nullable Shape shape(Study study, DoubleStore store, Runnable progress) {
     if (study.table().studentP()) {
       return null;
     }
-    double[] own = Indexes.pick(residuals, usable);
-    if (!isFitted) {
-      LinearFit.removeRawCovariates(study.covariates(), usable, progress, own);
-    }
+    double[] own = left(study, progress);
     double[] values = study.values(trait.index());
     double[] fitted = new double[usable.length];
     Arrays.setAll(fitted, i -> values[usable[i]] / trait.unit() - own[i]);

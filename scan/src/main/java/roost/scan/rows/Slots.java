@@ -6,11 +6,14 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import roost.scan.added.Added;
 import roost.scan.stats.Basis;
 import roost.scan.stats.RawCovariates;
 import roost.scan.sums.Design;
 import roost.scan.sums.SampleLists;
 import roost.scan.table.Covariates;
+import roost.scan.table.Phenotype;
+import roost.scan.table.Predictions;
 import roost.scan.table.Table;
 
 /**
@@ -89,6 +92,22 @@ public final class Slots {
         .filter(column -> !absorbed.replaces(column))
         .<RawCovariates.Column>mapToObj(column -> slots -> covariates.column(column, rowsOf(slots)))
         .toList();
+  }
+
+  /** Where the design has the covariates that a phenotype's predictions name as added. */
+  public Added addedFor(Phenotype phenotype) {
+    Predictions predictions = phenotype.predictions();
+    BitSet columns = new BitSet();
+    boolean inLevels = false;
+    for (int column = 0, own = 0; predictions != null && column < covariates.columns(); column++) {
+      boolean isAdded = predictions.added().contains(covariates.covariateOf(column));
+      if (absorbed.replaces(column)) {
+        inLevels |= isAdded;
+      } else {
+        columns.set(own++, isAdded);
+      }
+    }
+    return new Added(columns, inLevels);
   }
 
   private int[] rowsOf(int[] slots) {

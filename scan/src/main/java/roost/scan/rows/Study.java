@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
+import roost.scan.added.Added;
 import roost.scan.casecontrol.Samples;
 import roost.scan.stats.LinearFit;
 import roost.scan.stats.RawCovariates;
@@ -30,6 +31,7 @@ public final class Study {
   private final RawCovariates covariates;
   private final int[] rowOfSlot;
   private final List<Trait> traits;
+  private final List<Added> added;
   private final Map<Integer, long[]> usableSlots = new ConcurrentHashMap<>();
   private final Map<Integer, Double> spreads = new ConcurrentHashMap<>();
 
@@ -65,6 +67,7 @@ public final class Study {
     Arrays.stream(rowOfSlot).forEach(slotted::set);
     traits =
         IntStream.range(0, table.phenotypes().size()).mapToObj(i -> trait(i, slotted)).toList();
+    added = table.phenotypes().stream().map(slots::addedFor).toList();
     long slotSets = (long) traits.size() * lists.slots() / Byte.SIZE;
     long modelBytes = Limits.modelBytes(table, design.layout(), budget) - slotSets;
     passes = new Passes<>(budget.slots(), () -> new Core(this), Block::plan);
@@ -174,6 +177,10 @@ public final class Study {
 
   boolean isConditional() {
     return conditional;
+  }
+
+  Added added(int index) {
+    return added.get(index);
   }
 
   Table table() {

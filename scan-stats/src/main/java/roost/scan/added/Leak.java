@@ -1,0 +1,196 @@
+package roost.scan.added;
+
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import roost.scan.stats.LinearFit;
+import roost.scan.stats.RawCovariates;
+import roost.scan.stats.Vectors;
+import roost.scan.sums.Listed;
+import roost.scan.support.DoubleStore;
+import roost.scan.support.Indexes;
+
+/**
+ * What added covariates can pass from one line of predictions to a genotype's score. If predictions
+ * hold a covariate's polygenic score, its slope comes out wrong, and its other loci make up for it.
+ * That moves T by at most the length of the genotype's projection on the added covariates, times
+ * that of the offsets'. Immutable.
+ */
+public final class Leak {
+  /**
+   * What a leak is made from, beside the covariates.
+   *
+   * @param trust the share of the predictions that is the offset
+   * @param length of the offsets' projection on the added covariates, in residual deviations
+   * @param narrowing the residuals' deviation with the offsets, over that without
+   */
+  public record Figures(double trust, double length, double narrowing) {
+    public void write(DataOutput out) throws IOException {
+      out.writeDouble(trust);
+      out.writeDouble(length);
+      out.writeDouble(narrowing);
+    }
+
+    public static Figures read(DataInput in) throws IOException {
+      return new Figures(in.readDouble(), in.readDouble(), in.readDouble());
+    }
+  }
+
+  private final Projection projection;
+  private final Figures figures;
+
+  /** For each slot its weight, and then what the covariates leave of its offset. */
+  private final DoubleStore.StoredFloats bySlot;
+
+  private Leak(Projection projection, Figures figures, DoubleStore.StoredFloats bySlot) {
+    this.projection = projection;
+    this.figures = figures;
+    this.bySlot = bySlot;
+  }
+
+  /** The fit without predictions, of some slots. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Plain(int[] slots, double[] weights, double[] residuals) {
+    /** For a linear phenotype, whose residuals may be in any unit. */
+    public static Plain ofResiduals(int[] slots, double[] residuals) {
+      double squares = Vectors.dot(residuals, residuals);
+      double scale = squares > 0 ? Math.sqrt(slots.length / squares) : 0;
+      double[] ones = new double[slots.length];
+      Arrays.fill(ones, 1);
+      return new Plain(slots, ones, Arrays.stream(residuals).map(r -> r * scale).toArray());
+    }
+  }
+
+  /** Takes the predictions of the fit's slots. */
+  public static Leak of(
+      RawCovariates covariates, Added added, Plain plain, double[] predictions, DoubleStore store)
+      throws IOException {
+    int[] slots = plain.slots;
+    double[] weights = plain.weights;
+    Projection projection = new Projection(covariates, added, slots, weights);
+    double[] weighted = new double[slots.length];
+    Arrays.setAll(weighted, i -> weights[i] * predictions[i]);
+    double[] whitened = projection.whitened(slots, weighted);
+    double[] left = predictions.clone();
+    LinearFit.subtractFit(projection.design, projection.equations, whitened, slots, left);
+    Arrays.setAll(weighted, i -> weights[i] * left[i]);
+
+    // What the covariates have already explained would only be noise in an offset.
+    double squares = Vectors.dot(weighted, left);
+    double slope = squares > 0 ? Vectors.dot(plain.residuals, left) / squares : 0;
+    double trust = Math.clamp(slope, 0, 1);
+    double gain = trust * (2 * slope - trust) * Vectors.dot(weighted, weighted);
+    double narrowing =
+        gain > 0 ? Math.sqrt(Math.max(1e-6, 1 - gain / Arrays.stream(weights).sum())) : 1;
+    float[] bySlot = new float[2 * projection.design.slots()];
+    for (int i = 0; i < slots.length; i++) {
+      bySlot[2 * slots[i]] = (float) weights[i];
+      bySlot[2 * slots[i] + 1] = (float) (trust * left[i]);
+    }
+    double length = trust * projection.lengthOfAdded(whitened) / narrowing;
+    return new Leak(projection, new Figures(trust, length, narrowing), store.add(bySlot));
+  }
+
+  /** From what {@link #figures} and {@link #bySlot} gave. */
+  public static Leak of(
+      RawCovariates covariates, Added added, Figures figures, float[] bySlot, DoubleStore store)
+      throws IOException {
+    int[] slots = Indexes.below(bySlot.length / 2, slot -> bySlot[2 * slot] > 0);
+    double[] weights = Arrays.stream(slots).mapToDouble(slot -> bySlot[2 * slot]).toArray();
+    return new Leak(new Projection(covariates, added, slots, weights), figures, store.add(bySlot));
+  }
+
+  /** What one adds to its store. */
+  public static long bytes(int slots) {
+    return 2L * Float.BYTES * slots;
+  }
+
+  public Figures figures() {
+    return figures;
+  }
+
+  /** Not to be changed. */
+  public float[] bySlot() {
+    return bySlot.fetch(new DoubleStore.Buffer());
+  }
+
+  /**
+   * What to multiply BETA and SE by, after the factor that would undo the shrinkage of the whole
+   * predictions.
+   */
+  public double effectScale(double ofWhole) {
+    return 1 / (ofWhole - figures.trust * (ofWhole - 1));
+  }
+
+  /** For genotypes that these slots have a call of. */
+  public Among among(BitSet called) {
+    return new Among(called);
+  }
+
+  /** The sums of some slots, each times a factor and its weight. */
+  private final class Sums {
+    final double[] products = projection.equations.newVector();
+    double weights;
+    double squares;
+    double offsets;
+
+    void add(float[] values, int slot, double times) {
+      double weight = times * values[2 * slot];
+      projection.design.addRow(slot, weight, products);
+      weights += weight;
+      squares += times * weight;
+      offsets += weight * values[2 * slot + 1];
+    }
+  }
+
+  /** Takes one genotype's carriers after another's. Not thread-safe. */
+  public final class Among {
+    private final float[] values = bySlot();
+    private final Sums uncalled = new Sums();
+    private Sums carriers = new Sums();
+
+    private Among(BitSet called) {
+      int slots = projection.design.slots();
+      for (int slot = called.nextClearBit(0); slot < slots; slot = called.nextClearBit(slot + 1)) {
+        uncalled.add(values, slot, 1);
+      }
+    }
+
+    public void add(int slot, double copies) {
+      carriers.add(values, slot, copies);
+    }
+
+    public void add(Listed list) {
+      for (int i = list.from(); i < list.to(); i++) {
+        add(list.slots()[i], (double) list.units()[i] / UNITS_PER_COPY);
+      }
+    }
+
+    /**
+     * The share of a T or Z that stands. It moves towards that of a scan without predictions, by no
+     * more than can have leaked, and only towards 0. Those without a call count as the mean.
+     */
+    public double shareOf(double statistic) {
+      Sums own = carriers;
+      carriers = new Sums();
+      double mean = own.weights / (projection.weight - uncalled.weights);
+      double[] whitened = own.products;
+      Vectors.addScaled(whitened, -mean, projection.ofEveryone);
+      Vectors.addScaled(whitened, mean, uncalled.products);
+      projection.equations.whiten(whitened);
+      double deviation =
+          Math.sqrt(own.squares - mean * own.weights - Vectors.dot(whitened, whitened));
+      if (!(deviation > 0) || statistic == 0) {
+        return 1;
+      }
+      double plain =
+          statistic * figures.narrowing + (own.offsets + mean * uncalled.offsets) / deviation;
+      double most = figures.length * projection.lengthOfAdded(whitened) / deviation;
+      return Math.clamp(Math.max(plain / statistic, 1 - most / Math.abs(statistic)), 0, 1);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package roost.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import roost.scan.rows.Levels;
+import roost.scan.table.PredictionList;
+
+/**
+ * Demands both the null level and the true hits of scans that add covariates to their model's. A
+ * large sweep is -Dstudies=40 -Dpeople=40000, from any -Dseed.
+ */
+class ModelSweepTest {
+  private static final int PEOPLE = Integer.getInteger("people", 10_000);
+  private static final int VARIANTS = 240;
+  private static final List<String> PHENOTYPES = List.of("Y", "CASE");
+
+  @TempDir Path folder;
+  private ModelledCohort cohort;
+  private int[] ofBmi;
+  private int[] direct;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Integer.getInteger("studies", 4))
+        .map(i -> i + Long.getLong("seed", 0));
+  }
+
+  /** Its phenotypes rise with BMI, with ancestry, and with loci of their own. */
+  private PredictionList fit(
+      Random random, int siblings, double byBmi, double byAncestry, double byLoci)
+      throws IOException {
+    cohort =
+        new ModelledCohort(
+            random, PEOPLE, VARIANTS, siblings, 2, byAncestry > 0 ? 0.55 : 0, folder);
+    int[] loci = random.ints(0, VARIANTS).distinct().limit(32).toArray();
+    ofBmi = Arrays.copyOf(loci, 12);
+    direct = Arrays.copyOfRange(loci, 12, 32);
+    double[] inherited = cohort.score(ofBmi);
+    double[] own = cohort.score(direct);
+    double[] age = cohort.column("AGE", _ -> random.nextGaussian());
+    double[] bmi = cohort.column("BMI", i -> 0.7 * (inherited[i] + random.nextGaussian()));
+    cohort.column("ORIGIN", i -> 1 + cohort.ancestry[i]);
+    cohort.column("PLATE", _ -> random.nextInt(40));
+    double[] mean =
+        cohort.each(
+            i -> age[i] / 3 + byBmi * bmi[i] + byAncestry * cohort.ancestry[i] + byLoci * own[i]);
+    cohort.column("Y", i -> mean[i] + random.nextGaussian());
+    cohort.column("CASE", i -> random.nextDouble() < 1 / (1 + Math.exp(1.5 - mean[i])) ? 1 : 0);
+    return cohort.fit(PHENOTYPES, "AGE");
+  }
+
+  private static double[] column(MemoryJob job, String phenotype, int column) {
+    return Scans.rows(job.table(phenotype + "/")).stream()
+        .mapToDouble(row -> Scans.number(row, column))
+        .toArray();
+  }
+
+  private double trueChiSquare(MemoryJob job, String phenotype) {
+    double[] statistics = column(job, phenotype, Scans.STATISTIC);
+    return Arrays.stream(direct)
+        .mapToDouble(j -> statistics[j] * statistics[j])
+        .average()
+        .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void addedCovariatesGiveNoFalseHitAndKeepThePowerOfAPlainScan(long seed) throws IOException {
+    Random random = new Random(new Random(seed).longs(2).sum());
+    double byBmi = seed % 4 == 3 ? 0 : random.nextDouble(1, 2.5);
+    double byAncestry = seed % 2 == 1 ? random.nextDouble(0.5, 2) : 0;
+    double byLoci = seed % 4 == 0 ? 0.35 : random.nextDouble(0.5, 1);
+    PredictionList model = fit(random, random.nextInt(1, 3), byBmi, byAncestry, byLoci);
+    String covariates = "BMI,AGE,PLATE,ORIGIN --categorical PLATE,ORIGIN";
+    MemoryJob plain = cohort.scan(PHENOTYPES, covariates, null);
+    MemoryJob modelled = cohort.scan(PHENOTYPES, covariates, model);
+
+    for (String name : PHENOTYPES) {
+      double[] log10Ps = column(modelled, name, Scans.P);
+      List<Double> nulls =
+          IntStream.range(0, VARIANTS)
+              .filter(j -> Arrays.stream(direct).noneMatch(locus -> locus == j))
+              .mapToObj(j -> log10Ps[j])
+              .toList();
+      assertThat(Levels.excess(nulls)).as(name).isEmpty();
+      assertThat(trueChiSquare(modelled, name))
+          .as(name)
+          .isGreaterThan(0.93 * trueChiSquare(plain, name));
+    }
+    assertThat(modelled.summary())
+        .containsPattern("predictions go with " + (byBmi > 0 ? "BMI" : "ORIGIN"));
+  }
+
+  @Test
+  void thoseThatExplainNoPredictionCostNoPower() throws IOException {
+    PredictionList model = fit(new Random(1), 1, 0, 0, 1);
+    MemoryJob same = cohort.scan(PHENOTYPES, "AGE", model);
+    MemoryJob more = cohort.scan(PHENOTYPES, "AGE,PLATE --categorical PLATE", model);
+
+    assertThat(more.summary()).doesNotContain("predictions go with");
+    for (String name : PHENOTYPES) {
+      assertThat(trueChiSquare(more, name)).isGreaterThan(0.98 * trueChiSquare(same, name));
+    }
+  }
+
+  @Test
+  void bmiLeavesTheOtherLociTheirGain() throws IOException {
+    PredictionList model = fit(new Random(2), 1, 0.7, 0, 1);
+
+    assertThat(trueChiSquare(cohort.scan(PHENOTYPES, "AGE,BMI", model), "Y"))
+        .isGreaterThan(1.25 * trueChiSquare(cohort.scan(PHENOTYPES, "AGE,BMI", null), "Y"));
+  }
+}
