@@ -117,7 +117,7 @@ public final class CarrierTails implements Saddlepoint.Cumulants {
   /** Takes a result that has its score. Above {@code maxLog10P} it needs no effect. */
   public Verdict finish(double maxLog10P, Result result) {
     Tails tails = tails();
-    if (!(tails.error() <= P_SHARE * (0.15 - 0.03 * tails.log10P()))) {
+    if (!(tails.error() <= P_SHARE * Shortcuts.accuracyOf(tails.log10P()))) {
       return Shortcuts.isSurelyHit(tails.log10P() + tails.error()) ? Verdict.HIT : Verdict.DOUBTED;
     }
     if (!Shortcuts.mayGive(tails.log10P() - tails.error())) {

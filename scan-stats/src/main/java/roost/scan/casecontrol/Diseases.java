@@ -12,7 +12,7 @@ public final class Diseases {
   final Samples samples;
   final List<NullModel> models;
 
-  private Diseases(Samples samples, List<NullModel> models) {
+  Diseases(Samples samples, List<NullModel> models) {
     this.samples = samples;
     this.models = models;
   }

@@ -298,7 +298,7 @@ final class QuickTest {
     Saddlepoint.Tails tails = new QuickTails(sums, draw, estimate, row.genotype()).of(score);
     log10P = tails.log10P();
     log10PError = tails.error();
-    return tails.error() / (0.15 + 0.03 * Math.abs(log10P)) / P_SHARE;
+    return tails.error() / Shortcuts.accuracyOf(log10P) / P_SHARE;
   }
 
   /**

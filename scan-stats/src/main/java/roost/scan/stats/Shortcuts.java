@@ -21,6 +21,11 @@ public final class Shortcuts {
     return variance > AMPLE_VARIANCE && score * score > HIT_Z * HIT_Z * variance;
   }
 
+  /** The stated accuracy of a log₁₀ P. A shortcut uses a share, since the methods differ too. */
+  public static double accuracyOf(double log10P) {
+    return 0.15 + 0.03 * Math.abs(log10P);
+  }
+
   /** Takes the least that it may be. */
   public static boolean mayGive(double log10P) {
     return log10P > HIT;
