@@ -73,6 +73,16 @@ class ModelSweepTest {
         .orElseThrow();
   }
 
+  private void assertCalibrated(MemoryJob job, String phenotype) {
+    double[] log10Ps = column(job, phenotype, Scans.P);
+    List<Double> nulls =
+        IntStream.range(0, VARIANTS)
+            .filter(j -> Arrays.stream(direct).noneMatch(locus -> locus == j))
+            .mapToObj(j -> log10Ps[j])
+            .toList();
+    assertThat(Levels.excess(nulls)).as(phenotype).isEmpty();
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void addedCovariatesGiveNoFalseHitAndKeepThePowerOfAPlainScan(long seed) throws IOException {
@@ -86,19 +96,21 @@ class ModelSweepTest {
     MemoryJob modelled = cohort.scan(PHENOTYPES, covariates, model);
 
     for (String name : PHENOTYPES) {
-      double[] log10Ps = column(modelled, name, Scans.P);
-      List<Double> nulls =
-          IntStream.range(0, VARIANTS)
-              .filter(j -> Arrays.stream(direct).noneMatch(locus -> locus == j))
-              .mapToObj(j -> log10Ps[j])
-              .toList();
-      assertThat(Levels.excess(nulls)).as(name).isEmpty();
+      assertCalibrated(modelled, name);
       assertThat(trueChiSquare(modelled, name))
           .as(name)
           .isGreaterThan(0.93 * trueChiSquare(plain, name));
     }
     assertThat(modelled.summary())
         .containsPattern("predictions go with " + (byBmi > 0 ? "BMI" : "ORIGIN"));
+  }
+
+  @Test
+  void soItIsIfAColumnOfTheFitsHasBeenReplaced() throws IOException {
+    PredictionList model = fit(new Random(3), 1, 2, 0, 0.5);
+    cohort.columns.put("AGE", cohort.columns.get("BMI"));
+
+    assertCalibrated(cohort.scan(PHENOTYPES, "AGE", model), "Y");
   }
 
   @Test

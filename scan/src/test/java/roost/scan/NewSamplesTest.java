@@ -298,8 +298,22 @@ class NewSamplesTest extends FitFixture {
     assertThatThrownBy(() -> scan(flags, model, Plan.SIMPLE))
         .hasMessageContaining("Y.weights is not as");
 
-    Files.write(weights, Arrays.copyOf(own, own.length - Long.BYTES));
+    Files.write(weights, Arrays.copyOf(own, own.length - 2 * Long.BYTES));
     assertThat(scan(flags, model, Plan.SIMPLE).table("")).as("as released").isEqualTo(plain);
+  }
+
+  @Test
+  void refusesTheWeightsOfAFitThatDiffersOnlyInThePhenotype() throws IOException {
+    double[] y = phenotypes.get("Y");
+    phenotypes.put("Y", each(i -> -y[i]));
+    byte[] other = fit("Y", Plan.SIMPLE).bytes("Y.weights");
+    phenotypes.put("Y", y);
+    PredictionList model = model();
+    Files.write(folder.resolve("Y.weights"), other);
+
+    assertRefused(
+        () -> scan("--pheno-name Y --region 2" + COVARIATES, model, Plan.SIMPLE),
+        "Y.weights is not as");
   }
 
   private static byte[] named(String id, byte[] text) {

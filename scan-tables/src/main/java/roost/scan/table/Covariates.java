@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
+import roost.scan.support.Indexes;
 
 /**
  * The covariates by row of the table, as columns of numbers without an intercept. A categorical one
@@ -209,13 +210,20 @@ public final class Covariates {
     return named.stream().map(Covariate::name).toList();
   }
 
-  /** Those, but for some, that explain more of some rows' values than chance would. */
-  public List<String> explaining(double[] values, int[] chosenRows, List<String> except) {
-    double mean = Arrays.stream(values).average().orElse(0);
-    double[] centred = Arrays.stream(values).map(value -> value - mean).toArray();
-    return named.stream()
-        .filter(covariate -> !except.contains(covariate.name()))
-        .filter(covariate -> Explained.of(covariate, chosenRows, centred).isClear())
+  /**
+   * Those that explain more of a model's predictions than chance would. A fit's own covariates
+   * explain none, so this needs no names, and finds a column that was replaced since.
+   *
+   * @param ownRows the row of each prediction, or {@link Table#NO_ROW}
+   */
+  public List<String> explaining(double[] predictions, int[] ownRows) {
+    int[] known =
+        Indexes.below(
+            ownRows.length, i -> ownRows[i] != Table.NO_ROW && !Double.isNaN(predictions[i]));
+    int[] knownRows = Arrays.stream(known).map(i -> ownRows[i]).toArray();
+    double[] values = Indexes.pick(predictions, known);
+    return named.parallelStream()
+        .filter(covariate -> Explained.of(covariate, knownRows, values).isClear())
         .map(Covariate::name)
         .toList();
   }

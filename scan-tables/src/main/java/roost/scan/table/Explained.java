@@ -1,32 +1,44 @@
 package roost.scan.table;
 
-import java.util.Arrays;
+import static roost.scan.table.Adjustment.dot;
+
+import roost.scan.support.Indexes;
 import roost.scan.table.Covariates.Covariate;
 
 /** The χ² of the regression of some values on one covariate. */
 record Explained(double chiSquare, int freedom) {
-  /** Chance gives such a normal deviate once in 10,000 times. */
-  private static final double CLEAR = 3.7;
+  /** Chance gives such a normal deviate once in 300,000 times. */
+  private static final double CLEAR = 4.5;
 
-  /** Takes values whose mean is 0, for rows that have the covariate. */
-  static Explained of(Covariate covariate, int[] rows, double[] values) {
-    double variance = Arrays.stream(values).map(value -> value * value).average().orElse(0);
-    double[] own = covariate.values().get(rows);
+  /** Among those of some rows that have the covariate. */
+  static Explained of(Covariate covariate, int[] rows, double[] given) {
+    double[] all = covariate.values().get(rows);
+    int[] present = Indexes.below(all.length, i -> !Double.isNaN(all[i]));
+    double[] own = Indexes.pick(all, present);
+    double[] values = centred(Indexes.pick(given, present));
+    double variance = dot(values, values) / values.length;
     return covariate.levels().isEmpty()
         ? byNumber(own, values, variance)
         : byLevels(own, covariate.levels().size(), values, variance);
   }
 
   private static Explained byNumber(double[] numbers, double[] values, double variance) {
-    double mean = Arrays.stream(numbers).map(number -> number - numbers[0]).average().orElse(0);
-    double products = 0;
-    double squares = 0;
-    for (int i = 0; i < values.length; i++) {
-      double centred = numbers[i] - numbers[0] - mean;
-      products += centred * values[i];
-      squares += centred * centred;
+    double[] own = centred(numbers);
+    double products = dot(own, values);
+    return new Explained(products * products / dot(own, own) / variance, 1);
+  }
+
+  /** In place. A constant becomes exactly 0. */
+  private static double[] centred(double[] values) {
+    double origin = values.length == 0 ? 0 : values[0];
+    double sum = 0;
+    for (double value : values) {
+      sum += value - origin;
     }
-    return new Explained(products * products / squares / variance, 1);
+    for (int i = 0; i < values.length; i++) {
+      values[i] = values[i] - origin - sum / values.length;
+    }
+    return values;
   }
 
   private static Explained byLevels(double[] levels, int count, double[] values, double variance) {

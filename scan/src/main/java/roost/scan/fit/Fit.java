@@ -77,8 +77,9 @@ public final class Fit {
     return (int) plan.calls().variants();
   }
 
-  /** Writes a phenotype's predictions as scans read them. */
-  void writePredictions(ContigSums sums, String phenotype, TaskContext context) throws IOException {
+  /** Writes a phenotype's predictions as scans read them. Returns those from all contigs. */
+  double[] writePredictions(ContigSums sums, String phenotype, TaskContext context)
+      throws IOException {
     int[] places = sorted(context).places();
     PredictionFile.Writer out =
         PredictionFile.Writer.ofModel(
@@ -98,6 +99,7 @@ public final class Fit {
       out.add(number, values);
     }
     out.finish(EffectScales.NONE);
+    return values;
   }
 
   /** The same as REGENIE does, with a space at each line's end. */

@@ -184,12 +184,7 @@ record FittedTable(
   }
 
   /** Refuses the predictions at a path if they were made for other values, or correct nothing. */
-  void check(
-      Table table,
-      Phenotype phenotype,
-      Samples given,
-      TaskContext.Builder<double[]> predictions,
-      String path)
+  void check(Table table, Phenotype phenotype, Samples given, double[] predictions, String path)
       throws IOException {
     FittedPhenotype fitted = phenotypes.get(phenotype.name());
     if (fitted != null) {
@@ -206,8 +201,8 @@ record FittedTable(
     }
     Verdict verdict =
         (fitted == null || edited)
-            ? Verdict.of(Agreement.of(values, predictions.build()).isBelowZero(), true)
-            : fitted.judge(values, predictions.build());
+            ? Verdict.of(Agreement.of(values, predictions).isBelowZero(), true)
+            : fitted.judge(values, predictions);
     if (verdict == Verdict.UNSURE) {
       throw Verdict.cannotTell(
           "phenotype %s was turned round or replaced".formatted(phenotype.name()),

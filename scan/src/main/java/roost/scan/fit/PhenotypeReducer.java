@@ -107,6 +107,7 @@ public final class PhenotypeReducer implements Reducer<Parcel, Bytes>, AutoClose
     private final Weights weights;
     private LevelOne.@Nullable Fitted fitted;
     private double response;
+    private double[] predictions = {};
     private final double[] takenByContig = new double[ContigSums.LINES];
 
     Stacking(int index) throws IOException {
@@ -147,7 +148,7 @@ public final class PhenotypeReducer implements Reducer<Parcel, Bytes>, AutoClose
         fitted = best;
         ContigSums sums = predict(best.weights());
         response = outcome.response(place -> sums.prediction(ContigSums.LINES, place));
-        fit.writePredictions(sums, phenotype.name(), context);
+        predictions = fit.writePredictions(sums, phenotype.name(), context);
         if (withText) {
           try (OutputStream out = context.create(fileName(PredictionList.MODELS_SUFFIX))) {
             fit.writeText(sums, out, context);
@@ -201,7 +202,7 @@ public final class PhenotypeReducer implements Reducer<Parcel, Bytes>, AutoClose
     }
 
     void finish() throws IOException {
-      weights.write(context.create(fileName(Weights.SUFFIX)), fit.model(context));
+      weights.write(context.create(fileName(Weights.SUFFIX)), fit.model(context), predictions);
       LevelOne.Fitted best = requireNonNull(fitted);
       new FitReport(
               index,

@@ -3,7 +3,6 @@ package roost.scan.fit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +15,6 @@ import roost.api.Emitter;
 import roost.api.Mapper;
 import roost.api.Split;
 import roost.api.TaskContext;
-import roost.scan.support.Indexes;
 import roost.scan.table.EffectScales;
 import roost.scan.table.LocoText;
 import roost.scan.table.Phenotype;
@@ -36,7 +34,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
   private static final int ENOUGH_TASKS = 100;
 
   /** One phenotype's predictions for the new samples. */
-  private record Additions(Model model, Scorer scorer, ContigSums sums) {
+  private record Additions(Model model, Scorer scorer, Weights weights, ContigSums sums) {
     /** The model's samples, and then the new ones. */
     List<String> samples(List<String> header, String path) throws IOException {
       if (!header.equals(model.samples().stream().map(PredictedSamples::asWord).toList())) {
@@ -112,7 +110,9 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
     }
     List<ContigSums> predicted = scorer.predict(weights, context);
     for (int phenotype = first; phenotype < end; phenotype++) {
-      Additions additions = new Additions(model, scorer, predicted.get(phenotype - first));
+      Additions additions =
+          new Additions(
+              model, scorer, weights.get(phenotype - first), predicted.get(phenotype - first));
       String own = list.beside(PredictionList.binaryName(list.phenotypes().get(phenotype)));
       if (Model.fileOrNull(context, own) == null) {
         convert(phenotype, additions);
@@ -128,6 +128,8 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
     if (own.digest() != additions.model().stamp()) {
       throw Model.changed(path);
     }
+    double[] whole = own.line(ContigSums.LINES, context);
+    additions.weights().requireOf(whole);
     List<String> names = additions.scorer().names();
     PredictionFile.Writer out =
         PredictionFile.Writer.temporary(
@@ -137,12 +139,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
       additions.complete(line, values);
       out.add(line, values);
     }
-    finish(
-        phenotype,
-        modelsSamples(additions.model()),
-        () -> own.line(ContigSums.LINES, context),
-        additions.scorer()::isPresent,
-        out);
+    finish(phenotype, modelsSamples(additions.model()), whole, additions.scorer()::isPresent, out);
   }
 
   private FittedTable.Samples modelsSamples(Model model) throws IOException {
@@ -195,7 +192,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
       IntPredicate present = additions == null ? _ -> true : additions.scorer()::isPresent;
       FittedTable.Samples fitted =
           additions == null ? samples(header, path) : modelsSamples(additions.model());
-      finish(phenotype, fitted, () -> ofHighest, present, out);
+      finish(phenotype, fitted, ofHighest, present, out);
     }
   }
 
@@ -203,7 +200,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
   private void finish(
       int place,
       FittedTable.Samples samples,
-      TaskContext.Builder<double[]> predictions,
+      double[] predictions,
       IntPredicate present,
       PredictionFile.Writer out)
       throws IOException {
@@ -221,27 +218,11 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
     BitSet usable = (BitSet) phenotype.get().usable().clone();
     usable.and(table.chosen());
     IntPredicate scanned = present.and(i -> rows[i] != Table.NO_ROW && usable.get(rows[i]));
-    out.noteAdded(addedCovariates(rows, scanned, predictions));
+    out.noteAdded(table.covariates().explaining(predictions, rows));
     Shrinkage shrinkage = fitted.shrinkages().get(name);
     out.finish(
         shrinkage == null
             ? EffectScales.NONE
             : shrinkage.scales(Kinship.of(context, list).ratio(name, samples.digest(), scanned)));
-  }
-
-  /**
-   * A fit's own covariates explain none of its predictions, which tells them from REGENIE's too.
-   */
-  private List<String> addedCovariates(
-      int[] rows, IntPredicate scanned, TaskContext.Builder<double[]> predictions)
-      throws IOException {
-    List<String> fitted = list.isModel() ? Model.of(context, list).covariates() : List.of();
-    if (fitted.containsAll(table.covariates().names())) {
-      return List.of();
-    }
-    double[] values = predictions.build();
-    int[] places = Indexes.below(rows.length, scanned.and(i -> !Double.isNaN(values[i])));
-    int[] own = Arrays.stream(places).map(i -> rows[i]).toArray();
-    return table.covariates().explaining(Indexes.pick(values, places), own, fitted);
   }
 }

@@ -10,6 +10,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import roost.api.BadInputException;
 import roost.api.Split;
 
 /**
@@ -22,6 +25,13 @@ final class Weights {
   private final int columns;
   private final float[][] ofVariants;
   private final float[][] ofCovariates;
+
+  /**
+   * Where they were read, and the digest of the predictions that their fit made, if they have it.
+   */
+  private String path = "";
+
+  private OptionalLong ofPredictions = OptionalLong.empty();
 
   Weights(int variants, int columns) {
     this.columns = columns;
@@ -58,7 +68,20 @@ final class Weights {
     return ofCovariates[fold][(contig - 1) * columns + column];
   }
 
-  void write(OutputStream file, Model model) throws IOException {
+  private static long digestOf(double[] predictions) {
+    return Arrays.stream(predictions)
+        .mapToLong(value -> Math.round(value * 1e4))
+        .reduce(0, (digest, value) -> 1_000_003 * digest + value);
+  }
+
+  /** Refuses another fit's or phenotype's. Takes the model's predictions from all contigs. */
+  void requireOf(double[] predictions) throws BadInputException {
+    if (ofPredictions.isPresent() && ofPredictions.getAsLong() != digestOf(predictions)) {
+      throw Model.changed(path);
+    }
+  }
+
+  void write(OutputStream file, Model model, double[] predictions) throws IOException {
     try (DataOutputStream out = Binary.to(file)) {
       out.writeLong(Model.MAGIC);
       for (int fold = 0; fold < FOLDS; fold++) {
@@ -66,6 +89,7 @@ final class Weights {
         Binary.writeFloats(ofCovariates[fold], out);
       }
       out.writeLong(model.stamp());
+      out.writeLong(digestOf(predictions));
     }
   }
 
@@ -80,11 +104,16 @@ final class Weights {
           throw Model.changed(file.path());
         }
       }
-      // Earlier releases wrote none.
+      // Earlier releases wrote only the stamp, or neither.
       byte[] stamp = in.readNBytes(Long.BYTES);
       if (stamp.length > 0
           && (stamp.length < Long.BYTES || ByteBuffer.wrap(stamp).getLong() != model.stamp())) {
         throw Model.changed(file.path());
+      }
+      byte[] digest = in.readNBytes(Long.BYTES);
+      if (digest.length == Long.BYTES) {
+        weights.path = file.path();
+        weights.ofPredictions = OptionalLong.of(ByteBuffer.wrap(digest).getLong());
       }
     } catch (EOFException _) {
       throw Model.changed(file.path());
