@@ -54,7 +54,7 @@ class ChangedTableTest extends FitFixture {
       deleteAll(".predictions");
       for (String name : List.of("Y.weights", "CASE.weights")) {
         byte[] stamped = Files.readAllBytes(folder.resolve(name));
-        Files.write(folder.resolve(name), Arrays.copyOf(stamped, stamped.length - Long.BYTES));
+        Files.write(folder.resolve(name), Arrays.copyOf(stamped, stamped.length - 2 * Long.BYTES));
       }
       int first = firstOfTheFit();
       OldDesign.rewrite(
