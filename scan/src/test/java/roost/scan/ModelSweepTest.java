@@ -1,14 +1,21 @@
 package roost.scan;
 
+import static java.util.stream.Collectors.flatMapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +110,47 @@ class ModelSweepTest {
     }
     assertThat(modelled.summary())
         .containsPattern("predictions go with " + (byBmi > 0 ? "BMI" : "ORIGIN"));
+  }
+
+  @Test
+  void soItIsForGenesOfBmisLoci() throws IOException {
+    PredictionList model = fit(new Random(4), 1, 1.5, 0, 0.8);
+    int[] loci = IntStream.concat(Arrays.stream(ofBmi), Arrays.stream(direct)).sorted().toArray();
+    List<String> sets = new ArrayList<>();
+    List<String> annotations = new ArrayList<>();
+    for (int locus : loci) {
+      int neighbour = locus ^ 1;
+      boolean isLone = Arrays.binarySearch(loci, neighbour) >= 0;
+      int contig = 1 + locus * ModelledCohort.CONTIGS / VARIANTS;
+      sets.add(
+          "%d %d %d v%d".formatted(locus, contig, locus + 1, locus)
+              + (isLone ? "" : ",v" + neighbour));
+      Stream.of(locus, neighbour)
+          .limit(isLone ? 1 : 2)
+          .forEach(j -> annotations.add("v%d %d LoF".formatted(j, locus)));
+    }
+    Files.write(folder.resolve("sets.txt"), sets);
+    Files.write(folder.resolve("anno.txt"), annotations);
+    Files.writeString(folder.resolve("masks.txt"), "M LoF");
+    MemoryJob job =
+        cohort.scan(PHENOTYPES, "AGE,BMI --sets sets.txt --aaf-bins 0.5 --build-mask sum", model);
+
+    for (String name : PHENOTYPES) {
+      List<List<String>> rows =
+          Scans.rows(job.table(name + "/")).stream().filter(row -> row.get(3).equals("M")).toList();
+      Map<Boolean, List<Double>> byTruth =
+          rows.stream()
+              .collect(
+                  partitioningBy(
+                      row -> Arrays.stream(direct).anyMatch(j -> row.get(2).equals("" + j)),
+                      flatMapping(
+                          row ->
+                              row.subList(11, 15).stream()
+                                  .map(p -> Math.log10(Double.parseDouble(p))),
+                          toList())));
+      assertThat(byTruth.get(false)).as(name).isNotEmpty().allMatch(log10P -> log10P > -3.5);
+      assertThat(byTruth.get(true)).as(name).anyMatch(log10P -> log10P < -8);
+    }
   }
 
   @Test

@@ -1,5 +1,8 @@
 package roost.scan.added;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.BitSet;
 
 /**
@@ -10,5 +13,18 @@ import java.util.BitSet;
 public record Added(BitSet columns, boolean levels) {
   public boolean isEmpty() {
     return columns.isEmpty() && !levels;
+  }
+
+  void write(DataOutput out) throws IOException {
+    byte[] bytes = columns.toByteArray();
+    out.writeInt(bytes.length);
+    out.write(bytes);
+    out.writeBoolean(levels);
+  }
+
+  static Added read(DataInput in) throws IOException {
+    byte[] bytes = new byte[in.readInt()];
+    in.readFully(bytes);
+    return new Added(BitSet.valueOf(bytes), in.readBoolean());
   }
 }

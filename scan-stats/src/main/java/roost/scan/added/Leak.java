@@ -5,6 +5,7 @@ import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import roost.scan.stats.LinearFit;
@@ -28,17 +29,7 @@ public final class Leak {
    * @param length of the offsets' projection on the added covariates, in residual deviations
    * @param narrowing the residuals' deviation with the offsets, over that without
    */
-  public record Figures(double trust, double length, double narrowing) {
-    public void write(DataOutput out) throws IOException {
-      out.writeDouble(trust);
-      out.writeDouble(length);
-      out.writeDouble(narrowing);
-    }
-
-    public static Figures read(DataInput in) throws IOException {
-      return new Figures(in.readDouble(), in.readDouble(), in.readDouble());
-    }
-  }
+  private record Figures(double trust, double length, double narrowing) {}
 
   private final Projection projection;
   private final Figures figures;
@@ -95,10 +86,24 @@ public final class Leak {
     return new Leak(projection, new Figures(trust, length, narrowing), store.add(bySlot));
   }
 
-  /** From what {@link #figures} and {@link #bySlot} gave. */
-  public static Leak of(
-      RawCovariates covariates, Added added, Figures figures, float[] bySlot, DoubleStore store)
+  public void write(DataOutput out) throws IOException {
+    projection.added.write(out);
+    out.writeDouble(figures.trust);
+    out.writeDouble(figures.length);
+    out.writeDouble(figures.narrowing);
+    ByteBuffer values = ByteBuffer.allocate((int) bytes(projection.design.slots()));
+    values.asFloatBuffer().put(bySlot(), 0, 2 * projection.design.slots());
+    out.write(values.array());
+  }
+
+  public static Leak read(RawCovariates covariates, DataInput in, DoubleStore store)
       throws IOException {
+    Added added = Added.read(in);
+    Figures figures = new Figures(in.readDouble(), in.readDouble(), in.readDouble());
+    float[] bySlot = new float[2 * covariates.design().slots()];
+    byte[] values = new byte[Float.BYTES * bySlot.length];
+    in.readFully(values);
+    ByteBuffer.wrap(values).asFloatBuffer().get(bySlot);
     int[] slots = Indexes.below(bySlot.length / 2, slot -> bySlot[2 * slot] > 0);
     double[] weights = Arrays.stream(slots).mapToDouble(slot -> bySlot[2 * slot]).toArray();
     return new Leak(new Projection(covariates, added, slots, weights), figures, store.add(bySlot));
@@ -109,12 +114,12 @@ public final class Leak {
     return 2L * Float.BYTES * slots;
   }
 
-  public Figures figures() {
-    return figures;
+  /** As much of some predictions as is to be their offsets. */
+  public double[] offsetsOf(double[] predictions) {
+    return Arrays.stream(predictions).map(value -> figures.trust * value).toArray();
   }
 
-  /** Not to be changed. */
-  public float[] bySlot() {
+  private float[] bySlot() {
     return bySlot.fetch(new DoubleStore.Buffer());
   }
 
@@ -140,6 +145,9 @@ public final class Leak {
 
     void add(float[] values, int slot, double times) {
       double weight = times * values[2 * slot];
+      if (weight == 0) {
+        return;
+      }
       projection.design.addRow(slot, weight, products);
       weights += weight;
       squares += times * weight;

@@ -18,6 +18,7 @@ final class Projection {
   /** A column is redundant if less than this share of its squares is new. */
   private static final double REDUNDANT = 1e-12;
 
+  final Added added;
   final Design design;
   final Equations equations;
 
@@ -27,7 +28,6 @@ final class Projection {
   final double[] ofEveryone;
 
   private final int slopes;
-  private final boolean addsLevels;
 
   /** The other covariates, whitened and orthonormal. */
   private final List<double[]> others = new ArrayList<>();
@@ -35,7 +35,7 @@ final class Projection {
   Projection(RawCovariates covariates, Added added, int[] slots, double[] weights) {
     design = covariates.design();
     slopes = design.layout().slopes();
-    addsLevels = added.levels();
+    this.added = added;
     double[] sums = Layout.allocate(design.layout().sampleSums());
     new NarrowSums(design).sumWeights(slots, weights, sums);
     equations = new Equations(design);
@@ -64,7 +64,7 @@ final class Projection {
 
   private double[] beyondOthers(double[] whitened) {
     double[] left = whitened.clone();
-    if (!addsLevels) {
+    if (!added.levels()) {
       Arrays.fill(left, slopes, left.length, 0);
     }
     others.forEach(other -> Vectors.addScaled(left, -Vectors.dot(other, left), other));

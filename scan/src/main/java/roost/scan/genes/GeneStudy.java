@@ -172,6 +172,11 @@ public final class GeneStudy {
     return frame.equals(plain) || frame.equals(batched);
   }
 
+  /** By the study's slots. */
+  RawCovariates covariates() {
+    return plain.covariates;
+  }
+
   SampleLists lists() {
     return plain.covariates.lists();
   }

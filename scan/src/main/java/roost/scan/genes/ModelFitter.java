@@ -11,11 +11,14 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
+import roost.scan.added.Added;
+import roost.scan.added.Leak;
 import roost.scan.fit.Binary;
 import roost.scan.rows.Budget;
 import roost.scan.rows.Slots;
 import roost.scan.stats.RawCovariates;
 import roost.scan.sums.SampleLists;
+import roost.scan.support.DoubleStore;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Predictions;
 import roost.scan.table.Table;
@@ -109,7 +112,7 @@ public final class ModelFitter {
         bound.set(share[first + i], some.get(i).boundToBatch);
       }
       for (int line : lines) {
-        List<Fitted> fitted = fit(some, line, context);
+        List<OfLine> fitted = fit(some, line, context);
         for (int i = 0; i < fitted.size(); i++) {
           fitted.get(i).write(files[first + i]);
           files[first + i].flush();
@@ -119,12 +122,23 @@ public final class ModelFitter {
     return bound;
   }
 
-  private static List<Fitted> fit(List<Fitting> some, int line, TaskContext context)
+  private static List<OfLine> fit(List<Fitting> some, int line, TaskContext context)
       throws IOException {
     try {
       return some.parallelStream().map(each -> each.fit(line, context)).toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    }
+  }
+
+  /** What {@link NullFits} reads for one line. */
+  private record OfLine(Fitted model, @Nullable Leak leak) {
+    void write(DataOutput out) throws IOException {
+      model.write(out);
+      out.writeBoolean(leak != null);
+      if (leak != null) {
+        leak.write(out);
+      }
     }
   }
 
@@ -201,14 +215,37 @@ public final class ModelFitter {
       return perfect ? 1 : spread;
     }
 
-    Fitted fit(int line, TaskContext context) {
+    OfLine fit(int line, TaskContext context) {
       Predictions predictions = phenotype.predictions();
       context.progress();
       if (predictions == null) {
-        return withStrata(unpredicted);
+        return new OfLine(withStrata(unpredicted), null);
       }
-      Fitted plainFit = plainFit(predictions.of(rows, line, context));
-      return withStrata(boundToBatch ? plainFit : adjusted(plainFit));
+      double[] whole = predictions.of(rows, line, context);
+      Leak leak = leakOf(whole, context);
+      Fitted plainFit = plainFit(leak == null ? whole : leak.offsetsOf(whole));
+      return new OfLine(withStrata(boundToBatch ? plainFit : adjusted(plainFit)), leak);
+    }
+
+    private @Nullable Leak leakOf(double[] predictions, TaskContext context) {
+      Added added = slots.addedFor(phenotype);
+      if (added.isEmpty()) {
+        return null;
+      }
+      double[] values = valuesWith(null);
+      Leak.Plain without =
+          linear
+              ? Leak.Plain.ofResiduals(usable, values)
+              : new Leak.Plain(
+                  usable,
+                  Regressions.weightsOf(false, values),
+                  Arrays.stream(values).map(Odds::residual).toArray());
+      try {
+        DoubleStore onHeap = new DoubleStore(context.workFolder(), Long.MAX_VALUE);
+        return Leak.of(covariates, added, without, predictions, onHeap);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     private Fitted withStrata(Fitted model) {

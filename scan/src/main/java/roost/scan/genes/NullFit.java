@@ -9,11 +9,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import roost.scan.added.Leak;
 import roost.scan.stats.Equations;
 import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Trait;
 import roost.scan.stats.Vectors;
-import roost.scan.sums.Design;
 import roost.scan.tails.Shape;
 
 /** One phenotype's model without genotypes, on all of its samples or a gene's. Thread-safe. */
@@ -43,6 +43,9 @@ final class NullFit {
   /** Null for a disease, and if Student's P is to stand in every row. */
   final @Nullable Shape shape;
 
+  /** By the study's slots. Null unless the scan has added covariates to its model's. */
+  final @Nullable Leak leak;
+
   private final GeneStudy study;
   private final RawCovariates covariates;
   private final boolean predicted;
@@ -63,7 +66,9 @@ final class NullFit {
       Frame frame,
       Fitted fitted,
       @Nullable Shape shape,
+      @Nullable Leak leak,
       long cacheBytes) {
+    this.leak = leak;
     this.shape = shape;
     this.frame = frame;
     this.study = study;
@@ -91,7 +96,7 @@ final class NullFit {
         Fitted.adjusted(linear, unit, lostRank, finer, finer.valuesFrom(frame, fetched));
     Shape own =
         shape == null ? null : fitted.with(finer.bytesFrom(frame, shape.strata())).shape(finer);
-    return new Model(new NullFit(study, index, finer, fitted, own, 0), fitted.values());
+    return new Model(new NullFit(study, index, finer, fitted, own, leak, 0), fitted.values());
   }
 
   /** The fit on a gene's samples. For a disease it is one step towards that, which mostly does. */
@@ -192,12 +197,7 @@ final class NullFit {
 
   /** Adds a multiple of a slot's covariates and level to a vector of those equations. */
   void addRow(int slot, double times, double[] vector) {
-    Design design = covariates.design();
-    int slopes = design.layout().slopes();
-    vector[slopes + design.level(slot)] += times;
-    for (int j = 0; j < slopes; j++) {
-      vector[j] += times * design.covariate(slot, j);
-    }
+    covariates.design().addRow(slot, times, vector);
   }
 
   /** Which of them a machine has kept changes no result. */

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 import roost.api.Split;
 import roost.api.TaskContext;
+import roost.scan.added.Leak;
 import roost.scan.rows.Budget;
 import roost.scan.support.DoubleStore;
 import roost.scan.tails.Shape;
@@ -51,13 +52,13 @@ final class NullFits {
       byte[] written = new byte[Math.toIntExact(file.fileSize() / study.models())];
       file.read((long) number * written.length, written, 0, written.length);
       Frame frame = study.frameOf(index);
-      Fitted fitted =
-          Fitted.read(
-              frame.covariates.design(), new DataInputStream(new ByteArrayInputStream(written)));
+      DataInputStream in = new DataInputStream(new ByteArrayInputStream(written));
+      Fitted fitted = Fitted.read(frame.covariates.design(), in);
+      Leak leak = in.readBoolean() ? Leak.read(study.covariates(), in, store) : null;
       Shape shape = fitted.shape(frame);
       shape = shape == null ? null : shape.movedTo(store);
       return new Stored(
-          new NullFit(study, index, frame, fitted, shape, room / 4 / fits.length()),
+          new NullFit(study, index, frame, fitted, shape, leak, room / 4 / fits.length()),
           store.add(fitted.values()));
     }
 

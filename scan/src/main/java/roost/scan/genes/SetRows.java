@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import roost.scan.added.Leak;
 import roost.scan.genes.Columns.Tested;
 import roost.scan.genes.GroupSums.Score;
 import roost.scan.stats.Result;
@@ -36,6 +37,7 @@ final class SetRows {
   private final SetTester tester;
   private final @Nullable Column[] columns;
   private final Map<List<Object>, RowResult> results = new HashMap<>();
+  private final Leak.@Nullable Among leak;
   private final BitSet burdens = new BitSet();
 
   /**
@@ -47,6 +49,14 @@ final class SetRows {
     this.scores = scores;
     this.tester = tester;
     gene = subject.gene();
+    NullFit fit = subject.model();
+    if (fit.leak == null) {
+      leak = null;
+    } else {
+      BitSet called = new BitSet();
+      fit.bitsOf(gene).stream().forEach(slot -> called.set(fit.frame.studySlotOf(slot)));
+      leak = fit.leak.among(called);
+    }
     columns = new Column[scores.size()];
     gene.rows().forEach(row -> burdens.set(row.burden()));
   }
@@ -91,10 +101,25 @@ final class SetRows {
 
   private Column column(int place) {
     if (columns[place] == null) {
-      Tested tested = model.test(place, burdens.get(place));
+      Tested tested = withoutLeak(place, model.test(place, burdens.get(place)));
       columns[place] = new Column(tested, Cauchy.cotangentOf(tested.result().log10P()));
     }
     return requireNonNull(columns[place]);
+  }
+
+  /** Even a column that is far from significant counts in SKAT. */
+  private Tested withoutLeak(int place, Tested tested) {
+    if (leak == null || tested.outcome() != Outcome.TESTED) {
+      return tested;
+    }
+    Frame frame = subject.model().frame;
+    gene.forCarriers(
+        gene.columns().get(place),
+        (carrier, copies) -> leak.add(frame.studySlotOf(gene.slots()[carrier]), copies));
+    double share = leak.shareOf(tested.score() / Math.sqrt(tested.variance()));
+    tested.result().weaken(share);
+    return new Tested(
+        Outcome.TESTED, tested.result(), share * tested.score(), tested.variance(), tested.kept());
   }
 
   private double acatV(int[] live) {

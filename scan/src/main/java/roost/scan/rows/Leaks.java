@@ -65,7 +65,7 @@ final class Leaks {
     try {
       Leak leak = Leak.of(study.covariates(), study.added(index), plain, own, store);
       byPhenotype.put(index, leak);
-      return Arrays.stream(byRow).map(value -> value * leak.figures().trust()).toArray();
+      return leak.offsetsOf(byRow);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
