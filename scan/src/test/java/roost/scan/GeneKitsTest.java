@@ -211,6 +211,9 @@ class GeneKitsTest extends ScanFixture {
     save("Y.loco", 2, List.of("FID_IID " + names, "1 " + offsets)::get);
     flags = "--pheno-name Y --sets sets.txt --aaf-bins 0.01 --loco";
     String found = run(Plan.SIMPLE).table("");
+    // SITE would take up the rest, but the scan distrusts predictions that a covariate explains.
+    String even = each(0, SAMPLES, i -> Double.toString(Math.sin(i)), " ");
+    save("Y.loco", 2, List.of("FID_IID " + names, "1 " + even)::get);
     flags += " --covar-name SITE";
     assertAlike(found, run(Plan.SIMPLE).table(""), true);
   }
