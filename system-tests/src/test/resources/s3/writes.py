@@ -18,6 +18,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import zlib
+from xml.etree import ElementTree
 
 from boto3.s3.transfer import TransferConfig
 from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
@@ -130,7 +131,7 @@ def superseded():
 
 
 def held_up():
-    """A first try without a number ends late, on a connection that stays open. Prints the keys that are left."""
+    """A first try without a number ends late, on a connection that stays open."""
     url, method, _, headers = signed("DELETE", "held-up")
     url = urllib.parse.urlsplit(url)
     with socket.create_connection((url.hostname, url.port)) as connection:
@@ -139,7 +140,50 @@ def held_up():
         s3.put_object(**at("held-up"), Body=b"new")
         connection.sendall(b"\r\n")
         connection.makefile().readline()
-    print(listed(Prefix="ann/held-up"))
+    assert read("held-up") == b"new"
+
+
+def held_up_whole(name, *repeat_through):
+    """A first try without a number arrives only after its repeat and a put. Prints the keys that are left."""
+    late = signed("DELETE", name)
+    time.sleep(1)  # A signature's date has whole seconds.
+    if repeat_through:
+        os.environ["AWS_ENDPOINT_URL"] = repeat_through[0]
+    repeater = connect()
+    repeater.delete_object(**at(name))
+    repeater.put_object(**at(name), Body=b"new")
+    http(*late)
+    print(listed(Prefix="ann/" + name))
+
+
+def guests():
+    roost("credential", "guest", "guest.conf")
+    keys = dict(re.findall(r"export (\w+)='(.*)'", roost("s3", "env", "--write", "--conf", "guest.conf")))
+    guest = connect(aws_access_key_id=keys["AWS_ACCESS_KEY_ID"], aws_secret_access_key=keys["AWS_SECRET_ACCESS_KEY"])
+    for name in "guests/hers", "unseen/":
+        s3.put_object(**at(name))
+    roost("share", "/ann/guests", "--read", "guest")
+    assert refusal(guest.put_object, **at("guests/hers")).startswith("AccessDenied")
+    roost("share", "/ann/guests", "--write", "guest")
+    for name in "guests/hers", "", "guests/":
+        guest.put_object(**at(name))
+    for folder in "unseen/", "missing/":
+        assert refusal(guest.put_object, **at(folder)).startswith("AccessDenied")
+
+
+def slow_copy(*workers):
+    """The copy can't go on until its answer has begun."""
+    s3.put_object(**at("slow/from"), Body=noise(1 << 20))
+    request = signed("PUT", "slow/to", headers={"x-amz-copy-source": "/roost/ann/slow/from"})
+    try:
+        for worker in workers:
+            os.kill(int(worker), signal.SIGSTOP)
+        answer = urllib.request.urlopen(urllib.request.Request(request[0], b"", request[3], method="PUT"))
+    finally:
+        for worker in workers:
+            os.kill(int(worker), signal.SIGCONT)
+    assert ElementTree.fromstring(answer.read()).tag.endswith("CopyObjectResult")
+    assert read("slow/to") == noise(1 << 20)
 
 
 def folder_locks():

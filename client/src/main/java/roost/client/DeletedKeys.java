@@ -2,9 +2,10 @@ package roost.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import roost.wire.proto.Removed;
-import roost.wire.proto.RemovedPart;
 
 /** S3 clients remove a folder key by key. This finds the removals that were one such deletion. */
 final class DeletedKeys {
@@ -14,35 +15,48 @@ final class DeletedKeys {
   private DeletedKeys() {}
 
   /**
-   * The latest first, so that each folder comes before what was in it. None if the folder last went
-   * in another way.
+   * The latest first, so that each folder comes before what was in it. None if something else has
+   * gone from the folder's own path since the last key.
    *
-   * @param listed the trash's listing of the folder
+   * @param all the trash's listing of the folder, with what it hides from users
    */
-  static List<RemovedPart> lastOf(String folder, List<Removed> listed) {
-    int last = listed.size() - 1;
-    for (int i = 0; i < listed.size(); i++) {
-      last = listed.get(i).getPart().getPath().equals(folder) ? i : last;
+  static List<Removed> lastOf(String folder, List<Removed> all) {
+    int last = all.size() - 1;
+    while (last >= 0 && !isKeyIn(folder, all.get(last))) {
+      if (isAt(folder, all.get(last)) && !all.get(last).getUnlisted()) {
+        return List.of();
+      }
+      last--;
     }
-    if (last < 0 || !listed.get(last).getByKey()) {
+    if (last < 0) {
       return List.of();
     }
-    Removed later = listed.get(last);
-    List<RemovedPart> parts = new ArrayList<>(List.of(later.getPart()));
-    if (!later.getFolder() && later.getPart().getPath().equals(folder)) {
-      return List.of();
-    }
-    for (int i = last - 1; i >= 0; i--) {
-      Removed each = listed.get(i);
-      if (each.getPart().getPath().equals(folder)
+    Removed later = all.get(last);
+    List<Removed> keys = new ArrayList<>();
+    Set<String> files = new HashSet<>();
+    for (int i = last; i >= 0; i--) {
+      Removed each = all.get(i);
+      if ((i < last && isAt(folder, each))
           || later.getRemovedMillis() - each.getRemovedMillis() > LONGEST_PAUSE.toMillis()) {
         break;
       }
       if (each.getByKey() && each.getRemovedBy().equals(later.getRemovedBy())) {
-        parts.add(each.getPart());
         later = each;
+        if (!each.getUnlisted() && (each.getFolder() || files.add(each.getPart().getPath()))) {
+          keys.add(each);
+        }
       }
     }
-    return parts;
+    return keys;
+  }
+
+  private static boolean isKeyIn(String folder, Removed removed) {
+    return removed.getByKey()
+        && !removed.getUnlisted()
+        && (removed.getFolder() || !isAt(folder, removed));
+  }
+
+  private static boolean isAt(String folder, Removed removed) {
+    return removed.getPart().getPath().equals(folder);
   }
 }

@@ -95,11 +95,11 @@ public final class Trash {
    */
   public void restoreLatest(String path, String to) throws IOException {
     String folder = RoostPaths.normalize(path);
-    List<Removed> listed = new ArrayList<>();
-    list(folder, listed::add);
-    List<RemovedPart> keys = DeletedKeys.lastOf(folder, listed);
+    List<Removed> all = new ArrayList<>();
+    listAll(folder, all::add);
+    List<Removed> keys = DeletedKeys.lastOf(folder, all);
     if (!keys.isEmpty()) {
-      restoreAll(keys, folder, RoostPaths.normalize(to));
+      new KeyRestore(meta, folder, RoostPaths.normalize(to)).run(keys);
       return;
     }
     Restore.Builder restore = Restore.newBuilder().setTo(RoostPaths.normalize(to)).setOrLater(true);
@@ -111,28 +111,6 @@ public final class Trash {
       } catch (RoostException e) {
         if (e.code() != ErrorCode.NOT_FOUND) {
           throw e;
-        }
-      }
-    }
-  }
-
-  private void restoreAll(List<RemovedPart> parts, String folder, String to) throws IOException {
-    boolean changed = false;
-    for (RemovedPart part : parts) {
-      try {
-        restore(
-            part,
-            part.getPath().equals(folder)
-                ? to
-                : RoostPaths.child(to, RoostPaths.below(folder, part.getPath())));
-        changed = true;
-      } catch (RoostException e) {
-        if (!changed) {
-          throw e;
-        }
-        // A key that was deleted twice is back already.
-        if (e.code() != ErrorCode.ALREADY_EXISTS) {
-          throw unfinished(folder, "restored", e);
         }
       }
     }
@@ -195,11 +173,16 @@ public final class Trash {
   }
 
   /** The other codes promise that nothing changed. */
-  private static RoostException unfinished(String path, String done, RoostException cause) {
+  static RoostException unfinished(String path, String done, RoostException cause) {
     boolean refused = cause.code() == ErrorCode.DENIED || cause.code() == ErrorCode.INVALID;
     return new RoostException(
         refused ? ErrorCode.INTERNAL : ErrorCode.OUTCOME_UNKNOWN,
-        "Only a part of %s is known to be %s. %s".formatted(path, done, cause.getMessage()),
+        "Only a part of %s is known to be %s. %s".formatted(path, done, reasonOf(cause)),
         cause);
+  }
+
+  /** For the refusal of one step among others that have changed something. */
+  static String reasonOf(RoostException refusal) {
+    return String.valueOf(refusal.getMessage()).replaceAll(" Nothing was changed\\.?", "");
   }
 }

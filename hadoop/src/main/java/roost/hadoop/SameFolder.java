@@ -60,9 +60,9 @@ record SameFolder(RoostClient client, String path, Entry first) implements Asker
     }
   }
 
-  /** A folder that S3 implied comes and goes with its objects. The trash tells how it went. */
+  /** A folder without a key goes with its last object. The trash tells how it went. */
   private boolean wentOnlyWithItsLastObject() throws IOException {
-    if (first.getKind() != FolderKind.IMPLIED) {
+    if (first.getKind() == FolderKind.MARKED) {
       return false;
     }
     long came = Math.max(first.getSavedMillis(), first.getMovedMillis());

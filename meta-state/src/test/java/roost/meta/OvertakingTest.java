@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import roost.wire.Frames;
 import roost.wire.JobTrust;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Command;
@@ -234,6 +235,22 @@ class OvertakingTest {
     log.put("/d/new");
 
     assertThat(log.apply(slow).getOvertaken()).isTrue();
+  }
+
+  @Test
+  void aGuestsRepeatOfAnObjectHoldsBackItsOwnersDelete() throws IOException {
+    NamedFile object = log.file("/ann/key", 5);
+    log.run(by("ann", createFiles(object)));
+    log.run(by("ann", share("/ann", it -> it.addRead("bob").addWrite("bob"))));
+    Command late = heldUp(by("ann", toTrash("/ann/key")));
+    ChangeObject.Builder repeat = ChangeObject.newBuilder().setPath("/ann/key");
+    repeat.getDescribeBuilder().setFirst(Frames.firstExtent(object.getData())).getFactsBuilder();
+    log.run(by("bob", Command.newBuilder().setChangeObject(repeat)));
+
+    assertThat(log.apply(late).getOvertaken()).isTrue();
+    repeat.getDescribeBuilder().getFactsBuilder().putHeaders("content-type", "other");
+    assertThatThrownBy(() -> log.run(by("bob", Command.newBuilder().setChangeObject(repeat))))
+        .hasMessageContaining("belongs to ann");
   }
 
   private Command heldUp(Command.Builder command) {

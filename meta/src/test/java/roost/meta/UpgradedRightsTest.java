@@ -19,8 +19,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.meta.namespace.Rights;
+import roost.meta.namespace.TrashListing;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
+import roost.wire.proto.Removed;
+import roost.wire.proto.RemovedRequest;
 
 /** No upgrade hands one analyst another's files. */
 class UpgradedRightsTest {
@@ -84,6 +88,29 @@ class UpgradedRightsTest {
     latest.getRestoreBuilder().setOrLater(true);
     any.run(latest);
     assertThat(any.paths()).contains("/table/part");
+  }
+
+  @Test
+  void butNotOverASnapshotOrAFolderOfSnapshots() throws IOException {
+    TestLog any = TestLog.withBlock();
+    any.put("/cohort/draft");
+    any.countAll();
+    any.run(snapshot("/cohort", "/freezes/paper"));
+    any.run(toTrash("/freezes/paper"));
+    any.put("/cohort/final");
+    any.run(snapshot("/cohort", "/freezes/paper"));
+    Command.Builder byHadoop = toTrash("/freezes");
+    byHadoop.getRemoveBuilder().setUnlistedIfNoFiles(true);
+    any.run(byHadoop);
+
+    RemovedRequest all = RemovedRequest.newBuilder().setPath("/").build();
+    assertThat(TrashListing.page(any.store, all, Rights.of(any.store, "admin")).getRemovedList())
+        .hasSize(2)
+        .noneMatch(Removed::getUnlisted);
+    Command.Builder latest = by("admin", restore(any.trash("/").getFirst(), "/paper"));
+    latest.getRestoreBuilder().setOrLater(true);
+    any.run(latest);
+    assertThat(any.link("/paper/final").hasFile()).isTrue();
   }
 
   @Test

@@ -48,6 +48,18 @@ record Call(
     return entry == null || entry.getFolder() ? null : entry;
   }
 
+  /** Null unless a file or a folder's own object has this key. */
+  @Nullable Entry objectAt(String key) throws IOException {
+    try {
+      return Stored.find(key, namespace(), false).getEntry();
+    } catch (IOException e) {
+      if (Refusal.of(e).code == Code.NoSuchKey) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
   /** The path of the file that the request would write. */
   String newPath() throws Refusal {
     return pathOf(target.key());

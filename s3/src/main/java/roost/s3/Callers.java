@@ -23,6 +23,7 @@ final class Callers implements AutoCloseable {
   private final @Nullable String node;
   private final Map<String, RoostClient> clients = new ConcurrentHashMap<>();
   private final Repeats repeats = new Repeats();
+  private final Successions successions = new Successions();
 
   Callers(ClientConfig config, @Nullable String node) {
     this.config = config;
@@ -63,7 +64,17 @@ final class Callers implements AutoCloseable {
         clientOf(caller),
         writes,
         signer,
-        new Line(request, response, repeats.note(caller.identity(), headers)));
+        new Line(
+            request,
+            response,
+            repeats.note(caller.identity(), headers),
+            successions.new Place(caller.identity(), request, signature.sentAt()),
+            savesObject(request.getMethod(), target) ? target.key() : ""));
+  }
+
+  /** An upload's start and its parts change nothing at the key. */
+  private static boolean savesObject(String method, Target target) {
+    return method.equals(target.has(Multipart.ID) ? "POST" : "PUT");
   }
 
   /** The endpoint's own. */

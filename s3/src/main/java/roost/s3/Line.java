@@ -23,9 +23,19 @@ final class Line implements Asker {
   private final Request request;
   private final Response response;
   private final BooleanSupplier repeated;
+  private final Successions.Place place;
+  private final String savedKey;
   private boolean tookNextRequest;
 
-  Line(Request request, Response response, BooleanSupplier repeated) {
+  /** The key is empty unless the request saves an object. */
+  Line(
+      Request request,
+      Response response,
+      BooleanSupplier repeated,
+      Successions.Place place,
+      String savedKey) {
+    this.place = place;
+    this.savedKey = savedKey;
     this.repeated = repeated;
     this.request = request;
     this.response = response;
@@ -35,19 +45,43 @@ final class Line implements Asker {
 
   /** Drops what is left of the request's body. */
   @Override
-  public synchronized void requireWaiting() throws RoostException {
+  public void requireWaiting() throws RoostException {
+    requireWaiting(savedKey);
+  }
+
+  /** For one of the keys that the request deletes. */
+  Asker about(String key) {
+    return () -> requireWaiting(key);
+  }
+
+  void noteSaved() {
+    noteDone(savedKey);
+  }
+
+  void noteDone(String key) {
+    if (!key.isEmpty()) {
+      place.noteDone(key);
+    }
+  }
+
+  private synchronized void requireWaiting(String key) throws RoostException {
     if (hasHungUp()) {
       throw new RoostException(ErrorCode.FENCED, "The client closed its connection");
     }
     if (repeated.getAsBoolean()) {
       throw new RoostException(ErrorCode.FENCED, "The client has sent this request again");
     }
+    if (!key.isEmpty() && place.isOutdated(key)) {
+      throw new RoostException(
+          ErrorCode.FENCED,
+          "A later request from the same machine has changed this key. Sign this one anew");
+    }
     warnOfLostRequests();
   }
 
   /** A client that sends ahead learns from the closed connection to send those requests again. */
   synchronized void warnOfLostRequests() {
-    if (tookNextRequest) {
+    if (tookNextRequest && !response.isCommitted()) {
       response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
     }
   }

@@ -67,7 +67,7 @@ record Multipart(Saver saver) {
 
   Xml copyPart(Call call) throws IOException {
     Algorithm checksum = algorithmOf(parts(call, 0, 0).getUpload());
-    Entry part = CopySource.of(call).read(checksum, saver.turns(), bytes -> savePart(call, bytes));
+    Entry part = CopySource.of(call).copy(checksum, saver.turns(), bytes -> savePart(call, bytes));
     return ObjectPut.copied("CopyPartResult", part);
   }
 
@@ -102,6 +102,14 @@ record Multipart(Saver saver) {
         throw e;
       }
       call.client().requireCopies(call.namespace().statFile(file.getPath()));
+      try {
+        // Only a logged change holds back a late delete.
+        Saver.describe(call, file, Describe.newBuilder().setRepeatMd5(choice.md5()));
+      } catch (RoostException refusal) {
+        if (!Saver.isUnloggedRepeat(call, refusal)) {
+          throw Saver.unlessDeleted(refusal, file.getPath());
+        }
+      }
     }
     Xml xml = about("CompleteMultipartUploadResult", call).add("ETag", Stored.etag(file));
     xml.add("Location", Target.encodePath(call.target().path()));

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpDateTime;
 import org.eclipse.jetty.http.HttpFields;
 import roost.s3.Refusal.Code;
-import roost.wire.Frames;
+import roost.wire.Asker;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Empty;
 import roost.wire.proto.Entry;
@@ -84,25 +84,31 @@ final class ObjectDelete {
     }
     Empty empty = Empty.getDefaultInstance();
     ChangeObject.Builder change = ChangeObject.newBuilder();
+    Asker asker =
+        call.line()
+            .about(key)
+            .onlyIf(
+                () -> {
+                  Entry file =
+                      Stream.of(TAG, SIZE, TIME).anyMatch(conditions::contains)
+                          ? call.objectAt(key)
+                          : null;
+                  if (file != null && !meets(file, conditions)) {
+                    throw Replacement.unmet("/" + key);
+                  }
+                });
     try {
-      if (Stream.of(TAG, SIZE, TIME).anyMatch(conditions::contains)) {
-        Entry file = Stored.find(key, call.namespace(), false).getEntry();
-        if (!meets(file, conditions)) {
-          throw Replacement.unmet("/" + key);
-        }
-        if (!key.endsWith("/")) {
-          change.setOnlyIf(Frames.firstExtent(file.getData()));
-        }
-      }
+      // Even if nothing is there, since only a logged change holds back a late put.
       call.change(
           "/" + path,
-          key.endsWith("/") ? change.setUnmarkFolder(empty) : change.setDeleteFile(empty));
+          key.endsWith("/") ? change.setUnmarkFolder(empty) : change.setDeleteFile(empty),
+          asker);
     } catch (IOException e) {
-      Code code = Refusal.of(e).code;
-      if (code != Code.NoSuchKey) {
-        throw code == Code.KeyAlreadyExists ? Replacement.unmet("/" + key) : e;
+      if (Refusal.of(e).code != Code.NoSuchKey) {
+        throw e;
       }
     }
+    call.line().noteDone(key);
   }
 
   private static boolean meets(Entry file, HttpFields conditions) {

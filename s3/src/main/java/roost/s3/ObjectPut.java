@@ -3,11 +3,12 @@ package roost.s3;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import roost.s3.Refusal.Code;
+import roost.wire.RoostException;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Empty;
 import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.ObjectFacts;
 
 /** Answers PutObject and CopyObject. A key that ends with a slash is a folder. */
@@ -37,7 +38,7 @@ record ObjectPut(Saver saver) {
       Algorithm asked = Algorithm.named(call.header(Algorithm.NAME_HEADER));
       Algorithm checksum =
           asked != null ? asked : Algorithm.among(before.getChecksumsMap().keySet());
-      copy = source.read(checksum, saver.turns(), bytes -> save(call, bytes, facts));
+      copy = source.copy(checksum, saver.turns(), bytes -> save(call, bytes, facts));
     } else if (replaces) {
       Replacement.requireMet(call, source::file);
       copy = Saver.withHeaders(call, source.file(), facts.getHeadersMap());
@@ -64,19 +65,27 @@ record ObjectPut(Saver saver) {
       throw new Refusal(
           Code.InvalidArgument, "A key that ends with a slash is a folder, and can have no bytes");
     }
-    call.change(
-        Call.pathOf(Stored.withoutSlash(key)),
-        ChangeObject.newBuilder().setMarkFolder(Empty.getDefaultInstance()),
-        call.line().onlyIf(() -> Replacement.requireMet(call, () -> folderObject(call, key))));
+    String path = Call.pathOf(Stored.withoutSlash(key));
+    try {
+      call.change(
+          path,
+          ChangeObject.newBuilder().setMarkFolder(Empty.getDefaultInstance()),
+          call.line().onlyIf(() -> Replacement.requireMet(call, () -> call.objectAt(key))));
+    } catch (RoostException e) {
+      // pyarrow asks for every folder above the one that it writes to.
+      if (e.code() != ErrorCode.DENIED || !seesFolder(call, path)) {
+        throw e;
+      }
+    }
     return Stored.emptyFolder(key);
   }
 
-  private static @Nullable Entry folderObject(Call call, String key) throws IOException {
+  private static boolean seesFolder(Call call, String path) throws IOException {
     try {
-      return Stored.find(key, call.namespace(), false).getEntry();
-    } catch (IOException e) {
-      if (Refusal.of(e).code == Code.NoSuchKey) {
-        return null;
+      return call.namespace().look(path).getEntry().getFolder();
+    } catch (RoostException e) {
+      if (e.code() == ErrorCode.DENIED || e.code() == ErrorCode.NOT_FOUND) {
+        return false;
       }
       throw e;
     }

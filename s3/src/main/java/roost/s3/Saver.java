@@ -9,8 +9,10 @@ import roost.client.write.Description;
 import roost.s3.Refusal.Code;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.methods.UpgradeMethods;
 import roost.wire.proto.ChangeObject;
 import roost.wire.proto.Describe;
+import roost.wire.proto.Empty;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
@@ -24,6 +26,8 @@ import roost.wire.proto.StatReply;
  * repeat of the same bytes succeeds there, unless the endpoint may overwrite. Thread-safe.
  */
 record Saver(boolean overwrites, Turns turns, Md5s md5s) {
+  private static final int ALL_REPEATS_LOGGED_SINCE_FORMAT = 8;
+
   /** Whether a stored file of the right size has the bytes that a client sent. */
   interface Sameness {
     boolean of(StatReply stored) throws IOException;
@@ -131,12 +135,22 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
       // Even with the same headers, since only a logged change holds back a late delete.
       return withHeaders(call, file, facts.getHeadersMap());
     } catch (RoostException e) {
-      if (e.code() == ErrorCode.DENIED
-          && file.getData().getFacts().getHeadersMap().equals(facts.getHeadersMap())) {
-        return file; // It is another's, and just as the client wants it.
+      if (file.getData().getFacts().getHeadersMap().equals(facts.getHeadersMap())
+          && isUnloggedRepeat(call, e)) {
+        return file;
       }
       throw unlessDeleted(e, file.getPath());
     }
+  }
+
+  /** Whether a repeat may have been refused only because the format logs none of another's file. */
+  static boolean isUnloggedRepeat(Call call, RoostException refusal) throws IOException {
+    return refusal.code() == ErrorCode.DENIED
+        && call.client()
+                .meta()
+                .call(UpgradeMethods.STATE, Empty.getDefaultInstance())
+                .getActiveFormat()
+            < ALL_REPEATS_LOGGED_SINCE_FORMAT;
   }
 
   static Entry withHeaders(Call call, Entry file, Map<String, String> headers) throws IOException {
@@ -151,7 +165,7 @@ record Saver(boolean overwrites, Turns turns, Md5s md5s) {
     call.change(file.getPath(), ChangeObject.newBuilder().setDescribe(change));
   }
 
-  private static IOException unlessDeleted(RoostException failure, String path) {
+  static IOException unlessDeleted(RoostException failure, String path) {
     return failure.code() == ErrorCode.NOT_FOUND ? changedMeanwhile(path) : failure;
   }
 

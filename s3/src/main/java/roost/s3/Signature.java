@@ -97,6 +97,11 @@ record Signature(
     return signer;
   }
 
+  /** For one that has passed its check. Null for a presigned URL, which may be sent at any time. */
+  @Nullable Instant sentAt() {
+    return lifetime == null ? TIME.parse(time, Instant::from) : null;
+  }
+
   /** Otherwise whoever has a URL for one PUT could make it a copy of any file. */
   private void checkCovers(HttpFields headers) throws Refusal {
     for (HttpField header : headers) {

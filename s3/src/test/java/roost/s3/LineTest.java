@@ -17,7 +17,13 @@ class LineTest {
   private static final class SlowChange extends Handler.Abstract {
     @Override
     public boolean handle(Request request, Response response, Callback done) throws Exception {
-      Line line = new Line(request, response, () -> false);
+      Line line =
+          new Line(
+              request,
+              response,
+              () -> false,
+              new Successions().new Place("ann", request, null),
+              "");
       var socket = request.getConnectionMetaData().getConnection().getEndPoint();
       socket.setIdleTimeout(100);
       Thread.sleep(1000);

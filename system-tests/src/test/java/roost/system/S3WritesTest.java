@@ -58,6 +58,8 @@ class S3WritesTest {
         "repeats_beside_deletes",
         "abandoned",
         "superseded",
+        "held_up",
+        "guests",
         "folder_locks",
         "moved_times",
         "repeat_in_the_trail",
@@ -69,9 +71,55 @@ class S3WritesTest {
   }
 
   @Test
-  @KnownBug("Without a close or a numbered repeat, a late request looks like a wanted one")
   void aDeleteThatWasHeldUpRemovesNothingNewer() throws Exception {
-    assertThat(shell.run(asAnn + Shell.python("writes.py", "held_up"))).contains("ann/held-up");
+    assertThat(shell.run(asAnn + Shell.python("writes.py", "held_up_whole here")))
+        .contains("ann/here");
+  }
+
+  @Test
+  @KnownBug(
+      "A late request looks like a wanted one if its close is lost and its repeat goes elsewhere")
+  void norIfItsRepeatWentThroughAnotherEndpoint() throws Exception {
+    String check = "held_up_whole there " + shell.serve("s3 --conf ann.conf");
+    assertThat(shell.run(asAnn + Shell.python("writes.py", check))).contains("ann/there");
+  }
+
+  @Test
+  void aFolderFromPutGoesWithItsKeysAndComesBackAsItLastWas() throws Exception {
+    shell.run(
+        asAnn
+            + """
+            export ROOST_CONF=ann.conf
+            mkdir -p earlier current/one current/two && echo 0 > earlier/old
+            for name in one/a one/b two/c; do echo $name > current/$name; done
+            roost put earlier /ann/remade && roost rm -r /ann/remade
+            roost put current /ann/remade
+            rclone delete roost:roost/ann/remade
+            if roost ls /ann/remade; then exit 1; fi
+
+            for name in one/new two/new; do
+              echo new > current/$name && rclone copyto current/$name roost:roost/ann/remade/$name
+            done
+            roost restore /ann/remade
+            roost get /ann/remade remade && diff -r current remade
+            """);
+  }
+
+  @Test
+  void aRestoreGoesOnPastAnothersKeysAndSaysSo() throws Exception {
+    shell.run(
+        asAnn
+            + """
+            roost credential cy cy.conf
+            echo | roost put - /ann/mixed/b --conf ann.conf
+            roost share /ann/mixed --read cy --write cy
+            for name in a c; do echo | roost put - /ann/mixed/$name --conf cy.conf; done
+            for name in a b c; do rclone deletefile roost:roost/ann/mixed/$name; done
+            roost restore /ann/mixed --conf cy.conf 2> said || test $? = 1
+            grep 'Restored 2 of the 3 keys.*belongs to ann' said
+            if grep 'Nothing was changed' said; then exit 1; fi
+            test "$(roost ls /ann/mixed | wc -l)" = 2
+            """);
   }
 
   @Test
@@ -145,12 +193,22 @@ class S3WritesTest {
   }
 
   @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void aSlowCopyBeginsItsAnswer() throws Exception {
+    shell.run(
+        asAnn + Shell.python("writes.py", "slow_copy " + pids("r1w1", "r1w2", "r2w1", "r2w2")));
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE)
   void writesGoOnWhileAWorkerAndTheLeaderDie() throws Exception {
-    String victims =
-        cluster.processes(List.of("r1w1", cluster.leader())).stream()
-            .map(victim -> Long.toString(victim.pid()))
-            .collect(Collectors.joining(" "));
-    shell.run(asAnn + Shell.python("writes.py", "through_deaths " + victims));
+    shell.run(
+        asAnn + Shell.python("writes.py", "through_deaths " + pids("r1w1", cluster.leader())));
+  }
+
+  private static String pids(String... nodes) throws Exception {
+    return cluster.processes(List.of(nodes)).stream()
+        .map(node -> Long.toString(node.pid()))
+        .collect(Collectors.joining(" "));
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
@@ -104,11 +105,14 @@ public final class Namespace {
     totals.save();
   }
 
-  /** Makes a folder that S3 clients see as an object. A PLAIN one that exists stays as it is. */
-  public void markFolder(FilePath path) throws RoostException {
+  /**
+   * Makes a folder that S3 clients see as an object. One that exists is marked if it is {@code
+   * keyless}.
+   */
+  public void markFolder(FilePath path, Predicate<Link> keyless) throws RoostException {
     links.makeFolder(path, FolderKind.IMPLIED);
     Place place = links.find(path);
-    if (place.link().getKind() == FolderKind.IMPLIED) {
+    if (keyless.test(place.link())) {
       store.put(
           place.key(), place.link().toBuilder().setKind(FolderKind.MARKED).build().toByteArray());
     }

@@ -22,6 +22,7 @@ import roost.wire.proto.Totals;
 public final class TrashListing {
   private static final int MOST_LOOKED_AT = 10_000;
   private static final int PAGE_BYTES = 256 << 10;
+  private static final int SNAPSHOTS_COUNT_SINCE_FORMAT = 8;
 
   private TrashListing() {}
 
@@ -36,8 +37,12 @@ public final class TrashListing {
     RemovedRequest.Builder since =
         RemovedRequest.newBuilder().setPath(known.getPath()).setFromId(known.getId());
     boolean asListed = actor.format() >= Rights.GUESTS_SINCE_FORMAT;
-    RemovedPage page =
-        asListed ? page(view, since.build(), Rights.of(view, actor)) : page(view, since.build());
+    RemovedPage page = page(view, since.build());
+    if (asListed) {
+      page =
+          seenBy(
+              Rights.of(view, actor), view, page, actor.format() >= SNAPSHOTS_COUNT_SINCE_FORMAT);
+    }
     return page.getRemovedList().stream()
         .filter(removed -> !(asListed && removed.getUnlisted()))
         .map(Removed::getPart)
@@ -64,7 +69,37 @@ public final class TrashListing {
   /** Leaves out what she may not read. */
   public static RemovedPage page(View view, RemovedRequest request, Rights rights)
       throws RoostException {
-    RemovedPage all = page(view, request);
+    return seenBy(
+        rights, view, request.getOnlyKey() ? keyOf(view, request) : page(view, request), true);
+  }
+
+  /** What went with one S3 key is a chain of folders, which ends in that key. */
+  private static RemovedPage keyOf(View view, RemovedRequest request) throws RoostException {
+    RemovedPage first = page(view, request, 1);
+    if (first.getRemovedCount() == 0 || !first.getRemoved(0).getByKey()) {
+      return RemovedPage.getDefaultInstance();
+    }
+    Removed.Builder key = first.getRemoved(0).toBuilder();
+    Tree tree = Tree.current(view, Trash.FOLDER);
+    Link link = tree.get(Trash.placeOf(view, key.getPart()));
+    List<String> names = new ArrayList<>(FilePath.parse(key.getPart().getPath()).names());
+    while (link.hasFolder()) {
+      try (Children children = tree.children(link.getFolder(), Tree.FIRST_NAME)) {
+        Children.Child child = children.next();
+        if (child == null) {
+          return RemovedPage.getDefaultInstance();
+        }
+        names.add(new String(child.name, UTF_8));
+        link = child.link.parse();
+      }
+    }
+    key.setFolder(false).getPartBuilder().setPath(new FilePath(names).toString());
+    return RemovedPage.newBuilder().addRemoved(key).build();
+  }
+
+  /** A snapshot's files are in no totals, but it is no mere scaffolding. */
+  private static RemovedPage seenBy(
+      Rights rights, View view, RemovedPage all, boolean listsSnapshots) throws RoostException {
     RemovedPage.Builder visible = all.toBuilder().clearRemoved();
     for (Removed removed : all.getRemovedList()) {
       Link top =
@@ -77,10 +112,18 @@ public final class TrashListing {
           .last()
           .clearance()
           .maySee()) {
-        visible.addRemoved(removed);
+        boolean unhidden = listsSnapshots && removed.getUnlisted() && holdsSnapshot(view, removed);
+        visible.addRemoved(unhidden ? removed.toBuilder().clearUnlisted().build() : removed);
       }
     }
     return visible.build();
+  }
+
+  private static boolean holdsSnapshot(View view, Removed folder) throws RoostException {
+    Link link = Tree.current(view, Trash.FOLDER).get(Trash.placeOf(view, folder.getPart()));
+    return link.getSnapshot() != 0
+        || link.getSeenIn() != 0
+        || FolderTotals.read(view, link.getFolder()).getSnapshots() > 0;
   }
 
   public static RemovedPage page(View view, RemovedRequest request, int mostLookedAt)

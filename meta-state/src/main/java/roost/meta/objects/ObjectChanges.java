@@ -1,5 +1,6 @@
 package roost.meta.objects;
 
+import java.util.List;
 import roost.consensus.Transaction;
 import roost.meta.blocks.Blocks;
 import roost.meta.namespace.Actor;
@@ -20,10 +21,14 @@ import roost.wire.proto.Describe;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
 import roost.wire.proto.FolderKind;
+import roost.wire.proto.ObjectFacts;
 import roost.wire.proto.Reply;
 
 /** Applies a {@link ChangeObject}. After a refusal, the caller rolls the transaction back. */
 public final class ObjectChanges {
+  private static final int PLAIN_FOLDERS_GO_SINCE_FORMAT = 8;
+  private static final int ANY_WRITER_REPEATS_SINCE_FORMAT = 8;
+
   private final Transaction store;
   private final long index;
   private final Actor actor;
@@ -65,7 +70,7 @@ public final class ObjectChanges {
 
   private void mark(FilePath path) throws RoostException {
     Link before = Tree.current(store).find(path);
-    names.markFolder(path);
+    names.markFolder(path, this::isKeyless);
     // Only the first marker holds its rivals back, so that their conditions are checked again.
     if (actor.format() >= Touches.SINCE_FORMAT
         && before != null
@@ -96,10 +101,17 @@ public final class ObjectChanges {
 
   /** A shared folder and one with a quota stay, as a top one does: their rules would go too. */
   private boolean goesWithItsLastEntry(Link folder) {
-    return folder.getKind() == FolderKind.IMPLIED
+    return isKeyless(folder)
         && !FolderShares.isShared(store, folder.getFolder())
         && FolderQuotas.of(store, folder.getFolder()) == null
         && Tree.current(store).countUpTo(2, folder.getFolder()) <= 1;
+  }
+
+  /** A client that deletes what it has listed never names such a folder. */
+  private boolean isKeyless(Link folder) {
+    return actor.format() >= PLAIN_FOLDERS_GO_SINCE_FORMAT
+        ? folder.getKind() != FolderKind.MARKED
+        : folder.getKind() == FolderKind.IMPLIED;
   }
 
   private void describe(FilePath path, Describe change) throws RoostException {
@@ -115,6 +127,19 @@ public final class ObjectChanges {
     } else {
       data.setLaterMd5(change.getLaterMd5());
     }
-    names.amend(path, file -> file.setFile(data));
+    if (actor.format() >= ANY_WRITER_REPEATS_SINCE_FORMAT && isRepeat(change, link.getFile())) {
+      // The entry still holds back earlier requests, also if the file is another's.
+      Rights.of(store, actor).requireReadable(path);
+    } else {
+      names.amend(path, file -> file.setFile(data));
+    }
+  }
+
+  private static boolean isRepeat(Describe change, FileData file) {
+    ObjectFacts facts = file.getFacts();
+    return change.hasFacts()
+        ? change.getFacts().getHeadersMap().equals(facts.getHeadersMap())
+        : change.hasRepeatMd5()
+            && List.of(facts.getPartsMd5(), facts.getRepeatMd5()).contains(change.getRepeatMd5());
   }
 }
