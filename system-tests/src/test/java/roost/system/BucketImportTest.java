@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -290,6 +292,30 @@ class BucketImportTest {
     assertThat(cluster.roost("import", source, "/local", "--delete").err())
         .contains("mounted/far: its copy stays");
     assertThat(stored("/local")).containsOnlyKeys("changed", "mounted/far");
+  }
+
+  @Test
+  void aChangeThatKeepsSizeAndTimeIsSeenAndAChmodIsComparedOnce(@TempDir Path source)
+      throws IOException {
+    write(source, "rewritten", "chmod");
+    cluster.ok("import", source, "/sly");
+    cluster.ok("put", source, "/sly-put");
+    FileTime time = Files.getLastModifiedTime(source.resolve("rewritten"));
+    Files.setLastModifiedTime(Files.writeString(source.resolve("rewritten"), "two"), time);
+    Files.setPosixFilePermissions(
+        source.resolve("chmod"), PosixFilePermissions.fromString("r--r--r--"));
+
+    assertThat(cluster.roost("put", "--resume", source, "/sly-put").err())
+        .contains("rewritten: it has changed")
+        .doesNotContain("chmod");
+    cluster.ok("import", source, "/sly", "--update");
+
+    assertThat(stored("/sly")).isEqualTo(Map.of("rewritten", "two", "chmod", "one"));
+    FileTime ctime = (FileTime) Files.getAttribute(source.resolve("chmod"), "unix:ctime");
+    try (RoostClient client = cluster.client()) {
+      FileData file = new Namespace(client.meta()).look("/sly/chmod").getEntry().getData();
+      assertThat(Instant.EPOCH.plusNanos(file.getSourceCtimeNanos())).isEqualTo(ctime.toInstant());
+    }
   }
 
   @Test

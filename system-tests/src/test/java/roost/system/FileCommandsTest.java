@@ -1,10 +1,15 @@
 package roost.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
@@ -87,6 +92,20 @@ class FileCommandsTest {
 
     assertThat(run(script, 1)).contains("cut: it is still open for writing");
     assertThat(cluster.ok("ls", "/paused").out()).contains("whole").doesNotContain("cut");
+  }
+
+  @Test
+  void aWriterWhoseDescriptorCannotBeSeenIsFoundToo() throws Exception {
+    Path cut = Files.createDirectory(work.resolve("hidden")).resolve("cut");
+    try (Arena writer = Arena.ofConfined()) {
+      // A mapping keeps the file open, and shows among no descriptors.
+      try (FileChannel file = FileChannel.open(cut, CREATE, READ, WRITE)) {
+        file.map(FileChannel.MapMode.READ_WRITE, 0, 1, writer);
+      }
+      assertThat(run("roost put hidden/cut /hidden-cut", 1)).contains("still open for writing");
+      assertThat(run("roost import hidden /hidden", 1)).contains("still open for writing");
+    }
+    run("roost put hidden/cut /hidden-cut", 0);
   }
 
   @Test

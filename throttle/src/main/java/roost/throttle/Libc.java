@@ -22,7 +22,8 @@ public final class Libc {
     return function(name, FunctionDescriptor.of(result, arguments));
   }
 
-  static MethodHandle function(String name, FunctionDescriptor type, Linker.Option... options) {
+  public static MethodHandle function(
+      String name, FunctionDescriptor type, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options);
   }
@@ -36,7 +37,7 @@ public final class Libc {
     }
   }
 
-  static void close(int descriptor) {
+  public static void close(int descriptor) {
     try {
       int _ = (int) CLOSE.invokeExact(descriptor);
     } catch (Throwable e) {

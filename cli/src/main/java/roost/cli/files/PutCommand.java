@@ -10,6 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import roost.cli.options.Connection;
 import roost.client.RoostClient;
+import roost.client.tree.UnfinishedFiles;
 
 /** {@code roost put}. */
 @Command(
@@ -49,6 +50,7 @@ public final class PutCommand implements Callable<Integer> {
     if (resume && local.equals("-")) {
       throw new IllegalArgumentException("--resume needs a local file or folder, not stdin");
     }
+    UnfinishedFiles.probeWith(new ReadLeases());
     try (RoostClient client = connection.open();
         TransferProgress progress = new TransferProgress()) {
       if (local.equals("-")) {

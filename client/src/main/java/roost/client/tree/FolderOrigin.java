@@ -43,7 +43,7 @@ record FolderOrigin(Path root, String path) implements Origin {
     Exclusions unwanted = Exclusions.of(root, excluded, progress);
     try (LocalWalk walk = new LocalWalk(root, unwanted, path, WALK_THREADS, skips, progress)) {
       for (var wave = walk.nextWave(); !wave.isEmpty(); wave = walk.nextWave()) {
-        waves.accept(wave.stream().map(ImportEntry::of).toList());
+        waves.accept(wave.parallelStream().map(ImportEntry::of).toList());
       }
     }
     return unwanted.met().stream()
@@ -75,6 +75,11 @@ record FolderOrigin(Path root, String path) implements Origin {
   @Override
   public void requireCurrent(ImportEntry entry) throws IOException {
     sourceOf(entry).checkUnchanged();
+  }
+
+  @Override
+  public long ctimeOf(ImportEntry entry) {
+    return entry.version().isEmpty() ? 0 : Long.parseLong(entry.version());
   }
 
   /** A link to nothing may lead into a mount that is away, so nothing is known of what it held. */

@@ -1,6 +1,11 @@
 package roost.client.tree;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Entry;
 import roost.wire.proto.FileData;
@@ -10,7 +15,7 @@ import roost.wire.proto.NamedFile;
  * A file or an empty folder of an import's source, as it was found.
  *
  * @param target its path in Roost
- * @param version an object's ETag, or empty
+ * @param version an object's ETag, a local file's ctime in nanoseconds, or empty
  */
 public record ImportEntry(
     String target, boolean folder, long size, Instant modified, String version) {
@@ -19,8 +24,29 @@ public record ImportEntry(
   }
 
   static ImportEntry of(LocalFile file) {
-    Instant modified = ((Source.OnDisk) file.source()).modified().toInstant();
-    return new ImportEntry(file.target(), file.folder(), file.size(), modified);
+    Source.OnDisk found = (Source.OnDisk) file.source();
+    Instant modified = found.modified().toInstant();
+    return new ImportEntry(
+        file.target(),
+        file.folder(),
+        file.size(),
+        modified,
+        file.folder() ? "" : ctimeOf(found.path()));
+  }
+
+  /**
+   * Backups by hard links change the ctime of every file every night, so there it tells nothing.
+   */
+  private static String ctimeOf(Path file) {
+    try {
+      Map<String, Object> inode = Files.readAttributes(file, "unix:ctime,nlink");
+      return inode.get("ctime") instanceof FileTime time
+              && Integer.valueOf(1).equals(inode.get("nlink"))
+          ? Long.toString(stampOf(time.toInstant()))
+          : "";
+    } catch (IOException | UnsupportedOperationException goneOrNotUnix) {
+      return "";
+    }
   }
 
   static ImportEntry of(NamedFile file) {

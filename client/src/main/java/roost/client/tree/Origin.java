@@ -42,6 +42,11 @@ interface Origin {
     return entry.stamp();
   }
 
+  /** When the file's inode last changed, which no program can set back. 0 if that is unknown. */
+  default long ctimeOf(ImportEntry entry) {
+    return 0;
+  }
+
   /** Looks again whether no file has this name. Fails if it can't tell. */
   boolean lacks(String target) throws IOException;
 }

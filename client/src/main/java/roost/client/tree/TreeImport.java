@@ -130,7 +130,10 @@ public final class TreeImport {
           Unstored.Open open = unstored.lookUp(wave);
           hand(finishedAmong(open.entries(false)), spread, shares);
           hand(finishedAmong(open.entries(true)), spread, shares::addChanged);
-          hand(open.undated(), spread, shares::addUndated);
+          hand(
+              open.doubts().stream().map(Unstored.Doubt::entry).toList(),
+              spread,
+              shares::addUndated);
         });
   }
 
@@ -211,7 +214,7 @@ public final class TreeImport {
               Spread.ofWholeFiles(1),
               new Loader(unused -> heads.next(liveHeads()), committer, skips, progress),
               origin instanceof BucketOrigin ? LANES_FROM_A_BUCKET : LANES)
-          .load(() -> nextWave(share, taken, naming), all);
+          .load(() -> nextWave(share, taken, naming, job), all);
       crossRackBytes += all.crossRackBytes();
     }
   }
@@ -241,7 +244,7 @@ public final class TreeImport {
 
   /** {@code taken} holds the entry that the last wave has left for this one. */
   private List<LocalFile> nextWave(
-      Iterator<ImportEntry> share, Queue<ImportEntry> taken, ImportNaming naming)
+      Iterator<ImportEntry> share, Queue<ImportEntry> taken, ImportNaming naming, long job)
       throws IOException {
     List<LocalFile> wave = new ArrayList<>();
     while (wave.isEmpty() && (share.hasNext() || !taken.isEmpty())) {
@@ -266,6 +269,7 @@ public final class TreeImport {
         naming.expect(opening);
         wave.add(fileOf(opening.entry()));
       }
+      unstored.saveComparisons(job);
     }
     return wave;
   }

@@ -39,6 +39,13 @@ public final class UnfinishedFiles {
 
   private static final int MOST_NAMES_WALKED = 10_000;
 
+  /** Asks the kernel, which needs a native call that the client's Java lacks. */
+  public interface Probe {
+    /** Whether anybody is known to have the file open for writing, or both ways. */
+    boolean hasWriter(Path file) throws IOException;
+  }
+
+  private static volatile Probe probe = file -> false;
   private static @Nullable UnfinishedFiles latest;
 
   private final long seenMillis = System.currentTimeMillis();
@@ -56,6 +63,11 @@ public final class UnfinishedFiles {
             .add(descriptor);
       }
     }
+  }
+
+  /** From now on, this process also finds writers whose descriptors it can't see. */
+  public static void probeWith(Probe kernel) {
+    probe = kernel;
   }
 
   /** Relative to the folder, which need not exist here. */
@@ -110,9 +122,14 @@ public final class UnfinishedFiles {
 
   private boolean has(Path file) throws IOException {
     Path name = (Files.isSymbolicLink(file) ? file.toRealPath() : file).getFileName();
-    return Stream.concat(
-            descriptors.getOrDefault(name, List.of()).stream(), underOtherNames(file).stream())
-        .anyMatch(descriptor -> writes(descriptor, file));
+    List<Path> seen =
+        Stream.concat(
+                descriptors.getOrDefault(name, List.of()).stream(), underOtherNames(file).stream())
+            .filter(descriptor -> mayWrite(descriptor, file))
+            .toList();
+    return seen.isEmpty()
+        ? probe.hasWriter(file)
+        : seen.stream().anyMatch(descriptor -> writes(descriptor, file));
   }
 
   /** The descriptors that may have come to a file by another of its hard links. */
@@ -157,14 +174,24 @@ public final class UnfinishedFiles {
   }
 
   private static boolean writes(Path descriptor, Path file) {
+    return mayWrite(descriptor, file)
+        && !modeOf(descriptor).contains(OWNER_READ)
+        && !isOwnLog(targetOf(descriptor));
+  }
+
+  private static boolean mayWrite(Path descriptor, Path file) {
     try {
-      Set<PosixFilePermission> mode = Files.getPosixFilePermissions(descriptor, NOFOLLOW_LINKS);
-      return mode.contains(OWNER_WRITE)
-          && !mode.contains(OWNER_READ)
-          && Files.isSameFile(descriptor, file)
-          && !isOwnLog(targetOf(descriptor));
+      return modeOf(descriptor).contains(OWNER_WRITE) && Files.isSameFile(descriptor, file);
     } catch (IOException closedSince) {
       return false;
+    }
+  }
+
+  private static Set<PosixFilePermission> modeOf(Path descriptor) {
+    try {
+      return Files.getPosixFilePermissions(descriptor, NOFOLLOW_LINKS);
+    } catch (IOException closedSince) {
+      return Set.of(OWNER_READ);
     }
   }
 

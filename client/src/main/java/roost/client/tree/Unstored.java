@@ -1,22 +1,30 @@
 package roost.client.tree;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import roost.client.Progress;
 import roost.client.cluster.Namespace;
+import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.Entry;
+import roost.wire.proto.FoundEqual;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Occupants;
 import roost.wire.proto.Paths;
@@ -29,14 +37,11 @@ final class Unstored {
   static final int PATHS_PER_LOOK_UP = 4096;
   private static final int PATH_CHARS_PER_LOOK_UP = 1 << 20;
   private static final int COMPARING_THREADS = 8;
+  private static final int COMPARISONS_PER_COMMIT = 256;
+  private static final int CTIMES_SINCE_FORMAT = 8;
 
-  /**
-   * What a look-up leaves to do.
-   *
-   * @param undated stored with the same size but without the source's time, so that only the bytes
-   *     can tell. Such files came from a stream, or by an earlier release's put
-   */
-  record Open(List<Opening> openings, List<ImportEntry> undated) {
+  /** What a look-up leaves to do. */
+  record Open(List<Opening> openings, List<Doubt> doubts) {
     List<ImportEntry> entries(boolean replacing) {
       return openings.stream()
           .filter(each -> each.replaces == replacing)
@@ -46,15 +51,33 @@ final class Unstored {
   }
 
   /**
+   * A stored file that only the bytes can tell from its source. Either it has no time, having come
+   * from a stream or an earlier release, or the source's inode has changed since.
+   *
+   * @param ifChanged null unless the source may replace it
+   */
+  record Doubt(ImportEntry entry, long savedMillis, long ctime, @Nullable Opening ifChanged) {}
+
+  /**
    * A path that was free at a log index, or had a file that this one may replace.
    *
-   * @param tag and {@code time} are to be stored with the file
+   * @param tag and the two times are to be stored with the file
    */
   record Opening(
-      ImportEntry entry, boolean replaces, long logIndex, int format, long tag, long time) {
+      ImportEntry entry,
+      boolean replaces,
+      long logIndex,
+      int format,
+      long tag,
+      long time,
+      long ctime) {
     NamedFile label(NamedFile file) {
       return file.toBuilder()
-          .setData(file.getData().toBuilder().setImportSource(tag).setSourceModifiedNanos(time))
+          .setData(
+              file.getData().toBuilder()
+                  .setImportSource(tag)
+                  .setSourceModifiedNanos(time)
+                  .setSourceCtimeNanos(ctime))
           .build();
     }
   }
@@ -68,6 +91,7 @@ final class Unstored {
   private final Skips skips;
   private final AtomicLong lookUps = new AtomicLong();
   private final AtomicLong replaced = new AtomicLong();
+  private final BlockingQueue<FoundEqual> foundEqual = new LinkedBlockingQueue<>();
   private volatile boolean withPurged;
   private volatile boolean tagged;
   private volatile boolean updates;
@@ -104,24 +128,55 @@ final class Unstored {
 
   List<Opening> openingsFor(List<ImportEntry> all) throws IOException {
     Open open = lookUp(all);
+    List<Opening> openings = Collections.synchronizedList(open.openings());
     try (BoundedWork work = new BoundedWork("compare", COMPARING_THREADS)) {
-      for (ImportEntry file : open.undated()) {
-        work.start(() -> compare(file));
+      for (Doubt doubt : open.doubts()) {
+        work.start(() -> compare(doubt).ifPresent(openings::add));
       }
       work.finish();
     }
-    return open.openings();
+    return openings;
   }
 
-  private void compare(ImportEntry entry) throws IOException {
+  private Optional<Opening> compare(Doubt doubt) throws IOException {
+    ImportEntry entry = doubt.entry;
     String local = origin.nameOf(entry.target());
     try (InputStream source = origin.open(entry)) {
-      if (!storedBytes.match(entry.target(), source, progress)) {
+      if (storedBytes.match(entry.target(), source, progress)) {
+        noteEqual(doubt);
+      } else if (doubt.ifChanged != null) {
+        expectChanged(entry.target());
+        return Optional.of(doubt.ifChanged);
+      } else {
         skips.add(local, entry.changed());
       }
     } catch (IOException e) {
       String reason = Loader.Unreadable.from(e).reason;
       skips.add(local, "it could not be compared with " + entry.target() + ": " + reason);
+    }
+    return Optional.empty();
+  }
+
+  private void noteEqual(Doubt doubt) {
+    if (tagged && doubt.ctime != 0) {
+      foundEqual.add(
+          FoundEqual.newBuilder()
+              .setPath(doubt.entry.target())
+              .setSavedMillis(doubt.savedMillis)
+              .setSourceCtimeNanos(doubt.ctime)
+              .build());
+    }
+  }
+
+  /**
+   * Stores what the comparisons so far have found, so that the next import need not repeat them.
+   */
+  void saveComparisons(long job) throws IOException {
+    while (!foundEqual.isEmpty()) {
+      List<FoundEqual> some = new ArrayList<>();
+      foundEqual.drainTo(some, COMPARISONS_PER_COMMIT);
+      CreateFiles.Builder note = CreateFiles.newBuilder().setJob(job).addAllFoundEqual(some);
+      namespace.meta().mutate(Command.newBuilder().setCreateFiles(note));
     }
   }
 
@@ -158,12 +213,28 @@ final class Unstored {
         open.openings.add(openingFor(entry, occupant, found));
       } else if (difference != null) {
         skips.add(origin.nameOf(entry.target()), difference);
-      } else if (!occupant.getFolder() && !occupant.getData().hasSourceModifiedNanos()) {
-        open.undated.add(entry);
+      } else if (!occupant.getFolder() && isInDoubt(occupant, ctimeOf(entry, found))) {
+        Opening update = mayReplace(entry, occupant) ? openingFor(entry, occupant, found) : null;
+        long ctime = occupant.getData().hasSourceModifiedNanos() ? ctimeOf(entry, found) : 0;
+        open.doubts.add(new Doubt(entry, occupant.getSavedMillis(), ctime, update));
       } else {
         countIfChanged(entry.target());
       }
     }
+  }
+
+  /** Before it can be stored, one chmod would have every import compare all files. */
+  private long ctimeOf(ImportEntry entry, Occupants found) {
+    return found.getFormat() >= CTIMES_SINCE_FORMAT ? origin.ctimeOf(entry) : 0;
+  }
+
+  private static boolean isInDoubt(Entry stored, long ctime) {
+    long known = stored.getData().getSourceCtimeNanos();
+    return !stored.getData().hasSourceModifiedNanos()
+        || (ctime != 0
+            && (known != 0
+                ? ctime != known
+                : NANOSECONDS.toMillis(ctime) > stored.getSavedMillis()));
   }
 
   /** The log lets only a file with the same tag replace another. */
@@ -175,7 +246,8 @@ final class Unstored {
             : tagged ? tags.of(entry.target(), format) : 0;
     long time =
         format >= ImportTags.PLACED_SINCE_FORMAT ? origin.shownTimeOf(entry) : entry.stamp();
-    return new Opening(entry, outdated != null, found.getLogIndex(), format, tag, time);
+    return new Opening(
+        entry, outdated != null, found.getLogIndex(), format, tag, time, ctimeOf(entry, found));
   }
 
   /** Whether a path that was purged counts as free. */

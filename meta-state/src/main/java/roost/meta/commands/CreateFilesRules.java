@@ -1,6 +1,7 @@
 package roost.meta.commands;
 
 import java.util.List;
+import java.util.stream.Stream;
 import roost.consensus.Transaction;
 import roost.meta.audit.Deeds;
 import roost.meta.jobs.EarlySaves;
@@ -30,6 +31,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.AuditEntry;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FoundEqual;
 import roost.wire.proto.NamedFile;
 
 /** Saves files, folders and the parts of uploads. */
@@ -46,7 +48,12 @@ record CreateFilesRules(CreateFiles request) implements CommandRules {
 
   @Override
   public void checkLimits() throws RoostException {
-    Limits.checkFiles("One commit", request.getFoldersList(), request.getFilesList());
+    List<String> withoutBytes =
+        Stream.concat(
+                request.getFoldersList().stream(),
+                request.getFoundEqualList().stream().map(FoundEqual::getPath))
+            .toList();
+    Limits.checkFiles("One commit", withoutBytes, request.getFilesList());
   }
 
   @Override
@@ -112,6 +119,7 @@ record CreateFilesRules(CreateFiles request) implements CommandRules {
     if (request.getUpdatesImport()) {
       ImportChanges.removeOutdated(entry, request);
     }
+    ImportChanges.noteEqual(entry, request);
     List<NamedFile> whole =
         new Uploads(store, index, sender, entry.blocks()).takeParts(request.getFilesList());
     List<NamedFile> toName = Removals.removeReplaced(store, index, sender, whole, feed);

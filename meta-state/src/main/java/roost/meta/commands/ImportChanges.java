@@ -6,6 +6,7 @@ import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.JobRights;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Rights;
 import roost.meta.namespace.Tree;
 import roost.meta.removal.Removals;
@@ -19,6 +20,7 @@ import roost.wire.proto.AuditEntry;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
+import roost.wire.proto.FoundEqual;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Remove;
 
@@ -50,9 +52,30 @@ final class ImportChanges {
         .filter(
             old ->
                 old.getSize() != next.getSize()
-                    || old.getSourceModifiedNanos() != next.getSourceModifiedNanos())
+                    || old.getSourceModifiedNanos() != next.getSourceModifiedNanos()
+                    || (next.getSourceCtimeNanos() != 0
+                        && old.getSourceCtimeNanos() != next.getSourceCtimeNanos()))
         .isPresent()) {
       trash(entry, owner, file.getPath());
+    }
+  }
+
+  /** Spares the next import the comparison of these files. */
+  static void noteEqual(LogEntry entry, CreateFiles request) {
+    for (FoundEqual equal : request.getFoundEqualList()) {
+      try {
+        Actor owner = ownerOf(entry, request.getJob(), equal.getPath());
+        Namespace names = new Namespace(entry.store(), entry.index(), Tree.ROOT, owner);
+        FilePath path = FilePath.parse(equal.getPath());
+        Link link = names.get(path);
+        if (link.hasFile() && link.getSavedMillis() == equal.getSavedMillis()) {
+          FileData.Builder data =
+              link.getFile().toBuilder().setSourceCtimeNanos(equal.getSourceCtimeNanos());
+          names.amend(path, file -> file.setFile(data));
+        }
+      } catch (RoostException _) {
+        // It is compared again the next time.
+      }
     }
   }
 
