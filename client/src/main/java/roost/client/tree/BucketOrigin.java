@@ -1,7 +1,6 @@
 package roost.client.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -89,7 +88,8 @@ record BucketOrigin(Bucket bucket, String path) implements Origin {
   @Override
   public long shownTimeOf(ImportEntry entry) {
     Instant time = entry.modified();
-    return ImportEntry.stampOf(time.with(NANO_OF_SECOND, time.getNano() % NANOS_A_MILLISECOND));
+    return ImportEntry.stampOf(
+        Instant.ofEpochSecond(time.getEpochSecond(), time.getNano() % NANOS_A_MILLISECOND));
   }
 
   private String targetOf(String key) {

@@ -169,7 +169,7 @@ final class ImportNaming implements Committer.Naming {
 
   /** The paths come first, so that whatever overtakes the source's answer lies past their index. */
   private List<Copy> stillWanted(List<Copy> copies) throws IOException {
-    Map<ImportEntry, NamedFile> files = new IdentityHashMap<>();
+    IdentityHashMap<ImportEntry, NamedFile> files = new IdentityHashMap<>();
     copies.forEach(copy -> files.put(copy.opening.entry(), copy.file));
     List<Copy> wanted = Collections.synchronizedList(new ArrayList<>());
     try (BoundedWork work = new BoundedWork("look-again", LOOKING_THREADS)) {

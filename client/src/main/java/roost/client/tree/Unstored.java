@@ -116,7 +116,7 @@ final class Unstored {
   }
 
   <T> List<T> among(List<T> all, Function<T, ImportEntry> describe) throws IOException {
-    Map<ImportEntry, T> described = new IdentityHashMap<>();
+    IdentityHashMap<ImportEntry, T> described = new IdentityHashMap<>();
     List<ImportEntry> entries = all.stream().map(describe).toList();
     for (int i = 0; i < all.size(); i++) {
       described.put(entries.get(i), all.get(i));
