@@ -58,7 +58,8 @@ final class Restarts implements AutoCloseable {
     if (worker == null || earlier == null || reopening == null || !worker.getCaughtUp()) {
       return false;
     }
-    return worker.getIncarnation() != 0 && earlier.getIncarnation() != 0
+    boolean told = worker.getIncarnation() != 0 && earlier.getIncarnation() != 0;
+    return told
         ? worker.getIncarnation() != earlier.getIncarnation()
         : reopening.isDone()
             || !worker.getWorker().getAddress().equals(earlier.getWorker().getAddress());

@@ -71,9 +71,7 @@ public final class ReadGuard {
     return now.contains(owner);
   }
 
-  /**
-   * @param remembered may know of later revocations, which the metadata has lost
-   */
+  /** What the worker remembers may have later revocations, which the metadata has lost. */
   public void hear(HeartbeatReply reply, Revocations remembered) {
     rememberedValidFrom = Tickets.validFrom(remembered);
     if (reply.hasRevocations()) {
