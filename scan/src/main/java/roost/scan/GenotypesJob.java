@@ -64,7 +64,7 @@ public final class GenotypesJob implements SharesScanMaps {
                     options,
                     context ->
                         JoinedVariants.counting(
-                            context, columns(context, options), options.filters()))
+                            context, columns(context, options), options.filters(), form))
                 .inPieces(_ -> FitJob.DECODING)
                 .finish((context, results) -> handOnContents(context, options, results))));
     stages.add(
@@ -72,7 +72,7 @@ public final class GenotypesJob implements SharesScanMaps {
                 "write",
                 joining(options, context -> writer(context, options, form))
                     .inPieces(_ -> WRITING)
-                    .finish((context, results) -> summarize(context, options, results)))
+                    .finish((context, results) -> summarize(context, options, form, results)))
             .reduces(1));
     return stages;
   }
@@ -91,17 +91,14 @@ public final class GenotypesJob implements SharesScanMaps {
     public void reduce(Bytes key, Iterable<Bytes> values) {}
   }
 
-  private static People people(TaskContext context) throws IOException {
-    return context.shared(People.class, () -> People.of(SampleLists.namesByPath(context)));
-  }
-
   private static String handOnTable(TaskContext context, Finisher.Results results)
       throws IOException {
-    if (people(context).all().isEmpty()) {
+    People people = SampleLists.everyone(context);
+    if (people.count() == 0) {
       throw new BadInputException("The genotype files have no samples. Check --input.");
     }
     try (OutputStream out = results.create(TableOptions.EVERYONE)) {
-      people(context).writeTable(out);
+      people.writeTable(out);
     }
     ScanJob.forgetInput(context, results);
     return "";
@@ -110,10 +107,6 @@ public final class GenotypesJob implements SharesScanMaps {
   private static MatchedTable matched(TaskContext context, ScanOptions options) throws IOException {
     Table table = options.readTable(context);
     SampleLists lists = SampleLists.of(context, table, options.table().path());
-    if (lists.strangers() > 0 || table.rows() != people(context).all().size()) {
-      throw new BadInputException(
-          "Some samples' ids can't be told apart in a table, as when they start or end with spaces. Rename them.");
-    }
     if (lists.genotyped().isEmpty()) {
       throw new BadInputException("--keep and --remove leave no sample. Check the lists.");
     }
@@ -122,7 +115,7 @@ public final class GenotypesJob implements SharesScanMaps {
 
   private static Columns columns(TaskContext context, ScanOptions options) throws IOException {
     MatchedTable matched = matched(context, options);
-    People people = people(context);
+    People people = SampleLists.everyone(context);
     return context.shared(
         Columns.class,
         () ->
@@ -152,6 +145,7 @@ public final class GenotypesJob implements SharesScanMaps {
       throw new BadInputException(
           "No variant is left to write. Check --region, --extract and the filters.");
     }
+    columns(context, options).refuseUnclearPeople(all);
     try (OutputStream out = results.create(CONTENTS)) {
       all.write(new ByteWriter()).view().writeTo(out);
     }
@@ -181,7 +175,8 @@ public final class GenotypesJob implements SharesScanMaps {
   }
 
   private static String summarize(
-      TaskContext context, ScanOptions options, Finisher.Results results) throws IOException {
+      TaskContext context, ScanOptions options, Form form, Finisher.Results results)
+      throws IOException {
     Contents written = new Contents();
     InputSummary input =
         new InputSummary(context, options, matched(context, options), results, written::addWritten);
@@ -195,6 +190,11 @@ public final class GenotypesJob implements SharesScanMaps {
     text.counted(JoinedVariants.FILTERED, "", input.counter(JoinedVariants.FILTERED));
     text.count("Variants written", written.variants());
     text.count("Samples written", columns(context, options).count());
+    if (form == Form.PGEN && input.counter(JoinedVariants.AMID_X) > 0) {
+      text.note(
+          "Warning: PLINK will take men as haploid at the %d %s. --format vcf keeps their two copies"
+              .formatted(input.counter(JoinedVariants.AMID_X), JoinedVariants.AMID_X));
+    }
     return text.save(results);
   }
 }

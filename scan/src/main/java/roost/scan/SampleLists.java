@@ -10,8 +10,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,8 +17,10 @@ import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.TaskContext;
 import roost.scan.join.Batches;
+import roost.scan.joined.People;
 import roost.scan.ploidy.CohortSexes;
 import roost.scan.table.Table;
+import roost.scan.table.TableOptions;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.Names;
@@ -32,6 +32,10 @@ import roost.scan.vcf.VcfHeader;
 final class SampleLists implements Batches {
   /** A header, and one file that has it. */
   record Listed(VcfHeader header, String path) {}
+
+  private interface RowFinder {
+    int[] rowsOf(int list, List<String> names, String path) throws IOException;
+  }
 
   private static final class Matched {
     private final int[] rows;
@@ -70,35 +74,47 @@ final class SampleLists implements Batches {
     }
   }
 
-  /** Each gathered list's samples, in the order of a path that has the list. */
-  static List<List<SampleName>> namesByPath(TaskContext context) throws IOException {
-    SortedMap<String, List<SampleName>> lists = new TreeMap<>();
+  /** For a job without a table. Made once on each machine. */
+  static People everyone(TaskContext context) throws IOException {
+    return context.shared(People.class, () -> new People(namesOf(context)));
+  }
+
+  private static List<People.Listed> namesOf(TaskContext context) throws IOException {
+    List<People.Listed> lists = new ArrayList<>();
     try (InputStream gathered = context.gathered()) {
       ByteReader in = new ByteReader().open(gathered.readAllBytes(), 0);
       for (int left = in.getCount(); left > 0; left--) {
         var _ = in.getLong();
         String path = in.getSized(new Bytes()).toString();
         var _ = Sexes.read(in);
-        lists.put(
-            path,
-            VcfHeader.split(in.getSized(new Bytes())).stream().map(SampleName::decode).toList());
+        List<String> names = VcfHeader.split(in.getSized(new Bytes()));
+        lists.add(new People.Listed(path, names.stream().map(SampleName::decode).toList()));
       }
     }
-    return List.copyOf(lists.values());
+    return lists;
   }
 
   /** Matches the gathered lists once on each machine. */
   static SampleLists of(TaskContext context, Table table, String tablePath) throws IOException {
+    People everyone = tablePath.equals(TableOptions.EVERYONE) ? everyone(context) : null;
+    if (everyone != null && everyone.count() != table.rows()) {
+      throw new BadInputException(
+          "Some samples' ids can't be told apart in a table, as when they start or end with spaces. Rename them.");
+    }
+    RowFinder finder =
+        (list, names, path) -> everyone == null ? table.rowsOf(names, path) : everyone.rowsOf(list);
     return context.shared(
         SampleLists.class,
         () -> {
           try (InputStream in = context.gathered()) {
-            return new SampleLists(new ByteReader().open(in.readAllBytes(), 0), table, tablePath);
+            return new SampleLists(
+                new ByteReader().open(in.readAllBytes(), 0), table, tablePath, finder);
           }
         });
   }
 
-  private SampleLists(ByteReader in, Table table, String tablePath) throws IOException {
+  private SampleLists(ByteReader in, Table table, String tablePath, RowFinder finder)
+      throws IOException {
     String[] paths = new String[in.getCount()];
     Bytes[] ids = new Bytes[paths.length];
     List<Sexes> given = new ArrayList<>();
@@ -112,11 +128,25 @@ final class SampleLists implements Batches {
       ids[list] = in.getSized(new Bytes());
     }
     Set<String> strangerIds = ConcurrentHashMap.newKeySet();
+    Set<String> strangerNames = ConcurrentHashMap.newKeySet();
     try {
       matched =
           IntStream.range(0, ids.length)
               .parallel()
-              .mapToObj(list -> match(ids[list], paths[list], table, strangerIds))
+              .mapToObj(
+                  list -> {
+                    List<String> names = VcfHeader.split(ids[list]);
+                    try {
+                      return match(
+                          names,
+                          finder.rowsOf(list, names, paths[list]),
+                          table,
+                          strangerIds,
+                          strangerNames);
+                    } catch (IOException e) {
+                      throw new UncheckedIOException(e);
+                    }
+                  })
               .toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -145,6 +175,7 @@ final class SampleLists implements Batches {
     if (inBoth.isEmpty()) {
       throw noOverlap(strangerIds, table, tablePath);
     }
+    table.checkLists(inBoth, strangerNames);
     sexes = new CohortSexes(given, rows());
     genotyped.or(inBoth);
     genotyped.and(table.chosen());
@@ -157,14 +188,12 @@ final class SampleLists implements Batches {
   }
 
   /** Files with the same people are one batch, however each spells them. */
-  private static Matched match(Bytes list, String path, Table table, Set<String> strangerIds) {
-    List<String> names = VcfHeader.split(list);
-    int[] rows;
-    try {
-      rows = table.rowsOf(names, path);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private static Matched match(
+      List<String> names,
+      int[] rows,
+      Table table,
+      Set<String> strangerIds,
+      Set<String> strangerNames) {
     List<SampleName> strangers =
         IntStream.range(0, rows.length)
             .filter(column -> rows[column] == Table.NO_ROW)
@@ -181,6 +210,7 @@ final class SampleLists implements Batches {
     for (SampleName stranger : strangers) {
       String id = uses.getOrDefault(stranger.id(), 0L) > 1 ? stranger.joined() : stranger.id();
       strangerIds.add(id);
+      strangerNames.add(stranger.encode());
       batch += Names.hash(id);
     }
     return new Matched(rows, batch);

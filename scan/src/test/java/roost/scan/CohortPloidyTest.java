@@ -21,6 +21,7 @@ import roost.scan.BinaryFiles.Marker;
 import roost.scan.DosageFiles.Cell;
 import roost.scan.DosageFiles.Snp;
 import roost.scan.MemoryJob.Plan;
+import roost.scan.joined.Form;
 import roost.scan.stats.HardyWeinberg;
 
 /**
@@ -113,6 +114,17 @@ class CohortPloidyTest extends ScanFixture {
           .as(flags)
           .isEqualTo(kept.stream().map(Site::position).toList());
       IntStream.range(0, rows.size()).forEach(i -> assertRow(rows.get(i), kept.get(i)));
+    }
+    flags = "--pheno-name Y --student-p --dosage DS";
+    for (Form form : Form.values()) {
+      List<List<String>> rows = Scans.rows(scanOfWritten(form, new Plan(900, 3, 2), flags));
+      assertThat(rows).hasSameSizeAs(sites);
+      for (int i = 0; i < rows.size(); i++) {
+        // A .pgen has no place amid X where men have two copies.
+        if (form == Form.VCF || sites.get(i).part() != Part.NAMED_XY) {
+          assertRow(rows.get(i), sites.get(i));
+        }
+      }
     }
   }
 

@@ -18,8 +18,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import roost.api.BadInputException;
 import roost.scan.BinaryFiles.Marker;
 import roost.scan.MemoryJob.Plan;
+import roost.scan.joined.Form;
 import roost.scan.text.SampleName;
 
 /**
@@ -44,6 +46,9 @@ class CohortSpellingsTest extends ScanFixture {
   private boolean numberedInFamilies;
   private boolean tableHasFids;
 
+  /** Whether a person may have unlike FIDs, or a FID that only her FID_IID shows. */
+  private boolean needsTable;
+
   static IntStream seeds() {
     return IntStream.concat(
             IntStream.range(0, Integer.getInteger("roost.seeds", 30)), IntStream.of(102, 117, 160))
@@ -55,29 +60,15 @@ class CohortSpellingsTest extends ScanFixture {
   void everySelectionGivesThePlainCohortsRows(int seed) throws IOException {
     random.setSeed(new SplittableRandom(seed).nextLong());
     makeCohort();
-    List<Integer> order = new ArrayList<>(IntStream.range(0, PEOPLE).boxed().toList());
     writeVcf("all", markers, people.stream().map(this::vcfId).toList(), false);
     List<String> expected = selections(Marker::id, Plan.SIMPLE);
     Map<String, byte[]> plainFiles = Map.copyOf(files);
     List<String> ids = Files.readAllLines(folder.resolve("list"));
-    int[] batchOf = new int[PEOPLE];
-    files.clear();
-    Collections.shuffle(order, random);
-    for (int from = 0, to; from < PEOPLE; from = to) {
-      to = Math.min(PEOPLE, from + random.nextInt(1, 30));
-      for (int person : order.subList(from, to)) {
-        batchOf[person] = from;
-      }
-      for (String contig : List.of("1", "2")) {
-        List<Integer> batch = new ArrayList<>(order.subList(from, to));
-        Collections.shuffle(batch, random);
-        // The first batch knows the true alleles, and the rsIDs.
-        write("b" + from + "/chr" + contig, contig, batch, from == 0);
-      }
-    }
+    int[] batchOf = writeBatches();
     List<String> found = selections(this::anyName, new Plan(700, 3, 2));
     assertEqualButForLastDigits(found.removeLast(), expected.removeLast());
     assertThat(found).isEqualTo(expected);
+    assertGenotypesHasTheScansPeople(expected.getFirst());
 
     // Otherwise the gene would be adjusted for the batches, and the plain one not.
     Iterator<String> cells =
@@ -99,6 +90,31 @@ class CohortSpellingsTest extends ScanFixture {
           "b" + first, IntStream.range(0, PEOPLE).filter(i -> batchOf[i] == first).toArray());
     }
     assertEqualButForLastDigits(gene, geneOf(ids, Plan.SIMPLE));
+
+    needsTable = false;
+    var _ = writeBatches();
+    assertGenotypesHasTheScansPeople(expected.getFirst());
+  }
+
+  /** Returns each person's batch. */
+  private int[] writeBatches() {
+    List<Integer> order = new ArrayList<>(IntStream.range(0, PEOPLE).boxed().toList());
+    int[] batchOf = new int[PEOPLE];
+    files.clear();
+    Collections.shuffle(order, random);
+    for (int from = 0, to; from < PEOPLE; from = to) {
+      to = Math.min(PEOPLE, from + random.nextInt(1, 30));
+      for (int person : order.subList(from, to)) {
+        batchOf[person] = from;
+      }
+      for (String contig : List.of("1", "2")) {
+        List<Integer> batch = new ArrayList<>(order.subList(from, to));
+        Collections.shuffle(batch, random);
+        // The first batch knows the true alleles, and the rsIDs.
+        write("b" + from + "/chr" + contig, contig, batch, from == 0);
+      }
+    }
+    return batchOf;
   }
 
   private static List<List<String>> countsOf(String genes) {
@@ -112,6 +128,22 @@ class CohortSpellingsTest extends ScanFixture {
       own.add(new Marker(m.contig(), m.position(), m.id(), m.ref(), m.alt(), calls));
     }
     writeVcf(stem, own, IntStream.of(batch).mapToObj(people::get).map(this::vcfId).toList(), false);
+  }
+
+  /** Without the table, some spellings can't be told from other people, and may be refused. */
+  private void assertGenotypesHasTheScansPeople(String rowsAfterRemoval) throws IOException {
+    flags = "--pheno-name Y --dosage DS --remove gone";
+    for (Form form : Form.values()) {
+      try {
+        assertThat(scanOfWritten(form, new Plan(700, 3, 2), "--pheno-name Y --dosage DS"))
+            .isEqualTo(rowsAfterRemoval);
+        assertThat(genotypes(form, Plan.SIMPLE).summary())
+            .containsPattern("Samples written +" + (PEOPLE - 5) + "\n");
+      } catch (BadInputException refusal) {
+        assertThat(needsTable).as(refusal.getMessage()).isTrue();
+        assertThat(refusal).hasMessageMatching(".*(one person or two|may mean sample).*");
+      }
+    }
   }
 
   private static boolean isInTable(int person) {
@@ -143,6 +175,7 @@ class CohortSpellingsTest extends ScanFixture {
   private void makeCohort() {
     numberedInFamilies = random.nextInt(3) == 0;
     tableHasFids = numberedInFamilies || random.nextBoolean();
+    needsTable = !numberedInFamilies;
     StringBuilder text = new StringBuilder(tableHasFids ? "FID IID Y\n" : "IID Y\n");
     for (int i = 0; i < PEOPLE; i++) {
       SampleName person =
@@ -263,7 +296,10 @@ class CohortSpellingsTest extends ScanFixture {
   }
 
   private String vcfId(SampleName person) {
-    return numberedInFamilies || (tableHasFids && random.nextBoolean())
+    if (!needsTable && !tableHasFids) {
+      return any(List.of("", "0_", person.id() + "_")) + person.id();
+    }
+    return numberedInFamilies || (needsTable && tableHasFids && random.nextBoolean())
         ? person.joined()
         : person.id();
   }
@@ -275,7 +311,7 @@ class CohortSpellingsTest extends ScanFixture {
   private String pair(SampleName person) {
     return (numberedInFamilies || random.nextBoolean()
             ? person.family()
-            : any(List.of("0", "plate", person.id())))
+            : any(List.of("0", needsTable ? "plate" : "0", person.id())))
         + " "
         + person.id();
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,9 +13,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.io.TempDir;
 import roost.api.BadInputException;
 import roost.scan.MemoryJob.Plan;
+import roost.scan.joined.Form;
+import roost.scan.output.Format;
+import roost.scan.table.TableOptions;
 
 /** A small scan that a test fills in. Every run is made under two plans, which must agree. */
 abstract class ScanFixture {
@@ -60,6 +66,36 @@ abstract class ScanFixture {
     assertThat(scattered.summary()).isEqualTo(simple.summary());
     assertThat(scattered.counters()).isEqualTo(simple.counters());
     return simple;
+  }
+
+  /** Runs roost genotypes with those of the flags that it has. */
+  MemoryJob genotypes(Form form, Plan plan) throws IOException {
+    ScanOptions scan = Scans.options(flags);
+    ScanOptions own =
+        new ScanOptions(
+            TableOptions.ofEveryone(scan.table().samples()),
+            scan.decoding(),
+            scan.filters(),
+            scan.excluded(),
+            scan.regions(),
+            scan.extract(),
+            Format.TSV);
+    List<String> args = Stream.concat(own.toArgs().stream(), Stream.of(form.name())).toList();
+    return MemoryJob.run(new GenotypesJob(), args, folder.resolve("pheno.tsv"), files, plan);
+  }
+
+  String writtenVcf(Plan plan) throws IOException {
+    byte[] packed = genotypes(Form.VCF, plan).bytes("genotypes.vcf.gz");
+    return new String(new GZIPInputStream(new ByteArrayInputStream(packed)).readAllBytes(), UTF_8);
+  }
+
+  /** The rows of a scan of what roost genotypes writes. */
+  String scanOfWritten(Form form, Plan plan, String scanFlags) throws IOException {
+    MemoryJob job = genotypes(form, plan);
+    SortedMap<String, byte[]> written = new TreeMap<>();
+    job.names().forEach(name -> written.put(name, job.bytes(name)));
+    Path tableFile = Files.writeString(folder.resolve("pheno.tsv"), table);
+    return MemoryJob.run(Scans.options(scanFlags), tableFile, written, Plan.SIMPLE).table("");
   }
 
   void runAsFormat5() throws IOException {

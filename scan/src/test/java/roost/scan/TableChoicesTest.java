@@ -55,7 +55,9 @@ class TableChoicesTest extends ScanFixture {
     flags = "--pheno-name Y --keep list";
     assertFails("/list", "lists no sample", "'A'");
     flags = "--pheno-name Y --remove list";
-    assertThat(run().summary()).contains("2 of the samples in /list, such as 'a'");
+    assertFails("/list, line 1", "may mean sample A");
+    list("q\nr\n");
+    assertThat(run().summary()).contains("2 of the samples in /list, such as 'q'");
     list("");
     assertThat(counted("Samples used")).isEqualTo(6);
     list("A withdrew\n");

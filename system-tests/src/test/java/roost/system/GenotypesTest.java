@@ -109,6 +109,27 @@ class GenotypesTest {
   }
 
   @Test
+  void plinkConvertsTheVcfWhicheverRecordsHaveAnEndOrAProvisionalRef() throws Exception {
+    assertThat(
+            run(
+                """
+                mkdir mixed
+                printf '##fileformat=VCFv4.2\\n#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT a b\\n' >top
+                for record in '1 5 . A C . . .' '2 5 . A C . . PR' '3 5 . A <DEL> . . END=9'; do
+                  echo "$record GT 0/1 0/0"
+                done | cat top - | tr ' ' '\\t' >mixed/a.vcf
+                roost put mixed /mixed
+                n=0
+                for other in 1 2 3 '2 --region 3'; do
+                  fetch mixed$((++n)) --input /mixed --format vcf --region 1 --region $other >&2
+                  plink2 --vcf got/genotypes.vcf.gz --make-pgen --out back >&2
+                  bcftools view -Ob got/genotypes.vcf.gz | bcftools query -f '%END '
+                done
+                """))
+        .isEqualTo("5 5 5 5 9 5 5 9 ");
+  }
+
+  @Test
   void listsChooseSamplesAndVariantsAndAnEmptyChoiceFails() throws Exception {
     assertThat(
             run(

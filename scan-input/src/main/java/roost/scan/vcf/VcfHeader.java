@@ -194,6 +194,6 @@ public final class VcfHeader {
   MalformedLine inColumn(int column, MalformedLine cause) {
     return new MalformedLine(
         "for sample %s, %s"
-            .formatted(Names.shown(split(sampleIds()).get(column)), cause.problem()));
+            .formatted(SampleName.decode(split(sampleIds()).get(column)).shown(), cause.problem()));
   }
 }

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
+import roost.scan.text.SampleName;
 
 /**
  * The table's rows that a file of --keep or --remove lists. A line has an IID and perhaps a date,
@@ -31,16 +33,23 @@ final class ListedSamples {
 
   private final TableFile file;
   private final SampleIds ids;
+  private final boolean trustsFids;
+  private final Lookalikes lookalikes;
   private final Mentions mentions;
   private final BitSet rows = new BitSet();
   private int unknown;
   private @Nullable String firstUnknown;
   private int lines;
 
-  ListedSamples(TableFile file, SampleIds ids) throws IOException {
+  /**
+   * @param trustsFids false for the FIDs of genotype files, which may be plates
+   */
+  ListedSamples(TableFile file, SampleIds ids, boolean trustsFids) throws IOException {
+    this.trustsFids = trustsFids;
+    lookalikes = new Lookalikes(file, ids);
     this.file = file;
     this.ids = ids;
-    mentions = new Mentions(file, ids);
+    mentions = new Mentions(file, ids, lookalikes);
     try (TableText text = new TableText(file)) {
       Header first = text.readFirstRow();
       if (first != null) {
@@ -49,6 +58,7 @@ final class ListedSamples {
     }
     noteComments();
     mentions.refuseUnlessAmong(rows);
+    lookalikes.compareOutside(rows);
   }
 
   /** Those above the first row, which a table's reader drops. */
@@ -139,6 +149,7 @@ final class ListedSamples {
         row = rowOfSeveralCells(parts, startsWithFid, line);
       } else {
         mentions.add(parts, line);
+        lookalikes.addId(whole, line);
       }
     }
     lines++;
@@ -157,16 +168,45 @@ final class ListedSamples {
           "several families have IID %s. List each sample as FID and IID"
               .formatted(Spelling.shown(id)));
     }
-    return ids.rowOf(id);
+    int row = ids.rowOf(id);
+    if (row != Table.NO_ROW) {
+      return row;
+    }
+    String iid = SampleName.withoutFiller(id);
+    if (Lookalikes.isShortNumber(iid) && !iid.equals(id)) {
+      return Table.NO_ROW;
+    }
+    return ids.hasIid(iid) && !ids.needsFid(iid) ? ids.rowOf(iid) : ids.rowBehindFiller(iid);
+  }
+
+  private int rowOfPair(String family, String id) throws BadInputException {
+    int row = ids.rowOfListed(family, id);
+    String joined = new SampleName(family, id).joined();
+    if (row != Table.NO_ROW) {
+      return row;
+    }
+    if (ids.hasIid(joined)) {
+      return ids.rowOf(joined);
+    }
+    if (!ids.hasIid(id)) {
+      return ids.rowBehindFiller(id);
+    }
+    return !trustsFids && onlyFidDiffers(id) ? ids.rowOf(id) : Table.NO_ROW;
+  }
+
+  private boolean onlyFidDiffers(String id) {
+    return !ids.isRepeated(id) && !ids.areNumberedWithinFamilies();
   }
 
   private int rowOfSeveralCells(List<String> cells, boolean startsWithFid, long line)
       throws BadInputException {
     String first = cells.getFirst();
     List<String> rest = cells.subList(2, cells.size());
-    int row = ids.rowOfListed(first, cells.get(1));
+    int row = rowOfPair(first, cells.get(1));
     boolean pedigree = PEDIGREE.matcher(String.join(" ", rest)).matches();
-    boolean inFamily = ids.rowInFamily(first, cells.get(1)) != Table.NO_ROW;
+    boolean inFamily =
+        ids.rowInFamily(first, cells.get(1)) != Table.NO_ROW
+            || ids.hasIid(first + "_" + cells.get(1));
     if (!inFamily && cells.stream().allMatch(ids::hasIid)) {
       mentions.add(rest, line);
     } else if (!pedigree) {
@@ -174,7 +214,11 @@ final class ListedSamples {
     }
     if (row == Table.NO_ROW && isDated(cells)) {
       mentions.add(List.of(first), line);
-      return rowOfOneId(first, line);
+      row = rowOfOneId(first, line);
+      if (row == Table.NO_ROW) {
+        lookalikes.addId(first, line);
+      }
+      return row;
     }
     if (row == Table.NO_ROW) {
       refuseIfOnlyFidDiffers(first, cells.get(1), line);
@@ -187,10 +231,20 @@ final class ListedSamples {
             || (ids.hasFamily(first) && Spelling.hasDigit(cells.get(1)));
     if (row == Table.NO_ROW) {
       mentions.add(isFid ? cells.subList(1, 2) : cells, line);
+      addUnknownPair(first, cells.get(1), line);
     } else if (!isFid) {
       mentions.add(List.of(first), line);
     }
     return row;
+  }
+
+  private void addUnknownPair(String first, String second, long line) {
+    // Before a word, the first may be an IID. A short number after a FID is anyone's.
+    if (!Spelling.hasDigit(second) && Spelling.hasDigit(first)) {
+      lookalikes.addId(first, line);
+    } else if (!Lookalikes.isShortNumber(second) || SampleName.isFiller(first, second)) {
+      lookalikes.addId(second, line);
+    }
   }
 
   private static boolean isDated(List<String> cells) {
@@ -200,13 +254,17 @@ final class ListedSamples {
   /** It may be that person under a plate or a row number, or a namesake from another study. */
   private void refuseIfOnlyFidDiffers(String family, String id, long line)
       throws BadInputException {
-    if (ids.hasIid(id)
-        && (family.equals("0") || (!ids.isRepeated(id) && !ids.areNumberedWithinFamilies()))) {
+    if (ids.hasIid(id) && (family.equals("0") || onlyFidDiffers(id))) {
       throw file.error(
           line,
           "the table has IID %s, but not with FID %s. Give the table's FID, or the IID alone"
               .formatted(Spelling.shown(id), Spelling.shown(family)));
     }
+  }
+
+  /** See {@link Lookalikes#refuseAny}. */
+  void refuseLookalikes(BitSet genotyped, Set<String> strangers) throws BadInputException {
+    lookalikes.refuseAny(genotyped, strangers);
   }
 
   BitSet rows() {
@@ -221,7 +279,11 @@ final class ListedSamples {
     return unknown == 0
         ? List.of()
         : List.of(
-            "Warning: %d of the samples in %s, such as '%s', are not in the table"
-                .formatted(unknown, file.name(), firstUnknown));
+            "Warning: %d of the samples in %s, such as '%s', are not in %s"
+                .formatted(
+                    unknown,
+                    file.name(),
+                    firstUnknown,
+                    trustsFids ? "the table" : TableOptions.EVERYONE));
   }
 }

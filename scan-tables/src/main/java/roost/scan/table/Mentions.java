@@ -22,11 +22,6 @@ final class Mentions {
       Pattern.compile("[\\s\\p{Z}\\p{Cc},;|\"'()\\[\\]{}<>]+");
   private static final Pattern WITHIN_WORDS = Pattern.compile("[/:=+&#]|\\.(?!\\d)");
 
-  /** A long word or a date after a dash. A shorter ending, as in P1-2 or P1_dup, is an id's own. */
-  private static final Pattern JOINED_NOTE =
-      Pattern.compile(
-          "[\\p{Pd}_]+(?=\\p{L}{5}|20\\d\\d([-/._]?)[01]\\d\\1[0-3]\\d(?!\\d)|\\d\\d?([-/.])\\d\\d?\\2\\d\\d)");
-
   /** A spreadsheet's 1,000,008. With only two groups, it could be a FID and an IID. */
   private static final Pattern GROUPED_DIGITS =
       Pattern.compile("\\b\\d{1,3}([,.'\\h]\\d{3}){2,}+\\b");
@@ -45,9 +40,11 @@ final class Mentions {
 
   private final TableFile file;
   private final SampleIds ids;
+  private final Lookalikes lookalikes;
   private final Map<Integer, Long> firstLineByRow = new LinkedHashMap<>();
 
-  Mentions(TableFile file, SampleIds ids) {
+  Mentions(TableFile file, SampleIds ids, Lookalikes lookalikes) {
+    this.lookalikes = lookalikes;
     this.file = file;
     this.ids = ids;
   }
@@ -82,6 +79,7 @@ final class Mentions {
       for (int end = at + 2; end <= Math.min(words.size(), at + MOST_WORDS_IN_AN_ID); end++) {
         note(rowOf(String.join(" ", words.subList(at, end))), line);
       }
+      lookalikes.addOther(words.get(at), line);
       for (String spelling : spellingsOf(words.get(at))) {
         note(rowOf(spelling), line);
         if (at > 0) {
@@ -94,15 +92,10 @@ final class Mentions {
   private List<String> spellingsOf(String word) {
     return ids.hasIid(word)
         ? List.of(word)
-        : Stream.of(Stream.of(word), Arrays.stream(WITHIN_WORDS.split(word, -1)), beforeNotes(word))
-            .flatMap(spellings -> spellings)
+        : Stream.concat(Stream.of(word), Arrays.stream(WITHIN_WORDS.split(word, -1)))
             .map(Mentions::bare)
             .distinct()
             .toList();
-  }
-
-  private static Stream<String> beforeNotes(String word) {
-    return JOINED_NOTE.matcher(word).results().map(note -> word.substring(0, note.start()));
   }
 
   private static String bare(String word) {
@@ -110,12 +103,7 @@ final class Mentions {
   }
 
   private int rowOf(String name) throws BadInputException {
-    boolean needsFid = ids.hasIid(name) && (ids.isRepeated(name) || isNumberInAFamily(name));
-    return needsFid ? Table.NO_ROW : ids.rowOf(name);
-  }
-
-  private boolean isNumberInAFamily(String name) {
-    return ids.areNumberedWithinFamilies() && name.chars().allMatch(Character::isDigit);
+    return ids.hasIid(name) && ids.needsFid(name) ? Table.NO_ROW : ids.rowOf(name);
   }
 
   private void note(int row, long line) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import roost.api.BadInputException;
+import roost.scan.text.SampleName;
 
 /** Matches the samples of a file of predictions with the table's rows. */
 public final class PredictedSamples {
@@ -71,14 +72,13 @@ public final class PredictedSamples {
 
   /** A name that starts with a filler has no other reading, whatever underscores its IID has. */
   private static int rowDespiteAFiller(SampleIds ids, String name) {
-    String half = name.substring(0, name.length() / 2);
-    if (name.equals(half + "_" + half)) {
-      return ids.rowOfListed(half, half);
+    String iid = SampleName.withoutFiller(name);
+    if (!iid.equals(name)) {
+      return ids.rowOfListed(name.substring(0, name.length() - iid.length() - 1), iid);
     }
     int row = Table.NO_ROW;
-    int last = name.startsWith("0_") ? 1 : name.length();
     for (int at = name.indexOf('_');
-        at >= 0 && at <= last && row == Table.NO_ROW;
+        at >= 0 && row == Table.NO_ROW;
         at = name.indexOf('_', at + 1)) {
       row = ids.rowOfListed(name.substring(0, at), name.substring(at + 1));
     }

@@ -1,5 +1,7 @@
 package roost.scan.table;
 
+import static roost.scan.text.SampleName.isFiller;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -171,9 +173,21 @@ final class SampleIds {
     return !repeated.isEmpty() && hasIid(id) && repeated.get(rowOfKey(id));
   }
 
-  /** As opposed to a few repeats, such as controls. An IID alone then says nothing of a person. */
   boolean areNumberedWithinFamilies() {
-    return repeats > size() / 10;
+    return SampleName.areNumberedInFamilies(repeats, size());
+  }
+
+  /** Whether a known IID says too little by itself. */
+  boolean needsFid(String id) {
+    return isRepeated(id)
+        || (areNumberedWithinFamilies() && id.chars().allMatch(Character::isDigit));
+  }
+
+  /** The row whose IID is this one as PLINK exports it when it has no FID. */
+  int rowBehindFiller(String id) {
+    int doubled = rowOfKey(id + "_" + id);
+    // 1_1 may well be the first of family 1.
+    return Lookalikes.isShortNumber(id) || doubled == Table.NO_ROW ? rowOfKey("0_" + id) : doubled;
   }
 
   /** A table may join a study of families with others, whose files have plates for FIDs. */
@@ -272,10 +286,5 @@ final class SampleIds {
   private boolean isInFamily(int row, String family) {
     String known = family(row);
     return known != null ? known.equals(family) : isFiller(family, id(row));
-  }
-
-  /** Where it is given no FID, PLINK takes 0 or the IID for it. */
-  private static boolean isFiller(@Nullable String family, String id) {
-    return family == null || family.equals("0") || family.equals(id);
   }
 }

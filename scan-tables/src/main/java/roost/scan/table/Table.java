@@ -12,11 +12,13 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import roost.api.BadInputException;
 import roost.api.TaskContext;
@@ -45,6 +47,7 @@ public final class Table {
   private final TableFile file;
   private final SampleIds ids;
   private final List<Header> headers = new ArrayList<>();
+  private final List<ListedSamples> lists = new ArrayList<>();
   private final Doubts doubts;
   private final BitSet chosen;
   private final long heapLeft;
@@ -174,6 +177,7 @@ public final class Table {
     doubts = whole.doubts;
     covariates = whole.covariates;
     heapLeft = whole.heapLeft;
+    lists.addAll(whole.lists);
     headers.addAll(whole.headers);
     phenotypes.addAll(whole.phenotypes);
     skipped.putAll(whole.skipped);
@@ -234,9 +238,30 @@ public final class Table {
   }
 
   private BitSet listedIn(TableFile list) throws IOException {
-    ListedSamples listed = new ListedSamples(list, ids);
+    ListedSamples listed = new ListedSamples(list, ids, options.hasPhenotypes());
+    lists.add(listed);
     notes.addAll(listed.notes());
     return listed.rows();
+  }
+
+  /**
+   * Refuses a line of --keep or --remove that names nobody, but may mean one of these rows.
+   *
+   * @param strangers the files' samples that the table lacks, as {@link #rowsOf} takes names
+   */
+  public void checkLists(BitSet genotyped, Set<String> strangers) throws BadInputException {
+    for (ListedSamples list : lists) {
+      list.refuseLookalikes(
+          genotyped,
+          strangers.stream()
+              .map(Table::decoded)
+              .flatMap(Lookalikes::namesOf)
+              .collect(Collectors.toSet()));
+    }
+  }
+
+  private static SampleName decoded(String raw) {
+    return SampleName.decode(Cells.decode(raw.getBytes(ISO_8859_1), 0, raw.length()));
   }
 
   private void checkNamesOfCodes() throws BadInputException {
@@ -447,10 +472,7 @@ public final class Table {
    * @param names {@link SampleName#encode coded}, as {@link Names raw} strings
    */
   public int[] rowsOf(List<String> names, String path) throws IOException {
-    List<SampleName> samples =
-        names.parallelStream()
-            .map(raw -> SampleName.decode(Cells.decode(raw.getBytes(ISO_8859_1), 0, raw.length())))
-            .toList();
+    List<SampleName> samples = names.parallelStream().map(Table::decoded).toList();
     BatchSamples batch = new BatchSamples(ids, samples, path);
     return SampleIds.inParallel(samples.size(), column -> rowOf(samples.get(column), batch));
   }

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +22,7 @@ import roost.api.BadInputException;
 /** No line of --keep or --remove that names a known sample is passed over. */
 class ListedSamplesTest {
   @TempDir Path folder;
+  private Set<String> strangers = Set.of();
   private IntFunction<String> iid = i -> "P" + i;
   private IntFunction<String> fid = _ -> null;
 
@@ -29,7 +32,11 @@ class ListedSamplesTest {
     for (int row = 0; row < 60; row++) {
       ids.add(iid.apply(row), fid.apply(row), row);
     }
-    return new ListedSamples(file, ids).rows().stream().boxed().toList();
+    ListedSamples listed = new ListedSamples(file, ids, true);
+    BitSet all = new BitSet();
+    all.set(0, ids.size());
+    listed.refuseLookalikes(all, strangers);
+    return listed.rows().stream().boxed().toList();
   }
 
   private List<Integer> rows(String list) throws IOException {
@@ -76,6 +83,18 @@ class ListedSamplesTest {
         "P11\nP22|2026-03-02\n",
         "P11\nP22:moved\n",
         "P11\nP22-withdrawn\n",
+        "P11\nP22_out\n",
+        "P22-WD\n",
+        "P11\nWD_P22\n",
+        "P11\nP22x\n",
+        "P11\np22\n",
+        "P11\nP022\n",
+        "P11\nP-22\n",
+        "P11\nF7_P22\n",
+        "P11\nF7 P22_out\n",
+        "P11\nP22_out moved\n",
+        "P11\nP22-WD 2026-03-02\n",
+        "IID,why\nP22-2,\n",
         "P11\nP22_Withdrawn_by_letter\n",
         "P11\nP22\u2014moved\n",
         "P11\nP22_2026-03-02\n",
@@ -110,9 +129,24 @@ class ListedSamplesTest {
 
   @Test
   void anotherSamplesIdMayStartWithAKnownOne() throws IOException {
+    strangers = Set.of("P22-2", "P23_dup", "P24_rep2", "P25-01A-11");
     assertThat(rows("P11\nP22-2\nP23_dup\nP24_rep2\nP25-01A-11\n")).containsExactly(11);
     iid = i -> "P" + i / 2 + (i % 2 == 0 ? "" : "-saliva");
     assertThat(rows("P1-saliva\n")).containsExactly(3);
+  }
+
+  @Test
+  void findsThePeopleOfATableThatHasPlinksJoinedIds() throws IOException {
+    for (IntFunction<String> kind :
+        List.<IntFunction<String>>of(i -> "P" + i + "_P" + i, i -> "0_P" + i)) {
+      iid = kind;
+      assertThat(rows("P11\nP22 P22\n0 P33\nF1 P44\nQ1\n")).containsExactly(11, 22, 33, 44);
+    }
+    iid = i -> "F" + i / 2 + "_P" + i;
+    assertThat(rows("F5 P11\nF11_P22\nG1 Q1\n")).containsExactly(11, 22);
+    for (String list : List.of("P22", "0 P22", "P22 P22", "plate P22", "P22 2026-03-02")) {
+      assertThatThrownBy(() -> rows(list)).hasMessageContaining("may mean sample F11_P22");
+    }
   }
 
   @Test

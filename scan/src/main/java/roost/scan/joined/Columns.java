@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import roost.api.BadInputException;
 import roost.scan.ploidy.CohortSexes;
 import roost.scan.rows.Slots;
 import roost.scan.table.Table;
@@ -11,6 +12,7 @@ import roost.scan.table.Table;
 /** The samples that are written, in their order. Immutable. */
 public final class Columns {
   final People people;
+  final Meetings meetings;
   final Slots slots;
 
   /** By column. */
@@ -19,6 +21,7 @@ public final class Columns {
   final int[] slotOfColumn;
 
   // By row.
+  private final BitSet chosen;
   private final BitSet men = new BitSet();
   private final BitSet women = new BitSet();
 
@@ -27,6 +30,8 @@ public final class Columns {
    */
   public Columns(People people, Table table, List<int[]> lists, CohortSexes sexes) {
     this.people = people;
+    chosen = table.chosen();
+    meetings = new Meetings(people, chosen);
     slots = new Slots(table, lists);
     int[] rowOfSlot = slots.rows();
     int[] slotOfRow = new int[table.rows()];
@@ -46,12 +51,21 @@ public final class Columns {
         .forEach(into::set);
   }
 
+  public void refuseUnclearPeople(Contents counted) throws BadInputException {
+    people.refuseUnsure(chosen);
+    meetings.refuseUnsettled(counted.settled);
+  }
+
   public int count() {
     return rows.length;
   }
 
-  /** As a .psam has it. */
-  String sex(int row) {
+  /** As a .psam has it. Where no file gives it, PLINK must still take haploid calls as such. */
+  String sex(int column, CopiesOfX copies) {
+    int row = rows[column];
+    if (!men.get(row) && !women.get(row) && copies.isAlwaysHaploid(slotOfColumn[column])) {
+      return "1";
+    }
     return men.get(row) == women.get(row) ? "NA" : men.get(row) ? "1" : "2";
   }
 }

@@ -15,6 +15,11 @@ public final class Contents {
   /** By variant. */
   final BitSet provisional = new BitSet();
 
+  /** The questions of {@link Meetings} that have an answer. */
+  final BitSet settled = new BitSet();
+
+  final CopiesOfX copiesOfX = new CopiesOfX();
+  boolean hasEnds;
   private int variants;
 
   public int variants() {
@@ -23,24 +28,32 @@ public final class Contents {
 
   void add(Site site) {
     contigs.add(site.contig());
+    hasEnds |= site.hasEnd();
     provisional.set(variants++, site.provisional());
   }
 
   public ByteWriter write(ByteWriter out) {
     out.putVarint(variants).putSized(Bytes.of(provisional.toByteArray())).putVarint(contigs.size());
     contigs.forEach(contig -> out.putSized(Names.bytes(contig)));
-    return out;
+    copiesOfX.write(out.putVarint(hasEnds ? 1 : 0));
+    return out.putSized(Bytes.of(settled.toByteArray()));
   }
 
   /** Adds the variants that come next. */
   public void addWritten(ByteReader in) {
     int before = variants;
     variants = Math.addExact(variants, in.getCount());
-    BitSet.valueOf(in.getSized(new Bytes()).copy()).stream()
-        .forEach(variant -> provisional.set(before + variant));
+    bitsIn(in).stream().forEach(variant -> provisional.set(before + variant));
     for (int left = in.getCount(); left > 0; left--) {
       byte[] name = in.getSized(new Bytes()).copy();
       contigs.add(Names.raw(name, 0, name.length));
     }
+    hasEnds |= in.getCount() > 0;
+    copiesOfX.addWritten(in);
+    settled.or(bitsIn(in));
+  }
+
+  static BitSet bitsIn(ByteReader in) {
+    return BitSet.valueOf(in.getSized(new Bytes()).copy());
   }
 }

@@ -15,7 +15,7 @@ public enum Form {
   /** One reducer's share of the files. */
   interface Writer {
     /** Only for the first reducer. */
-    void writeHeaders(Contents all) throws IOException;
+    void writeHeaders() throws IOException;
 
     /**
      * Adds the next variant.
@@ -35,9 +35,10 @@ public enum Form {
     return valueOf(name.toUpperCase(Locale.ROOT));
   }
 
-  Writer open(TaskContext context, Columns columns, boolean dosages) throws IOException {
+  Writer open(TaskContext context, Columns columns, boolean dosages, Contents all)
+      throws IOException {
     return this == PGEN
-        ? new PgenWriter(context, columns, dosages)
-        : new VcfWriter(context, columns, dosages);
+        ? new PgenWriter(context, columns, dosages, all)
+        : new VcfWriter(context, columns, dosages, all);
   }
 }

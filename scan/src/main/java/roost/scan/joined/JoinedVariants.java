@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.TaskContext;
 import roost.scan.ploidy.Ploidy;
+import roost.scan.ploidy.Zone;
 import roost.scan.rows.RowFilters;
 import roost.scan.rows.VariantSink;
 import roost.scan.rows.WholeCalls;
@@ -17,32 +18,42 @@ import roost.scan.text.ByteWriter;
 public final class JoinedVariants implements VariantSink {
   public static final String FILTERED = "variants left out by a filter";
 
+  /** A .pgen can give them no contig of their own, since that would split X. */
+  public static final String AMID_X = "variants of XY that lie amid X";
+
   private final TaskContext context;
+  private final Columns columns;
   private final RowFilters filters;
   private final Form.@Nullable Writer writer;
 
-  /** Null if neither a filter nor a writer needs the calls. */
-  private final @Nullable WholeCalls calls;
+  private final boolean weighsX;
+  private final WholeCalls calls;
 
   private final Contents contents = new Contents();
   private final char[] units;
   private final BitSet haploid = new BitSet();
+  private final BitSet lists = new BitSet();
   private boolean refKnown;
+  private boolean needsCalls;
 
   private JoinedVariants(
-      TaskContext context, Columns columns, RowFilters filters, Form.@Nullable Writer writer) {
+      TaskContext context,
+      Columns columns,
+      RowFilters filters,
+      Form.@Nullable Writer writer,
+      boolean weighsX) {
+    this.weighsX = weighsX;
     this.context = context;
+    this.columns = columns;
     this.filters = filters;
     this.writer = writer;
-    calls =
-        writer == null && filters.equals(RowFilters.NONE)
-            ? null
-            : new WholeCalls(columns.slots.lists(), filters.quality(), context);
+    calls = new WholeCalls(columns.slots.lists(), filters.quality(), context);
     units = new char[columns.count() + Carriers.OVERRUN];
   }
 
-  public static VariantSink counting(TaskContext context, Columns columns, RowFilters filters) {
-    return new JoinedVariants(context, columns, filters, null);
+  public static VariantSink counting(
+      TaskContext context, Columns columns, RowFilters filters, Form form) {
+    return new JoinedVariants(context, columns, filters, null, form == Form.PGEN);
   }
 
   /**
@@ -58,11 +69,11 @@ public final class JoinedVariants implements VariantSink {
       boolean dosages,
       Contents all)
       throws IOException {
-    Form.Writer writer = form.open(context, columns, dosages);
+    Form.Writer writer = form.open(context, columns, dosages, all);
     if (context.task() == 0) {
-      writer.writeHeaders(all);
+      writer.writeHeaders();
     }
-    return new JoinedVariants(context, columns, filters, writer);
+    return new JoinedVariants(context, columns, filters, writer, false);
   }
 
   @Override
@@ -75,26 +86,36 @@ public final class JoinedVariants implements VariantSink {
 
   @Override
   public void setPloidy(Ploidy ploidy) {
-    if (calls != null) {
-      calls.setPloidy(ploidy);
-    }
+    calls.setPloidy(ploidy);
+    needsCalls =
+        writer != null || !filters.equals(RowFilters.NONE) || (weighsX && ploidy.zone().isOnX());
   }
 
   @Override
   public void add(int list, ByteReader piece, boolean flipped) {
-    if (calls != null) {
+    lists.set(list);
+    if (needsCalls) {
       calls.add(list, piece, flipped);
     }
   }
 
   @Override
   public void endVariant(Bytes cells, long end, boolean halved) throws IOException {
-    if (calls != null && !calls.endBySlot(halved, filters, units, haploid)) {
+    columns.meetings.note(lists, contents.settled);
+    lists.clear();
+    Zone zone = calls.zone();
+    if (needsCalls && !calls.endBySlot(halved, filters, units, haploid)) {
       context.count(FILTERED, 1);
       return;
     }
     Site site = Site.of(cells, end, !refKnown);
     contents.add(site);
+    if (weighsX && zone.isOnX()) {
+      contents.copiesOfX.add(site.position(), zone, units, columns.count(), haploid);
+    }
+    if (zone == Zone.PSEUDOAUTOSOMAL && !Zone.isNearAnEndOfX(site.position())) {
+      context.count(AMID_X, 1);
+    }
     if (writer != null) {
       writer.write(site, units, haploid);
     }

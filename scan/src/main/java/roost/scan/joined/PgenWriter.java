@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import roost.api.BadInputException;
 import roost.api.TaskContext;
 import roost.scan.text.ByteWriter;
@@ -31,17 +32,25 @@ final class PgenWriter implements Form.Writer {
   private final TaskContext context;
   private final Columns columns;
   private final boolean dosages;
+  private final Contents all;
   private final OutputStream pgen;
   private final OutputStream pvar;
+  private final CopiesOfX.Bounds bounds;
   private final int callBytes;
   private final ByteBuffer record;
 
-  PgenWriter(TaskContext context, Columns columns, boolean dosages) throws IOException {
+  PgenWriter(TaskContext context, Columns columns, boolean dosages, Contents all)
+      throws IOException {
+    this.all = all;
     this.context = context;
     this.columns = columns;
     this.dosages = dosages;
     pgen = context.create(Form.STEM + ".pgen");
     pvar = context.create(Form.STEM + ".pvar");
+    bounds =
+        all.copiesOfX.bounds(
+            IntStream.range(0, columns.count())
+                .anyMatch(column -> columns.sex(column, all.copiesOfX).equals("1")));
     callBytes = Math.ceilDiv(columns.count(), 4);
     record =
         ByteBuffer.allocate(callBytes + (dosages ? Character.BYTES * columns.count() : 0))
@@ -49,7 +58,7 @@ final class PgenWriter implements Form.Writer {
   }
 
   @Override
-  public void writeHeaders(Contents all) throws IOException {
+  public void writeHeaders() throws IOException {
     ByteWriter header =
         new ByteWriter().putLow(MAGIC, 2).put(dosages ? FIXED_DOSAGES : FIXED_CALLS);
     header.putLow(all.variants(), Integer.BYTES).putLow(columns.count(), Integer.BYTES);
@@ -70,14 +79,15 @@ final class PgenWriter implements Form.Writer {
     People people = columns.people;
     boolean families = people.haveFamilies();
     Names.bytes((families ? "#FID\t" : "#") + "IID\tSEX\n").writeTo(psam);
-    for (int row : columns.rows) {
-      String ids = (families ? people.family(row) + "\t" : "") + people.all().get(row).id();
+    for (int column = 0; column < columns.count(); column++) {
+      int row = columns.rows[column];
+      String ids = (families ? people.family(row) + "\t" : "") + people.iid(row);
       if (ids.contains(" ")) {
         throw new BadInputException(
             "PLINK can't read the space in the id of sample '%s'. Give --format vcf."
                 .formatted(Names.shown(ids)));
       }
-      Names.bytes(ids + "\t" + columns.sex(row) + "\n").writeTo(psam);
+      Names.bytes(ids + "\t" + columns.sex(column, all.copiesOfX) + "\n").writeTo(psam);
     }
   }
 
@@ -97,7 +107,8 @@ final class PgenWriter implements Form.Writer {
               : (char) ((own * STEPS_PER_COPY + UNITS_PER_COPY / 2) / UNITS_PER_COPY));
     }
     pgen.write(bytes);
-    Names.bytes(site.cells() + "\t" + site.info(false) + "\n").writeTo(pvar);
+    String contig = site.contig().equals("X") ? bounds.contigAt(site.position()) : site.contig();
+    Names.bytes(site.cellsOn(contig) + "\t" + site.info(false) + "\n").writeTo(pvar);
   }
 
   @Override

@@ -24,10 +24,23 @@ record Site(String cells, long end, boolean provisional) {
     return cells.substring(0, cells.indexOf('\t'));
   }
 
+  long position() {
+    int from = cells.indexOf('\t') + 1;
+    return Long.parseLong(cells, from, cells.indexOf('\t', from), 10);
+  }
+
+  String cellsOn(String contig) {
+    return contig + cells.substring(cells.indexOf('\t'));
+  }
+
+  boolean hasEnd() {
+    return end != Variant.NO_END;
+  }
+
   /** A .pgen has its own flags for PR, and PLINK 2.00a3 aborts if the .pvar has them too. */
   String info(boolean withPr) {
     boolean flagged = withPr && provisional;
-    if (end == Variant.NO_END) {
+    if (!hasEnd()) {
       return flagged ? "PR" : ".";
     }
     return "END=" + end + (flagged ? ";PR" : "");

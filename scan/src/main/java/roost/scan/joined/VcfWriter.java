@@ -23,16 +23,22 @@ final class VcfWriter implements Form.Writer {
   /** At bgzip's usual 6, compressing calls takes many times as long as all else. */
   private static final int LEVEL = 2;
 
-  // By copies of ALT, in which one copy counts twice. A heterozygous call is never haploid.
+  private static final String PR_HEADER =
+      "##INFO=<ID=PR,Number=0,Type=Flag,Description=\"REF is provisional\">\n";
+
+  // By copies of ALT, in which one copy counts twice.
   private static final long[] DIPLOID = words("\t0/0", "\t0/1", "\t1/1", "\t./.");
   private static final long[] HAPLOID = words("\t0", "", "\t1", "\t.");
 
   private final Columns columns;
   private final boolean dosages;
+  private final Contents all;
   private final OutputStream out;
   private final ByteWriter text = new ByteWriter();
 
-  VcfWriter(TaskContext context, Columns columns, boolean dosages) throws IOException {
+  VcfWriter(TaskContext context, Columns columns, boolean dosages, Contents all)
+      throws IOException {
+    this.all = all;
     this.columns = columns;
     this.dosages = dosages;
     out = context.create(Form.STEM + ".vcf.gz");
@@ -52,10 +58,14 @@ final class VcfWriter implements Form.Writer {
   }
 
   @Override
-  public void writeHeaders(Contents all) {
+  public void writeHeaders() {
     put("##fileformat=VCFv4.2\n");
     all.contigs.forEach(contig -> put("##contig=<ID=" + contig + ">\n"));
-    put(Site.END_HEADER + "##INFO=<ID=PR,Number=0,Type=Flag,Description=\"REF is provisional\">\n");
+    // PLINK 2.00a3 crashes if it sees PR declared beside another key, unless every record has PR.
+    boolean mixed = all.provisional.cardinality() < all.variants();
+    String end = Site.END_HEADER;
+    put(!all.hasEnds ? "" : mixed ? end.replace("ID=END,Number=1", "Number=1,ID=END") : end);
+    put(PR_HEADER);
     put("##FORMAT=<ID=GT,Number=1,Type=String,Description=\"Genotype\">\n");
     put(dosages ? "##FORMAT=<ID=DS,Number=A,Type=Float,Description=\"Copies of ALT\">\n" : "");
     put("#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT");
@@ -70,8 +80,9 @@ final class VcfWriter implements Form.Writer {
     put(site.cells() + "\t.\t.\t" + site.info(true) + (dosages ? "\tGT:DS" : "\tGT"));
     for (int slot : columns.slotOfColumn) {
       char own = units[slot];
-      int call = WrittenCalls.of(own);
-      boolean single = haploid.get(slot) && call != 1;
+      // Without a dosage, only a diploid call can say that a haploid sample is heterozygous.
+      boolean single = haploid.get(slot) && (dosages || WrittenCalls.of(own) != 1);
+      int call = single ? WrittenCalls.ofHaploid(own) : WrittenCalls.of(own);
       text.putLow(single ? HAPLOID[call] : DIPLOID[call], single ? 2 : 4);
       if (dosages) {
         putDosage(own, single ? 2 * UNITS_PER_COPY : UNITS_PER_COPY);

@@ -22,6 +22,12 @@ final class WrittenCalls {
     return BY_UNITS[units];
   }
 
+  /** It is 0, 2 or missing. The amount is doubled, and so is its distance from a call. */
+  static int ofHaploid(char units) {
+    int call = units > Units.BOTH_COPIES ? MISSING : of((char) (units / 2));
+    return call == MISSING ? MISSING : 2 * call;
+  }
+
   /** The calls of four columns from one on, at two bits each. Past the last column they are 0. */
   static int ofFour(char[] units, int[] slots, int column) {
     if (column + 4 <= slots.length) {

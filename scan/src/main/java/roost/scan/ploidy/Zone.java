@@ -23,7 +23,7 @@ public enum Zone {
   private static final long EARLIEST_START_OF_SECOND = 153_900_000;
   private static final long SURE_START_OF_FIRST = 10_001;
   private static final long SURE_END_OF_FIRST = 2_394_410;
-  private static final long LATEST_END_OF_FIRST = 2_781_479;
+  public static final long LATEST_END_OF_FIRST = 2_781_479;
 
   /** Of a {@link LocusKey}. */
   public static Zone of(Bytes key) {
@@ -40,7 +40,12 @@ public enum Zone {
         || position >= SURE_START_OF_SECOND) {
       return PSEUDOAUTOSOMAL;
     }
-    return position <= LATEST_END_OF_FIRST || position >= EARLIEST_START_OF_SECOND ? EDGE_OF_X : X;
+    return isNearAnEndOfX(position) ? EDGE_OF_X : X;
+  }
+
+  /** Whether it is pseudoautosomal in any build. */
+  public static boolean isNearAnEndOfX(long position) {
+    return position <= LATEST_END_OF_FIRST || position >= EARLIEST_START_OF_SECOND;
   }
 
   public boolean isOnX() {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
 import roost.scan.genotype.Units;
 import roost.scan.ploidy.Ploidy;
+import roost.scan.ploidy.Zone;
 import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Carriers;
@@ -45,6 +46,11 @@ public final class WholeCalls {
 
   public void setPloidy(Ploidy ploidy) {
     builder.ploidies().set(ploidy);
+  }
+
+  /** That of the pieces so far, whose contig's name may say more than their position. */
+  public Zone zone() {
+    return builder.ploidies().zone();
   }
 
   /** As {@link VariantSink#add}. */

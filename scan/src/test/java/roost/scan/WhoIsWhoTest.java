@@ -1,0 +1,158 @@
+package roost.scan;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import roost.api.BadInputException;
+import roost.scan.BinaryFiles.Marker;
+import roost.scan.MemoryJob.Plan;
+import roost.scan.joined.Form;
+
+/** Without a table, roost genotypes finds the people that a scan finds, or refuses to guess. */
+class WhoIsWhoTest extends ScanFixture {
+  private static final int PEOPLE = 20;
+
+  /** Each # stands for the person's number, from 1. */
+  private static List<String> named(String pattern) {
+    return numbered(i -> pattern.replace("#", "" + i));
+  }
+
+  private static List<String> numbered(IntFunction<String> name) {
+    return IntStream.rangeClosed(1, PEOPLE).mapToObj(name).toList();
+  }
+
+  /** Names with a space go into a .fam, and others into a VCF. */
+  private void batch(String stem, int position, List<String> names) {
+    if (names.getFirst().contains(" ")) {
+      List<Marker> markers = List.of(new Marker("1", position, ".", "A", "C", "01".repeat(10)));
+      files.put(stem + ".bed", BinaryFiles.bed(markers));
+      file(stem + ".bim", BinaryFiles.bim(markers));
+      file(stem + ".fam", names.stream().map(name -> name + " 0 0 0 -9\n").collect(joining()));
+    } else {
+      String calls =
+          IntStream.range(0, names.size()).mapToObj(i -> "0/" + i % 2).collect(joining(" "));
+      file(stem + ".vcf", vcf(String.join(" ", names), record(position, "GT " + calls)));
+    }
+  }
+
+  private void remove(String list) throws IOException {
+    Files.writeString(folder.resolve("gone"), list);
+    flags += " --remove gone";
+  }
+
+  private List<String> written() throws IOException {
+    return genotypes(Form.PGEN, new Plan(50, 2, 2))
+        .file("genotypes.psam")
+        .lines()
+        .skip(1)
+        .map(line -> line.replace("\tNA", "").replace('\t', ' '))
+        .toList();
+  }
+
+  private void assertRefused(String... words) {
+    assertThatThrownBy(this::written)
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll(words);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "P#_P#, P3",
+    "P#_P#, P3 P3",
+    "0_P#, P3",
+    "0_P#, F3 P3",
+    "F#_P#, F3 P3",
+    "0 F#_P#, F3 P3",
+    "F# P#, F3_P3",
+    "plate P#, F3 P3",
+    "P#, P3_P3"
+  })
+  void leavesOutAWithdrawnPersonUnderAnyOfHerNames(String inFile, String line) throws IOException {
+    batch("a", 100, named(inFile));
+    remove(line);
+    assertThat(written()).hasSize(PEOPLE - 1).noneMatch(name -> name.endsWith("P3"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"F#_P#, P3", "F#_P#, 0 P3", "P#, P3_out", "P#, F3_P3"})
+  void refusesALineThatOnlyResemblesAName(String inFile, String line) throws IOException {
+    batch("a", 100, named(inFile));
+    remove(line);
+    assertRefused("/gone, line 1", "may mean sample");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "P#_P#, P#, P#",
+    "P#, 0_P#, P#",
+    "P#_P#, 0 P#, 0 P#",
+    "0_P#, P#_P#, 0_P#",
+    "F#_P#, F# P#, F# P#",
+    "0 F#_P#, F# P#, F# P#",
+    "0 P#, F# P#, F# P#",
+    "P#_P#, F# P#, F# P#"
+  })
+  void writesAPersonOnceWhateverEachFileCallsHer(String one, String other, String name)
+      throws IOException {
+    batch("a", 100, named(one));
+    batch("b", 200, named(other));
+    assertThat(written()).isEqualTo(named(name));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"north #, south #", "1 #, 2 #", "#, south_#", "F# P#, plate P#", "P#, F#_P#"})
+  void namesakesAreTwoPeopleOnlyIfAVariantHasBoth(String one, String other) throws IOException {
+    batch("a", 100, named(one));
+    batch("b", 200, named(other));
+    assertRefused("/in/a.", "/in/b.", "one person or two");
+    batch("b", 100, named(other));
+    assertThat(written()).hasSize(2 * PEOPLE).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aClinicsListLeavesTheOthersNamesake() throws IOException {
+    batch("a", 100, named("north #"));
+    batch("b", 100, named("south #"));
+    remove("north 3\nsouth_4\nwest 5\n");
+    assertThat(written()).hasSize(2 * PEOPLE - 2).doesNotContain("north 3", "south 4");
+    remove("3\n");
+    assertRefused("several families have IID 3");
+  }
+
+  @Test
+  void aControlOnTwoPlatesIsOnePerson() throws IOException {
+    batch("a", 100, numbered(i -> "plate1 " + (i == 1 ? "NA12878" : "A" + i)));
+    batch("b", 200, numbered(i -> "plate2 " + (i == 1 ? "NA12878" : "B" + i)));
+    assertRefused("plate1 NA12878", "plate2 NA12878");
+    remove("plate1 NA12878\n");
+    assertThat(written()).hasSize(2 * PEOPLE - 2);
+  }
+
+  @Test
+  void aBatchMayCorrectAFewFids() throws IOException {
+    batch("a", 100, named("F# P#"));
+    batch("b", 200, numbered(i -> (i < 5 ? "G" : "F") + i + " P" + i));
+    assertThat(written()).isEqualTo(named("F# P#"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"P3_dup", "0_P3_dup", "F3_P3_dup"})
+  void aScanTakesALookalikeForAnotherSampleOnlyIfAFileHasIt(String replicate) throws IOException {
+    table = "IID Y\n" + String.join("\n", numbered(i -> "P" + i + " " + i * i));
+    batch("a", 100, named("P#"));
+    remove("P1\nP3_dup\n");
+    assertFails("/gone, line 2", "P3_dup", "may mean sample P3");
+    batch("b", 100, List.of(replicate));
+    assertThat(rows().getFirst().get(Scans.OBS_CT)).isEqualTo("" + (PEOPLE - 1));
+  }
+}
