@@ -291,6 +291,18 @@ class RightsTest {
   }
 
   @Test
+  void theClustersOwnMendingHasNoRightToLose() throws IOException {
+    Command.Builder mending = job("/ann/cohort", "");
+    mending.getSubmitJobBuilder().getSpecBuilder().getMendsBuilder();
+    log.run(mending);
+    log.run(by("ann", share("/ann/cohort", it -> it.addRead("bob"))));
+
+    log.run(by("ann", share("/ann", it -> it.addRevoke("bob"))));
+
+    assertThat(new JobRecords(log.store).running()).hasSize(1);
+  }
+
+  @Test
   void anOutputDoesNotLandInAFolderThatAnotherHasMadeMeanwhile() throws IOException {
     long job = log.run(by("bob", job("/bob", "/later/out"))).getJob().getId();
     put("ann", "/later/mine");

@@ -18,11 +18,23 @@ class TurnoverTest {
     assertThat(timesSettledIn(100)).isZero();
     cluster.stop("r1w1");
     assertThat(timesSettledIn(20)).isZero();
-    cluster.start("r2w1");
+    cluster.start("r1w1");
     assertThat(timesSettledIn(20)).isZero();
     assertThat(timesSettledIn(100)).isOne();
     cluster.start("r3w1");
     assertThat(timesSettledIn(100)).as("a new worker").isZero();
+  }
+
+  @Test
+  void aWorkerThatKeepsRestartingDoesNotPutOffAnothersLoss() throws IOException {
+    assertThat(timesSettledIn(10)).isZero();
+    cluster.stop("r1w1");
+    int times = 0;
+    for (int i = 0; i < 10; i++) {
+      cluster.start("r2w1");
+      times += timesSettledIn(10);
+    }
+    assertThat(times).isOne();
   }
 
   private int timesSettledIn(int seconds) throws IOException {

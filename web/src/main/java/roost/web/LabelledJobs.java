@@ -13,7 +13,8 @@ import roost.wire.proto.JobState;
 record LabelledJobs(List<JobRecord> jobs) {
   static List<LabelledJobs> among(List<JobRecord> all) {
     return all.stream()
-        .filter(job -> !job.getSpec().getLabel().isEmpty())
+        // Earlier releases left a scan's label on Roost's own jobs, which have no owner.
+        .filter(job -> !job.getSpec().getLabel().isEmpty() && !job.getOwner().isEmpty())
         .collect(groupingBy(job -> List.of(job.getOwner(), job.getSpec().getLabel())))
         .values()
         .stream()

@@ -33,7 +33,14 @@ public final class JobRights {
   private static final String HIGH_PRIORITY_GROUP = "high-priority";
   private static final int PRIORITY_RECHECKED_SINCE_FORMAT = 6;
 
+  private static final int MENDING_EXEMPT_SINCE_FORMAT = 8;
+
   private JobRights() {}
+
+  /** The leader submits it, and it gives nobody anything to read. */
+  private static boolean isTheClustersOwn(JobRecord job) {
+    return job.getOwner().isEmpty() && job.getSpec().hasMends();
+  }
 
   static void requireHighPriority(View view, String owner) throws RoostException {
     if (!owner.equals(Credential.ADMIN) && !Members.has(view, HIGH_PRIORITY_GROUP, owner)) {
@@ -111,6 +118,9 @@ public final class JobRights {
     JobRecords records = new JobRecords(view);
     for (RunningJob running : records.index().getRunningList()) {
       JobRecord job = records.get(running.getId());
+      if (format >= MENDING_EXEMPT_SINCE_FORMAT && isTheClustersOwn(job)) {
+        continue;
+      }
       try {
         Rights now = Rights.in(view, Tree.current(view), job.getOwner(), format);
         requireInputs(
@@ -143,8 +153,10 @@ public final class JobRights {
   }
 
   /** Today's rights to the files as they lay when a running job was submitted. */
-  public static Rights pinned(View view, long job, String owner) throws RoostException {
-    return Rights.in(view, Tree.pinned(view, job), owner, Versions.format());
+  public static Rights pinned(View view, long id) throws RoostException {
+    JobRecord job = new JobRecords(view).get(id);
+    String who = isTheClustersOwn(job) ? Credential.ADMIN : job.getOwner();
+    return Rights.in(view, Tree.pinned(view, id), who, Versions.format());
   }
 
   /**

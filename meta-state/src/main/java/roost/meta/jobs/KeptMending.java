@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import roost.consensus.View;
 import roost.meta.namespace.ChangeFeed;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Tree;
 import roost.meta.stored.Series;
 import roost.wire.JobInputs;
 import roost.wire.JobTrust;
@@ -35,7 +37,10 @@ public record KeptMending(long series, JobSpec spec) {
   public static List<KeptMending> all(View view, long nowMillis) throws RoostException {
     JobRecords records = new JobRecords(view);
     Map<Long, JobRecord> latest = new HashMap<>();
-    for (long id : records.index().getEndedList()) {
+    // A thousand small jobs may have ended since the night.
+    Set<Long> ended = new TreeSet<>(new History(view).latestOfEachLabel());
+    ended.addAll(records.index().getEndedList());
+    for (long id : ended) {
       JobRecord job = records.get(id);
       if (job.getState() == JobState.SUCCEEDED
           && nowMillis - job.getEndedMillis() < RECENT_MILLIS
@@ -53,11 +58,14 @@ public record KeptMending(long series, JobSpec spec) {
         }
       }
     }
-    return ChangeFeed.index(view).getSeriesList().stream()
-        .map(Series::getKey)
-        .filter(latest::containsKey)
-        .map(key -> new KeptMending(key, specOf(Objects.requireNonNull(latest.get(key)))))
-        .toList();
+    List<KeptMending> all = new ArrayList<>();
+    for (Series series : ChangeFeed.index(view).getSeriesList()) {
+      JobRecord run = latest.get(series.getKey());
+      if (run != null) {
+        all.add(new KeptMending(series.getKey(), specOf(view, run)));
+      }
+    }
+    return all;
   }
 
   /** Whether no job is at work on all of the series' keys, and no other series is being mended. */
@@ -79,7 +87,14 @@ public record KeptMending(long series, JobSpec spec) {
     return SeriesKey.of(run, inputs);
   }
 
-  private static JobSpec specOf(JobRecord run) {
+  private static JobSpec specOf(View view, JobRecord run) throws RoostException {
+    // Maps need a genome, but not a model that may be gone by now.
+    List<String> pinned = new ArrayList<>();
+    for (String path : run.getSpec().getPinnedList()) {
+      if (Tree.current(view).find(FilePath.parse(path)) != null) {
+        pinned.add(path);
+      }
+    }
     return run.getSpec().toBuilder()
         .setMends(MendedStage.newBuilder().setStage(run.getStage()))
         .setName("mend-kept")
@@ -89,6 +104,9 @@ public record KeptMending(long series, JobSpec spec) {
         .clearOutput()
         .clearReferences()
         .clearPinned()
+        .addAllPinned(pinned)
+        .clearLabel()
+        .clearDeadlineMillis()
         .clearKeyRanges()
         .build();
   }

@@ -12,6 +12,7 @@ import roost.meta.leader.JobCodes;
 import roost.meta.leader.Turnover;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SubmitJob;
@@ -26,6 +27,7 @@ final class KeptMender {
   private final Proposer proposer;
   private final Turnover turnover;
   private final List<KeptMending> due = new ArrayList<>();
+  private boolean hasLooked;
 
   KeptMender(Term term, Proposer proposer, Turnover turnover) {
     this.term = term;
@@ -46,7 +48,13 @@ final class KeptMender {
 
   private Optional<KeptMending> next(WorkerList workers) throws RoostException {
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      if (turnover.hasSettled(workers, term.call(Controller::nowMillis))) {
+      long now = term.call(Controller::nowMillis);
+      // What an earlier leader saw, or had still to mend, went with it.
+      if (!hasLooked && !KeptMending.all(snapshot, proposer.clock().millis()).isEmpty()) {
+        turnover.suspectALoss(now);
+      }
+      hasLooked = true;
+      if (turnover.hasSettled(workers, now)) {
         due.clear();
         due.addAll(KeptMending.all(snapshot, proposer.clock().millis()));
       }
@@ -74,6 +82,10 @@ final class KeptMender {
     Reply reply = proposer.await(command);
     if (reply.hasFailure()) {
       LOG.info("Kept output is not mended: {}", reply.getFailure().getMessage());
+      // Unless its input is gone, the reason may pass, such as the limit on running jobs.
+      if (reply.getFailure().getCode() != ErrorCode.NOT_FOUND) {
+        turnover.suspectALoss(term.call(Controller::nowMillis));
+      }
     } else {
       LOG.info("Job {}: {}", reply.getJob().getId(), spec.getCommand());
     }

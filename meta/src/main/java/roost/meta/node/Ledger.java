@@ -126,7 +126,7 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership) impleme
     try (View.Snapshot snapshot = proposer.log().readLatest()) {
       JobRecords jobs = new JobRecords(snapshot);
       RunningJob running = jobs.requireRunning(job);
-      var rights = JobRights.pinned(snapshot, running.getId(), running.getOwner());
+      var rights = JobRights.pinned(snapshot, running.getId());
       for (String path : paths) {
         rights.requireReadable(FilePath.parse(path));
       }

@@ -137,6 +137,7 @@ final class MadeUpCluster implements AutoCloseable {
             .setSpec(JobSpec.newBuilder().setName("scan").setInput("/cohort").setOutput("/out"))
             .setSubmittedMillis(System.currentTimeMillis() - JOB_MILLIS);
     job.setStage(1)
+        .setOwner("night")
         .getSpecBuilder()
         .setPriority(Priority.HIGH)
         .setLabel("night")

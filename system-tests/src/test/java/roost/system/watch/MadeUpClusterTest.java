@@ -128,7 +128,7 @@ class MadeUpClusterTest {
             "roost_worker_unwell{node=\"r7w21\",rack=\"r7\",why=\"slow\"} 1",
             "roost_disk_bytes_per_second{folder=\"/data/1\",node=\"r7w21\",rack=\"r7\"} 1.2E7",
             "roost_blocks_under_replicated 7900",
-            "roost_label_spare_seconds{label=\"night\",owner=\"\"} -600",
+            "roost_label_spare_seconds{label=\"night\",owner=\"night\"} -600",
             "roost_job_input_bytes_total{source=\"local\"} 0",
             "roost_self_request_seconds_count{request=",
             "roost_jobs_running 1")
