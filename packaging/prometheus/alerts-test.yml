@@ -16,3 +16,23 @@ tests:
           - { labels: '{alertname="RoostNightFailed"}', value: 1 }
           - { labels: '{alertname="RoostNightIncomplete"}', value: 1 }
           - { labels: '{alertname="RoostNightMissed"}', value: 1 }
+  # The first night's script dies after its import, and then no night comes.
+  - interval: 1m
+    input_series:
+      - { series: 'roost_label_success_age_seconds{owner="night",label="import"}', values: "0+60x1600" }
+      - { series: 'roost_label_success_age_seconds{owner="a",label="import"}', values: "0x1600" }
+    promql_expr_test:
+      - expr: 'count by (alertname, owner) (ALERTS{alertname=~"RoostNight.*",alertstate="firing"})'
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="RoostNightStopped",owner="night"}', value: 1 }]
+      - expr: 'count(ALERTS{alertname="RoostNightNeverRan",alertstate="firing"})'
+        eval_time: 25h
+        exp_samples: [{ labels: "{}", value: 1 }]
+  # A scan that follows its import may run for hours.
+  - interval: 1m
+    input_series:
+      - { series: 'roost_label_success_age_seconds{owner="night",label="import"}', values: "0+60x60" }
+      - { series: 'roost_label_success_age_seconds{owner="night",label="night"}', values: "70000+60x60" }
+      - { series: 'roost_label_running{owner="night",label="night"}', values: "0 0 1x58" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname=~"RoostNight.*"}', eval_time: 1h, exp_samples: [] }

@@ -80,6 +80,19 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The last job labelled {{ $labels.label }} failed, and no other is running."
+      # A night's labels succeed in the order import, night, news. This needs no word from its script.
+      - alert: RoostNightStopped
+        expr: >-
+          (
+            min by (owner) (roost_label_success_age_seconds{label=~"import|night"})
+              < max by (owner) (roost_label_success_age_seconds{label=~"night|news"})
+            or min by (owner) (roost_label_success_age_seconds{label="import",owner="night"})
+              unless on (owner) roost_label_success_age_seconds{label="night"}
+          ) unless on (owner) roost_label_running{label=~"import|night"} > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "The night of {{ $labels.owner }} has not ended, and none of its jobs is running."
       - alert: RoostNightIncomplete
         expr: max by (owner, label) (roost_label_problems) > 0
         labels: { severity: ticket }
@@ -91,3 +104,10 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "No job labelled {{ $labels.label }} has succeeded for a day."
+      # Remove this rule if the cluster has no nightly scan.
+      - alert: RoostNightNeverRan
+        expr: absent(roost_label_running{label="night"})
+        for: 25h
+        labels: { severity: page }
+        annotations:
+          summary: The cluster has known of no job labelled night for a day.

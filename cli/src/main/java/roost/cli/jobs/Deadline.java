@@ -2,6 +2,7 @@ package roost.cli.jobs;
 
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
@@ -14,6 +15,10 @@ final class Deadline {
   private static final Pattern SPAN = Pattern.compile("(\\d{1,6})([smh])");
 
   private Deadline() {}
+
+  static long millisOf(String text) {
+    return parse(text, ZonedDateTime.now(ZoneId.systemDefault())).toInstant().toEpochMilli();
+  }
 
   /** A time of day is the next one that comes. Times without an offset are local. */
   static ZonedDateTime parse(String text, ZonedDateTime now) {

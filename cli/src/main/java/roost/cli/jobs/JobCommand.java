@@ -1,6 +1,7 @@
 package roost.cli.jobs;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -9,8 +10,11 @@ import roost.cli.options.Connection;
 import roost.cli.terminal.Terminal;
 import roost.client.RoostClient;
 import roost.client.jobs.JobClient;
+import roost.wire.methods.UpgradeMethods;
 import roost.wire.proto.AttemptLog;
+import roost.wire.proto.Empty;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 
 /** {@code roost job}. */
@@ -20,6 +24,7 @@ import roost.wire.proto.JobState;
     footer = "%nExample:%n  roost job status 42")
 public final class JobCommand {
   private static final String JSON = "Print JSON, a report on each line.";
+  private static final int RECORDS_SINCE_FORMAT = 8;
   private static final String ID = "The job's id.";
 
   @Command(
@@ -98,6 +103,40 @@ public final class JobCommand {
         String failure = log.getError().isEmpty() ? "" : " failed: " + log.getError();
         String heading = "== " + JobText.attempt(job, log.getAttempt()) + " on " + log.getWorker();
         System.out.println(Terminal.printable(heading + failure + "\n" + log.getText()).strip());
+      }
+    }
+  }
+
+  @Command(
+      name = "record",
+      description = "List work that is no job as an ended one, so that alerts watch it.",
+      footer = "%nExample:%n  roost job record --label news --failure 'The scan was refused'")
+  void record(
+      @Mixin Connection connection,
+      @Option(names = "--label", required = true, paramLabel = "NAME", description = "Its label.")
+          String label,
+      @Option(names = "--deadline", paramLabel = "TIME", description = "When it was due.")
+          @Nullable String deadline,
+      @Option(
+              names = "--failure",
+              paramLabel = "TEXT",
+              defaultValue = "",
+              description = "Why it failed. Without this, it succeeded.")
+          String failure)
+      throws IOException {
+    JobSpec spec =
+        JobSpec.newBuilder()
+            .setName("record")
+            .setLabel(label)
+            .setDeadlineMillis(deadline == null ? 0 : Deadline.millisOf(deadline))
+            .build();
+    try (RoostClient client = connection.open()) {
+      if (client.meta().call(UpgradeMethods.STATE, Empty.getDefaultInstance()).getActiveFormat()
+          < RECORDS_SINCE_FORMAT) {
+        // A sound night must not fail because an upgrade is under way.
+        System.err.println("Nothing is recorded until an admin runs `roost upgrade finish`.");
+      } else {
+        new JobClient(client).record(spec, failure);
       }
     }
   }

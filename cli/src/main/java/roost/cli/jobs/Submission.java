@@ -2,8 +2,6 @@ package roost.cli.jobs;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.ZoneId;
-import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -70,10 +68,7 @@ final class Submission {
     JobSpec.Builder whole =
         spec.toBuilder().setCommand(commandLine()).setPriority(priority).setLabel(label);
     if (deadline != null) {
-      whole.setDeadlineMillis(
-          Deadline.parse(deadline, ZonedDateTime.now(ZoneId.systemDefault()))
-              .toInstant()
-              .toEpochMilli());
+      whole.setDeadlineMillis(Deadline.millisOf(deadline));
     }
     JobRecord record = new JobClient(client).submit(whole.build(), attachments, List.of(inMemory));
     if (record.getJoined() && spec.getJobClass().equals(ImportJob.class.getName())) {

@@ -71,6 +71,16 @@ public final class JobClient {
     }
   }
 
+  /**
+   * Enters work that was done outside the cluster as an ended job, with the spec's name, label and
+   * deadline. It has failed unless {@code failure} is empty.
+   */
+  public JobRecord record(JobSpec spec, String failure) throws IOException {
+    Command.Builder command = submission(spec, List.of());
+    command.getSubmitJobBuilder().getOutsideWorkBuilder().setFailure(failure);
+    return client.meta().mutate(command).getJob();
+  }
+
   private static Command.Builder submission(JobSpec spec, List<NamedFile> attachments) {
     return Command.newBuilder()
         .setSubmitJob(SubmitJob.newBuilder().setSpec(spec).addAllAttachments(attachments));

@@ -69,13 +69,19 @@ record SubmitJobRules(Command command, SubmitJob request) implements CommandRule
 
   @Override
   public void watchQuotas(QuotaCheck quotas, Actor actor) throws RoostException {
-    quotas.watchNewJob(actor, request.getSpec().getOutput());
+    if (!request.hasOutsideWork()) {
+      quotas.watchNewJob(actor, request.getSpec().getOutput());
+    }
   }
 
   @Override
   public RightsChange apply(LogEntry entry) throws RoostException {
     JobRights.requireAllowed(entry.store(), entry.actor(), request.getSpec());
     JobRecord job = entry.jobs().submit(request, entry.actor().millis());
+    if (request.hasOutsideWork()) {
+      entry.reply().setJob(job);
+      return RightsChange.NONE;
+    }
     if (job.getJoined()) {
       entry.reply().setJob(job);
     } else {

@@ -58,6 +58,7 @@ public final class Jobs {
   private static final long SMALL_RECORD_BYTES = 16 << 10;
   private static final long HEAP_BYTES_FOR_AN_ARGUMENT = 48;
   private static final long MOST_SWEPT_BYTES = 16 << 20;
+  private static final int MOST_OUTSIDE_BYTES = 4 << 10;
   private static final Pattern LABEL = Pattern.compile("[\\w.-]{0,64}");
   private static final int EVERY_END_NEEDS_RIGHT_SINCE_FORMAT = 6;
 
@@ -97,6 +98,9 @@ public final class Jobs {
       throw invalid(
           "A label has up to 64 letters from A to Z, digits, dots, dashes and underscores");
     }
+    if (request.hasOutsideWork()) {
+      return enterOutsideWork(request, timeMillis);
+    }
     Optional<JobClaim> claim = Retries.claimOf(store, actor, request);
     Optional<RunningJob> same =
         claim.isEmpty() ? Optional.empty() : Retries.jobToJoin(store, actor, spec, claim.get());
@@ -110,9 +114,7 @@ public final class Jobs {
           ErrorCode.UNAVAILABLE,
           MOST_RUNNING + " jobs are running, which is the limit. Submit this one when one ends");
     }
-    if (index > Runs.LAST_JOB) {
-      throw new RoostException(ErrorCode.INTERNAL, "This cluster has used up its ids for jobs");
-    }
+    requireId();
     Stages.requireSound(spec);
     requireInputs(spec);
     for (String pinned : spec.getPinnedList()) {
@@ -161,6 +163,40 @@ public final class Jobs {
     Provenances.begin(store, actor, index, spec);
     catalogue.join(job);
     return save(job);
+  }
+
+  /** It needs no worker, path or space, so that a lack of those can be told too. */
+  private JobRecord enterOutsideWork(SubmitJob request, long timeMillis) throws RoostException {
+    JobSpec given = request.getSpec();
+    String failure = request.getOutsideWork().getFailure();
+    if (request.getAttachmentsCount() > 0 || request.getSerializedSize() > MOST_OUTSIDE_BYTES) {
+      throw invalid("A record has no files, and up to 4 KiB of text");
+    }
+    requireId();
+    JobRecord.Builder job =
+        JobRecord.newBuilder()
+            .setId(index)
+            .setOwner(actor.owner())
+            .setSpec(
+                JobSpec.newBuilder()
+                    .setName(given.getName())
+                    .setCommand(given.getCommand())
+                    .setLabel(given.getLabel())
+                    .setDeadlineMillis(given.getDeadlineMillis()))
+            .setState(failure.isEmpty() ? JobState.SUCCEEDED : JobState.FAILED)
+            .setReport(JobReport.newBuilder().setError(failure))
+            .setSubmittedMillis(timeMillis)
+            .setEndedMillis(timeMillis);
+    JobIndex.Builder jobs = records.index().toBuilder();
+    History.add(store, actor.format(), jobs, job.build());
+    save(jobs);
+    return save(job);
+  }
+
+  private void requireId() throws RoostException {
+    if (index > Runs.LAST_JOB) {
+      throw new RoostException(ErrorCode.INTERNAL, "This cluster has used up its ids for jobs");
+    }
   }
 
   private static long heapBytes(JobRecord job) {
