@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import roost.meta.jobs.Accounts;
 import roost.meta.namespace.FilePath;
 import roost.wire.Frames;
+import roost.wire.Layout;
 import roost.wire.RoostException;
 import roost.wire.Runs;
 import roost.wire.proto.Account;
@@ -117,6 +118,25 @@ class QuotaTest {
     assertThat(used("/q")).isEqualTo(60);
     log.reap(100);
     assertThat(log.liveBytes()).isEqualTo(2 * Frames.storedLength(30));
+  }
+
+  @Test
+  void fragmentsOfASlowPieceCountTowardsNoQuota() throws IOException {
+    limit(Account.newBuilder().setOwner("ann"), Quota.newBuilder().setBytes(100).setFiles(6));
+    long job = submit("/q/out");
+    RecordResults.Builder results = RecordResults.newBuilder().setJob(job).setEpoch(log.term);
+    for (int i = 0; i < 5; i++) {
+      results
+          .addResultsBuilder()
+          .setAttempt(AttemptId.newBuilder().setJob(job).setPhase(Phase.FRAGMENT).setTask(i))
+          .addFiles(log.file(Layout.fragmentsOf(0) + "/" + i, 100));
+    }
+    log.run(Command.newBuilder().setRecordResults(results));
+    assertThat(used("/q")).isEqualTo(60);
+    record(job, 0, 40);
+
+    assertThat(finish(job).getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(used("/q")).isEqualTo(100);
   }
 
   @Test

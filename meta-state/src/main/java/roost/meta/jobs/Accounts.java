@@ -26,7 +26,9 @@ import roost.meta.stored.Link;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
+import roost.wire.Layout;
 import roost.wire.RoostException;
+import roost.wire.Versions;
 import roost.wire.proto.Account;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Quota;
@@ -38,12 +40,20 @@ import roost.wire.proto.Use;
  * What folders and owners use, from their totals, the trash, the attic and the running jobs. No
  * tree is walked.
  */
-public record Accounts(View view) {
+public record Accounts(View view, int format) {
   /**
    * Earlier formats missed new parents and what was older than a quota, and counted temporary
    * files.
    */
   public static final int EXACT_SINCE_FORMAT = 6;
+
+  private static final int FRAGMENTS_FREE_SINCE_FORMAT = 8;
+  private static final FilePath FRAGMENTS = new FilePath(List.of(Layout.FRAGMENTS_FOLDER));
+
+  /** By the newest rules. */
+  public Accounts(View view) {
+    this(view, Versions.format());
+  }
 
   public static void setQuota(Transaction store, long index, int format, SetQuota request)
       throws RoostException {
@@ -163,12 +173,33 @@ public record Accounts(View view) {
   private Use withOutputs(Use.Builder use, List<RunningJob> jobs) {
     for (RunningJob job : jobs) {
       for (long folder : countedFolders(job)) {
-        Totals written = FolderTotals.read(view, folder).getTotals();
+        Totals written = outputIn(folder);
         use.setBytes(use.getBytes() + written.getBytes())
             .setFiles(use.getFiles() + written.getFiles());
       }
     }
     return use.build();
+  }
+
+  /**
+   * What a job's hidden folder holds, without fragments: a slow machine decides whether there are
+   * any, and must not decide whether the job fits.
+   */
+  public Totals outputIn(long jobsFolder) {
+    Totals all = FolderTotals.read(view, jobsFolder).getTotals();
+    Link top =
+        format < FRAGMENTS_FREE_SINCE_FORMAT
+            ? null
+            : Tree.current(view, jobsFolder).find(FRAGMENTS);
+    if (top == null || top.hasFile()) {
+      return all;
+    }
+    Totals fragments = FolderTotals.read(view, top.getFolder()).getTotals();
+    return all.toBuilder()
+        .setBytes(all.getBytes() - fragments.getBytes())
+        .setFiles(all.getFiles() - fragments.getFiles())
+        .setFolders(all.getFolders() - fragments.getFolders() - 1)
+        .build();
   }
 
   private static List<Long> countedFolders(RunningJob job) {

@@ -18,7 +18,6 @@ import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderQuotas;
-import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.FolderQuota;
 import roost.meta.stored.RunningJob;
@@ -57,7 +56,7 @@ public final class QuotaCheck {
 
   QuotaCheck(Transaction store, Actor actor) {
     this.store = store;
-    accounts = new Accounts(store);
+    accounts = new Accounts(store, actor.format());
     exact = actor.format() >= Accounts.EXACT_SINCE_FORMAT;
   }
 
@@ -193,7 +192,7 @@ public final class QuotaCheck {
       return null;
     }
     FilePath output = FilePath.parse(job.getSpec().getOutput());
-    Totals written = FolderTotals.read(store, running.getFolder()).getTotals();
+    Totals written = accounts.outputIn(running.getFolder());
     for (Map.Entry<Long, FilePath> folder : FolderQuotas.onTheWayTo(store, output).entrySet()) {
       if (!Objects.requireNonNull(FolderQuotas.of(store, folder.getKey()))
           .getJobsList()
