@@ -1,13 +1,13 @@
 package roost.system;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.system.UserJars.tool;
 
 import com.google.gson.JsonObject;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -155,14 +156,22 @@ class ReuseTest {
 
   @Test
   void nothingStaysOfAnInputThatIsPurgedWhole() throws Exception {
-    Set<Path> others = keptFiles().stream().map(Path::getParent).collect(toSet());
     put(vcf(1, "only", "0/1"), "/whole/1.vcf");
     // The option gives it a shuffle of its own.
     scan("--input=/whole --pheno=/table --half-call=h");
-    await(() -> copiesOf("only") >= COPIES);
+    // Its folder has one name on all workers. Earlier tests' shuffles may still be spreading.
+    Set<Path> own = new HashSet<>();
+    await(
+        () -> {
+          keptFiles().stream()
+              .filter(file -> copiesIn(file, "only") > 0)
+              .forEach(file -> own.add(file.getParent().getFileName()));
+          return !own.isEmpty() && copiesOf("only") >= COPIES;
+        });
 
     cluster.ok("rm", "--purge", "-r", "/whole");
-    await(() -> keptFiles().stream().map(Path::getParent).allMatch(others::contains));
+    await(
+        () -> keptFiles().stream().noneMatch(file -> own.contains(file.getParent().getFileName())));
   }
 
   @Test
@@ -308,17 +317,22 @@ class ReuseTest {
     return new Answer(text.toString(), report.get("reused_input_bytes").getAsLong());
   }
 
-  private static long copiesOf(String variantId) throws IOException {
-    Pattern pattern = Pattern.compile(variantId);
-    long copies = 0;
-    for (Path file : keptFiles()) {
-      try {
-        copies += pattern.matcher(Files.readString(file, ISO_8859_1)).results().count();
-      } catch (NoSuchFileException ignored) {
-        // Its worker has just removed it.
-      }
+  private static long copiesOf(String variantId) {
+    return keptFiles().stream().mapToLong(file -> copiesIn(file, variantId)).sum();
+  }
+
+  private static long copiesIn(Path file, String variantId) {
+    try {
+      return Pattern.compile(variantId)
+          .matcher(Files.readString(file, ISO_8859_1))
+          .results()
+          .count();
+    } catch (NoSuchFileException e) {
+      // Its worker has just removed it.
+      return 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return copies;
   }
 
   private static List<Path> keptFiles() {

@@ -54,6 +54,10 @@ public final class KeptShuffles {
   private final HomeMemory memory;
   private final long mostHeapBytes;
   private final Map<Long, KeptShuffle> shuffles = new ConcurrentHashMap<>();
+
+  /** The names of folders that outlasted their removal. No sweep would take purged files out. */
+  private final Set<String> remains = ConcurrentHashMap.newKeySet();
+
   private final ExecutorService saver =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().daemon().name("shuffle-saver").factory());
@@ -82,6 +86,7 @@ public final class KeptShuffles {
         load(name);
       } catch (IOException e) {
         LOG.warn("Cannot remove all of kept/{}: {}", name, e.toString());
+        remains.add(name);
       }
     }
     disks.ledger().open(SpaceLedger.Kind.KEPT, disk -> bytesOn(disk, unused()), this::giveWay);
@@ -159,8 +164,11 @@ public final class KeptShuffles {
     try {
       shuffle.save();
     } catch (IOException | RuntimeException e) {
-      LOG.warn("Cannot save kept shuffle {}: {}", nameOf(shuffle.layout), e.toString());
-      evict(shuffle);
+      // Removing a shuffle cuts its save short.
+      if (all().contains(shuffle)) {
+        LOG.warn("Cannot save kept shuffle {}: {}", nameOf(shuffle.layout), e.toString());
+        evict(shuffle);
+      }
     }
   }
 
@@ -207,6 +215,7 @@ public final class KeptShuffles {
 
   /** Removes those that are empty, too old or too many, or whose memory is needed. */
   void trim() {
+    List.copyOf(remains).forEach(this::removeAgain);
     unused()
         .filter(
             shuffle -> shuffle.usedMillis - shuffle.savedUseMillis > LONGEST_UNSAVED_USE.toMillis())
@@ -227,6 +236,19 @@ public final class KeptShuffles {
     boolean shed = inUse().findAny().isPresent();
     while (shed && disks.ledger().evictableBytes() == 0 && disks.allLack(0)) {
       shed = shed(KeptShuffle::shedOutput);
+    }
+  }
+
+  /** A shuffle that has since been made in that folder goes too. */
+  private void removeAgain(String name) {
+    if (all().stream().filter(each -> nameOf(each.layout).equals(name)).allMatch(this::evict)) {
+      remains.remove(name);
+      try {
+        folderOf(name).delete();
+      } catch (IOException e) {
+        remains.add(name);
+        LOG.debug("Still cannot remove kept/{}: {}", name, e.toString());
+      }
     }
   }
 
@@ -254,6 +276,7 @@ public final class KeptShuffles {
       shuffle.delete();
     } catch (IOException e) {
       LOG.warn("Cannot remove kept shuffle {}: {}", nameOf(shuffle.layout), e.toString());
+      remains.add(nameOf(shuffle.layout));
     }
     return true;
   }
