@@ -52,6 +52,13 @@ public interface Runner {
     return null;
   }
 
+  /**
+   * Whether it ended as a signal from outside makes it, such as the kernel's for lack of memory.
+   */
+  default boolean wasSignalled() {
+    return false;
+  }
+
   void send(RunnerOrder order);
 
   /** Ends it, with every process that it started. */

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +46,10 @@ final class RunnerProcess implements Runner {
   private static final Duration FIND_PROGRAMS_EVERY = Duration.ofSeconds(2);
   private static final Duration EXIT_WAIT = Duration.ofSeconds(1);
   private static final String SILENT = "stopped answering";
+
+  /** A shell and a JVM both exit with 128 and the number of the signal, here KILL or TERM. */
+  private static final Set<String> SIGNALLED = Set.of(exitCause(137), exitCause(143), SILENT);
+
   private static final int TAIL_BYTES = 4096;
 
   private final RunnerConfig config;
@@ -87,6 +92,11 @@ final class RunnerProcess implements Runner {
     measured = true;
     // A JVM is sized to fit, and if it doesn't quite, fewer tasks would not make it smaller.
     return (double) (Math.min(footprint.bytes(), runnersBytes) + programs.bytes()) / runnersBytes;
+  }
+
+  @Override
+  public boolean wasSignalled() {
+    return SIGNALLED.contains(ending.getNow(""));
   }
 
   @Override
@@ -145,7 +155,7 @@ final class RunnerProcess implements Runner {
   private String supervise(Process process) throws IOException, InterruptedException {
     Thread drainer =
         Thread.ofPlatform().daemon().name("runner-output").start(() -> keepTail(process));
-    var _ = process.onExit().thenRun(() -> ending.complete(exitCause(process)));
+    var _ = process.onExit().thenRun(() -> ending.complete(exitCause(process.exitValue())));
     var _ = attached.thenRunAsync(() -> follow(process.toHandle()), PlatformThreads::startOwn);
     String cause;
     List<ProcessHandle> family;
@@ -201,8 +211,8 @@ final class RunnerProcess implements Runner {
     }
   }
 
-  private static String exitCause(Process process) {
-    return "exited with code " + process.exitValue();
+  private static String exitCause(int code) {
+    return "exited with code " + code;
   }
 
   private void keepTail(Process process) {

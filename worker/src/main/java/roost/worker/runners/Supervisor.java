@@ -198,7 +198,11 @@ public final class Supervisor {
       victims.forEach(victim -> end(victim, failure(Blame.RUNNER, message), output));
     } else if (victims.size() == 1 && answersFor(victims.getFirst(), runner)) {
       String message = "The task's JVM " + cause + ". " + lastLine(output);
-      end(victims.getFirst(), failure(Blame.TASK, message.strip()), output);
+      boolean signalled = runner.wasSignalled() && runner.spoiledBy() == null && !overMemory;
+      end(
+          victims.getFirst(),
+          failure(Blame.TASK, message.strip()).toBuilder().setSignalled(signalled).build(),
+          output);
     } else {
       victims.forEach(victim -> victim.alone = true);
     }

@@ -16,6 +16,7 @@ final class FakeRunner implements Runner {
   boolean missesADisk;
   boolean hasOwnTemporaryFolders;
   boolean holdsLeftovers;
+  boolean wasSignalled;
   double memoryShare;
   private final long id;
 
@@ -38,6 +39,11 @@ final class FakeRunner implements Runner {
   @Override
   public boolean attached() {
     return attached;
+  }
+
+  @Override
+  public boolean wasSignalled() {
+    return wasSignalled;
   }
 
   @Override

@@ -137,6 +137,23 @@ class SupervisorTest {
   }
 
   @Test
+  void aKillIsPutDownToTheMachineUnlessTheTaskTookTooMuch() {
+    admit(1, "");
+    for (int i = 0; i < 2; i++) {
+      launch(map(i));
+      runner(i).memoryShare = 0.5 + i;
+      supervisor.tick();
+      runner(i).memoryShare = 0;
+      runner(i).wasSignalled = true;
+      supervisor.exited(runner(i), "exited with code 137", "");
+    }
+
+    assertThat(ends)
+        .extracting(end -> end.getFailure().getSignalled())
+        .containsExactly(true, false);
+  }
+
+  @Test
   void norOnOneThatIsLeftInARunnerWhichAnotherSpoiled() {
     admit(1, "");
     launch(map(0), map(1));

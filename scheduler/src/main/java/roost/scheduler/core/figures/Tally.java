@@ -111,7 +111,7 @@ public final class Tally {
 
   private static String causeOf(AttemptFailure failure) {
     return switch (failure.getBlame()) {
-      case TASK, UNRECOGNIZED -> "job_code";
+      case TASK, UNRECOGNIZED -> failure.getSignalled() ? "signal" : "job_code";
       case INPUT -> "bad_input";
       case SPACE -> "disk_full";
       case RUNNER -> "runner_start";

@@ -30,6 +30,9 @@ final class Outcomes {
   /** They take most of a minute, in which repair may find a good copy. */
   private static final int MOST_READS_OF_A_BAD_FRAME = 12;
 
+  /** Not all, since a task can bring the signal on itself, as by taking memory very fast. */
+  private static final int MOST_EXCUSED_SIGNALS = 12;
+
   private Outcomes() {}
 
   static void ended(Jobs jobs, Job job, Worker worker, AttemptEnded ended, long now) {
@@ -162,6 +165,9 @@ final class Outcomes {
           if (task.unprovenRefusals == MOST_TRIES && job.space.claimRoom(task, jobs.going())) {
             task.unprovenRefusals = 0;
           }
+          attempt.taskSet.backOff(attempt, Errors.messageOf(ended));
+        } else if (ended.getFailure().getSignalled() && task.signals++ < MOST_EXCUSED_SIGNALS) {
+          task.lackedRunner = true;
           attempt.taskSet.backOff(attempt, Errors.messageOf(ended));
         } else if (++task.ownFailures < MOST_TRIES) {
           attempt.taskSet.abandon(attempt);

@@ -32,7 +32,7 @@ public final class Task {
   /** Names of workers on which it failed, and which it keeps off while it has a choice. */
   public final Set<String> avoided = new TreeSet<>();
 
-  /** A worker could not start a runner for it, so any sound one is better than a holder. */
+  /** A worker could not start or keep a runner for it, so any sound one is better than a holder. */
   public boolean lackedRunner;
 
   /** It has been refused for space, so it goes to roomy workers, and to their roomiest disks. */
@@ -87,6 +87,9 @@ public final class Task {
   public boolean wasDone;
   public int ownFailures;
   public int clusterFailures;
+
+  /** How often a signal has ended its runner. */
+  public int signals;
 
   /** How often it has spoken of a full disk that no ledger saw. */
   public int unprovenRefusals;

@@ -22,6 +22,8 @@ import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
 import roost.scheduler.core.events.Event;
 import roost.wire.Frames;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.Counter;
@@ -212,6 +214,24 @@ class JobCourseTest {
         .contains("map 0 failed 4 times", "exit code 3", "/in/big", "last words");
     assertThat(report.getUsage().getMetadataCalls()).isEqualTo(4);
     assertThat(report.getLogsList()).hasSize(4);
+  }
+
+  @Test
+  void aTaskWhoseRunnersAreKilledLeavesItsHoldersAndFailsOnlyIfThatNeverEnds() {
+    script.submit(spec().setMaps(1));
+    List<String> tried = new ArrayList<>();
+    for (int seconds = 0; seconds < 600 && script.proposed.isEmpty(); seconds++) {
+      if (!script.runs.isEmpty()) {
+        tried.add(script.only(MAP).worker());
+        script.end(
+            script.only(MAP),
+            AttemptEnded.newBuilder().setFailure(AttemptFailure.newBuilder().setSignalled(true)));
+      }
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(tried).hasSize(16).contains("b2");
+    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
   }
 
   @Test
