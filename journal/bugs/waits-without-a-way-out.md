@@ -9,3 +9,5 @@ A reader that outranks all others now gets a small share at once, so merges can 
 Test: `SuccessionTest.aFollowUpsFinisherThatStallsOnItsSeatIsBackedUpElsewhere`.
 
 **Left as it is.** A task that is alone in its runner uses up a try if the kernel kills that. The worker can't tell whose memory was the cause, and without the charge a task that exhausts the machine would run for ever.
+
+Such a kill [no longer costs a try](killed-runner-costs-a-try.md).
