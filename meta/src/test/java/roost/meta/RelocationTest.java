@@ -12,6 +12,7 @@ import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.proto.Assignment;
 import roost.wire.proto.Command;
 import roost.wire.proto.Inventory;
 import roost.wire.proto.Relocate;
@@ -207,6 +208,26 @@ class RelocationTest {
     assertThat(cluster.steps.getFirst().getReleaseStandbys()).isFalse();
     assertThat(cluster.group(group.getId()).getStandbysList()).isEmpty();
     assertThat(cluster.isHealthy()).isTrue();
+  }
+
+  @Test
+  void aStandbyInTheSecondRackStaysUntilAHolderIsThere() throws RoostException {
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    cluster.start("r2w1");
+    cluster.workers.get("r2w1").freeBytes = 0;
+    cluster.workers.get("r2w1").copies.put(group.getId(), group.getEpoch());
+    Relocate.Builder relocate = Relocate.newBuilder().setResume(true);
+    cluster.workers.keySet().forEach(name -> relocate.addInventories(hasBlock(name, group, 1, 10)));
+    resumeAfterLostChanges(cluster, relocate);
+    cluster.run(10);
+    assertThat(cluster.group(group.getId()).getStandbysList()).containsExactly("r2w1");
+    assertThat(cluster.beat(cluster.workers.get("r1w1"))).allMatch(Assignment::getCovered);
+
+    cluster.workers.get("r2w1").freeBytes = 1L << 40;
+    cluster.run(10);
+    assertThat(cluster.group(group.getId()).getHoldersList()).contains("r2w1");
+    assertThat(cluster.group(group.getId()).getStandbysList()).isEmpty();
   }
 
   @Test

@@ -70,6 +70,9 @@ final class Evacuation {
       }
     }
     if (!round.isAtRest(group)) {
+      if (group.getJoining().isEmpty() && group.getStandbysList().contains(leaver)) {
+        block(leaver, group, "waits for three verified copies on steady workers, in two racks");
+      }
       return;
     }
     if (round.repairNeedsAny(Topology.members(group))) {

@@ -94,7 +94,12 @@ public final class Moves {
       if (lacksAny) {
         assignment.addAllAwaited(blocks);
       }
-      return assignment.setUrgent(isUrgent(group));
+      // The proof that lets standbys go must not hold up other groups' repairs.
+      boolean onlyProves =
+          group.getStandbysCount() > 0
+              && group.getJoining().isEmpty()
+              && copies.areWhole(group.getHoldersList(), group);
+      return assignment.setUrgent(isUrgent(group)).setCovered(onlyProves);
     }
     List<Integer> parts = Topology.partsOf(member, group);
     boolean mendsItself =
