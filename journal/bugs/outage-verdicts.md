@@ -8,7 +8,9 @@
 
 **Fix.** Health is weighed on a thread that logs nothing. At each look it asks whether the rack is back: no worker has returned for 5 s, and either at most two are away, or as many are back without a restart as are away.
 
-**Rejected.** Ending the excuse once half of the rack is back. After a power cut machines boot at their own pace, and the slower half would have its groups repaired.
+The first rerun still waited 120 s, by another way. The hiccup had not passed for an outage, and the workers' return began a `Comeback`, which holds all repair. That now ends 5 s after all but two are back, unless one of them had restarted.
+
+**Rejected.** Ending every comeback so: the last two machines of a slow start had their groups moved. Ending the excuse once half of the rack is back. After a power cut machines boot at their own pace, and the slower half would have its groups repaired.
 
 **Tests.** `OutagesTest.twoWorkersThatDieInAnOutageAreALossOnceTheRackIsBack`, and `ProposerTest.aRacksOutageIsFoundWhileUpkeepWaits`.
 

@@ -68,6 +68,15 @@ class OutagesTest {
   }
 
   @Test
+  void norDoTheyWaitBecauseTheOthersCameBackOneByOne() throws IOException {
+    silence(5, false, List.of("r1w3"));
+    cluster.run(1);
+    cluster.workers.get("r1w4").up = true;
+    cluster.run(7);
+    assertThat(cluster.steps).isNotEmpty();
+  }
+
+  @Test
   void aDeathDuringAnOutageIsRepairedAndTheRackKeepsItsPlaces() throws IOException {
     cluster.stop(RACK.toArray(String[]::new));
     cluster.run(5);

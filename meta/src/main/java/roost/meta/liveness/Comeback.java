@@ -3,6 +3,7 @@ package roost.meta.liveness;
 import roost.meta.blocks.Topology;
 import roost.wire.health.HealthView;
 import roost.wire.health.Status;
+import roost.wire.health.Vitals;
 import roost.wire.proto.WorkerInfo;
 
 /**
@@ -22,6 +23,7 @@ public final class Comeback {
   private final Roster roster;
   private final long patienceMillis;
   private long returnsSeen;
+  private long startsBefore;
   private long fewestAway = Long.MAX_VALUE;
   private long endsAtMillis;
   private boolean seemedDeaf;
@@ -50,9 +52,14 @@ public final class Comeback {
     if (away == 0 || !(many || isUnderWay())) {
       endsAtMillis = 0;
       fewestAway = Long.MAX_VALUE;
+      startsBefore = roster.starts();
     } else if (roster.returns() > returnsSeen && away < fewestAway) {
       endsAtMillis = roster.nowMillis() + patienceMillis;
       fewestAway = away;
+    }
+    if (away < FEWEST_AWAY && roster.starts() == startsBefore) {
+      // The others were only out of reach, so these two are not still booting.
+      endsAtMillis = Math.min(endsAtMillis, roster.nowMillis() + Vitals.FIRST_CONTACT_MILLIS);
     }
     returnsSeen = roster.returns();
     boolean deaf = many && seemsDeaf();

@@ -34,6 +34,7 @@ public final class Roster {
   private final Derived<Prospects> prospects;
   private long nowMillis;
   private long returns;
+  private long starts;
   private long version;
   private long versionEndsMillis;
   private long workerChangesSeen;
@@ -73,8 +74,10 @@ public final class Roster {
         || (beat.getFreeBytes() >= space.reserveBytes()) != space.hasRoom(beat.getWorker())) {
       versionEndsMillis = nowMillis;
     }
+    boolean isFirst = !hasReported(beat.getWorker());
     if (contact.vitals.hearReport(beat, nowMillis)) {
       returns++;
+      starts += isFirst ? 1 : 0;
     }
 
     contact.takeCopies(beat);
@@ -141,6 +144,11 @@ public final class Roster {
   /** How often a worker has come back from silence or a restart. */
   public long returns() {
     return returns;
+  }
+
+  /** How many of those were a process's first report. */
+  long starts() {
+    return starts;
   }
 
   public Status status(String worker) {

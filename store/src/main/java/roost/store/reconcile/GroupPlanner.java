@@ -126,7 +126,10 @@ public final class GroupPlanner {
     sightings.keySet().retainAll(copies.keySet());
     punchedBytes.keySet().retainAll(copies.keySet());
     boolean keepsAll = keepsAll(manifest);
+    LongPredicate stoodInFor = standsInFor;
     standsInFor = GroupParts.keptBy(self, manifest.getLocation());
+    // Readers are sent here again, so what has been purged since gets its whole delay.
+    sightings.keySet().removeIf(block -> standsInFor.test(block) && !stoodInFor.test(block));
     vouched.removeIf(block -> !standsInFor.test(block));
     hasOnlyOwnParts = copies.keySet().stream().allMatch(standsInFor::test);
     boolean member = keepsAll || !GroupParts.ofStandIn(self, manifest.getLocation()).isEmpty();

@@ -120,6 +120,23 @@ class GroupPlannerTest {
   }
 
   @Test
+  void aFormerMemberThatStandsInAgainStartsTheDelayAgain() throws RoostException {
+    live(0, 1000);
+    manifest.setLocation(heldBy("other"));
+    plan(0);
+    manifest.setEpoch(2).clearBlocks();
+    manifest
+        .getLocationBuilder()
+        .setParts(1)
+        .addStandInsBuilder()
+        .addParts(0)
+        .getWorkerBuilder()
+        .setName("me");
+    assertThat(plan(DELAY).deletes()).isEmpty();
+    assertThat(plan(2 * DELAY).deletes()).containsExactly(BLOCK);
+  }
+
+  @Test
   void aStandInAsksAboutBlocksOutsideItsPartsBeforeItDeletesThem() throws RoostException {
     manifest.setLocation(heldBy("other"));
     manifest
