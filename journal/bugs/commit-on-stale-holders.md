@@ -9,6 +9,8 @@
 **Fix.** `Proposer` checks every command as it hands it to the log, and the callers' checks are gone. Commits use [the one count](../one-count-of-copies.md): a job's output gets a stand-in, and a writer moves its bytes.
 A cut-off worker starts no block while others can.
 
+The rerun also showed that `locate` named no stand-in, so a file seemed to have fewer copies than it had. It names them now (`LocateTest`).
+
 **Left.** A copy that is cut off or unsteady still counts when no dependable worker could take its place, since the other choice is to stop all writes. In format 6, which has no stand-ins, a job counts it too.
 
 **Tests.** `ProposerTest.holdersAreCheckedAsTheEntryEntersTheLog`, and `GivingUpCopiesTest.anAwaitedBlockGetsACopyInPlaceOfOneThatIsCutOff`.

@@ -14,6 +14,7 @@ import roost.client.FileLocation;
 import roost.client.cluster.EntryStream;
 import roost.client.cluster.Namespace;
 import roost.wire.proto.Entry;
+import roost.wire.proto.GroupLocation;
 import roost.wire.proto.WorkerInfo;
 
 /** Describes a cluster's entries, and where their bytes are, in Hadoop's types. */
@@ -55,15 +56,13 @@ record Statuses(URI cluster, Namespace namespace) {
       for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
         all.add(entry);
       }
-      Map<Integer, List<WorkerInfo>> holders = Namespace.holdersByGroup(entries.locations());
+      Map<Integer, GroupLocation> groups = Namespace.byGroup(entries.locations());
       return all.stream()
           .map(
               entry ->
                   new LocatedFileStatus(
                       status(entry),
-                      entry.getFolder()
-                          ? null
-                          : blocks(Namespace.locate(entry.getData(), holders))))
+                      entry.getFolder() ? null : blocks(Namespace.locate(entry.getData(), groups))))
           .toList();
     }
   }

@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -93,6 +94,7 @@ class MetaNodeTest {
 
   private final Rpc rpc = new Rpc(SECRET);
   private final Map<String, Long> incarnations = new TreeMap<>();
+  private final ExecutorService reporters = Executors.newVirtualThreadPerTaskExecutor();
   private MetaConfig config;
   private MetaNode node;
   private MetaClient meta;
@@ -130,6 +132,7 @@ class MetaNodeTest {
 
   @AfterEach
   void stop() throws IOException {
+    reporters.shutdownNow();
     rpc.close();
     witness.close();
     node.close();
@@ -138,6 +141,7 @@ class MetaNodeTest {
   @Test
   void filesAreListedInPagesSurviveARestartAndAreReaped() throws Exception {
     OpenedBlock block = openBlock("a", "b", "c");
+    incarnations.keySet().forEach(this::keepReporting);
     NamedFile[] files =
         IntStream.range(0, 20_000).mapToObj(i -> file(block, i)).toArray(NamedFile[]::new);
     WriteReceipt all = receipt(block.getBlock(), 0, files.length * Frames.storedLength(1));
@@ -313,6 +317,7 @@ class MetaNodeTest {
   @Test
   void aCommitNeedsGenuineReceiptsForAllItsBytes() throws IOException {
     OpenedBlock opened = openBlock("a", "b", "c");
+    incarnations.keySet().forEach(this::keepReporting);
     long block = opened.getBlock();
     NamedFile file = file(opened, 1);
     Receipts analysts = new Receipts(Credential.parse(SECRET).issue("analyst:ann").orElseThrow());
@@ -509,13 +514,31 @@ class MetaNodeTest {
   }
 
   private void report(String name) throws IOException {
-    meta.call(
-        MetaMethods.HEARTBEAT,
-        Heartbeat.newBuilder()
-            .setWorker(name)
-            .setIncarnation(incarnations.get(name))
-            .setFreeBytes(1L << 40)
-            .build());
+    meta.call(MetaMethods.HEARTBEAT, beatOf(name));
+  }
+
+  private Heartbeat beatOf(String name) {
+    return Heartbeat.newBuilder()
+        .setWorker(name)
+        .setIncarnation(incarnations.get(name))
+        .setFreeBytes(1L << 40)
+        .build();
+  }
+
+  /** A commit needs live holders, however long a busy machine takes to get to it. */
+  private void keepReporting(String name) {
+    Heartbeat beat = beatOf(name);
+    reporters.execute(
+        () -> {
+          while (!reporters.isShutdown()) {
+            try {
+              meta.call(MetaMethods.HEARTBEAT, beat);
+            } catch (IOException ignored) {
+              // The node is restarting, or the test is over.
+            }
+            LockSupport.parkNanos(Duration.ofMillis(250).toNanos());
+          }
+        });
   }
 
   private OpenedBlock openBlock(String... workers) throws IOException {

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.client.FileLocation;
 import roost.wire.Frames;
+import roost.wire.GroupParts;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -83,26 +84,27 @@ public record Namespace(MetaClient meta) {
 
   public List<FileLocation> locate(String path) throws IOException {
     StatReply file = requireFile(look(path), path);
-    return locate(file.getEntry().getData(), holdersByGroup(file.getLocationsList()));
+    return locate(file.getEntry().getData(), byGroup(file.getLocationsList()));
   }
 
-  public static List<FileLocation> locate(FileData data, Map<Integer, List<WorkerInfo>> holders) {
+  /** Each extent's stand-ins follow its holders. */
+  public static List<FileLocation> locate(FileData data, Map<Integer, GroupLocation> groups) {
     List<FileLocation> locations = new ArrayList<>();
     long offset = 0;
     for (Extent extent : data.getExtentsList()) {
-      List<WorkerInfo> replicas = holders.getOrDefault(Frames.group(extent.getBlock()), List.of());
+      GroupLocation group =
+          groups.getOrDefault(Frames.group(extent.getBlock()), GroupLocation.getDefaultInstance());
+      List<WorkerInfo> replicas = GroupParts.sourcesOf(extent.getBlock(), group);
       locations.add(new FileLocation(offset, extent.getLength(), replicas));
       offset += extent.getLength();
     }
     return locations;
   }
 
-  public static Map<Integer, List<WorkerInfo>> holdersByGroup(List<GroupLocation> locations) {
-    Map<Integer, List<WorkerInfo>> holders = new HashMap<>();
-    for (GroupLocation location : locations) {
-      holders.put(location.getGroup(), location.getHoldersList());
-    }
-    return holders;
+  public static Map<Integer, GroupLocation> byGroup(List<GroupLocation> locations) {
+    Map<Integer, GroupLocation> groups = new HashMap<>();
+    locations.forEach(location -> groups.put(location.getGroup(), location));
+    return groups;
   }
 
   public boolean exists(String path) throws IOException {
