@@ -10,4 +10,4 @@
 
 **The same kind in tests.** I ran the tests of jobs on real clusters with a scheduler that backs up every attempt after 20 ms. See [changed-tests.md](../changed-tests.md#tests-and-backups).
 
-**What stays.** If the listing itself runs again after a death, it no longer sees what is already stored as new or changed.
+**A listing that runs again** after a death no longer saw what was already stored as new or changed. A look-up now tells which files came after the job's own log entry. One that replaced another has a removal in the trash with the same index. Two imports at once may both count a file. `BucketImportTest.aListingCountsWhatWasStoredSinceItsJobBegan` shows it.

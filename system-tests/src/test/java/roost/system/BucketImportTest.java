@@ -371,6 +371,21 @@ class BucketImportTest {
         .isEqualTo(Map.of("b.changed", "three", "b.new", "three", "b.slow", "two"));
   }
 
+  /** To a listing that runs again after a death, its own job's files look just like these. */
+  @Test
+  void aListingCountsWhatWasStoredSinceItsJobBegan() throws Exception {
+    Stream.of("same", "changed").forEach(name -> put(name, "one"));
+    assertThat(importAs(ann, "/ann/count").exitCode()).isZero();
+    Stream.of("changed", "new").forEach(name -> put(name, "two"));
+    bucket.stalled = "SLOW ";
+    String first = importAs(annWith("SLOW"), "/ann/count", "--update", "--detach").out().strip();
+    bucket.hasStalled.await();
+    assertThat(importAs(ann, "/ann/count", "--update").exitCode()).isZero();
+    bucket.goesOn.countDown();
+
+    assertThat(ann.ok("job", "wait", first).err()).contains("of which 1 ", "Replaced 1 ");
+  }
+
   @Test
   void anIndexFromTheSameSecondIsNoOlderThanItsFile() throws IOException {
     IntStream.range(0, 9).forEach(i -> put("f" + i, "bytes " + i));

@@ -43,7 +43,7 @@ final class MadeUpBucket implements AutoCloseable {
 
   final Map<String, List<Integer>> partSizes = new ConcurrentHashMap<>();
 
-  /** A signer and a key, whose reads wait. */
+  /** A signer and a key, whose reads wait. An empty key stands for listings. */
   volatile String stalled = "";
 
   final CountDownLatch hasStalled = new CountDownLatch(1);
@@ -70,14 +70,14 @@ final class MadeUpBucket implements AutoCloseable {
       String signer = signature == null ? "" : signature.replaceAll(".*Credential=(\\w+).*", "$1");
       signers.add(signer);
       String path = exchange.getRequestURI().getPath();
-      if (path.length() <= "/b/".length()) {
+      String key = path.substring(Math.min(path.length(), "/b/".length()));
+      if (stalled.equals(signer + " " + key)) {
+        hasStalled.countDown();
+        goesOn.await();
+      }
+      if (key.isEmpty()) {
         list(exchange);
       } else {
-        String key = path.substring("/b/".length());
-        if (stalled.equals(signer + " " + key)) {
-          hasStalled.countDown();
-          goesOn.await();
-        }
         get(exchange, key);
       }
     } catch (InterruptedException e) {

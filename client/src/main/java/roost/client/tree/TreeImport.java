@@ -50,6 +50,9 @@ public final class TreeImport {
       add(share, entry);
     }
 
+    /** A file that has been stored since the import began, as by an earlier attempt. */
+    default void wasStored(ImportEntry entry, boolean replaced) {}
+
     /** Any file of the source, by the key that {@link Vanished#list} gives its copy. */
     default void found(long key) throws IOException {}
 
@@ -128,6 +131,7 @@ public final class TreeImport {
             }
           }
           Unstored.Open open = unstored.lookUp(wave);
+          open.recent().forEach(shares::wasStored);
           hand(finishedAmong(open.entries(false)), spread, shares);
           hand(finishedAmong(open.entries(true)), spread, shares::addChanged);
           hand(
@@ -135,6 +139,13 @@ public final class TreeImport {
               spread,
               shares::addUndated);
         });
+  }
+
+  /**
+   * Has {@link #deal} tell of the files that were stored after this log index, such as a job's id.
+   */
+  public void countSince(long logIndex) {
+    unstored.countSince(logIndex);
   }
 
   /** Names files, relative to the source, whose writers a confined task could not see. */

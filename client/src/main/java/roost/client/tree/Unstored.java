@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -40,8 +41,12 @@ final class Unstored {
   private static final int COMPARISONS_PER_COMMIT = 256;
   private static final int CTIMES_SINCE_FORMAT = 8;
 
-  /** What a look-up leaves to do. */
-  record Open(List<Opening> openings, List<Doubt> doubts) {
+  /**
+   * What a look-up leaves to do.
+   *
+   * @param recent files that were stored since the import began, and whether each replaced another
+   */
+  record Open(List<Opening> openings, List<Doubt> doubts, Map<ImportEntry, Boolean> recent) {
     List<ImportEntry> entries(boolean replacing) {
       return openings.stream()
           .filter(each -> each.replaces == replacing)
@@ -92,6 +97,7 @@ final class Unstored {
   private final AtomicLong lookUps = new AtomicLong();
   private final AtomicLong replaced = new AtomicLong();
   private final BlockingQueue<FoundEqual> foundEqual = new LinkedBlockingQueue<>();
+  private volatile long since;
   private volatile boolean withPurged;
   private volatile boolean tagged;
   private volatile boolean updates;
@@ -182,7 +188,7 @@ final class Unstored {
 
   /** Reads no file. */
   Open lookUp(List<ImportEntry> all) throws IOException {
-    Open open = new Open(new ArrayList<>(), new ArrayList<>());
+    Open open = new Open(new ArrayList<>(), new ArrayList<>(), new HashMap<>());
     for (int from = 0, to = 0; from < all.size(); from = to) {
       for (int chars = 0;
           chars < PATH_CHARS_PER_LOOK_UP && to - from < PATHS_PER_LOOK_UP && to < all.size();
@@ -196,7 +202,7 @@ final class Unstored {
 
   private void lookUpAtOnce(List<ImportEntry> entries, Open open) throws IOException {
     lookUps.incrementAndGet();
-    Paths.Builder paths = Paths.newBuilder().setPurgedBelow(withPurged ? "" : path);
+    Paths.Builder paths = Paths.newBuilder().setSince(since).setPurgedBelow(withPurged ? "" : path);
     entries.forEach(entry -> paths.addPaths(entry.target()).addSources(entry.sizeAndTime()));
     Occupants found = namespace.occupants(paths.build());
     Map<Integer, Entry> stored = found.getEntriesMap();
@@ -219,6 +225,9 @@ final class Unstored {
         open.doubts.add(new Doubt(entry, occupant.getSavedMillis(), ctime, update));
       } else {
         countIfChanged(entry.target());
+        if (!entry.folder() && found.containsCameSince(i)) {
+          open.recent.put(entry, found.getCameSinceOrThrow(i));
+        }
       }
     }
   }
@@ -248,6 +257,11 @@ final class Unstored {
         format >= ImportTags.PLACED_SINCE_FORMAT ? origin.shownTimeOf(entry) : entry.stamp();
     return new Opening(
         entry, outdated != null, found.getLogIndex(), format, tag, time, ctimeOf(entry, found));
+  }
+
+  /** As {@link TreeImport#countSince}. */
+  void countSince(long logIndex) {
+    since = logIndex;
   }
 
   /** Whether a path that was purged counts as free. */

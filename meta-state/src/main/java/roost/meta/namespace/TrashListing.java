@@ -31,6 +31,11 @@ public final class TrashListing {
     return FolderTotals.of(view, Link.newBuilder().setFolder(Trash.FOLDER).build());
   }
 
+  /** Whether the log entry with this index has put something in the trash that is still there. */
+  public static boolean has(View view, long id) {
+    return Tree.current(view, Trash.FOLDER).storedChild(Trash.FOLDER, Trash.name(id)) != null;
+  }
+
   /** What last went from the path of this part, among the removals on the page that it begins. */
   public static RemovedPart latest(View view, Actor actor, RemovedPart known)
       throws RoostException {

@@ -198,6 +198,12 @@ final class ReadService {
             && marks.cover(path, request.getSources(i), top)) {
           reply.addPurged(i);
         }
+        if (holder != null
+            && readable
+            && request.getSince() != 0
+            && holder.link().getBorn() > request.getSince()) {
+          reply.putCameSince(i, TrashListing.has(snapshot, holder.link().getBorn()));
+        }
         if (holder != null) {
           String taken = holder.path().toString();
           reply.putEntries(

@@ -28,6 +28,7 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
   private final Attempt attempt;
   private long newFiles;
   private long newBytes;
+  private long replacedFiles;
   private int nextForProblems;
   private volatile boolean dealtAny;
 
@@ -49,6 +50,7 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
           importer -> {
             requireAll(importer.absentAmong(order.excluded()));
             importer.leaveForLater(order.unfinished());
+            importer.countSince(attempt.id().getJob());
             Set<String> excluded = importer.deal(order.reduces(), order.excluded(), shares(out));
             if (!dealtAny) {
               importer.makeTarget(attempt.id().getJob());
@@ -66,6 +68,9 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
     }
     context.count(ImportJob.FILES_NEW, newFiles);
     context.count(ImportJob.BYTES_NEW, newBytes);
+    if (replacedFiles > 0) {
+      context.count(ImportJob.FILES_CHANGED, replacedFiles);
+    }
   }
 
   /** A slip in a name would let in what it is meant to keep out. */
@@ -95,6 +100,16 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
       @Override
       public void addChanged(int share, ImportEntry entry) throws IOException {
         hand(share, new Finding.Changed(entry), out);
+      }
+
+      @Override
+      public void wasStored(ImportEntry entry, boolean replaced) {
+        if (replaced) {
+          replacedFiles++;
+        } else {
+          newFiles++;
+          newBytes += entry.size();
+        }
       }
 
       @Override
