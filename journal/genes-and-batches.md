@@ -1,5 +1,7 @@
 # Gene tests and batches
 
+[Gaps now make levels](gaps-make-levels.md), which replaces what this says of merged kits and pooled batches.
+
 ## The problem
 
 Gene tests count an absent call as `0/0`. With two kits that differed in their sites and in their people's trait, a third of null genes reached 0.05. The [earlier fix](bugs/absent-calls-make-gene-hits.md) only withheld the worst rows.

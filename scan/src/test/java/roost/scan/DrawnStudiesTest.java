@@ -66,7 +66,19 @@ class DrawnStudiesTest extends ScanFixture {
 
   private static Design oneFile(int variantsEach, List<Trait> traits, Clinic... clinics) {
     return new Design(
-        6000, List.of(clinics), 6000, false, true, 0, 0, Linkage.NONE, variantsEach, 25, traits);
+        6000,
+        List.of(clinics),
+        6000,
+        0,
+        false,
+        true,
+        0,
+        false,
+        0,
+        Linkage.NONE,
+        variantsEach,
+        25,
+        traits);
   }
 
   @Test
@@ -94,6 +106,33 @@ class DrawnStudiesTest extends ScanFixture {
             new Clinic(0.5, 0.4, 0.2, 3, 2)));
   }
 
+  /** Such a batch has one carrier of each variant, however small it is. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "10, 300"})
+  void tinyBatchesThatListWhatTheyCarryWhereTheSmallerHaveHigherValues(int variantsEach, int level)
+      throws IOException {
+    List<Clinic> clinics = List.of(new Clinic(1, 1, 0, 2, 1), PLAIN);
+    List<Trait> traits =
+        nCopies(4, List.of(Trait.NORMAL, Trait.COMMON_DISEASE)).stream()
+            .flatMap(List::stream)
+            .toList();
+    assertSound(
+        new Design(
+            3000,
+            clinics,
+            2,
+            5,
+            true,
+            false,
+            level,
+            true,
+            0,
+            Linkage.STRETCH,
+            variantsEach,
+            40,
+            traits));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 4})
   void smallLevels(int level) throws IOException {
@@ -103,9 +142,11 @@ class DrawnStudiesTest extends ScanFixture {
             300 * level,
             List.of(PLAIN),
             9999,
+            0,
             false,
             true,
             level,
+            false,
             0,
             Linkage.NONE,
             30,
@@ -118,7 +159,19 @@ class DrawnStudiesTest extends ScanFixture {
   void skatOfResidualsThatAreNotNormal(Trait trait, Linkage linkage) throws IOException {
     assertSound(
         new Design(
-            3000, List.of(PLAIN), 3000, false, true, 0, 0, linkage, 30, 60, nCopies(60, trait)));
+            3000,
+            List.of(PLAIN),
+            3000,
+            0,
+            false,
+            true,
+            0,
+            false,
+            0,
+            linkage,
+            30,
+            60,
+            nCopies(60, trait)));
   }
 
   private void scan(DrawnStudy study, String label) throws IOException {
@@ -138,7 +191,8 @@ class DrawnStudiesTest extends ScanFixture {
     for (int index : all) {
       takeGenes(study, index, Scans.rows(genes.table(DrawnStudy.name(index) + "/")), own, named);
     }
-    if (diseases.length > 0) {
+    // A single variant counts only the batches that list it, and needs their sizes as a covariate.
+    if (diseases.length > 0 && !(study.design.onlyCarried() && study.design.growth() > 0)) {
       MemoryJob variants = run(study, diseases, "");
       for (int index : diseases) {
         Scans.rows(variants.table(DrawnStudy.name(index) + "/")).stream()

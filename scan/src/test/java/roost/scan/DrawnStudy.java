@@ -48,18 +48,22 @@ final class DrawnStudy {
 
   /**
    * @param batch the samples that are called together, but at the end of a clinic
+   * @param growth how many more that is in each further clinic
    * @param onlyCarried whether a batch lists only the variants that it carries
    * @param merged whether all batches are in one file
    * @param level the size of a categorical covariate's levels, or 0 for none
+   * @param crossed whether those are drawn at random, and so cut across the batches
    * @param missingInCases the share of calls that fail besides in the first phenotype's upper part
    */
   record Design(
       int samples,
       List<Clinic> clinics,
       int batch,
+      int growth,
       boolean onlyCarried,
       boolean merged,
       int level,
+      boolean crossed,
       double missingInCases,
       Linkage linkage,
       int variantsEach,
@@ -84,9 +88,11 @@ final class DrawnStudy {
           samples,
           clinics,
           batch,
+          merged && onlyCarried ? 0 : pick(random, 0, 4),
           onlyCarried,
           merged,
           pick(random, 0, 0, 0, 2, 4, 12, 300),
+          random.nextBoolean(),
           pick(random, 0.0, 0.0, 0.1),
           pick(random, Linkage.NONE, Linkage.NONE, Linkage.HAPLOTYPE, Linkage.STRETCH),
           pick(random, 6, 20, 50),
@@ -106,7 +112,7 @@ final class DrawnStudy {
   private static final int MOST_LEVELS = 300;
 
   /** A true gene's. All clinics call them but for stray failures. */
-  private static final int TRUE_VARIANTS = 12;
+  private static final int TRUE_VARIANTS = 20;
 
   final Design design;
 
@@ -129,9 +135,11 @@ final class DrawnStudy {
     fillClinics();
     age = random.doubles(design.samples()).map(_ -> random.nextGaussian()).toArray();
     levelOf = new int[design.samples()];
-    // Neighbours share a level, which then mostly lies within a batch.
+    IntStream all = IntStream.range(0, levelOf.length);
+    List<Integer> places = design.crossed() ? shuffled(all) : all.boxed().toList();
     Arrays.setAll(
-        levelOf, i -> design.level() == 0 ? 0 : Math.min(i / design.level(), MOST_LEVELS - 1));
+        levelOf,
+        i -> design.level() == 0 ? 0 : Math.min(places.get(i) / design.level(), MOST_LEVELS - 1));
     design.traits().forEach(trait -> phenotypes.add(phenotype(trait)));
     for (int gene = 0; gene < design.nullGenes(); gene++) {
       addNullGene("NULL" + gene);
@@ -148,8 +156,9 @@ final class DrawnStudy {
       passed += design.clinics().get(clinic).share();
       int to = (int) Math.round(passed / total * design.samples());
       Arrays.fill(clinicOf, from, to, clinic);
-      for (; from < to; from = Math.min(to, from + design.batch())) {
-        batches.add(IntStream.range(from, Math.min(to, from + design.batch())).toArray());
+      int size = design.batch() + clinic * design.growth();
+      for (; from < to; from = Math.min(to, from + size)) {
+        batches.add(IntStream.range(from, Math.min(to, from + size)).toArray());
       }
     }
   }

@@ -26,6 +26,9 @@ public final class ConditionalFit {
 
   private static final double REMOTE = 10;
 
+  /** A share of V that doesn't matter. */
+  private static final double SLIGHT = 0.005;
+
   private final boolean[] isCase;
 
   /** By sample, but for the intercepts. */
@@ -33,6 +36,7 @@ public final class ConditionalFit {
 
   private final Chances chances;
   private final LevelFit fit;
+  private final double overfit;
   private final Runnable progress;
 
   /**
@@ -73,6 +77,31 @@ public final class ConditionalFit {
       climb(within.fitted(left), gain);
     }
     fit = new LevelFit(design, levels, within, weights, residuals, left);
+    overfit = overfitOf(within, weights);
+  }
+
+  /** Each covariate takes from V as an intercept does, which shows if the levels leave little. */
+  private double overfitOf(Within within, double[] weights) {
+    Levels levels = chances.levels;
+    double all = 0;
+    double squares = 0;
+    for (int i = 0; i < weights.length; i++) {
+      all += weights[i] * (1 - weights[i] / within.weightOf(levels.levelOf(i)));
+      squares += weights[i] * weights[i];
+    }
+    if (!(within.slopes() * squares > SLIGHT * all * all)) {
+      return 1;
+    }
+    double taken = 0;
+    for (int i = 0; i < weights.length; i++) {
+      taken += weights[i] * weights[i] * within.spreadOf(i);
+    }
+    return 1 / Math.max(SLIGHT, 1 - taken / all);
+  }
+
+  /** That of a score. */
+  public double varianceOf(Score score) {
+    return overfit * score.variance();
   }
 
   private double residual(Chances own, int sample) {
@@ -130,8 +159,8 @@ public final class ConditionalFit {
    * @param maxLog10P above it the row gets no effect
    */
   public void test(Genotype genotype, Score score, double maxLog10P, Result result) {
-    result.setScore(score.score(), score.variance(), fit.rank());
-    if (Reporting.isNormal(score.z())) {
+    result.setScore(score.score(), varianceOf(score), fit.rank());
+    if (Reporting.isNormal(result.statistic())) {
       return;
     }
     progress.run();
@@ -139,6 +168,7 @@ public final class ConditionalFit {
     double[] adjusted = fit.adjusted(copies, score);
     GivenCases cumulants = new GivenCases(chances, logOdds, copies, adjusted);
     double distance = cumulants.scoreOf(isCase);
+    result.setScore(score.score(), score.variance(), fit.rank());
     result.setLog10P(
         distance * score.score() > 0
             ? new Saddlepoint(cumulants, cumulants.variance()).tails(distance).log10P()
@@ -146,6 +176,7 @@ public final class ConditionalFit {
     if (Reporting.needsEffect(result.log10P(), maxLog10P)) {
       setEffect(adjusted, score, result);
     }
+    result.allowForVariance(overfit);
   }
 
   /** Firth's, with the covariates moving as they do at first. Their next step would be small. */

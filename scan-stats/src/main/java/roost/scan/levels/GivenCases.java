@@ -16,14 +16,23 @@ final class GivenCases implements Saddlepoint.Cumulants {
   /** A level costs its size times its cases. */
   private static final int LARGEST_EXACT = 32;
 
+  /** Log odds beyond which an outcome is certain. */
+  private static final double SURE = 100;
+
   private final Chances chances;
   private final Levels levels;
   private final double[] logOdds;
   private final double[] adjusted;
+
+  /** By sample: the log odds of its less likely outcome. */
+  private final double[] depths;
+
   private final double stride;
 
   /** Before the mean is taken away. */
   private final Point origin;
+
+  private final double[] sorted = new double[LARGEST_EXACT];
 
   // For each number of cases among a level's first samples, while it is summed.
   private final double[] ratios = new double[LARGEST_EXACT + 1];
@@ -36,6 +45,7 @@ final class GivenCases implements Saddlepoint.Cumulants {
     levels = chances.levels;
     this.logOdds = logOdds;
     this.adjusted = adjusted;
+    depths = Arrays.stream(chances.odds).map(odds -> -Math.abs(StrictMath.log(odds))).toArray();
     origin = uncentredAt(0);
     double odd = 0;
     double largest = 0;
@@ -93,14 +103,20 @@ final class GivenCases implements Saddlepoint.Cumulants {
   private Point exactly(int level, double t) {
     int from = levels.start(level);
     int cases = chances.cases[level];
-    double top = Double.NEGATIVE_INFINITY;
-    for (int i = from; i < levels.end(level); i++) {
-      top = Math.max(top, logOdds[i] + t * adjusted[i]);
+    int size = levels.size(level);
+    for (int i = 0; i < size; i++) {
+      sorted[i] = logOdds[from + i] + t * adjusted[from + i];
     }
+    Arrays.sort(sorted, 0, size);
+    // Far above the least likely of the likeliest cases, a sample surely is one.
+    double edge = sorted[size - cases];
+    double value = cases * edge;
     Arrays.fill(ratios, 1, cases + 1, 0);
     ratios[0] = Double.POSITIVE_INFINITY;
     for (int i = from; i < levels.end(level); i++) {
-      double odds = Exponential.of(logOdds[i] + t * adjusted[i] - top);
+      double above = logOdds[i] + t * adjusted[i] - edge;
+      double odds = Exponential.of(Math.min(above, SURE));
+      value += Math.max(0, above - SURE);
       for (int count = Math.min(cases, i - from + 1); count > 0; count--) {
         double chosen = odds / (ratios[count] + odds);
         double gap = means[count - 1] + adjusted[i] - means[count];
@@ -110,7 +126,6 @@ final class GivenCases implements Saddlepoint.Cumulants {
         ratios[count] = (ratios[count] + odds) / (1 + odds / ratios[count - 1]);
       }
     }
-    double value = cases * top;
     for (int count = 1; count <= cases; count++) {
       value += StrictMath.log(ratios[count]);
     }
@@ -129,11 +144,11 @@ final class GivenCases implements Saddlepoint.Cumulants {
       double a = (isLikelyCase ? -root : root) * adjusted[i];
       double before = isLikelyCase ? 1 / chances.odds[i] : chances.odds[i];
       double chance = before / (1 + before);
-      double tilt = Math.min(t * a, Exponential.LIMIT);
-      double odds = before * Exponential.of(tilt);
+      double tilted = depths[i] + t * a;
+      double odds = Exponential.of(Math.min(tilted, SURE));
       double ifNot = 1 / (1 + odds);
       logs.addLogOf((1 + odds) * (1 - chance));
-      value += t * a * (1 - chance) - tilt;
+      value += Math.max(0, tilted - SURE) - t * a * chance;
       slope += a * (odds * ifNot - chance);
       curvature += a * a * odds * ifNot * ifNot;
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import roost.scan.stats.Equations;
+import roost.scan.stats.Vectors;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
 
@@ -165,6 +166,14 @@ final class Within {
       vector[j] *= scales[j];
     }
     equations.whiten(vector);
+  }
+
+  /** xᵀH⁻¹x of a sample's centred covariates. */
+  double spreadOf(int sample) {
+    double[] row = newVector();
+    copyCentred(sample, row);
+    whiten(row);
+    return Vectors.dot(row, row);
   }
 
   /** What the coefficients that L⁻¹v stands for predict for each sample. */

@@ -6,7 +6,7 @@ package roost.scan.stats;
  */
 public final class Exponential {
   /** Arguments are held within this, so that a few results can be multiplied safely. */
-  public static final double LIMIT = 200;
+  static final double LIMIT = 200;
 
   private static final int TABLE_BITS = 8;
   private static final double STEP = StrictMath.log(2) / (1 << TABLE_BITS);

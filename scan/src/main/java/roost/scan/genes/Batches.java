@@ -14,8 +14,6 @@ import roost.scan.sums.SampleLists;
  * autosomes, are one batch until a set shows that they cover it separately. Immutable.
  */
 final class Batches {
-  private static final int POOL = -1;
-
   /** A smaller batch would lose over an eighth of its information to an intercept of its own. */
   private static final int LEAST_ALONE = 8;
 
@@ -56,13 +54,30 @@ final class Batches {
       sizeOfBatch[batchOf(slot)]++;
     }
     leastAlone = Math.max(LEAST_ALONE, lists.slots() / MOST_STRATA);
-    strata = new Strata(lists.slots(), slot -> tinyBatchOf(slot) > 0 ? POOL : batchOf(slot));
+    int[] widths = widths();
+    // A batch that lists only what it carries has each variant the more often the smaller it is.
+    strata =
+        new Strata(
+            lists.slots(), slot -> tinyBatchOf(slot) > 0 ? -widths[batchOf(slot)] : batchOf(slot));
     all.stream().filter(this::mayLackAnIntercept).forEach(pooled::set);
     Strata groups =
-        new Strata(lists.slots(), slot -> pooled.get(slot) ? POOL : classes.classOf(slot));
+        new Strata(
+            lists.slots(), slot -> pooled.get(slot) ? ~strata.of(slot) : classes.classOf(slot));
     groupOfSlot = all.stream().map(groups::of).toArray();
     groupSizes = new int[groups.count()];
     Arrays.stream(groupOfSlot).forEach(group -> groupSizes[group]++);
+  }
+
+  /** By batch: the samples of its longest list, be they in the study or not. */
+  private int[] widths() {
+    int[] widths = new int[classes.count()];
+    for (int list = 0; list < lists.size(); list++) {
+      for (int own : classes.of(list)) {
+        int batch = batchOfClass[own];
+        widths[batch] = Math.max(widths[batch], lists.slotOfColumn(list).length);
+      }
+    }
+    return widths;
   }
 
   private boolean mayLackAnIntercept(int slot) {
@@ -104,7 +119,7 @@ final class Batches {
     return sizeOfBatch[batchOf(slot)] < leastAlone ? batchOf(slot) + 1 : 0;
   }
 
-  /** Slots in the same lists are a group, and the {@link #pooled} ones are one more. */
+  /** Slots in the same lists are a group, but each stratum's {@link #pooled} ones are one. */
   int groupOf(int slot) {
     return groupOfSlot[slot];
   }
@@ -114,7 +129,7 @@ final class Batches {
     return groupSizes.clone();
   }
 
-  /** One for each batch, and one for all tiny ones. */
+  /** One for each batch, and one for the tiny ones of each size. */
   Strata strata() {
     return strata;
   }

@@ -190,7 +190,18 @@ final class Frame {
     return own;
   }
 
-  /** The same for small numbers. */
+  /** Puts values by its own slots in the order of the study's. */
+  void copyByStudySlot(float[] values, float[] into) {
+    if (equals(plain)) {
+      System.arraycopy(values, 0, into, 0, values.length);
+      return;
+    }
+    for (int slot = 0; slot < values.length; slot++) {
+      into[studySlots[slot]] = values[slot];
+    }
+  }
+
+  /** As {@link #valuesFrom}, for small numbers. */
   byte[] bytesFrom(Frame other, IntUnaryOperator values) {
     byte[] own = new byte[studySlots.length];
     for (int slot = 0; slot < own.length; slot++) {

@@ -21,56 +21,59 @@ final class GapSums {
 
   private final List<Lack.Sums> sums;
 
-  GapSums(List<Lack> lacks, Room filled) {
-    sums = lacks.stream().map(lack -> lack.sums(filled.residuals, filled.excesses)).toList();
+  /** Takes the values of a {@link Room}. A disease has no excesses, since its mean gives those. */
+  GapSums(List<Lack> lacks, float[] residuals, float[] excesses) {
+    sums = lacks.stream().map(lack -> lack.sums(residuals, excesses)).toList();
   }
 
   /** With the residuals of a subject's shared model. */
   static GapSums of(Subject subject, Room room) {
     List<Lack> lacks = subject.gene().kits().lacks();
+    boolean linear = subject.model().linear;
     if (!lacks.isEmpty()) {
-      fill(subject, room);
+      float[] residuals = room.residuals;
+      subject.model().frame.copyByStudySlot(subject.values(), residuals);
+      if (!linear) {
+        toResiduals(residuals);
+      }
+      if (subject.gene().pattern() != 0) {
+        keepToSet(subject, residuals);
+      }
+      finish(residuals, (float) (1 / subject.variance()), room.excesses);
     }
-    return new GapSums(lacks, room);
+    return new GapSums(lacks, room.residuals, linear ? room.excesses : new float[0]);
+  }
+
+  /** As {@link Odds#residual}, in a form that is vectorised. */
+  private static void toResiduals(float[] odds) {
+    for (int slot = 0; slot < odds.length; slot++) {
+      float ofCase = Math.min(1, Math.max(0, odds[slot] * Float.MAX_VALUE));
+      odds[slot] = (ofCase + Math.min(0, odds[slot])) / (1 + Math.abs(odds[slot]));
+    }
   }
 
   /** Of the fit on the set's samples only the intercept is allowed for, which is its main part. */
-  private static void fill(Subject subject, Room room) {
-    Frame frame = subject.model().frame;
-    boolean linear = subject.model().linear;
-    float[] residuals = room.residuals;
-    float[] weights = room.excesses;
-    float[] values = subject.values();
-    for (int slot = 0; slot < values.length; slot++) {
-      float value = values[frame.slotOf(slot)];
-      float ifControl = 1 / (1 + Math.abs(value));
-      float residual = linear ? value : (value > 0 ? 1 : value) * ifControl;
-      float weight = linear ? 1 : Math.abs(residual) * (1 - Math.abs(residual));
-      residuals[slot] = Float.isNaN(value) ? 0 : residual;
-      weights[slot] = Float.isNaN(value) ? 0 : weight;
-    }
+  private static void keepToSet(Subject subject, float[] residuals) {
     subject.gene().uncovered().stream()
-        .map(frame::studySlotOf)
-        .forEach(
-            slot -> {
-              residuals[slot] = 0;
-              weights[slot] = 0;
-            });
+        .forEach(slot -> residuals[subject.model().frame.studySlotOf(slot)] = Float.NaN);
+    boolean linear = subject.model().linear;
     double sum = 0;
-    double total = Double.MIN_NORMAL;
-    double squares = 0;
-    for (int slot = 0; slot < values.length; slot++) {
-      sum += residuals[slot];
-      total += weights[slot];
-      squares += residuals[slot] * residuals[slot];
+    for (float residual : residuals) {
+      sum += Float.isNaN(residual) ? 0 : residual;
     }
-    float shift = (float) (sum / total);
-    float variance = (float) (squares / total - shift * shift);
-    for (int slot = 0; slot < values.length; slot++) {
-      residuals[slot] -= weights[slot] * shift;
-      // A disease's variance follows from its mean.
-      float excess = residuals[slot] * residuals[slot] / variance - weights[slot];
-      room.excesses[slot] = linear && variance > 0 ? excess : 0;
+    float shift = (float) (sum / subject.fit().weight);
+    for (int slot = 0; slot < residuals.length; slot++) {
+      float size = Math.abs(residuals[slot]);
+      residuals[slot] -= linear ? shift : shift * size * (1 - size);
+    }
+  }
+
+  private static void finish(float[] residuals, float perVariance, float[] excesses) {
+    for (int slot = 0; slot < residuals.length; slot++) {
+      float residual = residuals[slot];
+      boolean isUsable = !Float.isNaN(residual);
+      residuals[slot] = isUsable ? residual : 0;
+      excesses[slot] = isUsable ? residual * residual * perVariance - 1 : 0;
     }
   }
 

@@ -1,5 +1,7 @@
 package roost.scan.genes;
 
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorSpecies;
 import roost.scan.levels.LevelFit.Sink;
 
 /** For each of the study's slots, an amount that goes with the copies it may have in its gaps. */
@@ -7,7 +9,7 @@ sealed interface Lack {
   /** Hands on those that are not 0. */
   void addTo(double times, Sink sink);
 
-  /** Σer and Σes, of some values by slot. */
+  /** Σer and Σes, of some values by slot. The second may be empty. */
   Sums sums(float[] r, float[] s);
 
   /** About the heap that it takes. */
@@ -29,7 +31,7 @@ sealed interface Lack {
       double second = 0;
       for (Sparse.Cursor entry = units.cursor(); entry.next(); ) {
         first += entry.units * r[entry.place];
-        second += entry.units * s[entry.place];
+        second += s.length == 0 ? 0 : entry.units * s[entry.place];
       }
       return new Sums(first, second);
     }
@@ -42,6 +44,11 @@ sealed interface Lack {
 
   @SuppressWarnings("ArrayRecordComponent")
   record All(float[] copies) implements Lack {
+    /** Every processor has these, so the sums have one order. */
+    private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_128;
+
+    private static final int STRETCH = 256;
+
     @Override
     public void addTo(double times, Sink sink) {
       for (int slot = 0; slot < copies.length; slot++) {
@@ -53,13 +60,35 @@ sealed interface Lack {
 
     @Override
     public Sums sums(float[] r, float[] s) {
-      double first = 0;
-      double second = 0;
-      for (int slot = 0; slot < copies.length; slot++) {
-        first += copies[slot] * r[slot];
-        second += copies[slot] * s[slot];
+      return new Sums(dot(r), s.length == 0 ? 0 : dot(s));
+    }
+
+    /** Floats sum a stretch, and a double the stretches. */
+    private double dot(float[] values) {
+      double sum = 0;
+      float[] lanes = new float[FLOATS.length()];
+      int end = FLOATS.loopBound(copies.length);
+      for (int from = 0; from < end; from += STRETCH) {
+        sumLanes(values, from, Math.min(end, from + STRETCH), lanes);
+        for (float lane : lanes) {
+          sum += lane;
+        }
       }
-      return new Sums(first, second);
+      for (int slot = end; slot < copies.length; slot++) {
+        sum += copies[slot] * values[slot];
+      }
+      return sum;
+    }
+
+    private void sumLanes(float[] values, int from, int to, float[] lanes) {
+      FloatVector sum = FloatVector.zero(FLOATS);
+      for (int slot = from; slot < to; slot += FLOATS.length()) {
+        sum =
+            FloatVector.fromArray(FLOATS, copies, slot)
+                .mul(FloatVector.fromArray(FLOATS, values, slot))
+                .add(sum);
+      }
+      sum.intoArray(lanes, 0);
     }
 
     @Override

@@ -93,7 +93,7 @@ final class OwnFit implements Columns {
       room.excesses[frame.studySlotOf(levels.slotOf(i))] =
           (float) (residual * residual / variance - expected);
     }
-    return new GapSums(gene.kits().lacks(), room);
+    return new GapSums(gene.kits().lacks(), room.residuals, room.excesses);
   }
 
   private Genotype genotype(int place) {
@@ -150,7 +150,7 @@ final class OwnFit implements Columns {
     }
     Result result = new Result();
     disease.test(genotype(place), score, withEffect ? 0 : Double.NEGATIVE_INFINITY, result);
-    return new Tested(Outcome.TESTED, result, score.score(), score.variance(), 0);
+    return new Tested(Outcome.TESTED, result, score.score(), disease.varianceOf(score), 0);
   }
 
   @Override

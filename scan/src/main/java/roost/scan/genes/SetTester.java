@@ -114,9 +114,12 @@ final class SetTester {
     Columns shared = new SharedFit(subject, scores, sums, design, linearColumns, disease);
     SetRows usual = new SetRows(subject, shared, scores, this);
     List<Gene.Row> rows = subject.gene().rows();
+    if (subject.whyUntestable() != null) {
+      return new Rows(rows.stream().map(usual::resultOf).toList(), false);
+    }
     GapSums gaps = GapSums.of(subject, room);
     Distortion distortion = new Distortion(subject, scores, gaps);
-    if (subject.whyUntestable() != null || rows.stream().noneMatch(distortion::matters)) {
+    if (rows.stream().noneMatch(distortion::matters)) {
       return new Rows(rows.stream().map(usual::resultOf).toList(), false);
     }
     boolean isBound = study.traits().get(subject.model().index).boundToBatch();
