@@ -81,7 +81,8 @@ class ModuleStructureTest {
             "roost\\.client\\.(File(Location|Names|Range|Reader)|MemoryFile|Progress|RangeScan"
                 + "|ReadMeter|RoostOutputStream|Upload)(\\$.*)?");
     private static final Pattern ABOVE_RPC =
-        Pattern.compile("roost\\.wire\\.(CommandDates|MemberList|MetaClient|ReadSpread)(\\$.*)?");
+        Pattern.compile(
+            "roost\\.wire\\.(CommandDates|LeaderSearch|MemberList|MetaClient|ReadSpread)(\\$.*)?");
 
     @Override
     public SliceIdentifier getIdentifierOf(JavaClass type) {
