@@ -1,17 +1,15 @@
 package roost.scan.added;
 
-import static roost.scan.genotype.Piece.UNITS_PER_COPY;
-
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntToDoubleFunction;
 import roost.scan.stats.LinearFit;
 import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Vectors;
-import roost.scan.sums.Listed;
 import roost.scan.support.DoubleStore;
 import roost.scan.support.Indexes;
 
@@ -138,53 +136,45 @@ public final class Leak {
 
   /** The sums of some slots, each times a factor and its weight. */
   private final class Sums {
-    final double[] products = projection.equations.newVector();
+    final double[] products;
     double weights;
     double squares;
     double offsets;
 
-    void add(float[] values, int slot, double times) {
-      double weight = times * values[2 * slot];
-      if (weight == 0) {
-        return;
+    Sums(float[] values, int[] slots, IntToDoubleFunction factors) {
+      double[] weighted = new double[slots.length];
+      for (int i = 0; i < slots.length; i++) {
+        double times = factors.applyAsDouble(i);
+        weighted[i] = times * values[2 * slots[i]];
+        weights += weighted[i];
+        squares += times * weighted[i];
+        offsets += weighted[i] * values[2 * slots[i] + 1];
       }
-      projection.design.addRow(slot, weight, products);
-      weights += weight;
-      squares += times * weight;
-      offsets += weight * values[2 * slot + 1];
+      products = projection.productsOf(slots, weighted);
     }
   }
 
-  /** Takes one genotype's carriers after another's. Not thread-safe. */
+  /** Judges the genotypes of one set of called slots. */
   public final class Among {
     private final float[] values = bySlot();
-    private final Sums uncalled = new Sums();
-    private Sums carriers = new Sums();
+    private final Sums uncalled;
 
     private Among(BitSet called) {
-      int slots = projection.design.slots();
-      for (int slot = called.nextClearBit(0); slot < slots; slot = called.nextClearBit(slot + 1)) {
-        uncalled.add(values, slot, 1);
-      }
-    }
-
-    public void add(int slot, double copies) {
-      carriers.add(values, slot, copies);
-    }
-
-    public void add(Listed list) {
-      for (int i = list.from(); i < list.to(); i++) {
-        add(list.slots()[i], (double) list.units()[i] / UNITS_PER_COPY);
-      }
+      BitSet others = new BitSet();
+      others.set(0, projection.design.slots());
+      others.andNot(called);
+      uncalled = new Sums(values, others.stream().toArray(), _ -> 1);
     }
 
     /**
      * The share of a T or Z that stands. It moves towards that of a scan without predictions, by no
      * more than can have leaked, and only towards 0. Those without a call count as the mean.
+     *
+     * @param carriers slots in order
+     * @param copies by place among those
      */
-    public double shareOf(double statistic) {
-      Sums own = carriers;
-      carriers = new Sums();
+    public double shareOf(double statistic, int[] carriers, IntToDoubleFunction copies) {
+      Sums own = new Sums(values, carriers, copies);
       double mean = own.weights / (projection.weight - uncalled.weights);
       double[] whitened = own.products;
       Vectors.addScaled(whitened, -mean, projection.ofEveryone);

@@ -84,10 +84,18 @@ final class Projection {
     return products;
   }
 
-  private double[] productsOf(int[] slots, double[] weighted) {
+  /** Takes slots in order. */
+  double[] productsOf(int[] slots, double[] weighted) {
+    Layout layout = design.layout();
+    double[] sums = Layout.allocate(layout.sampleSums());
+    new NarrowSums(design).addResiduals(slots, weighted, sums);
     double[] products = equations.newVector();
-    for (int i = 0; i < slots.length; i++) {
-      design.addRow(slots[i], weighted[i], products);
+    for (int level = 0; level < layout.levels(); level++) {
+      int at = layout.residuals(level);
+      products[slopes + level] = sums[at];
+      for (int j = 0; j < slopes; j++) {
+        products[j] += sums[at + 1 + j];
+      }
     }
     return products;
   }

@@ -28,6 +28,9 @@ final class GatheredTest {
   /** If g varies so many times as much as g̃, it doesn't show who has a say in the score. */
   private static final double EXPLAINED = 1.25;
 
+  /** With this Σg̃², a genotype varies among so many that their spread would show in the strata. */
+  private static final double WIDESPREAD = 16 * Cells.MOST_CARRIERS;
+
   private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
   private final CarrierList carriers = new CarrierList();
   private final Weights weights = new Weights();
@@ -48,6 +51,9 @@ final class GatheredTest {
    * @param byStrata the score's variance as the strata have it, over that of least squares
    */
   double logP(Shape shape, LinearRow row, double student, DoubleSupplier byStrata) {
+    if (shape.isNormal() && row.sums().squares() > WIDESPREAD) {
+      return student;
+    }
     if (fetched == null) {
       fetched = shape.grades.bySlot(buffer);
     }

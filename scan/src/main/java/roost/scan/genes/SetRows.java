@@ -8,6 +8,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -113,10 +115,14 @@ final class SetRows {
       return tested;
     }
     Frame frame = subject.model().frame;
+    SortedMap<Integer, Double> bySlot = new TreeMap<>();
     gene.forCarriers(
         gene.columns().get(place),
-        (carrier, copies) -> leak.add(frame.studySlotOf(gene.slots()[carrier]), copies));
-    double share = leak.shareOf(tested.score() / Math.sqrt(tested.variance()));
+        (carrier, g) -> bySlot.put(frame.studySlotOf(gene.slots()[carrier]), g));
+    int[] carriers = bySlot.keySet().stream().mapToInt(slot -> slot).toArray();
+    List<Double> copies = List.copyOf(bySlot.values());
+    double share =
+        leak.shareOf(tested.score() / Math.sqrt(tested.variance()), carriers, copies::get);
     tested.result().weaken(share);
     return new Tested(
         Outcome.TESTED, tested.result(), share * tested.score(), tested.variance(), tested.kept());

@@ -1,12 +1,14 @@
 package roost.scan.rows;
 
 import static java.util.Objects.requireNonNull;
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import roost.api.TaskContext;
 import roost.scan.added.Leak;
@@ -17,6 +19,7 @@ import roost.scan.stats.Result;
 import roost.scan.stats.Trait;
 import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierLister;
+import roost.scan.sums.Listed;
 import roost.scan.support.DoubleStore;
 import roost.scan.support.Indexes;
 import roost.scan.table.EffectScales;
@@ -101,8 +104,9 @@ final class Leaks {
     result.scaleEffect(leak.effectScale(EffectScales.of(phenotype(trait.index())).onContig(line)));
     if (!Reporting.isNormal(result.statistic())) {
       Leak.Among among = leak.among(calls.calledSlots(study.lists()));
-      among.add(new CarrierLister().of(calls.carriers()));
-      result.weaken(among.shareOf(result.statistic()));
+      Listed list = new CarrierLister().of(calls.carriers());
+      IntToDoubleFunction copies = i -> (double) list.units()[list.from() + i] / UNITS_PER_COPY;
+      result.weaken(among.shareOf(result.statistic(), list.toArray(), copies));
     }
   }
 }
