@@ -95,5 +95,6 @@ A lone disease pays for the single kernel: its sums over lists take 165 to 180 Â
 | The new designs in which half of the batches list only their own sites, 288 rows | The worst step used 0.09 of the accuracy |
 | The same two at 60,000 samples, 40 more designs each | None failed |
 | `ExactFitsTest`, 500 new designs | Three had a row that used 8% to 16% of the accuracy, where the test allows an exact fit 5%. `117c0e37` has the same three |
+| `ExactFitsTest`, 249 other designs, a release later | None used over 5%. The seeds of those three were not recorded, so they remain unexamined |
 | 150 rows with a flat effect | Floats settled 145, all within 5% of the accuracy. The others still take the doubles |
 | The specification's cases, and its calibration on a new seed | 78 of 78, and 83 of 83 |

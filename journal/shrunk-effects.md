@@ -42,3 +42,5 @@ Given the level 1 weights, the predictions are linear in the phenotype: Hy. A va
 **A wrong test.** `LargeFamiliesTest` wanted a BETA within 0.1 of 1, but its 98 families give 0.86 with no model at all, and 0.88 to 1.28 on 13 other seeds. It now wants the model's within 7% of that scan's. The 14 seeds were within 7%.
 
 **Cost.** At 500,000 samples, level 0 forms and solves twice as many products, and one more column for each block is predicted and shuffled. This was not timed.
+
+**A later look at rare diseases.** By my derivation the share goes with the mean product of two relatives' weights, which for a rare disease passes the square of the mean by about exp(the predictions' variance). That agrees with the first guess above. I did not put it in the factor, because the printed BETA was not too small: in eight cohorts of 1,000 sibships of eight, a disease with 5% cases had 1.01 to 1.07 of the plain scan's BETA, and one with 30% had 1.14 to 1.23. Both are given a strong prediction, which raises a log odds ratio. The probes now [lose their ancestry](ancestry-is-no-kinship.md).

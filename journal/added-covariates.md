@@ -1,0 +1,53 @@
+# Covariates that a scan adds to its model's
+
+**The problem.** Predictions of waist that were fitted without BMI hold BMI's polygenic score. Taken off as an offset beside BMI, they make its slope too small, and [its other loci make up for that](bugs/added-covariate-gave-false-hits.md).
+
+The added covariates pass at most a × b to T. Here a is the length of the genotype's projection on them, beyond the other covariates, over that of g̃, and b is the offsets' in residual deviations. For BMI that term is the error. For ancestry it is the correction, and leaving it out would be the error. Nothing in a row tells which, but the scan without a model has neither error.
+
+## The design
+
+1. **Which covariates.** The stage that prepares predictions tests each covariate against them, over all of the model's samples. A fit's own covariates explain none, by construction. One with a deviate over 4.5 is *added*.
+2. **How much offset.** Each line's predictions are multiplied by the phenotype's slope on them, beside all covariates, held to 0 to 1.
+3. **Each row** of 1.95 or more moves towards the plain scan's T by at most a × b, and only towards 0. `Leak` does that for traits, diseases and each of a gene's columns, from one pass over the carriers and the uncalled.
+
+## Where it departs from the prototype
+
+| Prototype | Here | Why |
+|---|---|---|
+| Added means not named by the fit | It means that it explains the predictions | REGENIE's files name no covariates. A column can be replaced under its old name. And by arithmetic a harmless covariate of 900 levels gives a × b of about 1.5 by chance, which would cost power |
+| The whole offset | Its slope's share | Where BMI is most of what was predicted, the whole offset is noise. The true loci's χ² was 47.7 with it, 52.7 without a model, and is 52.6 |
+| A second score for each row | The row's own, plus the genotype's product with the offsets | It needs no second null model, and keeps the row's own batches and gaps. For a disease it is right to the first order |
+
+The first version passed over the covariates that the fit names, and so would have missed a replaced column.
+
+## Results
+
+`ModelSweepTest`, 12 drawn studies of 10,000 strangers or pairs of siblings, each with a trait and a disease. The last release gave null rows down to 1e-20 in the first three. Now the least of 5,280 null rows is 3e-5. The true loci's mean χ², over that of the scan without a model:
+
+| Added | Trait | Disease |
+|---|---|---|
+| BMI | 1.00 to 1.09 | 1.00 to 1.01 |
+| Ancestry | 1.02 to 1.10 | 0.99 |
+| Both | 1.00 to 1.01 | 0.98 to 1.00 |
+
+The last release had 1.54 and 1.11 in one study with added ancestry, where it gave no false hit. That gain is what the guard costs, until the model is fitted again.
+
+## Cost
+
+At 500,000 samples and 20 covariates, in processor time on a crowded machine. A phenotype without added covariates pays only for one test of each covariate, once in a scan.
+
+| With added covariates | Time |
+|---|---|
+| A phenotype's leak, for each contig on each machine, beside one more null fit | 0.4 s |
+| A row of 1.95 or more, with up to 5,000 carriers and 1.5% uncalled | 0.5 to 1.4 ms |
+| The same with 100,000 carriers | 5 ms, and 15 before it used the vector kernels |
+| The same if half of the samples have no call | 11 to 16 ms |
+
+One null row in 20 is such a row, and an ordinary one takes 0.05 to 0.2 ms. So by arithmetic these phenotypes' rows take about two or three times as long, and about ten times where half of the calls are absent. A leak holds eight bytes a sample, which spill to disk.
+
+## What is left
+
+- In large families the plain scan is inflated itself, so a row that moves towards it keeps some inflation. The prototype had 2 to 3 times the level in sibships of eight.
+- A row only moves towards 0. A true effect that the leak hides stays hidden.
+- The factor on BETA allows for the offset's share, but not for the smaller residual deviation. With sibships of eight and added ancestry, BETA was 3% to 6% above the plain scan's.
+- Variants of `--condition` are not tested as covariates, since no other locus can cause a genotype. Nor are the batches that gene tests add.

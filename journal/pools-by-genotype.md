@@ -1,0 +1,65 @@
+# Pools that the genotype chooses
+
+**The problem.** [The first design](skewed-phenotypes.md) cut a phenotype's samples into at most 15 strata, by their residuals alone. A tester got [three kinds of false hit, and lost true ones](bugs/strata-missed-groups.md). No threshold cures that. A tree that must foresee every variant's group needs too many leaves, and a tree that cuts wherever residuals are large gives a true hit's carriers a small pool of their own.
+
+## The design
+
+A row with \|T\| ≥ 1.95 gets the largest of three P values. Each is valid where the others may fail.
+
+| P | Pools | It covers |
+|---|---|---|
+| Student's | | Normal traits |
+| By strata | Up to 15 ranges of the variance that `SpreadModel` fits: a shrunk factor for each bin of each covariate that clearly matters. Squares are capped at nine times their mean | One or two carriers in a wide group, and common variants |
+| `GatheredTest`, up to 1,024 carriers | The `Cells` in which the row's carriers gather, cut four deep. No residual has a say | Wild values, other shapes, groups that two covariates mark |
+| The same, with more carriers | White's variance, if it passes that of the strata by four standard errors | The same |
+
+A stratum is now a range of variance and no leaf, so the number of wide groups can't use them up. A trait whose spread follows no covariate has one stratum.
+
+## Where it departs from the prototype
+
+The prototype, in numpy, had one pool of scaled residuals for each cell, and cut for every variant.
+
+- **Two tails, not one with scaled residuals.** Scaling assumes that groups differ only in scale. By reasoning, it is too bold for a narrow group of a mostly-zero trait, whose few values are as large as anyone's. Each stratum's own residuals need no such assumption, and the old kernels stay.
+- **No search for common variants.** Counting 250,000 carriers in 20 covariates, four deep, is some tens of milliseconds by arithmetic, where a row takes 0.1. Sampling the carriers would make results depend on their order. So many carriers show their own variance.
+- **A byte for each residual** (`Grades`). A cell's pool is then a count of its members' bytes, and that of all others is the total less the cells'. No pass over all samples is needed.
+- **Only clear covariates enter the variance.** Shrinking alone gives a sixth of 900 idle levels a factor, and so would give every trait strata.
+- **Normal traits are searched too,** since a group of 30 with 1.5 times the spread passes any test of the whole trait. A row changes only if its cell is wide at 0.02, and that chance times the gathering's is under 1e-6.
+
+## What went wrong on the way
+
+- White's variance was first compared with least squares'. It then added its noise to rows that the strata had right: 1e-8.2 became 1e-7.6.
+- The normal tail for a cell's deviate under 1.95 gave 0.14 where the exact chance was under 0.1. It now serves only under 1.
+- The bytes are of the phenotype's fit. A huge covariate in a batch that lacks the variant leaves the row other residuals, and a normal trait's row was marked. The row's variance is now compared with the bytes', and if they differ the row makes its own.
+
+## Checks
+
+`CalibrationSweepTest` draws whole studies. The last release fails all three of its null studies, and loses a true hit in one. These passed: 12 studies of up to 20,000 people, and 12 of up to 100,000 with 2,000 variants of each of up to 17 kinds against 8 traits. The large run came before the last mend above.
+
+| The tester's script | Before | After |
+|---|---|---|
+| A wide first level | 13 to 21 of 4,000 null rows at 5e-8 | Least P 2.5e-4 |
+| A wide group of 100 among 200,000 | 5 to 47 | 1.1e-3 |
+| Wild values in a component's cluster | 160 times too many at 1e-4 | 2.5e-4, in four traits |
+| Three carriers at 25 standard deviations | All 8 lost, at about 1e-5 | All at about 2e-14 |
+
+## Cost
+
+`RowBench plain 0 32 rare:3000 uncommon:1000 common:400 dosages:30`: 500,000 samples and 20 covariates, in µs of processor time a row. Each is the range of three passes after a first, with the old and new code side by side. The machine's load was about 200 on 32 cores, so differences under a fifth are noise.
+
+| | Rare | Up to 1% | Common | Dense dosages |
+|---|---|---|---|---|
+| Normal, before | 49–52 | 60–66 | 160–168 | 302–625 |
+| Normal, after | 53–55 | 65–72 | 153–158 | 385–542 |
+| A spread that grows with the mean, before | 41–47 | 60–65 | 169–174 | 385–729 |
+| The same, after | 49–58 | 66–71 | 202–214 | 604–896 |
+
+Only rows with \|T\| ≥ 1.95 pay. At first a normal trait's common rows took 192 to 204. Now it skips those with a Σg̃² over 16,384, whose groups are so large that the strata would show them. The first pass, which fits the models, took about 4 core-seconds more for 32 normal traits. These carriers hardly gather, so real rare variants will cost more. That was not measured.
+
+A linear phenotype holds one more byte a sample, also a normal one. A covariate by which some row was cut holds four.
+
+## What is left
+
+- Singletons that are private to a group with wild values, and one or two carriers in a group that only two covariates mark, can still be too bold.
+- Indicators are told to be one covariate by marking different samples. Two nested covariates side by side can so be taken as one, which only changes the groups that are tried.
+- A curve that the model lacks still counts as noise in a stratum. Cells are centred, but P is never under Student's, which counts that curve too. So centring the strata could win little, and was not built.
+- Chance cuts up to one evenly spread variant in 20. In a small cohort, that can raise the P of a hit with very few carriers.
