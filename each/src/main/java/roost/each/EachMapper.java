@@ -23,14 +23,17 @@ import roost.api.Emitter;
 import roost.api.Mapper;
 import roost.api.Split;
 import roost.api.TaskContext;
+import roost.folders.DiskWatch;
 import roost.runner.attempt.Attempt;
 import roost.stream.Supervisors;
 import roost.stream.WindowsLineEnds;
 import roost.wire.EachJobs;
 import roost.wire.FullDisk;
 import roost.wire.JobInputs;
+import roost.wire.RoostException;
 import roost.wire.TaskTimeout;
 import roost.wire.proto.Each;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FoundInputFile;
 import roost.wire.proto.JobSpec;
 
@@ -41,10 +44,6 @@ import roost.wire.proto.JobSpec;
  * what may be the worker's fault fails the attempt, which is then tried elsewhere.
  */
 final class EachMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
-  /** It could not be started, or was killed, as for lack of memory. */
-  private static final Set<Integer> WORKERS_FAULT = Set.of(125, 126, 127, 137);
-
-  private static final long FULL_BYTES = 1 << 20;
   private static final int LOOK_UPS_AT_ONCE = 16;
   private static final int LINES_OF_A_REASON = 3;
 
@@ -150,7 +149,7 @@ final class EachMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
     try (RunFolder folder = new RunFolder(attempt, path)) {
       Files.createDirectories(folder.out().resolve(names.folders()));
       for (String name : references) {
-        Files.createSymbolicLink(path.resolve(name), staged.resolve(name));
+        folder.addReference(staged.resolve(name));
       }
       folder.addInput(names.name(), given.getFirst(), file);
       for (FoundInputFile sibling : given.subList(1, given.size())) {
@@ -180,33 +179,39 @@ final class EachMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
     }
     List<String> command = folder.around(names.command(job));
     Launcher.Exit exit =
-        launcher.run(folder.path, stdout, command, patienceSeconds, folder::isBeingRead);
-    if (exit.status().isEmpty()) {
+        launcher.run(
+            folder.path,
+            DiskWatch.of(folder.path),
+            stdout,
+            command,
+            patienceSeconds,
+            folder::isBeingRead);
+    if (!exit.cutShort().isEmpty()) {
       close();
     }
     folder.verifyInputs();
-    if (exit.status().isEmpty()) {
-      throw new BadRun(
-          "it used no CPU for %d s, and was stopped. If it needs longer, raise --task-timeout%s"
-              .formatted(patienceSeconds, lastLines(exit)));
-    }
-    int status = exit.status().getAsInt();
+    String ending =
+        exit.cutShort().isEmpty() ? Supervisors.describeExit(exit.status()) : exit.cutShort();
     // A program may exit 0 though its writes have failed.
-    boolean full = context.workFolder().toFile().getUsableSpace() < FULL_BYTES;
-    if (status == 0 && !full) {
+    if (exit.diskWasFull()) {
+      throw new RoostException(
+          ErrorCode.NO_SPACE,
+          "The worker's disk ran full under `%s`, which %s. %s"
+              .formatted(job.getCommand(0), ending, exit.output()));
+    }
+    folder.requireRoomForFiles();
+    if (!folder.hasStarted()) {
+      throw new IOException("The run's folder could not be set up. " + exit.output());
+    }
+    if (exit.status() == 0 && exit.cutShort().isEmpty()) {
       return;
     }
-    if (full || WORKERS_FAULT.contains(status) || FullDisk.isNamedIn(exit.output())) {
+    // Only the program hears of a refused fallocate, which takes no space.
+    if (Supervisors.mayBeTheMachinesFault(exit.status()) || FullDisk.isNamedIn(exit.output())) {
       throw new IOException(
-          "`%s` %s%s. %s%s"
-              .formatted(
-                  job.getCommand(0),
-                  Supervisors.describeExit(status),
-                  full ? ", on a full disk" : "",
-                  adviceOnFailure,
-                  exit.output()));
+          "`%s` %s. %s%s".formatted(job.getCommand(0), ending, adviceOnFailure, exit.output()));
     }
-    throw new BadRun(Supervisors.describeExit(status) + lastLines(exit));
+    throw new BadRun(ending + lastLines(exit));
   }
 
   private Map<String, String> environment() {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import roost.client.FileStatus;
 import roost.client.Listing;
@@ -29,7 +28,6 @@ import roost.wire.proto.JobSpec;
 public final class InputCheck {
   private static final int MOST_NAME_BYTES = 255;
   private static final int MOST_LISTED = 10_000;
-  private static final Pattern SHELL = Pattern.compile("(.*/)?(ba|da|k|z)?sh");
   private static final Pattern PLAIN_TO_A_SHELL =
       Pattern.compile("[\\p{L}\\p{N}_.][\\p{L}\\p{M}\\p{N}_./,:=+@%-]*");
 
@@ -53,13 +51,7 @@ public final class InputCheck {
     job = spec.getEach();
     inputs = JobInputs.of(spec);
     selection = EachJobs.selection(spec);
-    List<String> words = job.getCommandList();
-    namesEnterAScript =
-        SHELL.matcher(words.getFirst()).matches()
-            && IntStream.range(2, words.size())
-                .filter(i -> words.get(i - 1).matches("-[a-z]*c[a-z]*"))
-                .limit(1)
-                .anyMatch(i -> RunNames.hasPlaceholder(words.get(i)));
+    namesEnterAScript = Scripts.in(job.getCommandList()).anyMatch(RunNames::hasPlaceholder);
   }
 
   /** Needs no cluster. */

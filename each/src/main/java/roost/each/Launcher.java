@@ -3,6 +3,7 @@ package roost.each;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,7 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,6 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import roost.api.TaskContext;
+import roost.folders.DiskWatch;
+import roost.folders.Trees;
 import roost.stream.ProcessFamily;
 import roost.stream.StderrReader;
 import roost.stream.Supervisors;
@@ -34,13 +37,17 @@ import roost.stream.Supervisors;
 final class Launcher implements AutoCloseable {
   private static final String SCRIPT = Supervisors.script(Launcher.class, "launch.sh");
 
+  private static final long LOOK_EVERY_MILLIS = 5;
+  private static final long LOOKS_PER_SECOND = 1000 / LOOK_EVERY_MILLIS;
+
   /**
-   * How a program ended.
+   * How a run ended.
    *
-   * @param status empty if it made no progress. The launcher must then be closed
+   * @param cutShort why it had to be stopped, or empty. The launcher must then be closed
+   * @param diskWasFull whether one of its writes may have failed, whatever its status
    * @param output the end of its stdout and stderr
    */
-  record Exit(OptionalInt status, String output) {}
+  record Exit(int status, String cutShort, boolean diskWasFull, String output) {}
 
   private final TaskContext context;
   private final Path pipe;
@@ -49,6 +56,9 @@ final class Launcher implements AutoCloseable {
   private final BufferedReader answers;
   private final ExecutorService talker =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("launcher").factory());
+
+  /** The programs that go on after the run's own has exited. */
+  private volatile String outliving = "";
 
   /**
    * @param programs a folder that is searched before the machine's
@@ -70,13 +80,16 @@ final class Launcher implements AutoCloseable {
   }
 
   /**
-   * Waits until the program has exited, and no process has its output open.
+   * Waits until the program and all that it started have ended. Time is counted in looks, so a
+   * pause of the machine uses up no patience.
    *
+   * @param disk watches the folder's
    * @param stdout a file, or empty to log it
    * @param waitsForTheCluster such time doesn't count against its patience
    */
   Exit run(
       Path folder,
+      DiskWatch disk,
       String stdout,
       List<String> command,
       int patienceSeconds,
@@ -85,29 +98,72 @@ final class Launcher implements AutoCloseable {
     List<String> words = new ArrayList<>(List.of(folder.toString(), stdout));
     words.addAll(command);
     StderrReader output = new StderrReader(context);
-    Future<Integer> status = talker.submit(() -> converse(words, output));
+    long before = passingBytes(folder, stdout);
+    outliving = "";
+    Future<Integer> ended = talker.submit(() -> converse(words, output));
+    int status = 0;
+    String cutShort = "";
+    try {
+      status = await(ended, disk, patienceSeconds, waitsForTheCluster);
+    } catch (BadRun stuck) {
+      if (processes.isHeldUp()) {
+        throw new IOException("The program was paused, or its disk hung", stuck);
+      }
+      cutShort = String.valueOf(stuck.getMessage());
+    }
+    boolean full = disk.mayHaveBeenFull(() -> passingBytes(folder, stdout) - before);
+    return new Exit(status, cutShort, full, output.tail());
+  }
+
+  /** What has been written and is not in the folder. Stdout was written to a pipe as well. */
+  private long passingBytes(Path folder, String stdout) {
+    return DiskWatch.writtenBy(processes.leader().toHandle(), Math::max).orElse(0)
+        - Trees.bytesUnder(folder)
+        - (stdout.isEmpty() ? 0 : new File(stdout).length());
+  }
+
+  private int await(
+      Future<Integer> status, DiskWatch disk, int patience, BooleanSupplier waitsForTheCluster)
+      throws IOException, BadRun {
     long ticks = -1;
-    for (int idleSeconds = 0; idleSeconds < patienceSeconds; ) {
+    int idleSeconds = 0;
+    int outlivedSeconds = 0;
+    for (long looks = 1; ; looks++) {
       try {
-        return new Exit(OptionalInt.of(status.get(1, TimeUnit.SECONDS)), output.tail());
+        return status.get(LOOK_EVERY_MILLIS, TimeUnit.MILLISECONDS);
       } catch (InterruptedException e) {
         throw new InterruptedIOException("Interrupted while waiting for the program");
       } catch (ExecutionException e) {
         throw new IOException("The program could not be served: " + e.getCause(), e);
       } catch (TimeoutException running) {
-        if (!processes.leader().isAlive()) {
-          throw new IOException("The process that starts the program was killed", running);
-        }
-        long before = ticks;
-        ticks = processes.cpuTicks();
-        idleSeconds = ticks != before || waitsForTheCluster.getAsBoolean() ? 0 : idleSeconds + 1;
-        context.progress();
+        disk.look();
+      }
+      if (looks % LOOKS_PER_SECOND != 0) {
+        continue;
+      }
+      if (!processes.leader().isAlive()) {
+        throw new IOException("The process that starts the program was killed");
+      }
+      long before = ticks;
+      ticks = processes.cpuTicks();
+      idleSeconds = ticks != before || waitsForTheCluster.getAsBoolean() ? 0 : idleSeconds + 1;
+      context.progress();
+      String left = outliving;
+      if (!left.isEmpty() && ++outlivedSeconds >= patience) {
+        throw new BadRun(
+            "it left %s running for %d s. Have it end or wait for what it starts"
+                .formatted(left, patience));
+      }
+      if (idleSeconds >= patience) {
+        throw new BadRun(
+            "it used no CPU for %d s, and was stopped. If it needs longer, raise --task-timeout"
+                .formatted(patience));
       }
     }
-    return new Exit(OptionalInt.empty(), output.tail());
   }
 
-  private int converse(List<String> words, StderrReader output) throws IOException {
+  private int converse(List<String> words, StderrReader output)
+      throws IOException, InterruptedException {
     var _ = answer(); // It is ready, and the pipe exists.
     orders.write((words.size() + "\0" + String.join("\0", words) + "\0").getBytes(UTF_8));
     orders.flush();
@@ -115,9 +171,23 @@ final class Launcher implements AutoCloseable {
       output.read(in);
     }
     int status = Integer.parseInt(answer());
+    endLeftovers(status == 0);
     orders.write(0);
     orders.flush();
     return status;
+  }
+
+  /** Those of a run that has succeeded may still be writing its files. */
+  private void endLeftovers(boolean succeeded) throws InterruptedException {
+    long pauseMillis = 1;
+    for (Map<ProcessHandle, String> left; !(left = processes.leftovers()).isEmpty(); ) {
+      outliving = String.join(", ", new TreeSet<>(left.values()));
+      if (!succeeded || ProcessFamily.onlySleep(left)) {
+        left.keySet().forEach(ProcessHandle::destroyForcibly);
+      }
+      Thread.sleep(pauseMillis);
+      pauseMillis = Math.min(2 * pauseMillis, 100);
+    }
   }
 
   private String answer() throws IOException {
@@ -131,7 +201,7 @@ final class Launcher implements AutoCloseable {
   @Override
   public void close() throws IOException {
     processes.kill();
-    talker.shutdown();
+    talker.shutdownNow();
     // Releases the thread if it still waits for a program to open the pipe.
     new RandomAccessFile(pipe.toFile(), "rw").close();
     Files.delete(pipe);

@@ -4,7 +4,7 @@
 # folder with programs that come before the machine's.
 # An empty line asks for an order. That is words that end in NUL: their number, a folder, a file for stdout or nothing,
 # and the program with its arguments. They are never parsed as commands. The answer is a line with
-# the exit status. One more NUL says that the pipe has been read to its end.
+# the exit status. One more NUL says that the run's processes are gone.
 # Variables have a prefix because the programs inherit any that --cmdenv has exported.
 
 # Every process inherits these, so one that leaves the session can still be found.
@@ -16,7 +16,6 @@ PATH=$3:$PATH
 
 # The kernel sends TERM when the runner dies.
 trap 'kill -KILL -- "-$roost_group"; exit 143' TERM
-set -m # Each program gets a process group of its own.
 while echo && read -r -d '' roost_count && mapfile -t -d '' -n "$roost_count" roost_words; do
   ((${#roost_words[@]} == roost_count)) || exit
   roost_saver=
@@ -25,6 +24,7 @@ while echo && read -r -d '' roost_count && mapfile -t -d '' -n "$roost_count" ro
     command -p cat 2>"$roost_pipe" <"$roost_pipe.stdout" >"${roost_words[1]}" &
     roost_saver=$!
   fi
+  set -m # Each program gets a process group of its own.
   {
     [[ -z $roost_saver ]] || exec >"$roost_pipe.stdout"
     cd -- "${roost_words[0]}" || exit 125
@@ -32,11 +32,11 @@ while echo && read -r -d '' roost_count && mapfile -t -d '' -n "$roost_count" ro
     exec -- "${roost_words[@]:2}"
   } </dev/null >"$roost_pipe" 2>&1 &
   roost_group=$!
+  set +m # Or `wait` would return when the program is paused.
   wait "$roost_group"
   roost_status=$?
   ((roost_status == 0)) || kill -KILL -- "-$roost_group"
   [[ -z $roost_saver ]] || wait "$roost_saver" || roost_status=125
   echo "$roost_status"
   read -r -d ''
-  kill -KILL -- "-$roost_group"
 done

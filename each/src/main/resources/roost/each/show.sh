@@ -1,6 +1,6 @@
 # shellcheck shell=bash
-# Runs as root of new user and mount namespaces, covers empty files with mounted ones, and starts a
-# program there. Arguments: pairs of a mounted file and its place; --; the program's command.
+# Runs as root of new user and mount namespaces, shows files and folders in their places, and starts a
+# program there. Arguments: pairs of what to show and its place; --; the program's command.
 read -r _ roost_user _ </proc/self/uid_map
 read -r _ roost_group _ </proc/self/gid_map
 while [[ $1 != -- ]]; do

@@ -1,19 +1,28 @@
 package roost.each;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.api.TaskContext;
+import roost.folders.DiskWatch;
+import roost.folders.SpaceLedger.Gauge;
 
 @Timeout(120)
 class LauncherTest {
+  private static final Supplier<Gauge> ROOMY = () -> new Gauge(1L << 40, 1L << 39);
+
   @TempDir Path folder;
 
   @Test
@@ -21,18 +30,84 @@ class LauncherTest {
     Path saved = folder.resolve("saved");
     try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
       Launcher.Exit full = run(launcher, "/dev/full", "echo lost; true");
-      assertThat(full.status()).hasValue(125);
+      assertThat(full.status()).isEqualTo(125);
       assertThat(full.output()).contains("No space left on device");
-      assertThat(run(launcher, "" + folder, "echo lost").status()).hasValue(125);
+      assertThat(run(launcher, "" + folder, "echo lost").status()).isEqualTo(125);
 
-      assertThat(run(launcher, "" + saved, "sleep 1000 & exit 3").status()).hasValue(3);
-      assertThat(run(launcher, "" + saved, "echo a; echo b >/dev/stdout").status()).hasValue(0);
+      assertThat(run(launcher, "" + saved, "sleep 1000 & exit 3").status()).isEqualTo(3);
+      assertThat(run(launcher, "" + saved, "echo a; echo b >/dev/stdout").status()).isEqualTo(0);
       assertThat(saved).hasContent("a\nb\n");
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "setsid", "timeout 100"})
+  void whatAProgramLeavesRunningIsWaitedFor(String starter) throws IOException {
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      String script = "%s sh -c 'sleep 0.3; echo whole >late' >/dev/null 2>&1 &".formatted(starter);
+      assertThat(run(launcher, "", script).cutShort()).isEmpty();
+      assertThat(folder.resolve("late")).hasContent("whole");
+      assertThat(run(launcher, "", "sleep 1000 >/dev/null 2>&1 &").cutShort()).isEmpty();
+    }
+  }
+
+  @Test
+  void aLeftoverThatNeverEndsFailsTheRun() throws IOException {
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      assertThat(run(launcher, ROOMY, 2, "yes >/dev/null 2>&1 &").cutShort()).contains("left yes");
+    }
+  }
+
+  @Test
+  void aPauseIsNoFailureOfTheProgram() throws IOException {
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      String paused = "(sleep 0.5; kill -CONT $$) & sleep 0.1; kill -STOP $$; echo on >went";
+      assertThat(run(launcher, "", paused).status()).isZero();
+      assertThat(folder.resolve("went")).exists();
+      assertThatIOException()
+          .isThrownBy(() -> run(launcher, ROOMY, 1, "kill -STOP $$"))
+          .withMessageContaining("paused");
+    }
+  }
+
+  @Test
+  void aDiskThatIsFullOnlyInTheMiddleOfARunIsNoticed() throws IOException {
+    File full = folder.resolve("full").toFile();
+    // The room returns once it has been looked at.
+    Supplier<Gauge> disk = () -> full.delete() ? new Gauge(8L << 30, 3_900_000) : ROOMY.get();
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      String script = "touch full; while test -e full; do sleep 0.01; done";
+      assertThat(run(launcher, disk, 60, script).diskWasFull()).isTrue();
+      assertThat(run(launcher, disk, 60, "true").diskWasFull()).isFalse();
+    }
+  }
+
+  @Test
+  void soIsOneThatTheRunMayHaveFilledBetweenTwoLooks() throws IOException {
+    Supplier<Gauge> disk = () -> new Gauge(64 << 20, 10 << 20);
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      assertThat(run(launcher, disk, 60, "head -c 11M /dev/zero >a; rm a").diskWasFull()).isTrue();
+      assertThat(run(launcher, disk, 60, "head -c 1M /dev/zero >a; rm a").diskWasFull()).isFalse();
+      assertThat(run(launcher, disk, 60, "head -c 11M /dev/zero >a").diskWasFull()).isFalse();
+    }
+  }
+
+  @Test
+  void theJobsPathNeedNotHaveRoostsOwnTools() throws IOException {
+    try (Launcher launcher = new Launcher(context(), folder, Map.of("PATH", "/nowhere"))) {
+      assertThat(run(launcher, "", "exit 3").status()).isEqualTo(3);
+    }
+  }
+
   private Launcher.Exit run(Launcher launcher, String stdout, String script) throws IOException {
-    return launcher.run(folder, stdout, List.of("sh", "-c", script), 60, () -> false);
+    DiskWatch disk = new DiskWatch(ROOMY, System::nanoTime);
+    return launcher.run(folder, disk, stdout, List.of("/bin/sh", "-c", script), 60, () -> false);
+  }
+
+  private Launcher.Exit run(Launcher launcher, Supplier<Gauge> gauge, int patience, String script)
+      throws IOException {
+    DiskWatch disk = new DiskWatch(gauge, System::nanoTime);
+    return launcher.run(folder, disk, "", List.of("/bin/sh", "-c", script), patience, () -> false);
   }
 
   private TaskContext context() {

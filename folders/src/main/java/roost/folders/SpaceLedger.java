@@ -1,5 +1,6 @@
 package roost.folders;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -33,6 +34,9 @@ public final class SpaceLedger {
 
   private static final int LOW_SHARE = 8;
 
+  /** XFS takes a write in steps of 4 MiB, and refuses one that doesn't fit. */
+  private static final long LEAST_USABLE_BYTES = 5 << 20;
+
   /** A task may take this long to fail after a disk was full. */
   private static final long LOW_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -50,12 +54,23 @@ public final class SpaceLedger {
 
   /** The size of a disk, and how much of it is free. */
   public record Gauge(long totalBytes, long freeBytes) {
+    /** The folder need not exist yet. */
+    public static Gauge of(Path folder) {
+      File place = Room.nearestExisting(folder).toFile();
+      return new Gauge(place.getTotalSpace(), place.getUsableSpace());
+    }
+
     public long marginBytes() {
       return Math.min(MARGIN_BYTES, totalBytes / 16);
     }
 
     public boolean isLow() {
       return freeBytes < totalBytes / LOW_SHARE;
+    }
+
+    /** Whether it may refuse a write. A folder that has just been removed has a disk of no size. */
+    public boolean isFull() {
+      return totalBytes > 0 && freeBytes < Math.max(LEAST_USABLE_BYTES, marginBytes() / 16);
     }
 
     /** What is free beyond the margin. */

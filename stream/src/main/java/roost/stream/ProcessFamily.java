@@ -38,8 +38,8 @@ public final class ProcessFamily {
   /**
    * Starts the command.
    *
-   * @param examined processes that are older than it, which {@link #kill} skips and brings up to
-   *     date: looking into every process of a busy machine costs more than a short command does
+   * @param examined processes that are not of it, which it skips and brings up to date: looking
+   *     into every process of a busy machine costs more than a short command does
    */
   public ProcessFamily(ProcessBuilder builder, Path marker, Set<String> examined)
       throws IOException {
@@ -73,33 +73,59 @@ public final class ProcessFamily {
     return Path.of("/proc/" + leader.pid() + "/fd/" + number);
   }
 
-  /** The processes that the stages have left running, each with the path of its program. */
-  synchronized Map<ProcessHandle, String> leftovers() {
+  /** The processes beside the leader, each with the name of its program. */
+  public synchronized Map<ProcessHandle, String> leftovers() {
     Map<ProcessHandle, String> programs = new HashMap<>();
-    for (String pid : processIds()) {
-      if (!examined.contains(pid) && isMember(pid)) {
-        ProcessHandle.of(Long.parseLong(pid))
-            .ifPresent(left -> left.info().command().ifPresent(path -> programs.put(left, path)));
+    for (Map.Entry<String, Status> member : members().entrySet()) {
+      if (!member.getValue().hasEnded()) {
+        ProcessHandle.of(Long.parseLong(member.getKey()))
+            .ifPresent(left -> programs.put(left, member.getValue().program));
       }
     }
     programs.remove(leader.toHandle());
     return programs;
   }
 
+  /** A killed heartbeat loop leaves its {@code sleep}, which may hold pipes but never writes. */
+  public static boolean onlySleep(Map<ProcessHandle, String> programs) {
+    return programs.values().stream().allMatch("sleep"::equals);
+  }
+
+  /** Whether one was stopped by a signal, or waits for a device. */
+  public synchronized boolean isHeldUp() {
+    return members().values().stream().anyMatch(status -> "TD".contains(status.state()));
+  }
+
   /** A number that changes whenever they have used the CPU. */
   public synchronized long cpuTicks() {
-    long ticks = 0;
-    for (String pid : processIds()) {
-      if (!examined.contains(pid) && isMember(pid)) {
-        ticks +=
-            statusOf(pid).stream()
-                .skip(FIRST_TIME_FIELD)
-                .limit(TIME_FIELDS)
-                .mapToLong(Long::parseLong)
-                .sum();
+    return members().values().stream()
+        .flatMap(status -> status.fields.stream().skip(FIRST_TIME_FIELD).limit(TIME_FIELDS))
+        .mapToLong(Long::parseLong)
+        .sum();
+  }
+
+  /** A process that ends before it is examined may have started another, so this looks again. */
+  private Map<String, Status> members() {
+    Map<String, Status> members = new HashMap<>();
+    for (boolean missed = true; missed; ) {
+      missed = false;
+      Set<String> present = processIds();
+      examined.retainAll(present);
+      for (String pid : present) {
+        if (examined.contains(pid) || members.containsKey(pid)) {
+          continue;
+        }
+        if (isMember(pid)) {
+          Status status = Status.of(pid);
+          members.put(pid, status);
+          missed |= status.hasEnded();
+        } else {
+          examined.add(pid);
+          missed |= Status.of(pid).hasEnded();
+        }
       }
     }
-    return ticks;
+    return members;
   }
 
   /** Kills them all, and goes on until none has had the time to start another. */
@@ -123,7 +149,7 @@ public final class ProcessFamily {
   }
 
   private boolean isMember(String pid) {
-    List<String> fields = statusOf(pid);
+    List<String> fields = Status.of(pid).fields;
     try {
       return (fields.size() > SESSION_FIELD && fields.get(SESSION_FIELD).equals("" + leader.pid()))
           || inheritedTheMarker(pid)
@@ -133,13 +159,28 @@ public final class ProcessFamily {
     }
   }
 
-  /** The fields after the program's name, or none if it has ended. */
-  private static List<String> statusOf(String pid) {
-    try (InputStream in = new FileInputStream("/proc/" + pid + "/stat")) {
-      String stat = new String(in.readNBytes(512), ISO_8859_1);
-      return List.of(stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1));
-    } catch (IOException e) {
-      return List.of();
+  /**
+   * @param fields those after the program's name, or none if the process is gone
+   */
+  private record Status(String program, List<String> fields) {
+    static Status of(String pid) {
+      try (InputStream in = new FileInputStream("/proc/" + pid + "/stat")) {
+        String stat = new String(in.readNBytes(512), ISO_8859_1);
+        int end = stat.lastIndexOf(')');
+        return new Status(
+            stat.substring(stat.indexOf('(') + 1, Math.max(0, end)),
+            List.of(stat.substring(end + 1).strip().split(" ", -1)));
+      } catch (IOException e) {
+        return new Status("", List.of());
+      }
+    }
+
+    String state() {
+      return fields.isEmpty() ? "X" : fields.getFirst();
+    }
+
+    boolean hasEnded() {
+      return "XZ".contains(state());
     }
   }
 

@@ -7,7 +7,6 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +23,6 @@ import roost.api.TaskContext;
 final class RunningCommand implements AutoCloseable {
   private static final Duration THREAD_GRACE = Duration.ofSeconds(1);
   private static final Duration LEFTOVER_CHECK = Duration.ofMillis(250);
-  private static final Set<String> SLEEP = Set.of("/usr/bin/sleep", "/bin/sleep");
 
   /** Reads one of the command's outputs to its end. */
   interface Consumer {
@@ -82,8 +80,7 @@ final class RunningCommand implements AutoCloseable {
     while (!openOutputs.await(LEFTOVER_CHECK.toMillis(), TimeUnit.MILLISECONDS)) {
       Map<ProcessHandle, String> left =
           processes.stagesHaveEnded() ? processes.leftovers() : Map.of();
-      if (SLEEP.containsAll(left.values())) {
-        // A killed heartbeat loop leaves its `sleep`, which holds the pipes but never writes.
+      if (ProcessFamily.onlySleep(left)) {
         left.keySet().forEach(ProcessHandle::destroyForcibly);
       } else if (!logged) {
         logged = true;

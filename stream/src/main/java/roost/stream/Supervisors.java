@@ -10,12 +10,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The bash scripts that start users' programs, and end them when the runner dies. */
 public final class Supervisors {
   private static final int SIGNALLED = 128;
   private static final int LAST_SIGNAL = 64;
+  private static final int CANNOT_START = 125;
+
+  /** TRAP, ABRT, FPE, SEGV and PIPE. */
+  private static final Set<Integer> OWN_SIGNALS = Set.of(5, 6, 8, 11, 13);
 
   private Supervisors() {}
 
@@ -35,7 +40,9 @@ public final class Supervisors {
    */
   public static ProcessBuilder prepare(String script, List<String> arguments, Path folder) {
     List<String> line =
-        new ArrayList<>(List.of("setsid", "setpriv", "--pdeathsig", "TERM", "bash", "-c", script));
+        new ArrayList<>(
+            List.of(
+                "setsid", "/usr/bin/setpriv", "--pdeathsig", "TERM", "/bin/bash", "-c", script));
     line.addAll(arguments);
     ProcessBuilder process = new ProcessBuilder(line).directory(folder.toFile());
     Map<String, String> environment = process.environment();
@@ -44,6 +51,15 @@ public final class Supervisors {
     environment.put("LANG", "C.UTF-8");
     environment.put("TMPDIR", folder.toString());
     return process;
+  }
+
+  /** Whether a program could not be started, or got a signal that is not for its own mistake. */
+  public static boolean mayBeTheMachinesFault(int status) {
+    int signal = status - SIGNALLED;
+    return status >= CANNOT_START
+        && signal != 0
+        && signal <= LAST_SIGNAL
+        && !OWN_SIGNALS.contains(signal);
   }
 
   /** Words to follow a program's name. */

@@ -65,6 +65,75 @@ class EachTest extends AnalystsTools {
   }
 
   @Test
+  void aRunSeesTheSameShellAndFolderWhateverItsInputsSize() throws Exception {
+    assertThat(
+            run(
+                """
+                cat >look <<'END'
+                echo {1..3} "$SHLVL"
+                mv "$1" moved 2>/dev/null || echo fixed
+                find small -type f | sort
+                END
+                roost each --input /ann/c --match '*.bed' --ref /ann/c/small --file look --stdout {stem} \\
+                  --output /ann/looks -- look {}
+                roost cat /ann/looks/few | cmp - <(roost cat /ann/looks/large)
+                roost cat /ann/looks/few
+                """))
+        .startsWith("1 2 3 ")
+        .endsWith("\nfixed\nsmall/few.bed\nsmall/few.bim\nsmall/few.fam\n");
+  }
+
+  @Test
+  void aProgramThatIsEndedFromOutsideGetsAnotherTry() throws Exception {
+    assertThat(
+            run(
+                """
+                roost each --input /ann/c --match few.bim --stdout said --output /ann/again \\
+                  -- sh -c 'mkdir "$0" && kill -TERM $$; echo second' "$PWD/tried"
+                roost cat /ann/again/said
+                """))
+        .isEqualTo("second\n");
+  }
+
+  @Test
+  void aNameThatTheJobsEndWouldRemoveFailsItsRun() throws Exception {
+    assertThat(
+            run(
+                """
+                exits 1 roost each --input /ann/c --match few.bim --output /ann/no -- cp {} out/part-2000000000
+                cat err
+                """))
+        .contains("has a name that is Roost's");
+  }
+
+  @Test
+  void aReferenceWithAClosedSnapshotIsRefused() throws Exception {
+    run(
+        """
+        roost put c/small /ann/closed && echo new | roost put - /ann/panel/new
+        roost snapshot /ann/closed /ann/panel/frozen && roost share /ann/panel --read bob
+        exits 5 roost each --conf bob.conf --input /bob/in --match c --ref /ann/panel --output /bob/no -- true
+        """);
+  }
+
+  @Test
+  void finishedRunsAreKeptIfTheOutputsPathIsTakenMeanwhile() throws Exception {
+    assertThat(
+            run(
+                """
+                copy() {
+                  roost each --input /ann/c --match few.bim "$@" \\
+                    -- sh -c 'cp {} out; until test -e "$0"; do sleep 0.1; done' "$PWD/taken"
+                }
+                job=$(copy --output /ann/taken --detach)
+                echo note | roost put - /ann/taken/README && touch taken
+                ! roost job wait $job >&2
+                copy --output /ann/free --resume $job 2>&1
+                """))
+        .contains("kept 1 earlier runs");
+  }
+
+  @Test
   void oddNamesAreOnlyArgumentsAndComeOutUnchanged() throws Exception {
     assertThat(
             run(

@@ -13,8 +13,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import roost.cli.options.SizeConverter;
-import roost.client.FileStatus;
-import roost.client.Listing;
 import roost.client.RoostClient;
 import roost.client.cluster.RoostPaths;
 import roost.each.EachJob;
@@ -146,19 +144,23 @@ public final class EachCommand implements Callable<Integer> {
   private static void addReference(RoostClient client, String path, JobSpec.Builder spec)
       throws IOException {
     int before = spec.getReferencesCount();
-    try (Listing listing = client.list(path, true)) {
-      for (FileStatus entry = listing.next(); entry != null; entry = listing.next()) {
-        if (!entry.folder()) {
-          spec.addReferences(entry.path());
-          spec.addReferenceNames(RoostPaths.below(RoostPaths.parent(path), entry.path()));
-        }
-        if (spec.getReferencesCount() > MOST_REFERENCES) {
-          throw new IllegalArgumentException(
-              "A job's references may have %d files, and %s takes it past that"
-                  .formatted(MOST_REFERENCES, path));
-        }
-      }
-    }
+    // Unlike a plain listing, this one is refused if a part of the folder is closed to her.
+    var _ =
+        client.snapshot(
+            path,
+            true,
+            entry -> {
+              if (!entry.folder()) {
+                spec.addReferences(entry.path());
+                spec.addReferenceNames(RoostPaths.below(RoostPaths.parent(path), entry.path()));
+              }
+              if (spec.getReferencesCount() > MOST_REFERENCES) {
+                throw new IllegalArgumentException(
+                    "A job's references may have %d files, and %s takes it past that"
+                        .formatted(MOST_REFERENCES, path));
+              }
+              return false;
+            });
     refuseIf(spec.getReferencesCount() == before, "The reference " + path + " has no files");
   }
 }

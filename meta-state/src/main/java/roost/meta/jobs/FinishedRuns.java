@@ -24,6 +24,7 @@ import roost.wire.proto.JobState;
  */
 record FinishedRuns(Transaction store, long index, Actor owner, long folder) {
   private static final int MOST_NAME_CHARS = 200;
+  private static final int KEPT_AFTER_ANY_FAILURE_SINCE_FORMAT = 8;
 
   /** For a job that succeeds. */
   void dropRecords() throws RoostException {
@@ -38,9 +39,12 @@ record FinishedRuns(Transaction store, long index, Actor owner, long folder) {
    * that lacked space, a right or room in a quota keeps nothing.
    */
   Optional<FilePath> setAside(JobRecordOrBuilder job) throws RoostException {
+    ErrorCode code = job.getReport().getErrorCode();
     boolean mayResume =
         job.getState() == JobState.CANCELLED
-            || job.getReport().getErrorCode() == ErrorCode.INTERNAL;
+            || (owner.format() >= KEPT_AFTER_ANY_FAILURE_SINCE_FORMAT
+                ? code != ErrorCode.NO_SPACE && code != ErrorCode.DENIED
+                : code == ErrorCode.INTERNAL);
     if (!mayResume || Tree.current(store, folder).isEmpty(folder)) {
       return Optional.empty();
     }

@@ -207,7 +207,7 @@ public final class Attempt {
     }
     List<Path> temporary = OwnFiles.ownTemporaryFolders(jobFolders);
     List<SpaceLedger.Gauge> disks =
-        Stream.concat(Stream.of(folder), temporary.stream()).map(OwnFiles::diskOf).toList();
+        Stream.concat(Stream.of(folder), temporary.stream()).map(SpaceLedger.Gauge::of).toList();
     AttemptFailure failure =
         Verdict.inViewOf(
             disks, Files.exists(folder), Verdict.of(error, faults.first(), place), error);

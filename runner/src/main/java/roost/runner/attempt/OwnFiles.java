@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import roost.folders.Room;
+import roost.folders.DiskWatch;
 import roost.folders.SpaceLedger;
 import roost.wire.proto.AttemptFailure;
 
@@ -15,7 +15,8 @@ import roost.wire.proto.AttemptFailure;
 final class OwnFiles {
   private static final List<Path> TEMPORARY = List.of(Path.of("/tmp"), Path.of("/var/tmp"));
 
-  private final OptionalLong writtenBefore = writtenByThisProcess();
+  private final OptionalLong writtenBefore =
+      DiskWatch.writtenBy(ProcessHandle.current(), Long::sum);
 
   /**
    * Adds what the attempt may have removed again. A disk's last bytes can fill too quickly for the
@@ -41,28 +42,10 @@ final class OwnFiles {
 
   /** No more can be the attempt's than its runner has written since it began. */
   private long mostBytes() {
-    OptionalLong written = writtenByThisProcess();
+    OptionalLong written = DiskWatch.writtenBy(ProcessHandle.current(), Long::sum);
     return written.isPresent() && writtenBefore.isPresent()
         ? written.getAsLong() - writtenBefore.getAsLong()
         : Long.MAX_VALUE;
-  }
-
-  /** The folder need not exist yet. */
-  static SpaceLedger.Gauge diskOf(Path folder) {
-    File place = Room.nearestExisting(folder).toFile();
-    return new SpaceLedger.Gauge(place.getTotalSpace(), place.getUsableSpace());
-  }
-
-  /** With the programs that it has waited for. The second count has writes to mapped files. */
-  private static OptionalLong writtenByThisProcess() {
-    try {
-      return Files.readAllLines(Path.of("/proc/self/io")).stream()
-          .filter(line -> line.startsWith("wchar:") || line.startsWith("write_bytes:"))
-          .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
-          .reduce(Long::sum);
-    } catch (IOException e) {
-      return OptionalLong.empty();
-    }
   }
 
   /**

@@ -23,8 +23,6 @@ final class Verdict {
   private static final int MOST_MESSAGE_CHARS = 8000;
   private static final int MOST_REFUSAL_CHARS = 1 << 20;
   private static final int MOST_CAUSES = 20;
-  private static final long FULL_BYTES = 1 << 20;
-  private static final long NEARLY_FULL_BYTES = 4 << 20;
 
   private Verdict() {}
 
@@ -88,18 +86,13 @@ final class Verdict {
     if (failure.getBlame() != Blame.TASK) {
       return failure;
     }
-    boolean saidSo = metFullDisk(error) || FullDisk.isNamedIn(failure.getMessage());
+    boolean saidSo = lacksSpace(error) || FullDisk.isNamedIn(failure.getMessage());
     if (saidSo
-        ? disks.stream().anyMatch(disk -> hasUnder(NEARLY_FULL_BYTES, disk))
-        : usedFolder && hasUnder(FULL_BYTES, disks.getFirst())) {
+        ? disks.stream().anyMatch(SpaceLedger.Gauge::isFull)
+        : usedFolder && disks.getFirst().isFull()) {
       return failure.toBuilder().setBlame(Blame.SPACE).build();
     }
     return saidSo ? failure.toBuilder().setUnprovenBytes(0).build() : failure;
-  }
-
-  /** A folder that has just been removed has a disk of no size. */
-  private static boolean hasUnder(long bytes, SpaceLedger.Gauge disk) {
-    return disk.totalBytes() > 0 && disk.freeBytes() < bytes;
   }
 
   /** A socket's time-out is an InterruptedIOException too, but of a subclass. */

@@ -217,7 +217,7 @@ class AttemptTest {
 
   @Test
   void theDiskIsKnownBeforeTheJobHasMadeAnyFolder() {
-    assertThat(OwnFiles.diskOf(scratch.resolve("job/attempt")).totalBytes())
+    assertThat(SpaceLedger.Gauge.of(scratch.resolve("job/attempt")).totalBytes())
         .isEqualTo(scratch.toFile().getTotalSpace());
   }
 
