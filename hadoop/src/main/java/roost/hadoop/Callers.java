@@ -40,6 +40,18 @@ final class Callers {
         .contains("org.apache.hadoop.tools.SimpleCopyListing$FileStatusProcessor.processItem");
   }
 
+  /** Unlike Spark's RDDs and Hadoop's jobs, these write to folders that exist. */
+  static boolean setUpSparkTable() {
+    List<String> methods = methods();
+    return methods.stream().anyMatch(method -> method.endsWith(".setupJob"))
+        && methods.stream()
+            .anyMatch(method -> method.startsWith("org.apache.spark.sql.execution.datasources."));
+  }
+
+  static boolean setUpWith(String committer) {
+    return methods().contains(committer + ".setupJob");
+  }
+
   private static List<String> methods() {
     return StackWalker.getInstance()
         .walk(

@@ -28,14 +28,17 @@ final class HdfsChecksum extends FileChecksum {
   private final FileSystem fs;
   private final Path file;
   private final long size;
-  private final @Nullable Integer storedCrc;
+
+  /** No CRC would do: all files that end with their own, as Zarr's chunks may, have the same. */
+  private final byte @Nullable [] storedMd5;
+
   private final long blockBytes;
 
-  HdfsChecksum(FileSystem fs, Path file, long size, @Nullable Integer storedCrc) {
+  HdfsChecksum(FileSystem fs, Path file, long size, byte @Nullable [] storedMd5) {
     this.fs = fs;
     this.file = file;
     this.size = size;
-    this.storedCrc = storedCrc;
+    this.storedMd5 = storedMd5;
     blockBytes = fs.getConf().getLongBytes("dfs.blocksize", DEFAULT_BLOCK_BYTES);
   }
 
@@ -89,8 +92,8 @@ final class HdfsChecksum extends FileChecksum {
     if (!(other instanceof HdfsChecksum own)) {
       return super.equals(other);
     }
-    if (storedCrc != null && own.storedCrc != null) {
-      return storedCrc.equals(own.storedCrc);
+    if (storedMd5 != null && own.storedMd5 != null) {
+      return Arrays.equals(storedMd5, own.storedMd5);
     }
     byte[] bytes = getBytes();
     return bytes.length > 0 && Arrays.equals(bytes, own.getBytes());

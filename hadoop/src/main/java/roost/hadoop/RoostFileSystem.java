@@ -1,5 +1,6 @@
 package roost.hadoop;
 
+import com.google.protobuf.ByteString;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
@@ -48,6 +49,9 @@ import roost.wire.proto.Totals;
 public final class RoostFileSystem extends FileSystem {
   private static final String SCHEME = "roost";
 
+  /** Every file that ends with the CRC32C of the rest has this one. */
+  private static final int CRC_OF_ANY_SELF_CHECKED_FILE = 0x48674bc7;
+
   private record Connection(URI uri, RoostClient client, Replaces overwrites) {}
 
   private interface Call<T> {
@@ -62,6 +66,7 @@ public final class RoostFileSystem extends FileSystem {
   public void initialize(URI name, Configuration conf) throws IOException {
     super.initialize(name, conf);
     setConf(conf);
+    Committers.makeDefault(conf);
     Settings settings = Settings.of(name, conf);
     workingFolder = new Path(SCHEME, name.getAuthority(), "/");
     connection = new Connection(workingFolder.toUri(), settings.connect(), settings.overwrites());
@@ -198,6 +203,15 @@ public final class RoostFileSystem extends FileSystem {
     }
   }
 
+  /** Unlike {@link #rename}, it fails if the target exists. */
+  void moveExactly(Path source, Path target) throws IOException {
+    client().move(pathOf(source), pathOf(target));
+  }
+
+  void merge(Path source, Path target) throws IOException {
+    new FolderMerge(client(), pathOf(source), pathOf(target)).run();
+  }
+
   private boolean isFolder(String path) throws IOException {
     Entry entry = namespace().find(path);
     return entry != null && entry.getFolder();
@@ -235,6 +249,7 @@ public final class RoostFileSystem extends FileSystem {
     return call(
         folder,
         path -> {
+          Committers.checkNewFolder(path, client());
           client().makeFolder(path);
           return true;
         });
@@ -301,12 +316,21 @@ public final class RoostFileSystem extends FileSystem {
     }
     FileData data = entry.getData();
     if (!composite) {
-      Integer stored = data.hasCrc32C() ? data.getCrc32C() : null;
-      return entry.getRestricted() ? null : new HdfsChecksum(this, file, data.getSize(), stored);
+      return entry.getRestricted()
+          ? null
+          : new HdfsChecksum(this, file, data.getSize(), storedMd5(data));
     }
     int crc =
         data.hasCrc32C() && length >= data.getSize() ? data.getCrc32C() : readCrc(file, length);
+    if (crc == CRC_OF_ANY_SELF_CHECKED_FILE && Callers.decideWhetherToUpdate()) {
+      return new HdfsChecksum(this, file, data.getSize(), storedMd5(data));
+    }
     return new CompositeCrcFileChecksum(crc, DataChecksum.Type.CRC32C, HdfsChecksum.CHUNK_BYTES);
+  }
+
+  private static byte @Nullable [] storedMd5(FileData data) {
+    ByteString md5 = data.getMd5().isEmpty() ? data.getLaterMd5() : data.getMd5();
+    return md5.isEmpty() ? null : md5.toByteArray();
   }
 
   private int readCrc(Path file, long length) throws IOException {

@@ -9,6 +9,8 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -319,6 +321,27 @@ class ConnectorTest {
         .run(new String[] {"-update", path("from").toString(), path("to").toString()});
 
     assertHolds(path("to/file"), SMALL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MD5MD5CRC", "COMPOSITE_CRC"})
+  void distCpUpdatesAFileThatEndsWithItsOwnCrc(String mode, @TempDir File local) throws Exception {
+    write(fs, path("from/file"), withOwnCrc(SMALL));
+    write(fs, path("to/file"), withOwnCrc(new byte[SMALL.length]));
+    Configuration conf = forDistCp(local);
+    conf.set("dfs.checksum.combine.mode", mode);
+
+    new DistCp(conf, null)
+        .run(new String[] {"-update", path("from").toString(), path("to").toString()});
+
+    assertHolds(path("to/file"), withOwnCrc(SMALL));
+  }
+
+  private static byte[] withOwnCrc(byte[] content) {
+    CRC32C crc = new CRC32C();
+    crc.update(content);
+    ByteBuffer both = ByteBuffer.allocate(content.length + 4).order(ByteOrder.LITTLE_ENDIAN);
+    return both.put(content).putInt((int) crc.getValue()).array();
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.tables.Table;
+import roost.wire.proto.Command;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.NamedFile;
@@ -82,6 +83,22 @@ class NamespaceTest {
     assertRefused(NOT_FOUND, "/b is a file", () -> log.run(move("/b/c", "/d")));
     log.run(move("/a", "/ab/c"));
     assertThat(log.paths()).containsExactly("/ab/", "/ab/c/", "/ab/c/x", "/b");
+  }
+
+  @Test
+  void entriesThatMoveTogetherAllMoveOrNone() throws IOException {
+    log.put("/new/a", "/new/sub/b", "/new/c", "/table/sub/old", "/table/c");
+    Command.Builder together = move("/new", "/table");
+    together.getMoveBuilder().addOnly("a").addOnly("sub/b");
+    Command.Builder clashing = together.clone();
+    clashing.getMoveBuilder().addOnly("c");
+
+    assertRefused(ALREADY_EXISTS, "/table/c already", () -> log.run(clashing));
+    assertThat(log.paths()).contains("/new/a", "/new/sub/b").doesNotContain("/table/a");
+    log.run(together);
+    assertThat(log.paths())
+        .contains("/table/a", "/table/sub/b", "/table/sub/old", "/new/c")
+        .doesNotContain("/new/a", "/new/sub/b");
   }
 
   @Test

@@ -1,10 +1,15 @@
 package roost.meta.commands;
 
+import java.util.List;
+import java.util.stream.Stream;
+import roost.meta.audit.AuditTrail;
 import roost.meta.audit.Deeds;
 import roost.meta.namespace.Actor;
+import roost.meta.namespace.FilePath;
 import roost.meta.removal.EntryMoves;
 import roost.meta.rules.Audit;
 import roost.meta.rules.CommandRules;
+import roost.meta.rules.Limits;
 import roost.meta.rules.LogEntry;
 import roost.meta.rules.Published;
 import roost.meta.rules.QuotaCheck;
@@ -19,7 +24,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.Move;
 
-/** Gives an entry another path. */
+/** Gives an entry another path, or several entries of one folder. */
 record MoveRules(Command command, Move request) implements CommandRules {
 
   @Override
@@ -29,7 +34,11 @@ record MoveRules(Command command, Move request) implements CommandRules {
   }
 
   @Override
-  public void checkLimits() {}
+  public void checkLimits() throws RoostException {
+    if (request.getOnlyCount() > 0) {
+      Limits.checkFiles("One move", moves().stream().map(Move::getTo).toList(), List.of());
+    }
+  }
 
   @Override
   public Published published() {
@@ -38,22 +47,54 @@ record MoveRules(Command command, Move request) implements CommandRules {
 
   @Override
   public Touched touched() {
-    return Touched.moves(request.getFrom(), request.getTo());
+    return request.getOnlyCount() == 0
+        ? Touched.moves(request.getFrom(), request.getTo())
+        : Touched.changes(
+            moves().stream()
+                .flatMap(move -> Stream.of(move.getFrom(), move.getTo()))
+                .toArray(String[]::new));
   }
 
   @Override
   public void watchQuotas(QuotaCheck quotas, Actor actor) throws RoostException {
-    quotas.watchArrival(request.getTo(), actor);
+    for (Move move : moves()) {
+      quotas.watchArrival(move.getTo(), actor);
+    }
   }
 
   @Override
   public RightsChange apply(LogEntry entry) throws RoostException {
-    boolean endedAShare = new EntryMoves(entry.store(), entry.index(), entry.actor()).move(request);
+    boolean endedAShare = false;
+    for (Move move : moves()) {
+      if (request.getOnlyCount() > 0) {
+        // Touched has room for only one vacated path.
+        AuditTrail.endTenure(entry.store(), entry.index(), FilePath.parse(move.getFrom()));
+      }
+      endedAShare |= new EntryMoves(entry.store(), entry.index(), entry.actor()).move(move);
+    }
     return new RightsChange.Moved(request.getTo(), endedAShare);
   }
 
   @Override
   public Audit audit() {
-    return Audit.of(Deeds.deed("move", request.getFrom(), request.getTo()));
+    return Audit.of(
+        moves().stream().map(move -> Deeds.deed("move", move.getFrom(), move.getTo())).toList());
+  }
+
+  private List<Move> moves() {
+    return request.getOnlyCount() == 0
+        ? List.of(request)
+        : request.getOnlyList().stream()
+            .map(
+                name ->
+                    Move.newBuilder()
+                        .setFrom(below(request.getFrom(), name))
+                        .setTo(below(request.getTo(), name))
+                        .build())
+            .toList();
+  }
+
+  private static String below(String folder, String name) {
+    return (folder.endsWith("/") ? folder : folder + "/") + name;
   }
 }
