@@ -22,6 +22,11 @@ public interface Finisher {
     /** Each reducer's {@link TaskContext#note}, in order; each map's in a map-only job. */
     List<byte[]> notes();
 
+    /** How many numbers the stage's parts take. */
+    default int parts() {
+      return notes().size();
+    }
+
     /**
      * Adds a file to the job's output. In a {@link StagedJob stage} before the last, it becomes a
      * {@link TaskContext#reference reference} of the later stages instead.

@@ -281,6 +281,6 @@ final class GeneStages {
     }
     text.counted(GeneCount.SETS_TESTED.counter(), "", tested);
     phenotypes.describe(text);
-    return text.save(results);
+    return text.saveWithParts(results);
   }
 }

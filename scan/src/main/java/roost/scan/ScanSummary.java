@@ -40,7 +40,7 @@ final class ScanSummary {
       text.note(SummaryFile.lineOf(options.content().coding()));
     }
     phenotypes.describe(text);
-    return text.save(results);
+    return text.saveWithParts(results);
   }
 
   private void checkSomethingWasTested() throws BadInputException {

@@ -21,7 +21,24 @@ public final class SummaryFile {
 
   private static final Pattern TEST = Pattern.compile("(?m)^Test: (recessive|dominant)\\. BETA ");
 
+  private static final Pattern PARTS = Pattern.compile("\nParts of each table: ([0-9]{1,9})\n\\z");
+
   private SummaryFile() {}
+
+  /** The file's last line. */
+  static String endOf(int parts) {
+    return "\nParts of each table: " + parts + "\n";
+  }
+
+  /** Earlier releases did not say. */
+  public static Optional<Integer> parts(String summary) {
+    return PARTS.matcher(summary).results().findFirst().map(end -> Integer.valueOf(end.group(1)));
+  }
+
+  /** Whether it is that of a job which leaves out none of its parts. */
+  public static boolean isOfAScan(String summary) {
+    return parts(summary).isPresent() || firstPhenotype(summary).isPresent();
+  }
 
   /** The line that names a test other than the additive one. */
   static String lineOf(Coding coding) {

@@ -93,8 +93,17 @@ final class SummaryText {
 
   /** Writes the file, and returns what to print. */
   String save(Finisher.Results results) throws IOException {
+    return save(results, "");
+  }
+
+  /** The same for a result whose readers check that no part is missing. */
+  String saveWithParts(Finisher.Results results) throws IOException {
+    return save(results, SummaryFile.endOf(results.parts()));
+  }
+
+  private String save(Finisher.Results results, String end) throws IOException {
     try (OutputStream out = results.create(SummaryFile.NAME)) {
-      Bytes.of(whole()).writeTo(out);
+      Bytes.of(whole() + end).writeTo(out);
     }
     return shortened();
   }

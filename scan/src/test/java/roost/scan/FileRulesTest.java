@@ -38,7 +38,8 @@ class FileRulesTest extends ScanFixture {
     assertThat(firstColumns(7)).containsExactly("1 1 rs1 A C C 6");
     assertThat(counted("Files read")).isEqualTo(3);
     assertThat(counted("Files skipped")).isEqualTo(5);
-    assertThat(run().file("_summary.txt")).isEqualTo(run().summary());
+    assertThat(run().file("_summary.txt"))
+        .isEqualTo(run().summary() + SummaryFile.endOf(run().parts()));
   }
 
   @Test

@@ -1,13 +1,16 @@
 package roost.cli.files;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import roost.cli.terminal.Terminal;
 import roost.client.FileStatus;
 import roost.client.ListedFile;
 import roost.client.RoostClient;
+import roost.client.cluster.RoostPaths;
+import roost.scan.SummaryFile;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
@@ -27,22 +30,33 @@ final class Parts {
 
   static List<ListedFile> of(RoostClient client, String folder) throws IOException {
     AtomicReference<String> hint = new AtomicReference<>("Name a file in it.");
+    String top = RoostPaths.normalize(folder);
+    String summaryPath = RoostPaths.child(top, SummaryFile.NAME);
+    List<ListedFile> files =
+        client.snapshot(
+            folder,
+            false,
+            entry -> {
+              if (entry.folder()) {
+                hint.set("Name a file or a folder in it, such as " + entry.path());
+              }
+              return isPart(entry) || entry.path().equals(summaryPath);
+            });
     List<ListedFile> parts =
-        new ArrayList<>(
-            client.snapshot(
-                folder,
-                false,
-                entry -> {
-                  if (entry.folder()) {
-                    hint.set("Name a file or a folder in it, such as " + entry.path());
-                  }
-                  return isPart(entry);
-                }));
+        files.stream().filter(file -> !file.path().equals(summaryPath)).sorted(ORDER).toList();
     if (parts.isEmpty()) {
       throw new RoostException(
           ErrorCode.INVALID, folder + " is a folder without part-* files. " + hint.get());
     }
-    parts.sort(ORDER);
+    Optional<String> summary = StoredResult.summaryOf(client, top, files);
+    if (summary.filter(SummaryFile::isOfAScan).isPresent()) {
+      PartNumbers.requireAll(parts, summary);
+    } else {
+      PartNumbers.missing(parts, Optional.empty())
+          .map(lack -> "Warning: " + lack + " That is right only if its job leaves out empty ones.")
+          .map(Terminal::printable)
+          .ifPresent(System.err::println);
+    }
     return parts;
   }
 }

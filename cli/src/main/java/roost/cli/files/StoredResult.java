@@ -39,14 +39,18 @@ public final class StoredResult {
       throws IOException {
     String top = RoostPaths.normalize(path);
     List<ListedFile> files = list(client, top, named);
-    ScanResult rows = open(top, files, named, Place.Span.ALL.first());
-    Optional<String> summary = summaryAmong(files, top + "/" + SummaryFile.NAME);
-    return new Summarised(rows, summary.isPresent() ? summary : summaryAbove(client, top));
+    return open(client, top, files, named, Place.Span.ALL.first());
+  }
+
+  static Optional<String> summaryOf(RoostClient client, String top, List<ListedFile> files)
+      throws IOException {
+    Optional<String> summary = summaryAmong(files, RoostPaths.child(top, SummaryFile.NAME));
+    return summary.isPresent() ? summary : summaryAbove(client, top);
   }
 
   /** For the folder of one phenotype of several, which may be all that the user can read. */
   private static Optional<String> summaryAbove(RoostClient client, String top) throws IOException {
-    try (InputStream in = client.open(RoostPaths.parent(top) + "/" + SummaryFile.NAME)) {
+    try (InputStream in = client.open(RoostPaths.child(RoostPaths.parent(top), SummaryFile.NAME))) {
       return Optional.of(new String(in.readAllBytes(), UTF_8));
     } catch (RoostException e) {
       if (e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.DENIED) {
@@ -66,7 +70,7 @@ public final class StoredResult {
   static ScanResult open(RoostClient client, String path, List<String> named, Place start)
       throws IOException {
     String top = RoostPaths.normalize(path);
-    return open(top, list(client, top, named), named, start);
+    return open(client, top, list(client, top, named), named, start).rows();
   }
 
   private static List<ListedFile> list(RoostClient client, String top, List<String> named)
@@ -80,7 +84,15 @@ public final class StoredResult {
         entry -> List.of(top, summary).contains(entry.path()) || isPartOf(top, wanted, entry));
   }
 
-  private static ScanResult open(
+  private static Summarised open(
+      RoostClient client, String top, List<ListedFile> files, List<String> named, Place start)
+      throws IOException {
+    Optional<String> summary = summaryOf(client, top, files);
+    PartNumbers.requireAll(files, summary);
+    return new Summarised(rowsOf(top, files, named, start), summary);
+  }
+
+  private static ScanResult rowsOf(
       String top, List<ListedFile> files, List<String> named, Place start) throws IOException {
     String summary = top + "/" + SummaryFile.NAME;
     if (files.stream().anyMatch(file -> file.path().equals(top))) {

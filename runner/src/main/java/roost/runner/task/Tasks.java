@@ -143,6 +143,13 @@ public final class Tasks {
           }
 
           @Override
+          public int parts() {
+            return attempt.job().setup().getReduces() == 0
+                ? notes().size()
+                : attempt.job().layout().parts();
+          }
+
+          @Override
           public OutputStream create(String name) throws IOException {
             return attempt.outputFiles().create(name);
           }

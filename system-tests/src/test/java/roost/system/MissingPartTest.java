@@ -1,0 +1,26 @@
+package roost.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A result that has lost a part, as to a copy or a removal that stopped half way. */
+class MissingPartTest extends AnalystsTools {
+  @ParameterizedTest
+  @CsvSource({"text, '', part-00002", "parquet, .parquet, part-00001"})
+  void everyReaderRefusesIt(String format, String suffix, String part) throws Exception {
+    String script =
+        """
+        result=/ann/%1$s
+        awk 'BEGIN { print "IID Y" } { print $2, NR * 7 %% 11 }' c/small/few.fam | roost put - $result.tsv
+        roost scan --input /ann/c/small --pheno $result.tsv --pheno-name Y --reduces 3 --format %1$s --output $result >&2
+        roost export --ssf $result whole-%1$s.tsv.gz >&2
+        roost rm $result/%2$s >&2
+        exits 3 roost export --ssf $result cut.tsv.gz && cat err
+        exits 3 roost results $result
+        exits 3 roost cat $result
+        """;
+    assertThat(run(script.formatted(format, part + suffix))).contains("lacks " + part, "2 of 3");
+  }
+}
