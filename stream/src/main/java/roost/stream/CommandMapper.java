@@ -1,15 +1,19 @@
 package roost.stream;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.Emitter;
 import roost.api.Mapper;
 import roost.api.Split;
 import roost.api.TaskContext;
+import roost.formats.GzipStream;
 import roost.formats.LineChunks;
 
 /** Feeds a task's input to the mapper command. A task without input runs none. */
@@ -44,9 +48,12 @@ final class CommandMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable 
       }
       case WHOLE_FILES -> {
         InputCopy copy = InputCopy.of(split, shell.folder());
-        start(List.of(split.path()), copy.path(), out);
+        RunningCommand run = start(List.of(split.path()), copy.path(), out);
         finishCommand();
         copy.verifyAndDelete(discarded);
+        if (run.wroteToStderr()) {
+          requireWholeIfGzip(split);
+        }
       }
     }
   }
@@ -56,6 +63,26 @@ final class CommandMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable 
     finishCommand();
     discarded.findIn(shell.folder(), shell::isRoosts);
     discarded.report();
+  }
+
+  /** A script can hide its decompressor's failure from the exit status, but seldom from stderr. */
+  private void requireWholeIfGzip(Split file) throws IOException {
+    byte[] start = new byte[Signatures.GZIP.length];
+    if (file.read(0, start, 0, start.length) < start.length
+        || !Arrays.equals(start, Signatures.GZIP)) {
+      return;
+    }
+    try (InputStream content = new GzipStream(file)) {
+      byte[] passed = new byte[Lines.PIPE_BYTES];
+      while (content.read(passed) >= 0) {
+        context.progress();
+      }
+    } catch (BadInputException damaged) {
+      throw new BadInputException(
+          damaged.getMessage()
+              + " The mapper succeeded on it all the same. If it is meant for such files, send its stderr elsewhere.",
+          damaged);
+    }
   }
 
   private void finishCommand() throws IOException {

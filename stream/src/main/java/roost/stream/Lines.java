@@ -30,7 +30,8 @@ final class Lines {
   }
 
   /**
-   * Emits a mapper's lines. Those of a command that reads lines may hold any bytes.
+   * Emits a mapper's lines. Those of a command that reads lines may hold any bytes, but no packed
+   * file.
    *
    * @throws BadInputException if they turn out to be no lines, which sorting would destroy
    */
@@ -39,10 +40,14 @@ final class Lines {
     WatchedOutput output = new WatchedOutput(in);
     emit(output, out);
     if (output.isBinary() && (ofWholeFile || output.endsWithinALine())) {
-      throw new BadInputException(
-          "Its output is binary, and sorting it as lines would destroy it. Give --reduces 0 to"
-              + " save it unchanged, or have the mapper write text.");
+      throw binary();
     }
+  }
+
+  private static BadInputException binary() {
+    return new BadInputException(
+        "Its output is binary, and sorting it as lines would destroy it. Give --reduces 0 to save"
+            + " a mapper's unchanged, or have the command write text.");
   }
 
   static void emit(InputStream in, Emitter<Bytes, Bytes> out) throws IOException {
@@ -71,6 +76,10 @@ final class Lines {
       }
       int start = 0;
       for (int end = find(buffer, fresh, filled, '\n'); end < filled; ) {
+        // At any line, since a combiner's have been sorted.
+        if (Signatures.begins(buffer, start, end)) {
+          throw binary();
+        }
         int tab = find(buffer, start, end, '\t');
         out.emit(key.set(buffer, start, tab - start), value.set(buffer, tab, end + 1 - tab));
         start = end + 1;

@@ -152,6 +152,10 @@ final class RunningCommand implements AutoCloseable {
     }
   }
 
+  boolean wroteToStderr() {
+    return !stderr.tail().isEmpty();
+  }
+
   private String explain(int status) {
     String tail = stderr.tail();
     return "%s %s. %s%s"

@@ -114,6 +114,33 @@ class StreamJobTest {
         .hasMessageContainingAll("binary", "--reduces 0");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip; echo", "printf 'BZh91AY&SY\\n'"})
+  void norIsAPackedFileThatEndsWithANewlineOrComesFromACombiner(String command) throws IOException {
+    StreamSpec spec = new StreamSpec(command, command, "", Feed.LINES, false, List.of());
+    assertThatThrownBy(() -> task.map(spec)).hasMessageContaining("binary");
+    try (CommandCombiner combiner = new CommandCombiner(spec, task)) {
+      combiner.combine(Bytes.of("k"), List.of(Bytes.of("\n")), task);
+      assertThatThrownBy(() -> combiner.finish(task)).hasMessageContaining("binary");
+    }
+  }
+
+  @Test
+  void aCutGzipFileFailsAMapperThatHidesTheFailure() throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
+      gzip.write(MANY_LINES.getBytes(ISO_8859_1));
+    }
+    String whole = packed.toString(ISO_8859_1);
+    String counter = "set -eo pipefail; echo chat >&2; echo \"$(zcat \"$1\" | wc -l)\"";
+    StreamSpec count = new StreamSpec(counter, "", "", Feed.WHOLE_FILES, true, List.of());
+    task.files.put("/in/a", whole);
+    task.files.put("/in/b", whole.substring(0, whole.length() / 2));
+    assertThatThrownBy(() -> task.map(count))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("/in/b", "succeeded on it");
+  }
+
   @Test
   void filesThatAMapperLeavesAreNamed() throws IOException {
     ship("tool", "");
