@@ -8,15 +8,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -53,14 +54,24 @@ final class RunRecords {
     new TreeMap<>(job.getEnvironmentMap())
         .entrySet()
         .forEach(each -> text.append(each).append('\0'));
-    for (String name : new TreeSet<>(context.referenceNames())) {
+    SortedMap<String, Path> files = new TreeMap<>();
+    for (String name : context.referenceNames()) {
+      files.put(name, context.reference(name));
+    }
+    String path = job.getEnvironmentOrDefault("PATH", System.getenv().getOrDefault("PATH", ""));
+    InstalledPrograms.namedIn(job.getCommandList(), files.values(), path)
+        .forEach(files::putIfAbsent);
+    for (Map.Entry<String, Path> file : files.entrySet()) {
       // Two checksums with different polynomials, since both run in hardware.
-      try (var first =
-              new CheckedInputStream(Files.newInputStream(context.reference(name)), new CRC32());
+      try (var first = new CheckedInputStream(Files.newInputStream(file.getValue()), new CRC32());
           var second = new CheckedInputStream(first, new CRC32C())) {
         long size = second.transferTo(OutputStream.nullOutputStream());
         text.append(
-            List.of(name, size, first.getChecksum().getValue(), second.getChecksum().getValue()));
+            List.of(
+                file.getKey(),
+                size,
+                first.getChecksum().getValue(),
+                second.getChecksum().getValue()));
       }
       context.progress();
     }

@@ -238,6 +238,24 @@ class EachTest extends AnalystsTools {
   }
 
   @Test
+  void aResumeRunsAllAgainWithANewVersionOfAProgram() throws Exception {
+    assertThat(
+            run(
+                """
+                mkdir installed && echo 'test "$1" = few.bed && echo old' >installed/tool && chmod +x installed/tool
+                use() {
+                  roost each --input /ann/c --match '*.bed' --cmdenv PATH="$PWD/installed:$PATH" --stdout {stem} \\
+                    --output /ann/versions "$@" -- bash -c 'tool {}'
+                }
+                exits 1 use
+                echo 'echo new' >installed/tool
+                use --resume "$(grep -oP -- '--resume \\K\\d+' err)"
+                roost cat /ann/versions/few
+                """))
+        .isEqualTo("new\n");
+  }
+
+  @Test
   void aCancelledJobsFinishedRunsCountInAQuotaAndCanBeResumed() throws Exception {
     assertThat(
             run(
