@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -28,8 +28,8 @@ final class InstalledPrograms {
    *
    * @param shipped the scripts among these are searched too
    */
-  static SortedMap<String, Path> namedIn(
-      List<String> command, Collection<Path> shipped, String path) throws IOException {
+  static Map<String, Path> namedIn(List<String> command, Collection<Path> shipped, String path)
+      throws IOException {
     List<String> texts = new ArrayList<>(command);
     for (Path file : shipped) {
       try (InputStream in = Files.newInputStream(file)) {
@@ -40,7 +40,7 @@ final class InstalledPrograms {
         }
       }
     }
-    SortedMap<String, Path> programs = new TreeMap<>();
+    Map<String, Path> programs = new TreeMap<>();
     texts.stream()
         .flatMap(text -> WORD.matcher(text).results())
         .map(MatchResult::group)

@@ -180,7 +180,7 @@ final class Launcher implements AutoCloseable {
   /** Those of a run that has succeeded may still be writing its files. */
   private void endLeftovers(boolean succeeded) throws InterruptedException {
     long pauseMillis = 1;
-    for (Map<ProcessHandle, String> left; !(left = processes.leftovers()).isEmpty(); ) {
+    for (var left = processes.leftovers(); !left.isEmpty(); left = processes.leftovers()) {
       outliving = String.join(", ", new TreeSet<>(left.values()));
       if (!succeeded || ProcessFamily.onlySleep(left)) {
         left.keySet().forEach(ProcessHandle::destroyForcibly);

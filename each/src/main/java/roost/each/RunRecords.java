@@ -54,7 +54,7 @@ final class RunRecords {
     new TreeMap<>(job.getEnvironmentMap())
         .entrySet()
         .forEach(each -> text.append(each).append('\0'));
-    SortedMap<String, Path> files = new TreeMap<>();
+    Map<String, Path> files = new TreeMap<>();
     for (String name : context.referenceNames()) {
       files.put(name, context.reference(name));
     }

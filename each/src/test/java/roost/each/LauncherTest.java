@@ -21,8 +21,6 @@ import roost.folders.SpaceLedger.Gauge;
 
 @Timeout(120)
 class LauncherTest {
-  private static final Supplier<Gauge> ROOMY = () -> new Gauge(1L << 40, 1L << 39);
-
   @TempDir Path folder;
 
   @Test
@@ -54,7 +52,8 @@ class LauncherTest {
   @Test
   void aLeftoverThatNeverEndsFailsTheRun() throws IOException {
     try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
-      assertThat(run(launcher, ROOMY, 2, "yes >/dev/null 2>&1 &").cutShort()).contains("left yes");
+      assertThat(run(launcher, LauncherTest::roomy, 2, "yes >/dev/null 2>&1 &").cutShort())
+          .contains("left yes");
     }
   }
 
@@ -65,7 +64,7 @@ class LauncherTest {
       assertThat(run(launcher, "", paused).status()).isZero();
       assertThat(folder.resolve("went")).exists();
       assertThatIOException()
-          .isThrownBy(() -> run(launcher, ROOMY, 1, "kill -STOP $$"))
+          .isThrownBy(() -> run(launcher, LauncherTest::roomy, 1, "kill -STOP $$"))
           .withMessageContaining("paused");
     }
   }
@@ -74,7 +73,7 @@ class LauncherTest {
   void aDiskThatIsFullOnlyInTheMiddleOfARunIsNoticed() throws IOException {
     File full = folder.resolve("full").toFile();
     // The room returns once it has been looked at.
-    Supplier<Gauge> disk = () -> full.delete() ? new Gauge(8L << 30, 3_900_000) : ROOMY.get();
+    Supplier<Gauge> disk = () -> full.delete() ? new Gauge(8L << 30, 3_900_000) : roomy();
     try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
       String script = "touch full; while test -e full; do sleep 0.01; done";
       assertThat(run(launcher, disk, 60, script).diskWasFull()).isTrue();
@@ -100,7 +99,7 @@ class LauncherTest {
   }
 
   private Launcher.Exit run(Launcher launcher, String stdout, String script) throws IOException {
-    DiskWatch disk = new DiskWatch(ROOMY, System::nanoTime);
+    DiskWatch disk = new DiskWatch(LauncherTest::roomy, System::nanoTime);
     return launcher.run(folder, disk, stdout, List.of("/bin/sh", "-c", script), 60, () -> false);
   }
 
@@ -108,6 +107,10 @@ class LauncherTest {
       throws IOException {
     DiskWatch disk = new DiskWatch(gauge, System::nanoTime);
     return launcher.run(folder, disk, "", List.of("/bin/sh", "-c", script), patience, () -> false);
+  }
+
+  private static Gauge roomy() {
+    return new Gauge(1L << 40, 1L << 39);
   }
 
   private TaskContext context() {

@@ -54,6 +54,8 @@ public final class DiskWatch {
   }
 
   /**
+   * Looks once more, and answers.
+   *
    * @param passingBytes the most that the writer may have put on the disk and removed again
    */
   public boolean mayHaveBeenFull(LongSupplier passingBytes) {

@@ -59,6 +59,10 @@ public final class SummaryFile {
     return CUT.matcher(summary).find();
   }
 
+  public static boolean describes(String summary, String phenotype) {
+    return HEADING.matcher(summary).results().anyMatch(each -> each.group(1).equals(phenotype));
+  }
+
   public static Optional<String> firstPhenotype(String summary) {
     return HEADING.matcher(summary).results().findFirst().map(heading -> heading.group(1));
   }

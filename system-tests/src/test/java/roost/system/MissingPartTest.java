@@ -2,13 +2,14 @@ package roost.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A result that has lost a part, as to a copy or a removal that stopped half way. */
 class MissingPartTest extends AnalystsTools {
   @ParameterizedTest
-  @CsvSource({"text, '', part-00002", "parquet, .parquet, part-00001"})
+  @CsvSource({"tsv, '', part-00002", "parquet, .parquet, part-00001"})
   void everyReaderRefusesIt(String format, String suffix, String part) throws Exception {
     String script =
         """
@@ -20,7 +21,22 @@ class MissingPartTest extends AnalystsTools {
         exits 3 roost export --ssf $result cut.tsv.gz && cat err
         exits 3 roost results $result
         exits 3 roost cat $result
-        """;
-    assertThat(run(script.formatted(format, part + suffix))).contains("lacks " + part, "2 of 3");
+        """
+            .formatted(format, part + suffix);
+    assertThat(run(script)).contains("lacks " + part, "2 of 3");
+  }
+
+  @Test
+  void partsWithoutRowsAndAnotherJobsOutputInsideAreNoLack() throws Exception {
+    run(
+        """
+        awk 'BEGIN { print "IID Y Z" } { print $2, NR * 7 % 11, NR % 5 }' c/small/few.fam | roost put - /ann/two.tsv
+        roost scan --input /ann/c/small --pheno /ann/two.tsv --pheno-name Y,Z --reduces 7 --region 1:5-7 \\
+          --max-p 0.5 --plot plots --output /ann/two
+        roost results /ann/two && roost cat /ann/two/Z
+        echo row | roost put - /ann/two/mine/part-00000 && roost cat /ann/two/mine
+        roost rm /ann/two/Z/part-00000
+        exits 3 roost cat /ann/two/Z
+        """);
   }
 }

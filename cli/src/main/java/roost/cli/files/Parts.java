@@ -48,7 +48,11 @@ final class Parts {
       throw new RoostException(
           ErrorCode.INVALID, folder + " is a folder without part-* files. " + hint.get());
     }
-    Optional<String> summary = StoredResult.summaryOf(client, top, files);
+    boolean hasOwn = parts.size() < files.size();
+    // The folder may be one table of a scan, or only lie in its output.
+    Optional<String> summary =
+        StoredResult.summaryOf(client, top, files)
+            .filter(text -> hasOwn || SummaryFile.describes(text, StoredResult.phenotypeIn(top)));
     if (summary.filter(SummaryFile::isOfAScan).isPresent()) {
       PartNumbers.requireAll(parts, summary);
     } else {

@@ -143,7 +143,7 @@ public final class StoredResult {
     return Optional.empty();
   }
 
-  private static String phenotypeIn(String folder) {
+  static String phenotypeIn(String folder) {
     return FolderNames.phenotypeIn(lastName(folder));
   }
 
