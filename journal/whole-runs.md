@@ -27,7 +27,8 @@ I meant to stop matching `No space left on device`, and failed. A refused `fallo
 
 Giving the large inputs' start the same bash would have cured the tester's script, but `mv` and `sed -i` would still have worked only on small files. So every input is bound to its name, a copy onto itself. That also shows references without links.
 
-COSTS
+It costs small files. Starting `true` 200 times on a busy machine took 1.8 ms of CPU each as before, 13 ms with one input, and 21 ms with three. So the aim of 5 ms more for a file is now missed.
+One small program that makes the namespaces and all mounts, in place of `unshare`, bash and `mount`, would win most of that back.
 
 ## A program that has changed
 
