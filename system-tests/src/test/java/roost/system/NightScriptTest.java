@@ -28,7 +28,6 @@ import roost.system.web.Http;
  */
 class NightScriptTest {
   private static final int SAMPLES = 200;
-  private static final String SCAN = "--input '/%1$s/vcf' --pheno '/%1$s/pheno.tsv' --pheno-name Y";
 
   @TempDir static Path shared;
   private static TestCluster cluster;
@@ -71,7 +70,8 @@ class NightScriptTest {
     settings.put("SOURCE", source.toString());
     settings.put("COHORT", "/" + cohort);
     settings.put("RESULTS", "/" + owner + "/results");
-    settings.put("SCAN", SCAN.formatted(cohort));
+    settings.put(
+        "SCAN", "--input '/%1$s/vcf' --pheno '/%1$s/pheno.tsv' --pheno-name Y".formatted(cohort));
     settings.put("DEADLINE", "06:30");
   }
 
