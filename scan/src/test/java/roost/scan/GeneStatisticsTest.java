@@ -153,6 +153,18 @@ class GeneStatisticsTest extends ScanFixture {
         i -> carries.test(i) ? "0/1" : "0/0");
   }
 
+  /** The first of each of 60 sets is its case, and so many of those are carriers. */
+  @ParameterizedTest
+  @CsvSource({"2, 24", "2, 50", "4, 20", "4, 40", "10, 30"})
+  void aBurdenInMatchedSetsIsAsItsVariant(int size, int cases) throws IOException {
+    IntPredicate isMatched = i -> i < 60 * size;
+    assertOneBurdenIsAsItsVariant(
+        "SET,AGE",
+        i -> i % (isMatched.test(i) ? size : 50) == 0,
+        i -> "s" + Math.min(i / size, 60) + " " + (i % 7 + (i % size == 0 ? 1 : 0)),
+        i -> isMatched.test(i) && i % size == (i / size < cases ? 0 : 1) ? "0/1" : "0/0");
+  }
+
   @Test
   void aBurdenThatIsAGroupWithoutCasesIsMonomorphic() throws IOException {
     assertOneBurdenIsAsItsVariant(
