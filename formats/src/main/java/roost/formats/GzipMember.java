@@ -15,6 +15,7 @@ final class GzipMember {
   private static final int HAS_HEADER_CRC = 2;
   private static final int HAS_NAME = 8;
   private static final int HAS_COMMENT = 16;
+  private static final int RAZF = 0x465A4152;
   private static final int RESERVED = 0xE0;
 
   private final StoredBytes stored;
@@ -22,6 +23,7 @@ final class GzipMember {
   private final CRC32 crc = new CRC32();
   private long position;
   private boolean inMember;
+  private boolean razip;
 
   GzipMember(StoredBytes stored, Inflater inflater) {
     this.stored = stored;
@@ -64,6 +66,7 @@ final class GzipMember {
     }
     int flags = stored.number(position + 3, 1);
     position += 10;
+    razip = start == 0 && (flags & HAS_EXTRA) != 0 && stored.number(position + 2, 4) == RAZF;
     if ((flags & HAS_EXTRA) != 0) {
       position += 2 + stored.number(position, 2);
     }
@@ -97,5 +100,16 @@ final class GzipMember {
     }
     position += 8;
     inMember = false;
+    if (razip && isFollowedByItsIndex()) {
+      position = stored.size();
+    }
+  }
+
+  /** razip adds an index, which ends with the place where it starts, high byte first. */
+  private boolean isFollowedByItsIndex() throws IOException {
+    long last = stored.size() - Long.BYTES;
+    return last >= position
+        && Integer.reverseBytes(stored.number(last, 4)) == (int) (position >>> Integer.SIZE)
+        && Integer.reverseBytes(stored.number(last + 4, 4)) == (int) position;
   }
 }

@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -180,6 +181,18 @@ class CompressionTest {
     TextInput.lines()
         .read(new MemorySplit(path, 0, file, 0, file.length), line -> lines.add(line.toString()));
     return lines;
+  }
+
+  @Test
+  void readsRazipsMemberAndPassesOverOnlyItsIndex() throws IOException {
+    byte[] plain = compress("gzip", "one\ntwo\n");
+    ByteBuffer file = ByteBuffer.allocate(200);
+    file.put(HexFormat.of().parseHex("1f8b0804000000000003070052415a46018000"));
+    int member = file.put(plain, 10, plain.length - 10).position();
+    file.putInt(0).putLong(0).putLong(8).putLong(member);
+    byte[] whole = Arrays.copyOf(file.array(), file.position());
+    assertThat(lines(whole, 20)).containsExactly("one", "two");
+    assertRefused(Arrays.copyOf(file.put(plain).array(), file.position()), "damaged");
   }
 
   @Test

@@ -314,6 +314,19 @@ class CodingsTest extends ScanFixture {
     assertThat(united.getFirst()).endsWith(" 2.25");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"recessive", "dominant"})
+  void anAltThatWasSplitFromAnotherKeepsItsChances(String test) throws IOException {
+    String options = "--dosage DS --test " + test;
+    records(
+        "1 1 . A C,G . . . DS:GP 1,1:0,0,0,0,1,0 1,0.8:0.1,0,0.1,0,0.8,0 0,2:0,0,0,0,0,1"
+            + " 1.5,0.25:0,0.25,0.5,0,0.25,0 0,0:1,0,0,0,0,0 0.5,0.5:0.25,0.25,0,0.25,0.25,0");
+    List<String> whole = effects(options).subList(0, 1);
+    records(
+        "1 1 . A C . . . DS:GP 1:0,0,0 1:0.1,0,0.1 0:0,0,0 1.5:0,0.25,0.5 0:1,0,0 0.5:0.25,0.25,0");
+    assertThat(effects(options)).isEqualTo(whole);
+  }
+
   @Test
   void aDosageAloneIsRefused() {
     flags += " --dosage DS --test dominant";

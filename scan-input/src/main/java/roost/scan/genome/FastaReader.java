@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -57,12 +58,33 @@ final class FastaReader {
                 Files.createTempFile(folder, "genome", ""), READ, WRITE, DELETE_ON_CLOSE)) {
       FastaReader reader = new FastaReader(file.path(), out);
       chunks.openAnyCompression(file);
+      chunks.shortenWith(
+          (text, length) -> {
+            progress.run();
+            return reader.takeStartOfLine(text, length);
+          });
       while (chunks.next()) {
         reader.addLines(chunks.array(), chunks.start(), chunks.end());
         progress.run();
       }
       return reader.finish();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
+  }
+
+  /** A whole chromosome may be one line. Its bases so far give way to a blank. */
+  private int takeStartOfLine(byte[] text, int length) {
+    if (text[0] == '>' || text[0] == ';') {
+      return length;
+    }
+    try {
+      addBases(text, 0, length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    text[0] = ' ';
+    return 1;
   }
 
   private void addLines(byte[] text, int from, int to) throws IOException {

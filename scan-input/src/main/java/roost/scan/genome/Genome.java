@@ -20,8 +20,16 @@ public final class Genome {
   static final int BLOCK_BYTES = 256;
   static final int SLAB_BYTES = 4 << 20;
 
-  private static final Pattern REF_SEQ =
-      Pattern.compile("NC_(?:0000(0[1-9]|1\\d|2[0-4])|012920)\\.\\d+");
+  private static final Pattern ACCESSION = Pattern.compile("(NC_|CM|J)(\\d{5,6})\\.\\d+");
+
+  /**
+   * The accession of chromosome 1 in RefSeq, in GenBank, and in RefSeq's T2T. The others follow.
+   */
+  private static final Map<String, List<Integer>> FIRST_ACCESSIONS =
+      Map.of("NC_", List.of(1, 60_925), "CM", List.of(663));
+
+  /** That of everyone's MT but hg19's, whose chrM is an older sequence. */
+  private static final int BASES_OF_MT = 16_569;
 
   /**
    * @param start the number of bases before it in the file
@@ -36,7 +44,10 @@ public final class Genome {
     this.slabs = slabs;
     for (Sequence sequence : sequences) {
       byName.putIfAbsent(withoutChr(sequence.name()), sequence);
-      human.putIfAbsent(codeOf(sequence.name()), sequence);
+      human.merge(
+          codeOf(sequence.name()),
+          sequence,
+          (first, later) -> later.length() == BASES_OF_MT ? later : first);
     }
     human.remove(Contigs.OTHER);
   }
@@ -57,11 +68,18 @@ public final class Genome {
   }
 
   private static int codeOf(String name) {
-    Matcher accession = REF_SEQ.matcher(name);
-    if (accession.matches()) {
-      return accession.group(1) == null ? Contigs.MT : Integer.parseInt(accession.group(1));
+    Matcher accession = ACCESSION.matcher(name);
+    if (!accession.matches()) {
+      return Contigs.code(Names.bytes(name));
     }
-    return Contigs.code(Names.bytes(name));
+    if (name.startsWith("NC_012920.") || name.startsWith("J01415.")) {
+      return Contigs.MT;
+    }
+    return FIRST_ACCESSIONS.getOrDefault(accession.group(1), List.of()).stream()
+        .map(first -> Integer.parseInt(accession.group(2)) - first + 1)
+        .filter(code -> code >= 1 && code <= Contigs.Y)
+        .findAny()
+        .orElse(Contigs.OTHER);
   }
 
   /** By a {@link Names raw} name. The spelling comes first, since hg19 has both chrM and chrMT. */

@@ -17,6 +17,9 @@ public final class Chances {
   /** Far more than a DS and a GP of one or two decimals can differ by. */
   private static final int MOST_APART = UNITS_PER_COPY / 5;
 
+  /** Three values of two decimals can't fall further short of 1 by rounding. */
+  private static final double LEAST_WHOLE_SUM = 0.984;
+
   private char[] dosages = {};
   private char[] oneCopy = {};
   private long[] given = {};
@@ -85,6 +88,26 @@ public final class Chances {
     given[column >>> 6] |= 1L << column;
     dosages[column] = (char) dosage;
     oneCopy[column] = (char) (UNITS_PER_COPY - ofNone - ofTwo);
+  }
+
+  /**
+   * Takes the GP that stands beside the DS of a record with one ALT. If that was split from other
+   * ALTs, the GP lacks their genotypes. Its last value is still the chance of two copies of ALT,
+   * and DS gives the rest.
+   *
+   * @param allele 0 or 1
+   */
+  void setBesideDs(int column, int allele, double ofRef, double ofBoth, double ofAlt)
+      throws MalformedLine {
+    double lacking = 1 - ofRef - ofBoth - ofAlt;
+    double counted = (double) dosages[column] / UNITS_PER_COPY;
+    double one = (opposite == (allele == 0) ? counted : 2 - counted) - 2 * ofAlt;
+    double slack = 2 * (1 - LEAST_WHOLE_SUM);
+    boolean split =
+        lacking > 1 - LEAST_WHOLE_SUM && one > ofBoth - slack && one < ofBoth + lacking + slack;
+    one = split ? Math.clamp(one, 0, 1 - ofAlt) : ofBoth;
+    double none = split ? 1 - one - ofAlt : ofRef;
+    setGenotypes(column, allele == 0 ? ofAlt : none, one, allele == 0 ? none : ofAlt);
   }
 
   /** Takes the chance of the allele on each haplotype, which count as independent. */

@@ -97,6 +97,8 @@ final class Dosages implements RecordCalls {
         double second = shortNumbers.value(1, lane);
         if ((unusual >>> lane & 1) != 0) {
           general.giveChances(column, allele, into);
+        } else if (key == keys.gp && keys.ds != FormatKeys.ABSENT) {
+          into.setBesideDs(column, allele, first, second, shortNumbers.value(2, lane));
         } else if (key == keys.gp) {
           into.setGenotypes(column, first, second, shortNumbers.value(2, lane));
         } else {

@@ -194,7 +194,12 @@ final class SampleDosage {
   /** Of a diploid sample: from GP, or else from HDS, if it has either. */
   void giveChances(int column, int allele, Chances into) throws MalformedLine {
     this.column = column;
-    if (locate(keys.gp) == genotypes(alts, 2) && fromGp(allele, 2) >= 0) {
+    if (alts == 1
+        && locate(keys.ds) == 1
+        && locate(keys.gp) == 3
+        && (fromGp(1, 2) >= 0 || (byCopies[0] == 0 && keys.hds == FormatKeys.ABSENT))) {
+      into.setBesideDs(column, allele, byCopies[0], byCopies[1], byCopies[2]);
+    } else if (locate(keys.gp) == genotypes(alts, 2) && fromGp(allele, 2) >= 0) {
       into.setGenotypes(column, byCopies[0], byCopies[1], byCopies[2]);
     } else if (alts == 1 && locate(keys.hds) == 2) {
       double first = nextHaplotype(allele);
