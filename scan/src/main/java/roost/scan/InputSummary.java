@@ -21,6 +21,7 @@ import roost.scan.table.Table;
 import roost.scan.text.ByteReader;
 import roost.scan.vcf.DecodeOptions;
 import roost.scan.vcf.ReadCount;
+import roost.scan.vcf.RefSource;
 
 /** Refuses input that the reducers found wrong, and says what was read and dropped. */
 final class InputSummary {
@@ -121,6 +122,16 @@ final class InputSummary {
     if (counter(ReadCount.NOT_IN_FASTA.counter()) > 0) {
       text.note(
           "Warning: records on contigs that --fasta lacks were neither checked nor left-aligned");
+    }
+    RefSource.InBgen order = options.decoding().refs().inBgen();
+    long guessed = counter(ReadCount.PROVISIONAL_RECORDS.counter());
+    if (order != RefSource.InBgen.UNKNOWN && guessed > 0) {
+      text.note(
+          "%s is only for BGEN files, and %d records still have a provisional REF"
+              .formatted(order.option(), guessed));
+    }
+    if (options.filters().maxP() < 1) {
+      text.note(SummaryFile.lineOfLimit(options.filters().maxP()));
     }
     List<String> covariates = table.covariates().names();
     if (options.table().hasPhenotypes()) {

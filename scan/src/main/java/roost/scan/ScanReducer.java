@@ -19,6 +19,7 @@ import roost.scan.join.Gap;
 import roost.scan.join.Locus;
 import roost.scan.join.Locus.Listing;
 import roost.scan.join.RecordsById;
+import roost.scan.join.SharedDosages;
 import roost.scan.join.Spellings;
 import roost.scan.join.VariantCount;
 import roost.scan.ploidy.Ploidy;
@@ -71,6 +72,8 @@ final class ScanReducer implements Reducer<Bytes, Bytes>, AutoCloseable {
   private final SampleClasses classes;
   private final Regions regions;
   private final boolean predicted;
+  private final boolean useDosages;
+  private final SharedDosages sharedDosages = new SharedDosages();
   private final @Nullable ListedVariants extracted;
   private final MatchedNames matchedNames = new MatchedNames();
   private final Locus locus;
@@ -103,6 +106,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes>, AutoCloseable {
     this.rows = rows;
     table = matched.table();
     regions = new Regions(options.regions());
+    useDosages = options.decoding().useDosages();
     predicted = options.table().predictions() != null;
     extracted = options.readListedVariants(context);
     lists = matched.lists();
@@ -161,6 +165,12 @@ final class ScanReducer implements Reducer<Bytes, Bytes>, AutoCloseable {
           });
       if (weighsEvidence) {
         conflicts.evidence().compare(key, locus, lists);
+      }
+      if (useDosages) {
+        sharedDosages.find(
+            locus,
+            (file, alleles) ->
+                conflicts.addSharedDosages(file, () -> "Variant " + shown(key, alleles)));
       }
       ploidy = new Ploidy(Zone.of(key), lists.sexes());
       rows.setPloidy(ploidy);

@@ -1,6 +1,7 @@
 package roost.scan;
 
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import roost.scan.genotype.Coding;
 import roost.scan.rows.RowTally;
@@ -18,6 +19,9 @@ public final class SummaryFile {
 
   private static final Pattern CUT =
       Pattern.compile("(?m)^ *" + RowTally.LEFT_OUT_BY_MAX_P + " +[1-9]");
+
+  private static final String LIMIT_START = "Rows were written only at or below --max-p ";
+  private static final Pattern LIMIT = Pattern.compile("(?m)^" + LIMIT_START + "(\\S+)$");
 
   private static final Pattern TEST = Pattern.compile("(?m)^Test: (recessive|dominant)\\. BETA ");
 
@@ -61,6 +65,18 @@ public final class SummaryFile {
 
   public static boolean describes(String summary, String phenotype) {
     return HEADING.matcher(summary).results().anyMatch(each -> each.group(1).equals(phenotype));
+  }
+
+  static String lineOfLimit(double maxP) {
+    return LIMIT_START + maxP;
+  }
+
+  /** Up to which P the result has every row. It is NaN where an earlier release didn't say. */
+  public static double completeUpTo(String summary) {
+    Matcher limit = LIMIT.matcher(summary);
+    return !showsCutByP(summary)
+        ? 1
+        : limit.find() ? Double.parseDouble(limit.group(1)) : Double.NaN;
   }
 
   public static Optional<String> firstPhenotype(String summary) {

@@ -62,6 +62,8 @@ class BgenTest extends ScanFixture {
     List<List<String>> rows = rows();
     files.clear();
     file("a.vcf", vcf("A B C D", "1 7 name " + site + " . . . GT " + calls));
+    assertFails(option + " would change nothing");
+    flags = flags.replace(" " + option, "");
     assertThat(rows).isEqualTo(rows());
   }
 

@@ -19,7 +19,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scan.MemoryJob.Plan;
-import roost.testing.KnownBug;
 
 /** Dosages that a tool has left behind are refused, and poorly imputed ones are not. */
 class DosagesAndCallsTest extends ScanFixture {
@@ -144,7 +143,6 @@ class DosagesAndCallsTest extends ScanFixture {
   }
 
   @Test
-  @KnownBug("Two ALTs that share their dosages are compared only within one map's input")
   void andSoWhereTwoMapsReadThem() {
     file("a.vcf", mergedAndSplit(0.2, 0.1, 0.5));
     assertFails("1:7", "bcftools norm");

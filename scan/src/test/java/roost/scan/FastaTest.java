@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.formats.Bgzf;
+import roost.formats.LineChunks;
 import roost.testing.KnownBug;
 
 class FastaTest extends ScanFixture {
@@ -124,7 +126,6 @@ class FastaTest extends ScanFixture {
   }
 
   @Test
-  @KnownBug("Two provisional spellings in one batch count as a repeat, even under one ID")
   void twoGuessesWithOneIdAreOneRecord() throws IOException {
     records(
         "1 1 . T C . . . GT " + CALLS,
@@ -167,6 +168,35 @@ class FastaTest extends ScanFixture {
     Files.write(folder.resolve("ref.fa"), Bgzf.compress(ByteBuffer.wrap(text), true));
     batches("3 . CA C . . .", "7 . AA A . . .");
     assertThat(rows()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CM000663.2, 1", "NC_060947.1, X", "J01415.2, MT"})
+  void orAsGenBankAndT2tDo(String accession, String contig) throws IOException {
+    fasta(">" + accession + "\n" + BASES);
+    records(contig + " 7 . AA A . . . GT " + CALLS);
+    assertThat(firstColumns(5)).containsExactly(contig + " 3 . CA C");
+  }
+
+  @Test
+  void plinksNumberForMtMeansTheRevisedSequence() throws IOException {
+    fasta(">chrM\n" + "G".repeat(16_571) + "\n>chrMT\n" + "A".repeat(16_569));
+    records("26 7 . A C . . . GT " + CALLS);
+    assertThat(rows()).hasSize(1);
+  }
+
+  @Test
+  void aLineMayBeLongerThanAnyThatIsHeld() throws IOException {
+    int length = LineChunks.MAX_LINE_BYTES + (1 << 20);
+    try (Writer out = Files.newBufferedWriter(folder.resolve("ref.fa"))) {
+      out.write(">1\n");
+      for (int written = 0; written < length; written += 1 << 20) {
+        out.write("G".repeat(1 << 20));
+      }
+      out.write(BASES);
+    }
+    records("1 %d . AA A . . . GT %s".formatted(length + 7, CALLS));
+    assertThat(run(MemoryJob.Plan.SIMPLE).table("")).contains((length + 3) + "\t.\tCA\tC\t");
   }
 
   @Test

@@ -1,12 +1,18 @@
 package roost.scan;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -206,6 +212,55 @@ class UnsoundCohortsTest extends ScanFixture {
     assertThat(rows()).hasSize(42);
     batch("D E F", 40, i -> "1 " + i + (i <= 20 ? " . T G" : " . A C"));
     assertFails("strand", "20 of 40 SNPs", "/in/D.vcf");
+  }
+
+  @Test
+  void batchesThatEachClaimTheOthersAltAsRefAreRefused() throws IOException {
+    batch("A B C", 40, i -> "1 " + i + " . A C");
+    batch("D E F", 40, i -> "1 " + i + (i <= 2 ? " . C A" : " . A C"));
+    assertThat(rows()).hasSize(42);
+    batch("D E F", 40, i -> "1 " + i + " . C A");
+    assertFails("--ref-first", "40 of 40 SNPs", "/in/A.vcf", "/in/D.vcf");
+    flags += " --region 1:7-7";
+    assertFails("--ref-first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".", "PR"})
+  void anArrayThatIsFlippedOnlyWhereTheAllelesDontShowItIsRefused(String info) throws IOException {
+    table =
+        IntStream.range(0, 400)
+            .mapToObj(i -> "S%d %d\n".formatted(i, i * i % 17))
+            .collect(joining("", "IID Y\n", ""));
+    palindromes(0, 0, info, _ -> false);
+    palindromes(200, 0.15, "PR", _ -> false);
+    assertThat(Scans.rows(run(MemoryJob.Plan.SIMPLE).table(""))).hasSize(300);
+    palindromes(200, 0.15, "PR", snp -> snp % 2 == 0);
+    assertThatThrownBy(() -> run(new MemoryJob.Plan(9000, 2, 3)))
+        .hasMessageContainingAll("A/T and C/G", "opposite frequency", "/in/200.vcf");
+  }
+
+  /** A batch of 200, whose frequencies have drifted from the first's by an Fst. */
+  private void palindromes(int first, double drift, String info, IntPredicate flipped) {
+    Random shared = new Random(1);
+    Random own = new Random(2 + first);
+    String[] records = new String[300];
+    for (int snp = 0; snp < records.length; snp++) {
+      double base = shared.nextDouble(0.02, 0.98);
+      double frequency = base + own.nextGaussian() * Math.sqrt(2 * drift * base * (1 - base));
+      Supplier<String> allele = () -> own.nextDouble() < frequency ? "1" : "0";
+      records[snp] =
+          "1 %d . %s . . %s GT %s"
+              .formatted(
+                  1 + snp,
+                  flipped.test(snp) ? "T A" : "A T",
+                  info,
+                  Stream.generate(() -> allele.get() + "/" + allele.get())
+                      .limit(200)
+                      .collect(joining(" ")));
+    }
+    String ids = IntStream.range(first, first + 200).mapToObj(i -> "S" + i).collect(joining(" "));
+    file(first + ".vcf", vcf(ids, records));
   }
 
   @Test

@@ -112,23 +112,55 @@ public final class ResultsCommand implements Callable<Integer> {
     long window = 1000L * requireNonNullElse(windowKb, WINDOW_KB);
     StoredResult.Summarised latest = source.open(client);
     if (against == null) {
-      Loci found = Loci.find(latest.rows(), source.phenotypes(latest.rows()), query, window);
+      Loci found = find(source.path, latest, source.phenotypes(latest.rows()), query, window);
       return found::print;
     }
-    ScanResult earlier = StoredResult.open(client, against, source.named());
+    StoredResult.Summarised stored = StoredResult.openWithSummary(client, against, source.named());
+    ScanResult earlier = stored.rows();
     source.requireAmong(
         Stream.concat(latest.rows().phenotypes().stream(), earlier.phenotypes().stream()).toList());
-    Loci now = Loci.find(latest.rows(), source.thoseOf(latest.rows()), query, window);
-    Loci before = Loci.find(earlier, source.thoseOf(earlier), query, window);
+    Loci now = find(source.path, latest, source.thoseOf(latest.rows()), query, window);
+    Loci before = find(against, stored, source.thoseOf(earlier), query, window);
     List<String> added =
         now.phenotypes().stream().filter(name -> !before.phenotypes().contains(name)).toList();
     if (!added.isEmpty()) {
-      System.err.println(
-          Terminal.printable(
-              "%s lacks these phenotypes, so all their loci are new: %s"
-                  .formatted(against, String.join(", ", added))));
+      warn(
+          "%s lacks these phenotypes, so all their loci are new: %s"
+              .formatted(against, String.join(", ", added)));
     }
-    boolean cutByP = latest.summary().filter(SummaryFile::showsCutByP).isPresent();
-    return out -> LociChanges.print(now, before, cutByP, out);
+    List<String> tests =
+        Stream.of(latest, stored)
+            .flatMap(result -> result.summary().stream())
+            .map(summary -> SummaryFile.coding(summary).word())
+            .distinct()
+            .toList();
+    if (tests.size() > 1) {
+      warn("The results are of two tests: " + String.join(" and ", tests));
+    }
+    return out -> LociChanges.print(now, before, out);
+  }
+
+  private static Loci find(
+      String path,
+      StoredResult.Summarised result,
+      List<String> phenotypes,
+      Query query,
+      long window)
+      throws IOException {
+    double limit = result.summary().map(SummaryFile::completeUpTo).orElse(1.0);
+    Loci found = Loci.find(result.rows(), phenotypes, query, window, limit);
+    if (Double.isNaN(limit)) {
+      warn(
+          "%s was scanned with --max-p. If that was below %s, it lacks loci"
+              .formatted(path, query.maxP()));
+    } else if (found.lacksHits()) {
+      warn(
+          "%s was scanned with --max-p %s, so it lacks the loci above that".formatted(path, limit));
+    }
+    return found;
+  }
+
+  private static void warn(String text) {
+    System.err.println(Terminal.printable(text));
   }
 }

@@ -16,6 +16,7 @@ import roost.scan.vcf.MalformedLine;
 import roost.scan.vcf.RecordRules;
 import roost.scan.vcf.RefSource;
 import roost.scan.vcf.SideFileNames;
+import roost.scan.vcf.Sighting;
 import roost.scan.vcf.Site;
 import roost.scan.vcf.SiteLine;
 import roost.scan.vcf.VcfHeader;
@@ -53,6 +54,9 @@ public final class BgenReader implements GenotypeReader {
     rules.startSplit();
     if (!rules.options().useDosages()) {
       throw BadFile.whole("BGEN holds probabilities, which are read only with --dosage DS");
+    }
+    if (rules.options().refs().inBgen() != RefSource.InBgen.UNKNOWN) {
+      rules.sightings().add(Sighting.BGEN);
     }
     try {
       BgenHeader top = top(split);

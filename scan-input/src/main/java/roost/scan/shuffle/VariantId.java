@@ -93,6 +93,10 @@ public final class VariantId {
     return one.equals(other) || !Collections.disjoint(names(one), names(other));
   }
 
+  public static boolean isList(String id) {
+    return id.indexOf(';') >= 0 || id.indexOf(',') >= 0;
+  }
+
   public static List<String> names(String id) {
     return SEPARATOR.splitAsStream(id).toList();
   }

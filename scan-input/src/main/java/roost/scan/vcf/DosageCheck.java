@@ -71,24 +71,31 @@ public final class DosageCheck {
     }
   }
 
-  /**
-   * Whether the last record with clashes had the same dosages, and nobody with about a copy or more
-   * is called a carrier in both. Each is then right only for the batch that had its ALT.
-   */
+  /** Compares with the last record that had clashes, which may lie at another position. */
   private boolean sharesDosages(long hash, Genotypes calls, Genotypes dosages) {
+    boolean shared =
+        hash == lastHash && missEachOther(dosages, judged, calls.carriers(), lastCarriers);
+    lastHash = hash;
+    System.arraycopy(calls.carriers(), 0, lastCarriers, 0, calls.words());
+    return shared;
+  }
+
+  /**
+   * Takes two records with the same dosages. Returns whether nobody with about a copy or more is
+   * called a carrier in both. Each is then right only for the batch that had its ALT.
+   */
+  public static boolean missEachOther(
+      Genotypes dosages, long[] judged, long[] carriers, long[] otherCarriers) {
     int withCopy = 0;
     long inBoth = 0;
     long inEither = 0;
-    for (int word = 0; word < calls.words(); word++) {
+    for (int word = 0; word < dosages.words(); word++) {
       long columns = judged[word] & dosages.above(word, 1 - NEAR);
       withCopy += Long.bitCount(columns);
-      inBoth |= columns & calls.carriers()[word] & lastCarriers[word];
-      inEither |= columns & (calls.carriers()[word] | lastCarriers[word]);
-      lastCarriers[word] = calls.carriers()[word];
+      inBoth |= columns & carriers[word] & otherCarriers[word];
+      inEither |= columns & (carriers[word] | otherCarriers[word]);
     }
-    boolean areSame = hash == lastHash;
-    lastHash = hash;
-    return areSame && withCopy >= FEWEST_SHARED && inEither != 0 && inBoth == 0;
+    return withCopy >= FEWEST_SHARED && inEither != 0 && inBoth == 0;
   }
 
   static MalformedLine fault(String cause) {

@@ -15,6 +15,11 @@ public record RefSource(InBgen inBgen, @Nullable Fasta fasta) {
     FIRST,
     LAST;
 
+    /** Only if it is known. */
+    public String option() {
+      return this == FIRST ? "--ref-first" : "--ref-last";
+    }
+
     public static InBgen of(boolean first, boolean last) {
       if (first && last) {
         throw new IllegalArgumentException("Give --ref-first or --ref-last, not both.");

@@ -13,5 +13,8 @@ public enum Sighting {
   NCBI36,
   GRCH37,
   GRCH38,
-  CHM13
+  CHM13,
+
+  /** The only format for which an option says which allele is REF. */
+  BGEN
 }

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import roost.scan.shuffle.VariantId;
 
 /**
  * Chooses rows by their ID.
@@ -27,10 +27,10 @@ public record IdChoice(Set<String> names) {
     return names.isEmpty();
   }
 
-  /** A VCF parts a variant's several IDs with semicolons. */
+  /** An ID may list several names, as for --extract. */
   public boolean admits(String id) {
     return isAny()
         || names.contains(id)
-        || (id.contains(";") && Arrays.stream(id.split(";")).anyMatch(names::contains));
+        || (VariantId.isList(id) && VariantId.names(id).stream().anyMatch(names::contains));
   }
 }

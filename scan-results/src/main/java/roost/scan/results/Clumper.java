@@ -27,6 +27,10 @@ final class Clumper {
     }
 
     boolean isWithin(long window, Locus other) {
+      if (lead.position() == UNPLACED || other.lead.position() == UNPLACED) {
+        return lead.equals(other.lead)
+            && PrintedRows.cell(row, 2).equals(PrintedRows.cell(other.row, 2));
+      }
       return lead.sharesContig(other.lead)
           && first - window <= other.last
           && other.first <= last + window;
@@ -38,7 +42,11 @@ final class Clumper {
   private static final Comparator<Hit> BEST_FIRST =
       Comparator.comparingDouble(Hit::score).reversed();
 
+  /** An array's probes at this position lie anywhere, so each is a locus. */
+  private static final long UNPLACED = 0;
+
   private final long window;
+  private final List<Locus> unplaced = new ArrayList<>();
   private final NavigableMap<Place, Locus> loci = new TreeMap<>();
 
   /** Hits that are no longer open, but that a better lead further on may still reach. */
@@ -53,6 +61,10 @@ final class Clumper {
 
   /** Takes hits in the order of their places. */
   void add(Place place, double score, String row) {
+    if (place.position() == UNPLACED) {
+      unplaced.add(new Locus(place, score, row, UNPLACED, UNPLACED));
+      return;
+    }
     while (best != null && !reaches(best, place)) {
       settle(best);
     }
@@ -66,7 +78,9 @@ final class Clumper {
       settle(best);
     }
     untaken.forEach(this::take);
-    return List.copyOf(loci.values());
+    return Stream.concat(unplaced.stream(), loci.values().stream())
+        .sorted(Comparator.comparing(Locus::lead))
+        .toList();
   }
 
   private boolean reaches(Hit lead, Place later) {

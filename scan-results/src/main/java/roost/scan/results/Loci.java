@@ -17,17 +17,25 @@ public final class Loci {
 
   final ScanResult result;
   final long window;
+
+  /** Below 1, a scan's --max-p has cut the result there. NaN stands for an unknown limit. */
+  private final double completeUpTo;
+
+  private final double maxP;
   final SequencedMap<String, Table> tables = new LinkedHashMap<>();
 
-  private Loci(ScanResult result, long window) {
+  private Loci(ScanResult result, long window, double maxP, double completeUpTo) {
+    this.maxP = maxP;
+    this.completeUpTo = completeUpTo;
     this.result = result;
     this.window = window;
   }
 
   /** The query's rows are the hits. */
-  public static Loci find(ScanResult result, List<String> phenotypes, Query query, long window)
+  public static Loci find(
+      ScanResult result, List<String> phenotypes, Query query, long window, double completeUpTo)
       throws IOException {
-    Loci found = new Loci(result, window);
+    Loci found = new Loci(result, window, query.maxP(), completeUpTo);
     if (phenotypes.isEmpty()) {
       return found;
     }
@@ -51,6 +59,21 @@ public final class Loci {
 
   public Set<String> phenotypes() {
     return tables.keySet();
+  }
+
+  /** Whether it lacks rows of variants that were tested. */
+  boolean isCut() {
+    return completeUpTo != 1;
+  }
+
+  /** Whether some of those rows are hits. */
+  public boolean lacksHits() {
+    return completeUpTo < maxP;
+  }
+
+  /** Whether another result's locus would be missing here even if nothing had changed. */
+  boolean wouldLack(Locus locus) {
+    return lacksHits() && !Query.isAtMost(locus.score(), completeUpTo);
   }
 
   List<String> headers() {

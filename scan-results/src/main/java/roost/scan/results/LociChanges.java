@@ -17,9 +17,7 @@ public final class LociChanges {
 
   private LociChanges() {}
 
-  /** With {@code cutByP}, the later result lacks rows of variants that it tested. */
-  public static void print(Loci now, Loci before, boolean cutByP, OutputStream out)
-      throws IOException {
+  public static void print(Loci now, Loci before, OutputStream out) throws IOException {
     List<String> headers =
         Stream.concat(now.headers().stream(), before.headers().stream()).toList();
     if (headers.stream().map(PrintedRows::isOfGenes).distinct().count() > 1) {
@@ -35,17 +33,20 @@ public final class LociChanges {
             .toList()) {
       List<Line> lines = new ArrayList<>();
       for (Locus locus : now.of(phenotype)) {
-        String change = isIn(before, phenotype, locus) ? "\tkept" : "\tnew";
+        boolean hidden = before.phenotypes().contains(phenotype) && before.wouldLack(locus);
+        String change = isIn(before, phenotype, locus) ? "\tkept" : hidden ? "\tunknown" : "\tnew";
         lines.add(new Line(locus.lead(), now.line(joint, phenotype, locus) + change));
       }
       List<Locus> lost =
           before.of(phenotype).stream().filter(locus -> !isIn(now, phenotype, locus)).toList();
       boolean scanned = now.phenotypes().contains(phenotype);
       Set<Place> tested =
-          scanned && !cutByP ? testedLeads(now.result, phenotype, lost, ofGenes) : Set.of();
+          scanned && !now.isCut() ? testedLeads(now.result, phenotype, lost, ofGenes) : Set.of();
       for (Locus locus : lost) {
-        String change =
-            (scanned && cutByP) || tested.contains(locus.lead()) ? "\tgone" : "\tunscanned";
+        String change = tested.contains(locus.lead()) ? "\tgone" : "\tunscanned";
+        if (scanned && now.isCut()) {
+          change = now.wouldLack(locus) ? "\tunknown" : "\tgone";
+        }
         lines.add(new Line(locus.lead(), before.line(joint, phenotype, locus) + change));
       }
       lines.sort(Comparator.comparing(Line::lead));

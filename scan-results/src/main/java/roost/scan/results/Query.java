@@ -31,8 +31,12 @@ public record Query(List<Place.Span> spans, double maxP, IdChoice ids) {
     }
   }
 
+  static boolean isAtMost(double minusLog10P, double limit) {
+    return minusLog10P >= -Math.log10(limit) - SLACK;
+  }
+
   boolean admits(String row, boolean ofGenes) {
-    return (maxP == 1 || PrintedRows.minusLog10P(row, ofGenes) >= -Math.log10(maxP) - SLACK)
+    return (maxP == 1 || isAtMost(PrintedRows.minusLog10P(row, ofGenes), maxP))
         && (ids.isAny() || ids.admits(PrintedRows.cell(row, 2)));
   }
 }

@@ -131,6 +131,7 @@ class FormatsTest {
     assertThat(lines(parquet, query)).isEqualTo(expected);
     assertThat(read.get()).isLessThan(all / 3);
     assertThat(IdChoice.of(List.of("rs2")).admits("rs1;rs2")).isTrue();
+    assertThat(IdChoice.of(List.of("rs2")).admits("rs2,1:1000_C_T")).isTrue();
   }
 
   @Test

@@ -30,7 +30,8 @@ class LociTest {
       List<Hit> hits = new ArrayList<>();
       for (int i = random.nextInt(80); i > 0; i--) {
         hits.add(
-            new Hit(new Place(1 + random.nextInt(2), "", random.nextInt(300)), random.nextInt(20)));
+            new Hit(
+                new Place(1 + random.nextInt(2), "", 1 + random.nextInt(300)), random.nextInt(20)));
       }
       hits.sort(Comparator.comparing(Hit::place));
       Clumper clumper = new Clumper(window);
@@ -58,18 +59,17 @@ class LociTest {
   void changesTellASignalThatWentFromOneThatWasNotScanned() throws IOException {
     Loci before =
         lociOf(
+            1,
             "",
             Map.of(
                 "A", "1:1000:1e-9 2:1000:1e-400 3:1000:1e-9 4:1000:1e-9",
                 "DROPPED", "1:5:1e-20"));
-    Loci now =
-        lociOf(
-            "\tN",
-            Map.of(
-                "A", "1:1000:0.001 1:1400:1e-8 1:1450:5e-8 2:1000:5.1e-08 4:1000:NA 5:7:5e-08",
-                "ADDED", "1:5:1e-20"));
+    Map<String, String> later =
+        Map.of(
+            "A", "1:1000:0.001 1:1400:1e-8 1:1450:5e-8 2:1000:5.1e-08 4:1000:NA 5:7:5e-08",
+            "ADDED", "1:5:1e-20");
 
-    assertThat(changes(now, before, false))
+    assertThat(changes(lociOf(1, "\tN", later), before))
         .containsExactly(
             "PHENO CHROM POS P PROVISIONAL_REF CHANGE",
             "A 1 1400 1e-8 N kept",
@@ -79,13 +79,29 @@ class LociTest {
             "A 5 7 5e-08 N new",
             "ADDED 1 5 1e-20 N new",
             "DROPPED 1 5 1e-20 NA unscanned");
-    assertThat(changes(now, before, true))
+    assertThat(changes(lociOf(0.01, "\tN", later), before))
         .contains("A 3 1000 1e-9 NA gone", "DROPPED 1 5 1e-20 NA unscanned");
   }
 
-  private static List<String> changes(Loci now, Loci before, boolean cutByP) throws IOException {
+  @Test
+  void eachUnplacedProbeIsALocus() throws IOException {
+    assertThat(lociOf(1, "", Map.of("A", "1:0:1e-20 1:0:1e-9 1:5:1e-9")).of("A")).hasSize(3);
+  }
+
+  @Test
+  void aLocusThatAStricterLimitWouldHideHasNotChanged() throws IOException {
+    Loci whole = lociOf(1, "", Map.of("A", "1:5:1e-20 2:5:1e-9 3:5:1e-11"));
+    Loci cut = lociOf(1e-11, "", Map.of("A", "1:5:1e-20"));
+
+    assertThat(changes(cut, whole))
+        .endsWith("A 1 5 1e-20 kept", "A 2 5 1e-9 unknown", "A 3 5 1e-11 gone");
+    assertThat(changes(whole, cut))
+        .endsWith("A 1 5 1e-20 kept", "A 2 5 1e-9 unknown", "A 3 5 1e-11 new");
+  }
+
+  private static List<String> changes(Loci now, Loci before) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    LociChanges.print(now, before, cutByP, out);
+    LociChanges.print(now, before, out);
     return out.toString(UTF_8)
         .lines()
         .map(
@@ -94,7 +110,8 @@ class LociTest {
   }
 
   /** Each row is CONTIG:POSITION:P. */
-  private static Loci lociOf(String refCell, Map<String, String> rows) throws IOException {
+  private static Loci lociOf(double limit, String refCell, Map<String, String> rows)
+      throws IOException {
     Map<String, List<StoredFile>> tables = new HashMap<>();
     rows.forEach(
         (phenotype, list) -> {
@@ -107,6 +124,6 @@ class LociTest {
           tables.put(phenotype, List.of(Stored.file(text.getBytes(UTF_8), new AtomicLong())));
         });
     ScanResult result = new TextResult(tables);
-    return Loci.find(result, result.phenotypes(), HITS, 500);
+    return Loci.find(result, result.phenotypes(), HITS, 500, limit);
   }
 }

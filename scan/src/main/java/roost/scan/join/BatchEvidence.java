@@ -28,6 +28,7 @@ public final class BatchEvidence {
   public void compare(Bytes key, Locus locus, Batches batches) {
     if (batches.count() > 1) {
       strands.compare(locus.records(), shownAt(key));
+      strands.comparePalindromes(locus, shownAt(key));
       builds.compare(locus, LocusKey.contig(key), batches.count(), shownAt(key));
     }
   }
@@ -62,6 +63,14 @@ public final class BatchEvidence {
 
   public void findOtherStrands(BiConsumer<FileId, String> findings) {
     strands.judge(findings);
+  }
+
+  public void findFlippedPalindromes(BiConsumer<FileId, String> findings) {
+    strands.judgePalindromes(findings);
+  }
+
+  public void findSwappedAlleles(BiConsumer<FileId, String> findings) {
+    strands.judgeOrder(findings);
   }
 
   public void findUnconfirmedStrands(BiConsumer<FileId, String> findings) {

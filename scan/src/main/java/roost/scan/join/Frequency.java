@@ -18,6 +18,16 @@ record Frequency(long units, long called) {
     return new Frequency(units + other.units, called + other.called);
   }
 
+  Frequency minus(Frequency part) {
+    return new Frequency(units - part.units, called - part.called);
+  }
+
+  /** Whether so many samples would be far from another frequency if they had it turned round. */
+  boolean wouldShowFlipOf(Frequency other) {
+    long turned = Math.round((1 - other.share()) * called * Units.BOTH_COPIES);
+    return new Frequency(turned, called).isFarFrom(other);
+  }
+
   Frequency ofOtherAllele() {
     return new Frequency(called * Units.BOTH_COPIES - units, called);
   }

@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.FileId;
@@ -177,6 +178,19 @@ public final class Locus {
             && lists.samples(list) > 1;
     latest.add(new Listing(file, list, lists.batch(list), stored.length(), layout, false));
     stored.put(value.array(), value.offset(), repeat ? layout.turnedAt() : value.length());
+  }
+
+  /** Takes the records of one pair of alleles. A file's repeats may have lost their calls. */
+  static List<Listing> withoutRepeats(List<Listing> records) {
+    return IntStream.range(0, records.size())
+        .filter(i -> i == 0 || !records.get(i).file().equals(records.get(i - 1).file()))
+        .mapToObj(records::get)
+        .toList();
+  }
+
+  boolean hasDosages(Listing record) {
+    var _ = counted.open(genotypes(record), samplesOf(record));
+    return counted.hasDosages();
   }
 
   /** Whether all that comes before the genotypes is the same. */

@@ -15,6 +15,7 @@ import roost.scan.genotype.Genotypes;
 import roost.scan.genotype.Piece;
 import roost.scan.genotype.WholePiece;
 import roost.scan.join.Locus.Listing;
+import roost.scan.shuffle.VariantId;
 import roost.scan.vcf.Unaligned;
 
 /**
@@ -34,16 +35,25 @@ public final class Spellings {
         records.stream()
             .collect(groupingBy(Listing::list, LinkedHashMap::new, toList()))
             .values()) {
-      united.addAll(areSpellings(own) ? List.of(unite(own, locus)) : own);
+      united.addAll(areSpellings(own, locus) ? List.of(unite(own, locus)) : own);
     }
     return united;
   }
 
-  /** A provisional record may be the opposite indel, turned round. */
-  private static boolean areSpellings(List<Listing> own) {
+  private static boolean areSpellings(List<Listing> own, Locus locus) {
     return own.size() > 1
-        && own.stream().allMatch(record -> record.isCertain() && !record.flipped())
-        && own.stream().mapToLong(Spellings::shiftOf).distinct().count() == own.size();
+        && own.stream().noneMatch(Listing::flipped)
+        && own.stream().mapToLong(Spellings::shiftOf).distinct().count() == own.size()
+        && (own.stream().allMatch(Listing::isCertain)
+            || own.stream().allMatch(record -> areAlike(record, own.getFirst(), locus)));
+  }
+
+  /** A provisional record may be the opposite indel, turned round, whose frequency is another. */
+  private static boolean areAlike(Listing one, Listing other, Locus locus) {
+    String id = locus.idOf(one);
+    return !id.equals(VariantId.NONE)
+        && VariantId.shareAName(id, locus.idOf(other))
+        && locus.frequencyOf(one).isLike(locus.frequencyOf(other));
   }
 
   private static long shiftOf(Listing record) {

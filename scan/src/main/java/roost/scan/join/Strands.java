@@ -1,5 +1,6 @@
 package roost.scan.join;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,6 +31,12 @@ final class Strands {
   private static final int PROVISIONAL_WITH_CERTAIN = Batches.SLOTS;
   private static final int AMONG_CERTAIN = 2 * Batches.SLOTS;
 
+  /** Here an odd record has another batch's alleles swapped, though both claim to know REF. */
+  private static final int SWAPPED = 3 * Batches.SLOTS;
+
+  /** Here an odd record is an A/T or C/G SNP with the others' frequency turned round. */
+  private static final int PALINDROMES = 4 * Batches.SLOTS;
+
   /** Records without PR are never turned round, so a few can't make a row wrong. */
   private static final int FEWEST_CERTAIN = 4;
 
@@ -49,12 +56,12 @@ final class Strands {
 
   private static final class Tally {
     private long compared;
-    private long complements;
+    private long odd;
     private @Nullable Example first;
 
-    void add(boolean isComplement, Listing record, Alleles snp, Function<Alleles, String> shown) {
+    void add(boolean isOdd, Listing record, Alleles snp, Function<Alleles, String> shown) {
       compared++;
-      if (isComplement && complements++ == 0) {
+      if (isOdd && odd++ == 0) {
         first = new Example(record.file(), shown.apply(snp));
       }
     }
@@ -64,7 +71,7 @@ final class Strands {
   private record Support(int records, boolean certain, boolean severalBatches) {}
 
   private final Tally[] tallies =
-      Stream.generate(Tally::new).limit(3L * Batches.SLOTS).toArray(Tally[]::new);
+      Stream.generate(Tally::new).limit(5L * Batches.SLOTS).toArray(Tally[]::new);
 
   /** By tally, the first joined SNP that is right only if the strands agree. */
   private final Map<Integer, Example> needsEvidence = new TreeMap<>();
@@ -88,6 +95,48 @@ final class Strands {
         });
   }
 
+  /**
+   * Only frequencies show the strand of A/T and C/G SNPs, and only those far from a half. An array
+   * has calls, so dosages are decoded only to be compared with one.
+   */
+  void comparePalindromes(Locus locus, Function<Alleles, String> shown) {
+    Map<Alleles, List<Listing>> variants = locus.records();
+    for (Alleles snp : variants.keySet()) {
+      if (!snp.hidesStrand()
+          || (snp.compareTo(snp.turnedRound()) > 0 && variants.containsKey(snp.turnedRound()))
+          || !support(snp, variants).severalBatches()) {
+        continue;
+      }
+      List<Listing> records = new ArrayList<>();
+      for (Alleles written : List.of(snp, snp.turnedRound())) {
+        records.addAll(Locus.withoutRepeats(variants.getOrDefault(written, List.of())));
+      }
+      if (records.stream().anyMatch(record -> !record.isCertain() && !locus.hasDosages(record))) {
+        compareFrequencies(snp, records, locus, shown);
+      }
+    }
+  }
+
+  private void compareFrequencies(
+      Alleles snp, List<Listing> records, Locus locus, Function<Alleles, String> shown) {
+    boolean byCertain = certain(records) > 0;
+    List<Frequency> frequencies = new ArrayList<>();
+    Frequency all = Frequency.NONE;
+    for (Listing record : records) {
+      Frequency own = locus.frequencyOf(record);
+      frequencies.add(record.layout().alleles().equals(snp) ? own : own.ofOtherAllele());
+      all = record.isCertain() == byCertain ? all.plus(frequencies.getLast()) : all;
+    }
+    for (int i = 0; i < records.size(); i++) {
+      Frequency own = frequencies.get(i);
+      Frequency others = byCertain ? all : all.minus(own);
+      if (!records.get(i).isCertain() && own.wouldShowFlipOf(others)) {
+        tallies[PALINDROMES + records.get(i).slot()].add(
+            own.isFarFrom(others), records.get(i), snp, shown);
+      }
+    }
+  }
+
   private void compareCertain(
       Alleles snp,
       int same,
@@ -95,7 +144,16 @@ final class Strands {
       Function<Alleles, String> shown) {
     int other =
         variants.size() == 1 ? 0 : certain(eitherWayRound(snp.complement(), variants).toList());
+    List<Listing> swapped = variants.getOrDefault(snp.turnedRound(), List.of());
+    int opposed = certain(swapped);
     for (Listing record : variants.getOrDefault(snp, List.of())) {
+      if (record.isCertain() && same + opposed > 1) {
+        tallies[SWAPPED + record.slot()].add(
+            opposed >= same && swapped.stream().noneMatch(its -> its.batch() == record.batch()),
+            record,
+            snp,
+            shown);
+      }
       if (record.isCertain() && same + other > 1) {
         tallies[AMONG_CERTAIN + record.slot()].add(
             other >= same && !lists(record.batch(), snp.complement(), variants),
@@ -171,7 +229,7 @@ final class Strands {
     out.putVarint(used.length);
     for (int number : used) {
       Tally tally = tallies[number];
-      out.putVarint(number).putVarint(tally.compared).putVarint(tally.complements);
+      out.putVarint(number).putVarint(tally.compared).putVarint(tally.odd);
 
       if (tally.first != null) {
         tally.first.write(out);
@@ -185,9 +243,9 @@ final class Strands {
     for (int left = in.getCount(); left > 0; left--) {
       Tally tally = tallies[in.getCount()];
       tally.compared += in.getVarint();
-      long complements = in.getVarint();
-      tally.complements += complements;
-      if (complements > 0) {
+      long odd = in.getVarint();
+      tally.odd += odd;
+      if (odd > 0) {
         Example example = Example.read(in);
         tally.first = tally.first == null ? example : tally.first;
       }
@@ -203,7 +261,7 @@ final class Strands {
   void findUnconfirmed(BiConsumer<FileId, String> findings) {
     needsEvidence.forEach(
         (number, snp) -> {
-          if (tallies[number].compared <= 10 * tallies[number].complements) {
+          if (tallies[number].compared <= 10 * tallies[number].odd) {
             findings.accept(snp.file(), "Variant " + snp.variant());
           }
         });
@@ -211,23 +269,46 @@ final class Strands {
 
   /** Names a file of each batch that is on the other strand, with the evidence. */
   void judge(BiConsumer<FileId, String> findings) {
-    for (int number = 0; number < tallies.length; number++) {
+    judge(0, SWAPPED, "are the complements of another batch's", findings);
+  }
+
+  /** The same for each batch that has another's ALT as its REF. */
+  void judgeOrder(BiConsumer<FileId, String> findings) {
+    judge(SWAPPED, PALINDROMES, "have another batch's alleles swapped", findings);
+  }
+
+  /** The same for each batch that seems to be on the other strand only at A/T and C/G SNPs. */
+  void judgePalindromes(BiConsumer<FileId, String> findings) {
+    judge(PALINDROMES, tallies.length, "have the opposite frequency in other batches", findings);
+  }
+
+  private boolean showsFault(int number) {
+    Tally tally = tallies[number];
+    if (number >= PALINDROMES) {
+      // Between continents 3 in 100 differ so. A strand that was left to chance makes it half.
+      return tally.odd > FEWEST_CERTAIN + tally.compared / 8.0;
+    }
+    return areMany(tally.odd, (double) tally.compared)
+        && (number < AMONG_CERTAIN || tally.odd >= FEWEST_CERTAIN);
+  }
+
+  private void judge(int from, int to, String fault, BiConsumer<FileId, String> findings) {
+    for (int number = from; number < to; number++) {
       Tally tally = tallies[number];
       Example first = tally.first;
-      if (first != null
-          && areMany(tally.complements, (double) tally.compared)
-          && (number < AMONG_CERTAIN || tally.complements >= FEWEST_CERTAIN)) {
+      if (first != null && showsFault(number)) {
         findings.accept(
             first.file(),
-            "%d of %d SNPs are the complements of another batch's, such as %s"
-                .formatted(tally.complements, tally.compared, first.variant()));
+            "%d of %d SNPs %s, such as %s"
+                .formatted(tally.odd, tally.compared, fault, first.variant()));
       }
     }
   }
 
   /** Whether hardly any SNP is a complement, and enough agree wherever the strand matters. */
   boolean areConfirmed() {
-    return Stream.of(tallies).allMatch(tally -> 100 * tally.complements <= tally.compared)
+    return IntStream.range(0, tallies.length)
+            .allMatch(i -> (i < PALINDROMES ? 100 : 8) * tallies[i].odd <= tallies[i].compared)
         && needsEvidence.keySet().stream().allMatch(i -> tallies[i].compared >= ENOUGH_TO_CONFIRM);
   }
 }

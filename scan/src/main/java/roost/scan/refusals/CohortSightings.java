@@ -11,6 +11,7 @@ import roost.api.FileId;
 import roost.api.TaskContext;
 import roost.scan.vcf.Assembly;
 import roost.scan.vcf.DecodeOptions;
+import roost.scan.vcf.RefSource;
 import roost.scan.vcf.Sighting;
 
 /** Refuses a cohort for what its files show together, though each is sound by itself. */
@@ -35,6 +36,12 @@ public final class CohortSightings {
     }
     if (options.minQuality() > 0 && !saw(Sighting.GQ)) {
       faults.add(idleFilter("--min-gq", Sighting.GQ));
+    }
+    RefSource.InBgen order = options.refs().inBgen();
+    if (order != RefSource.InBgen.UNKNOWN && !saw(Sighting.BGEN)) {
+      faults.add(
+          "%s would change nothing, since it is only for BGEN files, and the input has none. Scan without it. To settle the REF alleles of PLINK's files, give --fasta."
+              .formatted(order.option()));
     }
     if (!faults.isEmpty()) {
       throw new BadInputException(String.join("\n", faults));

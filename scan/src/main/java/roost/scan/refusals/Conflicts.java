@@ -19,6 +19,7 @@ import roost.scan.text.ByteWriter;
 public final class Conflicts {
   private final FileFindings countedTwice = new FileFindings();
   private final FileFindings gvcfs = new FileFindings();
+  private final FileFindings sharedDosages = new FileFindings();
   private final ShiftedIndels shifted = new ShiftedIndels();
   private final BatchEvidence evidence;
 
@@ -45,14 +46,20 @@ public final class Conflicts {
     gvcfs.add(Stream.of(file), example);
   }
 
+  /** A file gives two ALTs the same dosages, which aren't those of their calls. */
+  public void addSharedDosages(FileId file, Supplier<String> example) {
+    sharedDosages.add(Stream.of(file), example);
+  }
+
   /** Whether no fault is certain yet. The evidence is judged only at the end. */
   public boolean isEmpty() {
-    return countedTwice.isEmpty() && gvcfs.isEmpty();
+    return countedTwice.isEmpty() && gvcfs.isEmpty() && sharedDosages.isEmpty();
   }
 
   public void write(ByteWriter out) {
     countedTwice.write(out);
     gvcfs.write(out);
+    sharedDosages.write(out);
     shifted.write(out);
     evidence.write(out);
   }
@@ -60,6 +67,7 @@ public final class Conflicts {
   public void addWritten(ByteReader in) {
     countedTwice.addWritten(in);
     gvcfs.addWritten(in);
+    sharedDosages.addWritten(in);
     shifted.addWritten(in);
     evidence.addWritten(in);
   }
@@ -75,6 +83,11 @@ public final class Conflicts {
       faults.add(
           "Samples without a variant would count as missing, in %s with a gVCF's reference records. First joint-call the gVCFs, or use --exclude, then scan again.%s"
               .formatted(gvcfs.count("file"), gvcfs.lines(context)));
+    }
+    if (!sharedDosages.isEmpty()) {
+      faults.add(
+          "Two ALTs have the same dosages and unlike calls, so a tool such as bcftools norm seems to have split them and left DS as it was. Correct the dosages, or scan without --dosage."
+              + sharedDosages.lines(context));
     }
     if (!countedTwice.isEmpty()) {
       faults.add(
@@ -111,6 +124,20 @@ public final class Conflicts {
       faults.add(
           "A batch with provisional REF alleles (PR) shares an A/T or C/G SNP with another, and the SNPs nearby don't show that they are on the same strand. Scan a wider --region."
               + unconfirmed.lines(context));
+    }
+    FileFindings flipped = new FileFindings();
+    evidence.findFlippedPalindromes((file, snps) -> flipped.add(Stream.of(file), () -> snps));
+    if (otherStrand.isEmpty() && !flipped.isEmpty()) {
+      faults.add(
+          "A batch seems to be on the other strand at A/T and C/G SNPs, as when only its other SNPs were flipped. They would be joined the wrong way round. Flip them by the array's strand file, or take them out of that batch, then scan again."
+              + flipped.lines(context));
+    }
+    FileFindings swapped = new FileFindings();
+    evidence.findSwappedAlleles((file, snps) -> swapped.add(Stream.of(file), () -> snps));
+    if (!swapped.isEmpty()) {
+      faults.add(
+          "Batches disagree on which allele is REF, so those variants would get two rows with opposite signs. If --ref-first or --ref-last fits only some of the BGEN files, leave it out, and give --fasta. Otherwise correct the batch that is wrong, or use --exclude, then scan again."
+              + swapped.lines(context));
     }
     FileFindings otherBuild = new FileFindings();
     evidence.findOtherBuilds((file, snp) -> otherBuild.add(Stream.of(file), () -> snp));
