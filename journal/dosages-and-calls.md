@@ -34,4 +34,4 @@ A dosage of 1 is weaker evidence, since it may be two haplotypes of a half each,
 
 A rule within one record was weighed for the third: many `0/0` above one copy, and far fewer calls than the dosages predict. It was not built, since `+setGT` and `+missing2ref` give that picture beside sound dosages. Equal dosages alone prove nothing either, since two ALTs can lie on the same haplotypes. After these changes, eight rounds of the test above, now with two or three decimals for drawn calls too, refused none of 107,000 records. The chance of 1e-11 is a bound on paper, for calls drawn from calibrated dosages.
 
-**Limits.** Two rare ALTs that share a DS can pass. So can a poorly imputed pair that is cut between two maps, which has a `@KnownBug` test; a comparison in the reducers would close that. The checks for opposite and for halved dosages keep their bounds. By arithmetic, the first can refuse drawn calls of a common, unimputable variant in a file of under about 100 samples.
+**Limits.** Two rare ALTs that share a DS can pass. A pair that is cut between two maps is now [compared in the reducers](admitted-input-faults.md). The checks for opposite and for halved dosages keep their bounds. By arithmetic, the first can refuse drawn calls of a common, unimputable variant in a file of under about 100 samples.

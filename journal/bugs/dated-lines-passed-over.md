@@ -14,6 +14,6 @@ Found by an independent tester (a model): `remove-list-with-dates-on-some-lines`
 
 **Tests.** `ListedSamplesTest`.
 
-**A second find.** `1000008-withdrawn` and `1000008_2024-03-01` still passed as unknown ids. A word is now also cut before a dash or underscore that a date or five letters follow. Cutting at every dash would refuse lists with replicates that the table lacks, such as `P22-2` and `P22_dup`, so a shorter note still gets only the warning.
+**A second find.** `1000008-withdrawn` and `1000008_2024-03-01` still passed as unknown ids. A word is now also cut before a dash or underscore that a date or five letters follow. Cutting at every dash would refuse lists with replicates that the table lacks, such as `P22-2` and `P22_dup`, so a shorter note got only the warning. [That rule has since been replaced](short-note-keeps-withdrawn-person.md).
 
 A spreadsheet's `1,000,008` passed too, and is now searched for without its separators.
