@@ -112,9 +112,8 @@ public final class JobHome implements AutoCloseable {
     if (shelves.alone.getAsBoolean()) {
       shelves.records.giveUp(elsewhere);
     }
-    if (!assigned.equals(partitions)) {
-      reportAgain();
-    }
+    // Also for the same partitions: the scheduler may have had them elsewhere meanwhile.
+    reportAgain();
     partitions = assigned;
     mappers = liveMappers.stream().collect(Collectors.toMap(WorkerInfo::getName, mapper -> mapper));
     findLots();

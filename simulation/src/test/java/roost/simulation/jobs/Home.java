@@ -56,11 +56,9 @@ final class Home {
             .filter(home -> home.getWorker().getName().equals(agent.node.name))
             .flatMap(home -> home.getPartitionsList().stream())
             .toList();
-    if (!partitions.equals(Set.copyOf(mine))) {
-      partitions.clear();
-      partitions.addAll(mine);
-      reportAgain();
-    }
+    partitions.clear();
+    partitions.addAll(mine);
+    reportAgain();
     ownLots.removeIf(lot -> Collections.disjoint(lot.partitions, partitions));
     Set<Integer> records = new TreeSet<>(partitions);
     int notices = job.layout().notices();

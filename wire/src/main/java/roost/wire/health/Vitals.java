@@ -222,6 +222,11 @@ public final class Vitals {
     return nowMillis < outageEndsMillis;
   }
 
+  /** The same, or it is back since so lately that its session may have yet to follow its report. */
+  public boolean isInOrAfterOutage(long nowMillis) {
+    return isInOutage(nowMillis) || nowMillis - outageReturnMillis < FIRST_CONTACT_MILLIS;
+  }
+
   public boolean isInMaintenance() {
     return inMaintenance;
   }

@@ -115,7 +115,7 @@ public final class Roster {
     for (Worker worker : live()) {
       boolean gone = health.isGone(worker.vitals, healthMillis);
       if (gone
-          && worker.vitals.isInOutage(healthMillis)
+          && worker.vitals.isInOrAfterOutage(healthMillis)
           && !health.isGone(worker.vitals, healthMillis - graceMillis)) {
         stillWaitedFor.add(worker.name());
       } else if (gone) {
