@@ -8,6 +8,8 @@
 | In a group's folder | That disk was never scrubbed again | The failed listing ended each pass | The scrubber skips the folder, and tells the group's keeper |
 | Under `disk.probe` | The worker gave the disk up at each start | The probe wrote one byte, for which the kernel first reads the page | It writes the whole page |
 
+The first fix of the scrubber passed its test and failed the script. A bad sector fails the listing midway, with an unchecked exception that no caller caught. The listing now throws a plain one. Only the script shows that.
+
 **Tests.** `ReconcileTest.aBadSectorInTheLastCopyCostsOnlyItsFrame` and `aFolderThatCannotBeListedDoesNotStopTheScrubber`, and `HungDiskTest.aProbeWritesAWholePageSoThatItNeverReadsOne`.
 
 **Cost.** A bad sector is tried once more for each read that meets it.

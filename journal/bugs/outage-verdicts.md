@@ -10,6 +10,8 @@
 
 The first rerun still waited 120 s, by another way. The hiccup had not passed for an outage, and the workers' return began a `Comeback`, which holds all repair. That now ends 5 s after all but two are back, unless one of them had restarted.
 
+The other rerun found the outage, and then gave up one worker whose report came back before its session. Jobs now give it 5 s for that.
+
 **Rejected.** Ending every comeback so: the last two machines of a slow start had their groups moved. Ending the excuse once half of the rack is back. After a power cut machines boot at their own pace, and the slower half would have its groups repaired.
 
 **Tests.** `OutagesTest.twoWorkersThatDieInAnOutageAreALossOnceTheRackIsBack`, and `ProposerTest.aRacksOutageIsFoundWhileUpkeepWaits`.

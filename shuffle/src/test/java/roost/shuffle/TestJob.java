@@ -296,6 +296,11 @@ final class TestJob implements AutoCloseable {
     return said.get();
   }
 
+  /** As a scheduler that has had the partitions elsewhere for a moment. */
+  void forgetWhatIsReady() {
+    ready.clear();
+  }
+
   boolean isReady(int partition) {
     PartitionsReady word = ready.get(homes[partition]);
     return word != null

@@ -31,6 +31,18 @@ class HealthViewTest {
   }
 
   @Test
+  void aWorkerThatIsBackFromAnOutageHasTimeToAttachAgain() {
+    join(1);
+    join(2);
+    pass(6000, health::weighReports);
+    worker.hearReport(REPORT, now);
+
+    assertThat(worker.isInOutage(now)).isFalse();
+    assertThat(worker.isInOrAfterOutage(now + 1000)).isTrue();
+    assertThat(worker.isInOrAfterOutage(now + Vitals.FIRST_CONTACT_MILLIS)).isFalse();
+  }
+
+  @Test
   void reportsExcuseAQuietSessionButNotForEver() {
     pass(29_900, () -> worker.hearReport(REPORT, now));
     assertStanding(Status.LIVE, false);

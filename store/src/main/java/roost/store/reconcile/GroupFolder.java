@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -218,6 +219,8 @@ public final class GroupFolder {
       return entries.map(entry -> folder.relativize(entry).toString()).toList();
     } catch (NoSuchFileException e) {
       return List.of();
+    } catch (UncheckedIOException badSector) {
+      throw badSector.getCause();
     }
   }
 }

@@ -1,7 +1,6 @@
 package roost.store.reconcile;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -171,7 +170,7 @@ final class GroupKeeper {
         returnSpace(state.planMidway(latest, copies, askedAt, System.nanoTime()), copies);
         return Optional.of(latest);
       }
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException e) {
       LOG.warn("The space of group {} will be returned later: {}", group, e.toString());
     }
     state.spaceNotReturned(System.nanoTime());
@@ -181,7 +180,7 @@ final class GroupKeeper {
   private SortedMap<Long, Copy> list() throws IOException {
     try {
       return folder.list();
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException e) {
       state.unreadable();
       throw e;
     }

@@ -2,7 +2,6 @@ package roost.store.reconcile;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -117,7 +116,7 @@ public final class Scrubber {
             .forEach((block, copy) -> lengths.put(block, copy.length()));
       } catch (InterruptedIOException e) {
         throw e;
-      } catch (IOException | UncheckedIOException e) {
+      } catch (IOException e) {
         LOG.warn("Cannot list group {} on {}: {}", group, disk, e.toString());
         // Its keeper then stops counting the copy.
         damage.suspect(Frames.blockId(group, 0), 0);
