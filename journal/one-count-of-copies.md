@@ -32,3 +32,15 @@ Its workers did run the product's `GroupState`. But:
 - The only check was that some copy is left. A wrong step showed only if two more faults followed it at once, and no wound was allowed while a joiner was at work.
 
 It now has slow mends, lost disks and a restart of the last stand-in. `Decisions` counts the copies on the disks around every step, so a wrong one fails the seed by itself. It excuses only what the leader could not know: damage that a file's length hides, and a disk that was replaced just before the decision.
+
+With the old rules planted, 2 of 50 seeds fail for a swap that drops a live holder's third copy, and 2 of 50 for the dismissed stand-in. One of the latter showed a slip in the fix itself: a former member that stood in again kept its old delete delay.
+The new faults also found [a job that hung](bugs/home-never-said-ready.md).
+
+## On real processes
+
+One run each, on four cores of a very busy machine. The testers' four scripts hold, and `--deaths` does too. A cluster of `82908b40` lost 27 of 366 blocks and all six files by an orderly restart. Seven seconds after only its metadata nodes were upgraded, `fsck` was healthy, and all files were then read.
+
+## Not fixed: a loss of metadata whose witnesses all stay away
+
+If all five metadata nodes lose their last second, and its witnesses stay away for the lease and the delete delay, the holders free those bytes. Two ideas were weighed, and neither was built.
+Holding deletion until every worker has reported lets one dead worker stop all purges after each election, and a limit on that wait only moves the window. Taking a holder of each block as the witness would close it, since a worker reports before it deletes. But saves that share one call today would need one for each group.
