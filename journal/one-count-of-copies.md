@@ -34,6 +34,8 @@ Its workers did run the product's `GroupState`. But:
 It now has slow mends, lost disks and a restart of the last stand-in. `Decisions` counts the copies on the disks around every step, so a wrong one fails the seed by itself. It excuses only what the leader could not know: damage that a file's length hides, and a disk that was replaced just before the decision.
 
 With the old rules planted, 2 of 50 seeds fail for a swap that drops a live holder's third copy, and 2 of 50 for the dismissed stand-in. One of the latter showed a slip in the fix itself: a former member that stood in again kept its old delete delay.
+Without the rule for racks, 4 of 60 fail.
+`no-repair-sync`, of which a power cut shows only a part, now fails `ReconcileTest.aRepairedFileIsItselfSyncedBeforeItCounts`.
 The new faults also found [a job that hung](bugs/home-never-said-ready.md).
 
 ## On real processes

@@ -21,6 +21,9 @@ final class FaultyDisk extends Disk {
   /** Where pages start that can't be read, in any file, until one write covers them whole. */
   final NavigableSet<Long> badPages = new ConcurrentSkipListSet<>();
 
+  /** The open files that were written since their last sync. */
+  final Set<FileChannel> unsynced = ConcurrentHashMap.newKeySet();
+
   final AtomicLong room = new AtomicLong(Long.MAX_VALUE);
   final AtomicLong bytesWritten = new AtomicLong();
   final AtomicInteger syncs = new AtomicInteger();
@@ -60,6 +63,7 @@ final class FaultyDisk extends Disk {
     }
     int fits = Math.clamp(room.getAndAdd(-wanted), 0, wanted);
     super.write(file, bytes.limit(bytes.position() + fits), offset);
+    unsynced.add(file);
     bytesWritten.addAndGet(fits);
     if (fits < wanted) {
       throw new IOException("No space left on device");
@@ -78,6 +82,7 @@ final class FaultyDisk extends Disk {
       throw new IOException(e);
     }
     super.sync(fileOrFolder);
+    unsynced.remove(fileOrFolder);
     syncs.incrementAndGet();
   }
 }

@@ -196,6 +196,15 @@ class ReconcileTest {
     await("a2 is repaired", () -> isIntact("a2"));
   }
 
+  /** On ext4 the folder's sync may save the file too, so no power cut shows this. */
+  @Test
+  void aRepairedFileIsItselfSyncedBeforeItCounts() throws Exception {
+    cluster.meta.edit(group -> group.setJoining("b2").setEpoch(group.getEpoch() + 1));
+    awaitWhole("b2");
+    assertThat(cluster.node("b2").disk().bytesWritten).hasValue(whole.length);
+    assertThat(cluster.node("b2").disk().unsynced).isEmpty();
+  }
+
   @Test
   void aFolderThatCannotBeListedDoesNotStopTheScrubber() throws Exception {
     Path disk = cluster.folder("a2").disks().getFirst();
