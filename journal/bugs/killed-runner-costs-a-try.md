@@ -12,4 +12,6 @@ The other admitted case was none: a wait in `shared` is already excused, as `Att
 
 **Tests.** `SupervisorTest.aKillIsPutDownToTheMachineUnlessTheTaskTookTooMuch` and `JobCourseTest.aTaskWhoseRunnersAreKilledLeavesItsHoldersAndFailsOnlyIfThatNeverEnds`.
 
+On a real cluster, `82908b40` failed a job at the fourth SIGKILL of its runner. With the fix it succeeded after six.
+
 **Cost.** A task that kills itself runs 16 times instead of four, with about 40 s of pauses.
