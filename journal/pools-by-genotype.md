@@ -23,7 +23,7 @@ The prototype, in numpy, had one pool of scaled residuals for each cell, and cut
 - **No search for common variants.** Counting 250,000 carriers in 20 covariates, four deep, is some tens of milliseconds by arithmetic, where a row takes 0.1. Sampling the carriers would make results depend on their order. So many carriers show their own variance.
 - **A byte for each residual** (`Grades`). A cell's pool is then a count of its members' bytes, and that of all others is the total less the cells'. No pass over all samples is needed.
 - **Only clear covariates enter the variance.** Shrinking alone gives a sixth of 900 idle levels a factor, and so would give every trait strata.
-- **Normal traits are searched too,** since a group of 30 with 1.5 times the spread passes any test of the whole trait. A row changes only if its cell is wide at 0.02, and that chance times the gathering's is under 1e-6.
+- **Normal traits are searched too,** since a group of 30 with 1.5 times the spread passes any test of the whole trait. A row changes only if its cell is wide at 0.02, and that chance times the gathering's is under 1e-6, or 1e-4 for a cell of levels. With 1e-6 for all, one or two carriers in such a group reached 0.001 17 times too often.
 
 ## What went wrong on the way
 
@@ -60,6 +60,7 @@ A linear phenotype holds one more byte a sample, also a normal one. A covariate 
 ## What is left
 
 - Singletons that are private to a group with wild values, and one or two carriers in a group that only two covariates mark, can still be too bold.
+- A small group of an otherwise normal trait keeps Student's P while chance can explain its spread. In one of four such traits, with 30 samples drawn 1.5 times as wide, its private variants reached 0.001 five times too often, and 20 times with one or two carriers. A sample of a normal trait can look just so, and must keep its rows.
 - Indicators are told to be one covariate by marking different samples. Two nested covariates side by side can so be taken as one, which only changes the groups that are tried.
 - A curve that the model lacks still counts as noise in a stratum. Cells are centred, but P is never under Student's, which counts that curve too. So centring the strata could win little, and was not built.
 - Chance cuts up to one evenly spread variant in 20. In a small cohort, that can raise the P of a hit with very few carriers.

@@ -25,6 +25,9 @@ final class GatheredTest {
 
   private static final double WIDE_AND_GATHERED = StrictMath.log(1e-6);
 
+  /** The same for levels. Chance seldom cuts those, unlike a measurement's many small ranges. */
+  private static final double WIDE_AND_IN_LEVELS = StrictMath.log(1e-4);
+
   /** If g varies so many times as much as g̃, it doesn't show who has a say in the score. */
   private static final double EXPLAINED = 1.25;
 
@@ -210,7 +213,11 @@ final class GatheredTest {
         return false;
       }
       double logChance = Spread.logChance(Spread.deviate(ratio, size - 1));
-      return logChance < WIDE && logChance + cell.logChance() < WIDE_AND_GATHERED;
+      List<Feature> features = grades.features().all;
+      boolean ofLevels =
+          cell.path().stream().noneMatch(side -> features.get(side.feature()).ordered);
+      return logChance < WIDE
+          && logChance + cell.logChance() < (ofLevels ? WIDE_AND_IN_LEVELS : WIDE_AND_GATHERED);
     }
 
     private void mark(List<Cell> cells) {

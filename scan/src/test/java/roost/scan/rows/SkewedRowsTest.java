@@ -164,6 +164,21 @@ class SkewedRowsTest {
     }
   }
 
+  /** Its residuals have 1.45 times the others' spread, which no test of the whole trait finds. */
+  @Test
+  void aSingletonInASmallWideGroupOfANormalTraitHasThatOfTheGroup() throws IOException {
+    int group = 30;
+    cohort.covariate("GROUP", i -> i < group ? 1 : 0);
+    cohort.batches(SAMPLES);
+    cohort.phenotype(
+        "Y",
+        i -> i >= group ? cohort.random.nextGaussian() : (i < 2 ? 3.6 : 1.13) * (1 - 2 * (i % 2)));
+    cohort.variant(i -> i == 0 ? 1 : 0);
+
+    assertThat(rows(true).getFirst().log10P()).isLessThan(-3);
+    assertThat(rows(false).getFirst().log10P()).isBetween(-1.6, -1.0);
+  }
+
   @Test
   void trueEffectsAreStillFound() throws IOException {
     cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
