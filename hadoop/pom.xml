@@ -12,6 +12,7 @@
   <properties>
     <maven.compiler.release>${connector.java}</maven.compiler.release>
     <hadoop>3.5.0</hadoop>
+    <hadoop.oldest>3.3.4</hadoop.oldest>
     <connector.jar>${project.build.directory}/roost-hadoop.jar</connector.jar>
   </properties>
 
@@ -160,6 +161,35 @@
 
   <build>
     <plugins>
+      <!-- For OldestHadoopTest. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+        <executions>
+          <execution>
+            <id>oldest-hadoop</id>
+            <phase>generate-test-resources</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/oldest</outputDirectory>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.apache.hadoop</groupId>
+                  <artifactId>hadoop-common</artifactId>
+                  <version>${hadoop.oldest}</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.hadoop</groupId>
+                  <artifactId>hadoop-distcp</artifactId>
+                  <version>${hadoop.oldest}</version>
+                </artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <!-- The tests run on the finished jar, so it is made before them. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

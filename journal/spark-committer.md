@@ -23,4 +23,6 @@ Any other committer of Spark's tables is refused as it makes its folder. Spark d
 So the tasks' files are gathered in one hidden folder, and `Move.only` moves them all in one log entry. The client lists the names. A merge by the leader would have needed new rules for rights, quotas and the audit trail.
 Before format 8, or if the leader finds the step too large, they move one by one, and back again if that fails.
 
+**Hadoop 3.3.4.** The connector knows DistCp's steps by their methods' names. `OldestHadoopTest` checks those in the oldest release that it promises. The committer was not run with that release.
+
 **Left.** Two overwrites that both empty the table before either sets up end as two appends. A committer is not told Spark's mode.

@@ -9,15 +9,19 @@ import java.util.Set;
  */
 final class Callers {
   /** Hadoop's copy loops close a finished stream themselves, and have a failed one cleaned up. */
-  private static final Set<String> COPY_LOOPS =
+  static final Set<String> COPY_LOOPS =
       Set.of(
           "org.apache.hadoop.io.IOUtils.copyBytes",
           "org.apache.hadoop.tools.mapred.RetriableFileCopyCommand.copyBytes");
 
-  private static final Set<String> CLEANUPS =
+  static final Set<String> CLEANUPS =
       Set.of(
           "org.apache.hadoop.io.IOUtils.cleanupWithLogger",
           "org.apache.hadoop.io.IOUtils.closeStream");
+
+  static final String UPDATE_CHECK = "org.apache.hadoop.tools.mapred.CopyMapper.canSkip";
+  static final String LISTER =
+      "org.apache.hadoop.tools.SimpleCopyListing$FileStatusProcessor.processItem";
 
   private Callers() {}
 
@@ -32,12 +36,11 @@ final class Callers {
 
   /** Then checksums that differ only make DistCp copy the file. After a copy, they fail it. */
   static boolean decideWhetherToUpdate() {
-    return methods().contains("org.apache.hadoop.tools.mapred.CopyMapper.canSkip");
+    return methods().contains(UPDATE_CHECK);
   }
 
   static boolean dropWhatTheyCannotList() {
-    return methods()
-        .contains("org.apache.hadoop.tools.SimpleCopyListing$FileStatusProcessor.processItem");
+    return methods().contains(LISTER);
   }
 
   /** Unlike Spark's RDDs and Hadoop's jobs, these write to folders that exist. */

@@ -21,8 +21,11 @@ import org.apache.hadoop.fs.FileUtil;
 final class Cluster {
   static final List<String> MACHINES = List.of("m1", "m2", "m3");
 
-  private static final Path FOLDER = Path.of("target/cluster").toAbsolutePath();
-  private static final Path LOG = FOLDER.resolve("log");
+  /** Several JVMs of these tests may run at once. */
+  private static final Path FOLDER =
+      Path.of("target/cluster-" + ProcessHandle.current().pid()).toAbsolutePath();
+
+  private static final Path LOG = Path.of(FOLDER + ".log");
   private static final String HOST =
       "127.%d.77.3:".formatted(ThreadLocalRandom.current().nextInt(1, 255));
   private static final String S3_ADDRESS = HOST + 7300;
@@ -131,5 +134,6 @@ final class Cluster {
 
   private static void stop() {
     ProcessHandle.current().descendants().toList().forEach(ProcessHandle::destroyForcibly);
+    FileUtil.fullyDelete(FOLDER.toFile());
   }
 }
