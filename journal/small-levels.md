@@ -30,3 +30,4 @@ The package `levels` has one fit for any number of levels, apart from the tiers 
 ## What is left
 
 - Only the categorical covariate with the most levels is conditioned on, or in gene tests the batches if they are more. A second one gets plain columns, which only raise V.
+- **The saddlepoint failed in one row, and the cause is not known.** Seed 509 of `DrawnStudiesTest` has 31 cases, 250 levels and about 120 batches across them. A null burden with a Z of 2.1 got a P of 1e-5730. A tail that is thinner than the square of the normal one is impossible, so such a row now gets Chebyshev's bound. A smaller error of the same cause would pass that check. The other 83 studies had none. That seed takes minutes, so it is not among the tests.

@@ -6,6 +6,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import roost.scan.levels.LevelFit.Genotype;
 import roost.scan.levels.LevelFit.Score;
+import roost.scan.stats.PValues;
 import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
 import roost.scan.stats.Saddlepoint;
@@ -169,14 +170,21 @@ public final class ConditionalFit {
     GivenCases cumulants = new GivenCases(chances, logOdds, copies, adjusted);
     double distance = cumulants.scoreOf(isCase);
     result.setScore(score.score(), score.variance(), fit.rank());
-    result.setLog10P(
-        distance * score.score() > 0
-            ? new Saddlepoint(cumulants, cumulants.variance()).tails(distance).log10P()
-            : 0);
+    result.setLog10P(distance * score.score() > 0 ? log10Tails(cumulants, distance) : 0);
     if (Reporting.needsEffect(result.log10P(), maxLog10P)) {
       setEffect(adjusted, score, result);
     }
     result.allowForVariance(overfit);
+  }
+
+  /**
+   * A sum of outcomes has no tail much thinner than the square of a normal one. Where the
+   * saddlepoint says so, it has failed, and Chebyshev's bound stands. See journal/small-levels.md.
+   */
+  private static double log10Tails(GivenCases cumulants, double distance) {
+    double z = Math.abs(distance) / Math.sqrt(cumulants.variance());
+    double found = new Saddlepoint(cumulants, cumulants.variance()).tails(distance).log10P();
+    return found > 2 * PValues.log10Normal(z) ? found : Math.min(0, -2 * StrictMath.log10(z));
   }
 
   /** Firth's, with the covariates moving as they do at first. Their next step would be small. */
