@@ -5,10 +5,12 @@
 | How it showed | Cause | Fix | Test in `S3WritesTest` |
 |---|---|---|---|
 | A guest's `write_dataset` was denied | pyarrow puts the key of every folder above | The endpoint accepts a refused folder that she can see | `guests` |
-| `move` of 500 MB failed | pyarrow hangs up after three silent seconds | A slow copy sends spaces | `aSlowCopyBeginsItsAnswer` |
+| `move` of 500 MB failed | pyarrow hangs up after three silent seconds | None. See below | |
 | `delete_dir` and `rclone purge` left folders | A folder from `put` or a job has no key, and stayed when its last one went | From format 8 it goes too | `aFolderFromPutGoes…` |
 
-S3 reports a copy's late failure as an error inside a 200. A client that missed that would go on to delete the source of its move, so Roost breaks the connection instead. The client then learns no reason.
+**The fix for `move` lost data, and was undone.** A slow copy began its answer with 200 and sent spaces, as S3 does. A later failure broke the connection, which we took to be a failure for any client.
+A second tester showed that pyarrow takes it for a success, and then deletes the source of its move. A quota, a taken name or the endpoint's death was enough. An error inside the 200 can't cover the last of those.
+So a copy is again answered only at its end, and `aSlowCopyThatFailsSaysSoInItsStatus` demands that. A real fix would make the copy quick, by letting two files share stored bytes.
 
 Listing a key for every folder would also have made clients delete them, but would have changed every listing.
 

@@ -18,7 +18,6 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import zlib
-from xml.etree import ElementTree
 
 from boto3.s3.transfer import TransferConfig
 from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
@@ -172,18 +171,21 @@ def guests():
 
 
 def slow_copy(*workers):
-    """The copy can't go on until its answer has begun."""
+    """pyarrow takes any answer that has begun with 200 for a success, and its move then deletes the source."""
     s3.put_object(**at("slow/from"), Body=noise(1 << 20))
+    s3.put_object(**at("slow/to"), Body=bytes(1 << 20))
     request = signed("PUT", "slow/to", headers={"x-amz-copy-source": "/roost/ann/slow/from"})
-    try:
-        for worker in workers:
-            os.kill(int(worker), signal.SIGSTOP)
-        answer = urllib.request.urlopen(urllib.request.Request(request[0], b"", request[3], method="PUT"))
-    finally:
-        for worker in workers:
-            os.kill(int(worker), signal.SIGCONT)
-    assert ElementTree.fromstring(answer.read()).tag.endswith("CopyObjectResult")
-    assert read("slow/to") == noise(1 << 20)
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        try:
+            for worker in workers:
+                os.kill(int(worker), signal.SIGSTOP)
+            answer = pool.submit(urllib.request.urlopen, urllib.request.Request(request[0], b"", request[3], method="PUT"))
+            concurrent.futures.wait([answer], timeout=2)
+        finally:
+            for worker in workers:
+                os.kill(int(worker), signal.SIGCONT)
+        assert getattr(answer.exception(), "code", 200) == 409, answer.exception()
+    assert read("slow/to") == bytes(1 << 20)
 
 
 def folder_locks():

@@ -46,14 +46,8 @@ record CopySource(Call call, StatReply found) {
     return found.getEntry();
   }
 
-  <T> T copy(@Nullable Algorithm checksum, Turns turns, Use<T> use) throws IOException {
-    FileRange range = range();
-    if (Turns.isSmall(range.end() - range.start())) {
-      return read(range, checksum, turns, use);
-    }
-    try (var _ = new SignsOfLife(call.response())) {
-      return read(range, checksum, turns, use);
-    }
+  <T> T read(@Nullable Algorithm checksum, Turns turns, Use<T> use) throws IOException {
+    return read(range(), checksum, turns, use);
   }
 
   <T> T read(FileRange range, @Nullable Algorithm checksum, Turns turns, Use<T> use)

@@ -64,8 +64,8 @@ final class Router extends Handler.Abstract {
         }
         refusal.addTo(Xml.bare("Error")).add("RequestId", id).send(response, done);
       } else {
-        // The connection breaks short of the answer's end, which is all that the client learns.
-        if (e instanceof RoostException || e instanceof Refusal) {
+        // The connection breaks short of its Content-Length, which is all that the client learns.
+        if (e instanceof RoostException) {
           LOGGER.warn("Broke off {}: {}", request.getHttpURI().getPath(), e.getMessage());
         }
         done.failed(new Request.Handler.AbortException(e));

@@ -24,7 +24,7 @@ final class Turns {
 
   /** The size is -1 if it is not known. */
   Turn take(long size) throws IOException {
-    Semaphore turns = isSmall(size) ? small : large;
+    Semaphore turns = 0 <= size && size <= SMALL_BYTES ? small : large;
     try {
       if (!turns.tryAcquire(LONGEST_WAIT_SECONDS, TimeUnit.SECONDS)) {
         throw new Refusal(Code.SlowDown, "Too many uploads at once. Try again, or send fewer");
@@ -33,9 +33,5 @@ final class Turns {
       throw Pause.interrupted();
     }
     return turns::release;
-  }
-
-  static boolean isSmall(long size) {
-    return 0 <= size && size <= SMALL_BYTES;
   }
 }

@@ -11,7 +11,8 @@ import org.eclipse.jetty.util.Callback;
 
 /** Writes an answer. The JDK's writer leaves a carriage return bare, which changes a name. */
 final class Xml {
-  private final StringBuilder text = new StringBuilder();
+  private final StringBuilder text =
+      new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
   private final Deque<String> open = new ArrayDeque<>();
 
   private Xml(String root, String attributes) {
@@ -60,15 +61,7 @@ final class Xml {
     while (!open.isEmpty()) {
       end();
     }
-    response.write(true, ByteBuffer.wrap((start(response) + text).getBytes(UTF_8)), done);
-  }
-
-  /** Makes a response one of XML, and returns what it must begin with, unless it has begun. */
-  static String start(Response response) {
-    if (response.isCommitted()) {
-      return "";
-    }
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/xml");
-    return "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+    response.write(true, ByteBuffer.wrap(text.toString().getBytes(UTF_8)), done);
   }
 }

@@ -194,7 +194,7 @@ class S3WritesTest {
 
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  void aSlowCopyBeginsItsAnswer() throws Exception {
+  void aSlowCopyThatFailsSaysSoInItsStatus() throws Exception {
     shell.run(
         asAnn + Shell.python("writes.py", "slow_copy " + pids("r1w1", "r1w2", "r2w1", "r2w2")));
   }
