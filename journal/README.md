@@ -25,6 +25,8 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Rare indels in small PLINK batches](small-plink-batches.md) | Why their rows differ from those of the same cohort as VCF | A record |
 | [Aligning indels](aligning-indels.md) | Left-align against `--fasta`, and refuse a likely pair without it | Stands |
 | [Files that don't fit together](unsound-cohorts.md) | Refuse other builds, other strands and one-person files | Stands |
+| [Who is who](who-is-who.md) | People without a table, lines that resemble a sample, and ploidy in a `.pgen` | Stands |
+| [The admitted faults of input](admitted-input-faults.md) | Three were fixed, and why the others stay | Stands |
 
 ## Tables and statistics
 
@@ -35,7 +37,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [The first statistics](scan-statistics.md) | One elimination for every test, and an SE that is safe to pool | Stands, but for its [case/control fits](case-control-tiers.md) |
 | [Many phenotypes](many-phenotypes.md) | Phenotypes share a pass over each variant | Kernel replaced by [linear-rows](linear-rows.md) and [case-control-tiers](case-control-tiers.md) |
 | [Linear rows](linear-rows.md) | Sums in floats, with a bound on their error | Stands |
-| [Skewed phenotypes](skewed-phenotypes.md) | P is the score's tail, with residuals drawn anew within strata | Stands |
+| [Skewed phenotypes](skewed-phenotypes.md) | P is the score's tail, with residuals drawn anew within strata | Its strata are replaced by [pools](pools-by-genotype.md) |
 | [Case/control shortcuts](case-control.md) | Three ways to a row, with tuned limits | Replaced by [case-control-tiers](case-control-tiers.md) |
 | [Case/control rows in tiers](case-control-tiers.md) | Correct one fit from random draws, each with an error figure | Stands, for the rows that [one step](first-step.md) doesn't settle |
 | [Quicker case/control rows](case-control-speed.md) | Cheaper draws, and quick rows for Y and many levels | Stands, as the second tier |
@@ -51,6 +53,8 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [The diseases' rows of the real night](disease-rows.md) | One pass for the second step, tails that sum their covariates, and indicators as levels | Stands |
 | [Cold runners](cold-runners.md) | Their cost is vector code that runs before it is compiled | Stands |
 | [Results as Parquet](parquet.md) | One table, by variant and then phenotype | Stands |
+| [Small levels](small-levels.md) | A conditional fit for the rows whose carriers lie in them | Stands |
+| [Pools that the genotype chooses](pools-by-genotype.md) | A linear row draws from strata of like variance, and from where its carriers gather | Stands |
 
 ## Relatives and genes
 
@@ -65,8 +69,12 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [BETA in families](shrunk-effects.md) | The fit measures the shrinkage, and the scan undoes it | Stands |
 | [Recessive and dominant tests](recessive-and-dominant.md) | Recode pieces to homozygotes after the join, and test them as Y is | Stands |
 | [Gene tests](gene-tests.md) | Each gene and phenotype costs one pass over the carriers | Stands |
-| [Genes and batches](genes-and-batches.md) | An intercept for each batch and kit | Stands |
+| [Genes and batches](genes-and-batches.md) | An intercept for each batch and kit | Stands for batches. [Gaps make levels](gaps-make-levels.md) replaces the rest |
 | [From three workers to twelve](fit-and-genes-scaling.md) | Which phases of the fit and gene tests don't scale | A record |
+| [Gaps make levels](gaps-make-levels.md) | A row whose gaps move its P gets a fit of its own | Stands |
+| [SKAT's tail](skat-tails.md) | Drawn by splitting, with one term for each group of carriers | Stands |
+| [Added covariates](added-covariates.md) | A row moves towards the scan without a model, by as much as they can have passed to it | Stands |
+| [Ancestry is no kinship](ancestry-is-no-kinship.md) | The probes lose the axes of populations | Stands |
 
 ## Reuse and follow-ups
 
@@ -123,6 +131,8 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Joined genotypes](genotypes.md) | A table of everyone, and pieces that the log joins | Stands |
 | [Shell commands](streaming-processes.md) | A supervisor and three threads for each | Stands |
 | [Pipelines](stream-stages.md) | Check each stage of a plain pipeline, and refuse others | Stands |
+| [Whether a run of `each` was whole](whole-runs.md) | How `each` knows that a run was neither cut short nor out of room | Stands |
+| [A night that keeps no state](night-without-state.md) | It asks the cluster what is missing, and records its end as a job | Stands |
 
 ## Storing files
 
@@ -148,6 +158,9 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Awaited blocks](awaited-blocks.md) | Repair first copies the blocks that a commit waits for | Its early swap is replaced by [stand-ins](stand-ins.md) |
 | [Stand-ins](stand-ins.md) | Cut a group into parts only while it lacks copies, and leave the stored layout alone | Stands |
 | [Repair without room](repair-without-room.md) | Share a group's blocks among workers | Stands |
+| [One count of copies, and one gate](one-count-of-copies.md) | Only three known copies let another go | Stands |
+| [Checking imported objects](import-checksums.md) | Roost computes the store's checksums itself | Stands |
+| [Imports that overlap](overlapping-imports.md) | A commit names the log index at which its task looked | Stands |
 
 ## Disks and space
 
@@ -192,6 +205,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [One view of health](one-view-of-health.md) | The leader and the scheduler share one | Stands |
 | [Outages and maintenance](outages-and-maintenance.md) | Excuse a silent rack for a minute, and restart machines in waves | Stands |
 | [Watching a cluster](watching.md) | Timelines live in the log, and the page is a client | Stands |
+| [Bounded calls](bounded-calls.md) | A lane for each node and method, with turns that lapse | Stands |
 
 ## Rights, removal and security
 
@@ -206,6 +220,8 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Snapshots](snapshots.md) | One log entry freezes a folder's links | Stands |
 | [Purges after a restore](repeating-purges.md) | Workers bring lost purges back | Undone |
 | [What a purge misses](what-a-purge-misses.md) | Trials for three gaps | Undone; the gaps are open |
+| [What a restore turns back](what-a-restore-turns-back.md) | Each table survives, or is named to the admin with a step | Stands |
+| [Holes that stay, and why](holes-that-stay.md) | Why some holes in confinement, purges and the trail have no fix | Stands |
 
 ## The mount, S3 and Hadoop
 
@@ -216,6 +232,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Writing through S3](s3-writes.md) | Uploads and conditions on write-once files | Stands |
 | [S3's dated conditions](s3-dates.md) | Compare as S3 does, and mark files that share a second | Stands |
 | [The Hadoop connector](hadoop-connector.md) | One client for Java 17 and 25 | Stands |
+| [A committer for Spark](spark-committer.md) | Each job has pending files of its own | Stands |
 
 ## Releases and upgrades
 
@@ -250,6 +267,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Review of jobs](design-review-jobs.md) | Defects and simplifications | A record |
 | [The review of `0058348`](review-follow-up.md) | What became of each finding | A record |
 | [Promises restored](promises-restored.md) | What a shorter manual had dropped | A record |
+| [Limits of imports, S3 and the trash that stay](limits-of-the-doors.md) | What was weighed, and not built | Stands |
 
 ## Measurements
 

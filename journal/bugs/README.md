@@ -33,6 +33,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Up to three extra lines in a .fam passed](fam-with-extra-lines.md)
 - [VCF lines that end in a tab were refused](vcf-trailing-tab.md)
 - [With `--pass-only`, a batch's carriers were tested as 0/0](failed-record-becomes-reference.md)
+- [`--fasta` refused usual references](fasta-refuses-usual-references.md)
+- [A recessive test refused ALTs that bcftools had split](recessive-refuses-split-alts.md)
 
 ## Joining batches and naming variants
 
@@ -65,6 +67,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Records without ALT were joined to indels the wrong way round](no-alt-joins-indel.md)
 - [`--region` missed another strand or build, or refused sound arrays](region-judged-batches-nearby.md)
 - [Symbolic alleles with other contents became one row](symbolic-content-pooled.md)
+- [`--ref-first` split every variant, or did nothing](ref-first-splits-or-does-nothing.md)
 
 ## Tables and lists of samples
 
@@ -85,6 +88,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Rows of means made a case/control phenotype linear](summary-rows-make-linear.md)
 - [Testing BMI too took it out of another phenotype's covariates](other-phenotype-drops-covariate.md)
 - [Withdrawn people stayed in the scan if their lines had a date](dated-lines-passed-over.md)
+- [A short note after an id kept a withdrawn person in the scan](short-note-keeps-withdrawn-person.md)
 
 ## Statistics
 
@@ -104,6 +108,11 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Spread-out dosages got too large a P](spread-dosages-p-too-large.md)
 - [With missing calls and many cases, a hit got a wrong P and BETA](tails-took-a-bound-for-a-weight.md)
 - [Without covariates, Z² was not quite the trend test's](trend-test-from-a-draw.md)
+- [Matched sets made hits](matched-sets-make-hits.md)
+- [Recessive and dominant tests on X found the sex](recessive-on-x-finds-the-sex.md)
+- [Strata missed groups, and needless ones lost hits](strata-missed-groups.md)
+- [`--max-p` dropped rows at its limit](max-p-dropped-rows.md)
+- [`roost verify` passed nearly any P of a SKEWED row](verify-passed-any-skewed-p.md)
 
 ## Gene tests
 
@@ -122,6 +131,9 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Gene tests dropped most imputed carriers](gene-tests-drop-imputed-carriers.md)
 - [Gene tests went wrong beside a far-out covariate value](gene-p-beside-an-outlier.md)
 - [Genes and lists lost variants whose REF was a guess](gene-loses-swapped-variants.md)
+- [Small gaps made gene hits](small-gaps-make-gene-hits.md)
+- [SKAT was too bold for rare diseases and skewed traits](skat-too-bold.md)
+- [A flipped bit changed a long gene's row](gene-columns-unchecked.md)
 
 ## Models
 
@@ -143,6 +155,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [New samples took the mean at an indel that their batch had turned round](model-indel-turned-round.md)
 - [Some spellings of ids and contigs undid a model](model-misreads-names.md)
 - [The check of a model's table erred both ways](changed-table-misjudged.md)
+- [A covariate that was added to a model's gave false hits](added-covariate-gave-false-hits.md)
+- [Ancestry passed for kinship](ancestry-passed-for-kinship.md)
 
 ## Running a scan, and its results
 
@@ -163,6 +177,11 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Two loads of a cohort give the same rows in other Parquet bytes](parquet-bytes-by-load.md)
 - [Two temporary files of the scan had no checksum](scan-files-without-checksums.md)
 - [`verify` accepted any P where its own was too small for a double](verify-tiny-p.md)
+- [`export` passed a result that lacked a part](result-lacks-a-part.md)
+- [The night scanned yesterday's cohort, or stuck](night-trusts-its-own-mark.md)
+- [A refused, unfinished or late night raised no alert](bad-night-raises-no-alert.md)
+- [`--against` called unchanged loci gone](loci-gone-under-max-p.md)
+- [`results --id` missed a name beside a comma](id-misses-name-beside-comma.md)
 
 ## Shell commands and text input
 
@@ -182,6 +201,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [`stream` added a newline to binary output, and dropped files without a word](stream-damages-binary-output.md)
 - [The launcher's locale overrode a command's](stream-locale.md)
 - [`--whole-file` showed a file another's index](stream-stale-index.md)
+- [`stream` sorted a combiner's gzip](stream-sorts-packed-output.md)
+- [`stream` succeeded on a cut file if the mapper hid the failure](stream-hidden-cut-input.md)
 
 ## Reuse
 
@@ -203,6 +224,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Shared values outlived what they were made from](shared-values-outlive-their-source.md)
 - [Small kept runs before a large one were never merged](small-runs-unmerged.md)
 - [Unused kept output kept a job's reference out](kept-blocks-reference.md)
+- [`mend-kept` paged for the night, failed, or never ran](mending-pages-fails-or-is-forgotten.md)
+- [Kept files seemed to outlast a purge](kept-files-after-a-purge.md)
 
 ## Jobs and runners
 
@@ -237,6 +260,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [One worker without runners failed a job that ran on the others](one-bad-worker-fails-job.md)
 - [Reducers waited for a stalled `Check` for ever](stalled-check-hangs-job.md)
 - [Two waits of a job had no way out](waits-without-a-way-out.md)
+- [A job waited for ever for partitions that were ready](home-never-said-ready.md)
+- [Four kills by the kernel failed a sound job](killed-runner-costs-a-try.md)
 
 ## Full disks and early purges
 
@@ -327,6 +352,16 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [`put` saved a file that was rewritten meanwhile](torn-in-tree.md)
 - [Six kinds of late change still undid later ones](late-changes-that-still-landed.md)
 - [Uploads, repeats and jobs were acknowledged without their copies](acknowledged-on-dead-holders.md)
+- [A read failed, though each of its frames had a good copy](read-gives-up-on-a-damaged-holder.md)
+- [The manual's check with `md5sum` could pass a damaged copy](md5sum-misses-a-damaged-copy.md)
+- [A killed `get` left empty files under their final names](killed-get-leaves-empty-files.md)
+- [A load was acknowledged on a dead holder, and a job on one that was cut off](commit-on-stale-holders.md)
+- [An import stored an object that failed its store's checksum](import-stores-damaged-object.md)
+- [A slow import undid a later one](import-undoes-later-import.md)
+- [A repeated import joined a job that lacked the new files](import-joins-despite-new-files.md)
+- [`import --delete` removed files that it should keep, and kept vanished ones](delete-misjudges-files.md)
+- [`import` and `put --resume` missed a change that kept size and time](change-keeps-size-and-time.md)
+- [An index from S3 looked older than its file](s3-index-older-than-its-file.md)
 
 ## S3 and Hadoop
 
@@ -343,6 +378,11 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [S3 answered 304 after a rollback](s3-not-modified.md)
 - [Two kinds of S3 write ignored their conditions](s3-conditions-ignored.md)
 - [Two overlapping Spark appends lost rows](two-appends-lose-rows.md)
+- [With Debian's AWS CLI, the settings of `s3 env` led to Amazon](s3-env-sends-to-amazon.md)
+- [A late S3 delete removed an object that had been acknowledged since](late-delete-undoes-anothers-repeat.md)
+- [pyarrow and rclone failed at ordinary work](s3-refuses-ordinary-use.md)
+- [Spark's appends doubled or lost rows](spark-jobs-share-pending-files.md)
+- [`distcp -update` kept a changed file that ends with its own CRC32C](distcp-trusts-a-crc.md)
 
 ## Repair and draining
 
@@ -381,6 +421,10 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [One missing block kept its group's other files at two copies](missing-block-stops-repair.md)
 - [Repair stayed on a full disk beside an empty one](replaced-disk-unused.md)
 - [Retired workers still counted](retired-workers-still-count.md)
+- [A refill held up purges on the sound holders](refill-held-up-purge.md)
+- [A swap took blocks from three copies to two](swap-dropped-third-copy.md)
+- [Stand-ins left blocks in one rack, and were replaced during their maintenance](stand-ins-in-one-rack.md)
+- [The leader dismissed a restarted stand-in that had the only copy](restarted-stand-in-dismissed.md)
 
 ## Failing disks
 
@@ -405,6 +449,9 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [The rack's cache waited for its owner's hung disk](cache-waits-for-hung-disk.md)
 - [Two hung disks stopped every write](hung-rack-stops-writes.md)
 - [Writes insisted on a rack that came and went, or on a head whose disk hung](writes-need-unreliable-workers.md)
+- [All writes failed beside one slow worker and one without inodes](slow-worker-shunned-though-needed.md)
+- [Each restart sent the scrubber back to its first block](scrubber-forgot-its-place.md)
+- [One bad sector stopped a repair, a scrubber or a whole disk](one-bad-sector.md)
 
 ## The network
 
@@ -420,6 +467,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A worker that lost large packets held writes for five minutes](worker-loses-large-packets.md)
 - [One follower with a wrong MTU failed every listing](follower-loses-large-packets.md)
 - [One machine's power loss hung other machines' writes for five minutes](lost-peers-hold-buffers.md)
+- [A burst of calls hung a client for good](burst-hangs-client.md)
+- [A rack's excuse outlasted its outage, and a large commit hid an outage](outage-verdicts.md)
 
 ## Metadata nodes
 
@@ -449,6 +498,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Replacing all five metadata nodes stranded the workers](replace-all-five.md)
 - [Two emptied metadata nodes took minutes to catch up](slow-catch-up.md)
 - [Two replacements of an empty file stopped all metadata nodes](two-markers-stop-metadata.md)
+- [Idle clients locked out the admin](idle-clients-lock-out-admin.md)
+- [Long listings stalled all other requests](long-listings-take-all-cores.md)
 
 ## Recoveries and restores
 
@@ -492,6 +543,10 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Two kinds of revocation still did not outlast a restore](restore-reopens-more-shares.md)
 - [Workers that missed a resume deleted two of a file's three copies](late-worker-frees-second-copy.md)
 - [Workers without inodes witnessed nothing](no-inodes-no-witness.md)
+- [After a restore, a revoked analyst read her open file to its end](restore-reopens-reads.md)
+- [A restore revived a rotated credential, and a recovery a revoked share](restore-revives-rotation.md)
+- [After a restore, a purge could not be repeated](purge-not-repeatable.md)
+- [A restore brought back a maintenance that had ended](restore-revives-maintenance.md)
 
 ## Purges and the trash
 
@@ -521,6 +576,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [The marks of past paths stalled the log, and held back files that were never purged](past-marks-stall-the-log.md)
 - [The next import brought a purged file back](import-undoes-purge.md)
 - [What a failed move had written escaped a purge](failed-move-escapes-purge.md)
+- [An import could follow the purge of a large folder before its marks](large-purge-marks-late.md)
+- [`restore` brought back an older removal, or only some keys](restore-takes-older-removal.md)
 
 ## Rights, quotas and confinement
 
@@ -558,6 +615,9 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [The writer who made a subfolder could read and purge others' files in it](first-writer-reads-the-others.md)
 - [What an ended job left in `/tmp` stayed while its analyst ran another](ended-jobs-temporary-files.md)
 - [With the shipped services, a job could read the metadata](jobs-read-the-metadata.md)
+- [A disk that a worker had given up was open to every job](lost-disk-open-to-jobs.md)
+- [The mount served a file to `sendfile` after a revocation](mount-sendfile-outlasts-revocation.md)
+- [A stalled worker failed a scan that fits its quota twice over](fragments-fail-a-job-for-quota.md)
 
 ## The audit trail
 
@@ -571,6 +631,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [The audit trail lacked drains, upgrades, recoveries and early purges](audit-misses-operators.md)
 - [The audit trail reported reads that had not happened](audit-claims-unread-files.md)
 - [The trail had writes, purges and jobs that nobody did](audit-records-what-nobody-did.md)
+- [Tries with a withdrawn or replaced credential left no trace](ended-credentials-unaudited.md)
 
 ## Upgrades, status and the manual
 
@@ -586,6 +647,9 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [The released command still got wrong answers from an upgraded cluster](old-command-wrong-answers.md)
 - [The released command's scans failed on upgraded workers](older-command-scans-refused.md)
 - [Three limits were lower than the manual's](limits-at-their-edges.md)
+- [Workers of an earlier release dropped a job's options](old-workers-drop-options.md)
+- [`maintain` let three metadata nodes stop](maintain-ignores-metadata-nodes.md)
+- [On shared machines, a roll ended another's maintenance, and could not go back](roll-on-shared-machines.md)
 
 ## Analysts' tools
 
@@ -596,3 +660,11 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [`each --stdout` saved cut files beside a full disk](each-stdout-on-a-full-disk.md)
 - [An import reported too few replaced and removed files](import-counts-too-few.md)
 - [Tiny batches of different kits made gene hits](pooled-kits-make-gene-hits.md)
+- [`each` killed a compressor, and saved its cut file](each-saves-what-it-killed.md)
+- [`each` saved cut files from a disk that was or had been full](each-misses-a-full-disk.md)
+- [A run's shell depended on its input's size, and references looked empty](each-folder-depends-on-size.md)
+- [Four smaller ways in which `each` lost or misread something](each-small-holes.md)
+- [A paused worker failed a job of `each`](each-blames-a-pause.md)
+- [`roost genotypes` wrote withdrawn people, and doubled or merged others](genotypes-mistakes-people.md)
+- [`roost genotypes` changed men's ploidy](genotypes-changes-ploidy.md)
+- [PLINK crashed on the VCF of `roost genotypes`](plink-crashes-on-written-vcf.md)

@@ -1,0 +1,41 @@
+# Bounded calls
+
+## Problem
+
+Each conversation has [a connection to itself](transport.md), and no caller limited what it sent. So a call that had to wait opened a connection, at several times a call's cost, and a backlog made itself longer.
+A tester [hung a client for good](bugs/burst-hangs-client.md) with 20,000 reads at once. The same reads took 20 s if the program kept to 256 at a time, which showed that a bound was enough.
+
+## Options
+
+Only the last was built. The others were weighed on paper.
+
+| Option | Verdict |
+|---|---|
+| Share one connection among calls, with ids | It helps only calls with one answer. Reads, listings and writes are streams, and would need a bound anyway. Older peers would need the old path beside it |
+| A hard cap on the connections to a peer | It can deadlock. A program may keep any number of streams open, and each hop of a write holds a connection while it asks for the next |
+| Count a stream only until its first answer | First answers are quick, so large reads would all be admitted, each with its pages |
+| Open connections at a bounded rate, with no cap | Under a backlog they grow for ever, and gain nothing |
+| **128 turns for each node and method, which lapse after a second** | Chosen. Nothing deadlocks, and heartbeats never wait behind data |
+
+## What else it took
+
+- **Handing connections over.** With turns alone, a new call would take the idle connection that the last one had left, while older calls waited for a handshake. So a connection that comes free goes to the oldest waiter, and only four handshakes run at once.
+- **Waiting that costs nothing.** The old hang was a fair semaphore that thousands of threads polled. Waiters now sleep until they are served, and the watchdog looks only at the first in line.
+- **Time-outs count from the last success.** A line of 100,000 calls takes longer than any time-out, and is sound as long as it moves.
+- **Reads have a bound of their own,** over all workers. It comes before their buffers are taken, and before the timer of a second request starts.
+- **Retries are paced together.** Each waiting call adds 20 ms to the longest pause, and the first that gets through wakes the rest. One call that searches for all was the review's proposal. But a try can be a session that lasts for hours, so nobody may wait for one.
+
+## Measured
+
+The tester's burst, on four crowded cores, in one run: 20,000 reads took 44 s with 1,423 connections at 256 at a time, and 31 s with 443 all at once.
+
+## A wrong guess
+
+The first test of the reads' memory passed on the old code too. Platform threads started so slowly that few reads were ever in flight. It needed holders that take 300 ms to answer.
+
+## Left
+
+- Handshakes still come before the owner is known, so thousands of new clients at once displace each other from the lobby.
+- `job list` and the metrics still ask the scheduler for one job's report after another.
+- A slow reader's listing still holds a page outside any allowance.
+- Health is now [weighed away from the log](bugs/outage-verdicts.md). The scheduler still has several classes that set a worker aside, and none judges a starved home.
