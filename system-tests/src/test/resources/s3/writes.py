@@ -171,7 +171,7 @@ def guests():
 
 
 def slow_copy(*workers):
-    """pyarrow takes any answer that has begun with 200 for a success, and its move then deletes the source."""
+    """A client that took the answer for a success would delete the source of its move."""
     s3.put_object(**at("slow/from"), Body=noise(1 << 20))
     s3.put_object(**at("slow/to"), Body=bytes(1 << 20))
     request = signed("PUT", "slow/to", headers={"x-amz-copy-source": "/roost/ann/slow/from"})
