@@ -171,6 +171,69 @@ class GivingUpCopiesTest {
     assertThat(cluster.health().getUnderReplicated()).isEqualTo(blocks.size());
   }
 
+  @Test
+  void aHolderThatHasLostOnlyAnOutsiderTakesCommits() throws RoostException {
+    cluster.write(cluster.request("r1w1").setPreferGroup(id));
+    long open = cluster.log.block;
+    worker("r1w1").open.add(open);
+    cutFromAnOutsider(holders.get(2));
+
+    assertThat(cluster.leader.unsafeAmong(Set.of(open))).contains(List.of());
+    assertThat(cluster.leader.secure(Set.of(blocks.getFirst()))).isTrue();
+  }
+
+  @Test
+  void aDeadStandInIsReplacedThoughOtherPartsCanGetNoSecondRack() throws RoostException {
+    cluster.workers.keySet().stream()
+        .filter(name -> name.startsWith("r2") && !holders.contains(name))
+        .forEach(cluster::stop);
+    cluster.start("r1w5");
+    cluster.run(REPAIR_SECONDS + 5);
+    loseDisk(holders.get(2), blocks);
+    assertThat(cluster.health().getUnderReplicated()).isZero();
+
+    cluster.stop(group().getStandInsList().getFirst().getWorker());
+    cluster.run(2 * REPAIR_SECONDS);
+    assertThat(cluster.health().getUnderReplicated()).isZero();
+  }
+
+  @Test
+  void aHolderThatIsCutOffIsDrainedWhileAnotherStandsByForIt() throws RoostException {
+    cluster.copying = true;
+    cutFromAnOutsider(holders.get(0));
+    cluster.setDraining(true, holders.get(1));
+    cluster.run(10);
+    assertThat(group().getStandbysList()).containsExactly(holders.get(1));
+
+    cluster.setDraining(true, holders.get(0));
+    cluster.run(10);
+    assertThat(Topology.members(group())).doesNotContain(holders.get(0), holders.get(1));
+    assertThat(cluster.isHealthy()).isTrue();
+  }
+
+  @Test
+  void aRackThatReturnsNeedsNoRoomForTheCopiesThatItKept() throws RoostException {
+    cluster.copying = true;
+    cluster.stop("r2w1", "r2w2", "r2w3", "r2w4");
+    cluster.run(20 * REPAIR_SECONDS);
+    assertThat(Topology.members(group())).hasSize(3).allMatch(name -> name.startsWith("r1"));
+
+    String returned = holders.get(2);
+    worker(returned).strays.addAll(blocks);
+    worker(returned).freeBytes = 20L * TestCluster.BLOCK_BYTES;
+    cluster.start(returned);
+    cluster.run(3 * REPAIR_SECONDS);
+    assertThat(group().getHoldersList()).contains(returned);
+  }
+
+  private void cutFromAnOutsider(String holder) throws RoostException {
+    String outsider = outsider();
+    cluster.cut = (from, to) -> from.equals(outsider) && to.equals(holder);
+    worker(outsider).lost.add(holder);
+    cluster.run(3);
+    assertThat(cluster.leader.cutOff()).containsExactly(holder);
+  }
+
   private void loseDisk(String holder, List<Long> lost) throws RoostException {
     worker(holder).damaged.addAll(lost);
     worker(holder).reportsBacklog = true;

@@ -13,6 +13,7 @@ import roost.wire.GroupParts;
 import roost.wire.health.Status;
 import roost.wire.proto.KeepBlocks;
 import roost.wire.proto.KeptBlocks;
+import roost.wire.proto.WorkerInfo;
 
 /**
  * Says which blocks may take a commit now. A receipt shows only that three workers once synced the
@@ -48,8 +49,9 @@ public final class CommitCheck {
       return true;
     }
     List<String> holders = group.getHoldersList();
+    Keepers keepers = copies.asKeepers(copies.infos(holders));
     return holders.stream().anyMatch(this::isLost)
-        || !copies.asKeepers(copies.infos(holders)).isAsGoodAsNew();
+        || !(keepers.isAsGoodAsNew() || isSpreadAndLinked(keepers));
   }
 
   /** The open blocks that must refuse a command. Empty until their holders' fate is known. */
@@ -74,7 +76,19 @@ public final class CommitCheck {
 
   /** Only a stand-in can make up for a holder that is cut off. */
   private boolean isSecure(Keepers keepers) {
-    return hasStandIns ? keepers.isSecure() : keepers.isSpread();
+    return hasStandIns ? keepers.isSecure() || isSpreadAndLinked(keepers) : keepers.isSpread();
+  }
+
+  /**
+   * A worker is marked as cut off for any lost link, and may still be the only one that a write can
+   * use. So the mark refuses only bytes whose own keepers have lost each other.
+   */
+  private boolean isSpreadAndLinked(Keepers keepers) {
+    List<WorkerInfo> workers = keepers.readable();
+    return keepers.isSpread()
+        && workers.stream()
+            .map(WorkerInfo::getName)
+            .noneMatch(name -> roster.isUnsteady(name) || roster.hasLostAny(name, workers));
   }
 
   /** A few of the silent or hung workers that should have these blocks. */

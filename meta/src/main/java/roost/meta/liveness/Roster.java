@@ -141,6 +141,12 @@ public final class Roster {
     return health.links().cutOff();
   }
 
+  /** Whether a worker reports one of the others as out of its reach. */
+  boolean hasLostAny(String worker, List<WorkerInfo> others) {
+    List<String> lost = report(worker).getOutOfReachList();
+    return others.stream().map(WorkerInfo::getAddress).anyMatch(lost::contains);
+  }
+
   /** How often a worker has come back from silence or a restart. */
   public long returns() {
     return returns;

@@ -69,7 +69,7 @@ final class Evacuation {
         return;
       }
     }
-    if (!round.isAtRest(group)) {
+    if (!round.isAtRest(group) && !holdsUpStandbys(leaver, group)) {
       if (group.getJoining().isEmpty() && group.getStandbysList().contains(leaver)) {
         block(leaver, group, "waits for three verified copies on steady workers, in two racks");
       }
@@ -80,6 +80,15 @@ final class Evacuation {
     } else if (searches++ < MOST_SEARCHES) {
       search(leaver, group, staying);
     }
+  }
+
+  /** Standbys stay while a holder's copy doesn't count, so that holder can't wait for them. */
+  private boolean holdsUpStandbys(String leaver, GroupRecord group) {
+    return group.getHoldersList().contains(leaver)
+        && !round.roster.isDependable(leaver)
+        && group.getJoining().isEmpty()
+        && group.getStandInsCount() == 0
+        && !round.hasStepFor(group);
   }
 
   private void search(String leaver, GroupRecord group, List<String> staying) {
@@ -93,6 +102,7 @@ final class Evacuation {
         roomy
             .require(target -> racks.applyAsLong(target) >= Math.min(2, racksInService))
             .greatest(round::millisSinceFailure)
+            .prefer(target -> round.roster.isDependable(target.getName()))
             .prefer(target -> racks.applyAsLong(target) == 2)
             .prefer(round::isQuick)
             .inOtherClassesThan(staying.stream().map(round.topology::info).toList());

@@ -26,8 +26,17 @@ final class SecondRacks {
     Outside outside = outside(group);
     return round.copies.racks(group.getHoldersList()) == 1
         && !outside.workers.isEmpty()
-        && (outside.mostRoom >= round.roster.bytes(group)
-            || outside.workers.contains(group.getJoining()));
+        && (hasRoom(outside, group) || outside.workers.contains(group.getJoining()));
+  }
+
+  /** A former holder keeps its copies while they are its rack's only ones, and needs no more. */
+  private boolean hasRoom(Outside outside, GroupRecord group) {
+    return outside.mostRoom >= round.roster.bytes(group)
+        || outside.workers.stream()
+            .filter(name -> round.bytesKept(group, name) > 0)
+            .anyMatch(
+                name ->
+                    round.roster.space.repairRoom(name, false) >= round.bytesToCopy(group, name));
   }
 
   /** For a group with three sound copies. */
@@ -37,7 +46,7 @@ final class SecondRacks {
     }
     Outside outside = outside(group);
     long bytes = round.roster.bytes(group);
-    if (!outside.workers.isEmpty() && outside.mostRoom < bytes) {
+    if (!outside.workers.isEmpty() && !hasRoom(outside, group)) {
       Shortfall all =
           new Shortfall(
               group.getId(), _ -> true, Frames.COPIES, bytes, bytes / group.getLiveBlocks());

@@ -44,7 +44,11 @@ final class StandIns {
   private static final int WORKERS_SAMPLED = 96;
 
   /** One more copy of a part, or of its awaited blocks, beside those of these workers. */
-  private record Want(List<WorkerInfo> keepers, long bytes) {}
+  private record Want(List<WorkerInfo> keepers, long bytes) {
+    boolean isOnlyForARack() {
+      return Keepers.machines(keepers) >= Frames.COPIES;
+    }
+  }
 
   private final Round round;
   private final Roster roster;
@@ -174,7 +178,10 @@ final class StandIns {
     return roster.space.repairRoom(worker.getName(), urgent) - load.writesOf(worker);
   }
 
-  /** All or none: a few parts would only take the room that another way of repair needs. */
+  /**
+   * All or none: a few parts would only take the room that another way of repair needs. But a part
+   * that can't get a second rack keeps no other from its third copy.
+   */
   private boolean place(
       Cover cover, int parts, Map<Integer, Want> wants, Candidates sample, boolean urgent) {
     GroupRecord group = cover.group;
@@ -190,7 +197,14 @@ final class StandIns {
                     load.add(group, standIn.getWorker(), want.bytes);
                   });
         });
-    if (chosen.isEmpty() || chosen.size() < wants.size()) {
+    List<Integer> lackingCopies =
+        wants.entrySet().stream()
+            .filter(want -> !want.getValue().isOnlyForARack())
+            .map(Map.Entry::getKey)
+            .toList();
+    List<Integer> served = chosen.keySet().stream().map(StandIn::getPart).toList();
+    if (chosen.isEmpty()
+        || !served.containsAll(lackingCopies.isEmpty() ? wants.keySet() : lackingCopies)) {
       chosen.forEach((standIn, bytes) -> load.add(group, standIn.getWorker(), -bytes));
       return false;
     }
@@ -216,7 +230,7 @@ final class StandIns {
             .onOtherMachinesThan(want.keepers)
             .require(
                 worker -> !taken.contains(worker.getName()) && room(worker, urgent) >= want.bytes);
-    return (machines < Frames.COPIES ? choice.prefer(wellPlaced) : choice.require(wellPlaced))
+    return (want.isOnlyForARack() ? choice.require(wellPlaced) : choice.prefer(wellPlaced))
         .greatest(round::millisSinceFailure)
         .prefer(round::isQuick)
         .inOtherClassesThan(want.keepers)
