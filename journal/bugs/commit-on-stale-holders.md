@@ -11,7 +11,7 @@ A cut-off worker starts no block while others can.
 
 The rerun also showed that `locate` named no stand-in, so a file seemed to have fewer copies than it had. It names them now (`LocateTest`).
 
-**Left.** A copy that is cut off or unsteady still counts when no dependable worker could take its place, since the other choice is to stop all writes. In format 6, which has no stand-ins, a job counts it too.
+**Left.** A copy that is cut off or unsteady still counts when no dependable worker could take its place, since the other choice is to stop all writes. So does one whose worker [has lost no other keeper of the block](cut-stopped-all-writes.md). In format 6, which has no stand-ins, a job counts it too.
 
 **Tests.** `ProposerTest.holdersAreCheckedAsTheEntryEntersTheLog`, and `GivingUpCopiesTest.anAwaitedBlockGetsACopyInPlaceOfOneThatIsCutOff`.
 

@@ -110,6 +110,36 @@ class CutsTest {
   }
 
   @Test
+  void aWorkerThatHasLostOnlyTheOneThatFailedAWriterTakesItsPlace() throws RoostException {
+    TestCluster cluster = new TestCluster(2, 2, 1);
+    cluster.start("r1w3");
+    cluster.cut = (from, to) -> from.equals("r2w2") && to.equals("r2w1");
+    cluster.workers.get("r2w2").lost.add("r2w1");
+    cluster.run(2);
+    assertThat(cluster.leader.cutOff()).containsExactly("r2w1");
+
+    assertThat(cluster.write("r1w1").getHoldersList()).doesNotContain("r2w1");
+    assertThat(cluster.write(cluster.request("r1w1").addAvoid("r2w2")).getHoldersList())
+        .contains("r2w1")
+        .doesNotContain("r2w2");
+  }
+
+  @Test
+  void theLargestRackIsTheOneThatIsCutOffIfTheOthersReachEachOther() throws RoostException {
+    TestCluster cluster = new TestCluster(3, 2, 1);
+    for (String worker : List.of("r1w3", "r1w4", "r1w5")) {
+      cluster.start(worker);
+    }
+    cluster.cut = (from, to) -> from.startsWith("r1") != to.startsWith("r1");
+    cluster.workers.get("r1w1").lost.add("r2w1");
+    cluster.run(30);
+
+    assertThat(cluster.leader.cutOff())
+        .containsExactlyInAnyOrder("r1w1", "r1w2", "r1w3", "r1w4", "r1w5");
+    assertThat(cluster.write("r2w1").getHoldersList()).noneMatch(name -> name.startsWith("r1"));
+  }
+
+  @Test
   void aWorkerWhoseReportsAreLateIsLiveWhileItAnswersPingsButNotForEver() throws RoostException {
     TestCluster cluster = new TestCluster(1, 3, 1);
     cluster.stop("r1w1");

@@ -87,8 +87,7 @@ public final class CommitCheck {
     List<WorkerInfo> workers = keepers.readable();
     return keepers.isSpread()
         && workers.stream()
-            .map(WorkerInfo::getName)
-            .noneMatch(name -> roster.isUnsteady(name) || roster.hasLostAny(name, workers));
+            .allMatch(each -> !roster.isUnsteady(each.getName()) && roster.isLinked(each, workers));
   }
 
   /** A few of the silent or hung workers that should have these blocks. */

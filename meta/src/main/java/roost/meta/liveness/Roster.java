@@ -141,10 +141,13 @@ public final class Roster {
     return health.links().cutOff();
   }
 
-  /** Whether a worker reports one of the others as out of its reach. */
-  boolean hasLostAny(String worker, List<WorkerInfo> others) {
-    List<String> lost = report(worker).getOutOfReachList();
-    return others.stream().map(WorkerInfo::getAddress).anyMatch(lost::contains);
+  /** Whether no link between a worker and these others is reported as lost, either way. */
+  public boolean isLinked(WorkerInfo worker, List<WorkerInfo> others) {
+    return others.stream().noneMatch(other -> hasLost(worker, other) || hasLost(other, worker));
+  }
+
+  private boolean hasLost(WorkerInfo from, WorkerInfo to) {
+    return report(from.getName()).getOutOfReachList().contains(to.getAddress());
   }
 
   /** How often a worker has come back from silence or a restart. */

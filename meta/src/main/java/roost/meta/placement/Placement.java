@@ -117,6 +117,8 @@ public final class Placement {
             .or(() -> takeTurn(request.getHead(), doubted, pool))
             // A slow worker is better than one that has just failed this writer.
             .or(() -> takeTurnWithShunned(request.getHead(), doubted, avoid, pool))
+            // So is one that is cut off only from those that this writer avoids.
+            .or(() -> takeTurnWithCutOff(request.getHead(), doubted, avoid, pool))
             // A writer whose earlier head was cut off blames the healthy workers.
             .or(
                 () ->
@@ -145,6 +147,22 @@ public final class Placement {
         .filter(pool.shunned::contains)
         .forEach(name -> neededUntilMillis.put(name, roster.nowMillis() + NEEDED_MILLIS));
     return trio;
+  }
+
+  private Optional<Trio> takeTurnWithCutOff(
+      String head, List<String> doubted, List<String> avoid, Pool pool) {
+    Set<String> excluded = Set.copyOf(doubted);
+    List<WorkerInfo> trusted =
+        pool.candidates.require(worker -> !excluded.contains(worker.getName())).workers();
+    return pool.unreliable.stream()
+        .filter(name -> roster.cutOff().contains(name) && !roster.isUnsteady(name))
+        .filter(name -> excluded.contains(name) && !avoid.contains(name))
+        .filter(name -> roster.isLinked(topology.info(name), trusted))
+        .findFirst()
+        .flatMap(
+            spare ->
+                takeTurn(
+                    head, doubted.stream().filter(name -> !name.equals(spare)).toList(), pool));
   }
 
   /** Whether the worker is slow, and no write needs it. */

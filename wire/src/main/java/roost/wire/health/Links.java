@@ -8,8 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import roost.wire.Frames;
+import roost.wire.proto.WorkerInfo;
 
 /**
  * Which links between workers carry work, and which to try next. A report proves only that a worker
@@ -61,9 +65,41 @@ public final class Links {
         narrow.addAll(List.of(worker.name(), other.name()));
       }
     }
-    cutOff = Cuts.cutOff(lost);
+    cutOff = keepingTwoRacks(Cuts.cutOff(lost), lost);
     live.stream().map(Vitals::name).filter(name -> !cutOff.contains(name)).forEach(narrow::remove);
     losingLargePackets = narrow;
+  }
+
+  /**
+   * The fewest workers may be all but the largest rack, which can take no write alone. If the
+   * others can, that rack is the one to do without.
+   */
+  private Set<String> keepingTwoRacks(Set<String> fewest, Map<String, List<String>> lost) {
+    if (fewest.isEmpty() || countWithout(fewest, WorkerInfo::getRack) != 1) {
+      return fewest;
+    }
+    String rack = liveWithout(fewest).findFirst().orElseThrow().getRack();
+    Set<String> instead = new HashSet<>();
+    live.stream()
+        .filter(worker -> worker.info().getRack().equals(rack))
+        .forEach(worker -> instead.add(worker.name()));
+    Map<String, List<String>> lostElsewhere = new HashMap<>(lost);
+    lostElsewhere.keySet().removeAll(instead);
+    lostElsewhere.replaceAll(
+        (worker, others) -> others.stream().filter(other -> !instead.contains(other)).toList());
+    instead.addAll(Cuts.cutOff(lostElsewhere));
+    boolean takeWrites =
+        countWithout(instead, WorkerInfo::getRack) > 1
+            && countWithout(instead, WorkerInfo::getMachine) >= Frames.COPIES;
+    return takeWrites ? Set.copyOf(instead) : fewest;
+  }
+
+  private long countWithout(Set<String> workers, Function<WorkerInfo, String> label) {
+    return liveWithout(workers).map(label).distinct().count();
+  }
+
+  private Stream<WorkerInfo> liveWithout(Set<String> workers) {
+    return live.stream().filter(worker -> !workers.contains(worker.name())).map(Vitals::info);
   }
 
   private static List<Vitals> at(
