@@ -2,9 +2,9 @@
 
 **Found by** an independent model tester (`gate`: `largest-rack-cut-off-stops-writes` and `cut-off-worker-refused-though-needed`).
 
-**How it showed.** Each `put` failed with "11 pipelines broke in a row":
+**How it showed.** Each `put` failed with "11 pipelines broke in a row", in `82908b40` too:
 
-- Racks had 5, 2 and 2 workers, and the first lost its links to the others. `82908b40` fails too.
+- Racks had 5, 2 and 2 workers, and the first lost its links to the others.
 - The second rack's two workers had lost each other, so one was `cut off`. The other had no inodes left. The first rack reached both.
 
 **Cause.** The mark `cut off` says only that the others are all connected without that worker, and it was taken to mean that the worker is of no use.
