@@ -29,12 +29,17 @@ Only the last was built. The others were weighed on paper.
 
 The tester's burst, on four crowded cores, in one run: 20,000 reads took 44 s with 1,423 connections at 256 at a time, and 31 s with 443 all at once.
 
-## A wrong guess
+## Wrong guesses
+
+Turns at first always lapsed. A tester froze a holder under 600 large reads, so that more began each second, until the direct memory was used up. Now a turn lapses only while more work can be borne: while pages are not scarce, or while no call waits for a connection.
+Then 1,000 such reads took at most 119 MiB, with a heap of 256. `TurnsTest` shows it. The same tester saw a lack of memory end the watchdog's thread, which now goes on; that has no test.
 
 The first test of the reads' memory passed on the old code too. Platform threads started so slowly that few reads were ever in flight. It needed holders that take 300 ms to answer.
 
 ## Left
 
+- Large writes have no turns. 600 at once used up a heap of 256 MiB, since each takes a page before it waits, and keeps its first 256 KiB.
+- A listing that is turned away midway starts again from its first entry, so of 500 long ones at once, many fail.
 - Handshakes still come before the owner is known, so thousands of new clients at once displace each other from the lobby.
 - `job list` and the metrics still ask the scheduler for one job's report after another.
 - A slow reader's listing still holds a page outside any allowance.

@@ -16,7 +16,7 @@ final class LoadTurns {
   private static final int LOOKS_AT_ONCE = 128;
 
   /** As many as there are pages for. */
-  private static final int SWEEPS_AT_ONCE = (int) Math.max(32, PagePool.AMPLE_PAGES / 8);
+  private static final int SWEEPS_AT_ONCE = (int) Math.max(8, PagePool.AMPLE_PAGES / 8);
 
   private static final Duration LONGEST_STALL = Duration.ofSeconds(60);
   private static final Turns.Patience PATIENCE = stalled -> stalled > LONGEST_STALL.toNanos();
@@ -28,8 +28,8 @@ final class LoadTurns {
     LATER_SWEEP
   }
 
-  private final Turns looks = new Turns(LOOKS_AT_ONCE);
-  private final Turns sweeps = new Turns(SWEEPS_AT_ONCE);
+  private final Turns looks = new Turns(LOOKS_AT_ONCE, () -> !PagePool.scarce());
+  private final Turns sweeps = new Turns(SWEEPS_AT_ONCE, () -> !PagePool.scarce());
 
   Turns.Turn await(Kind kind) throws IOException {
     try {

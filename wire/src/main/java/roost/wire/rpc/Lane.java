@@ -30,7 +30,7 @@ final class Lane {
   }
 
   private final Peer peer;
-  private final Turns turns = new Turns(MOST_CALLS);
+  private final Turns turns = new Turns(MOST_CALLS, this::allHaveLinks);
   private final Set<Waiter> waiting = new LinkedHashSet<>();
   private int handshakes;
 
@@ -66,6 +66,10 @@ final class Lane {
   /** False if no call waits for this connection. */
   synchronized boolean handOver(Link link) {
     return link.peer().equals(peer.address()) && serveFirst(link);
+  }
+
+  private synchronized boolean allHaveLinks() {
+    return waiting.isEmpty();
   }
 
   private synchronized boolean join(Waiter waiter) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
 
 /**
  * Lets a number of a caller's threads work at once, and keeps the others in line, where they cost
@@ -48,6 +49,7 @@ public final class Turns {
   }
 
   private final int atOnce;
+  private final BooleanSupplier bearsMore;
   private final Set<Turn> working = new LinkedHashSet<>();
   private final Set<Turn> urgent = new LinkedHashSet<>();
   private final Set<Turn> ordinary = new LinkedHashSet<>();
@@ -55,8 +57,12 @@ public final class Turns {
   private final Watchdog.Watched watched = this::look;
   private volatile long succeededAt;
 
-  public Turns(int atOnce) {
+  /**
+   * Turns lapse only while {@code bearsMore}, which must not block, says that more work can run.
+   */
+  public Turns(int atOnce, BooleanSupplier bearsMore) {
     this.atOnce = atOnce;
+    this.bearsMore = bearsMore;
   }
 
   /** Empty if the patience ran out. */
@@ -135,6 +141,6 @@ public final class Turns {
       return true;
     }
     Turn oldest = working.iterator().next();
-    return now - oldest.since >= TURN_NANOS && working.remove(oldest);
+    return now - oldest.since >= TURN_NANOS && bearsMore.getAsBoolean() && working.remove(oldest);
   }
 }

@@ -46,7 +46,11 @@ final class Watchdog {
     while (true) {
       LockSupport.parkNanos(TICK_NANOS);
       long now = CLOCK.advance(System.nanoTime());
-      WATCHED.forEach(watched -> look(watched, now));
+      try {
+        WATCHED.forEach(watched -> look(watched, now));
+      } catch (OutOfMemoryError evenForTheReport) {
+        // The next round looks again.
+      }
     }
   }
 
