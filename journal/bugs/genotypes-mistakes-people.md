@@ -11,3 +11,13 @@ Found by an independent tester (a model): `genotypes-writes-removed-people`, `ge
 **Cost.** Files that give most people other FIDs, and share no variant, are now refused.
 
 **Tests.** `WhoIsWhoTest`, `CohortSpellingsTest`.
+
+## Three more ways
+
+Another independent tester (a model) found these in the fix. Each ended with exit 0, and each is now refused with a remedy. The tests are in `WhoIsWhoTest`.
+
+**`genotypes-keeps-another-clinics-namesakes`.** `--keep` took `B 1` for `A 1`, since a file's FID may be a plate. It now trusts FIDs, as a scan does. `--remove` still guesses, unless the list itself uses the file's FID. The cost: files with plates need a `--keep` of IIDs alone. Tests: `anotherClinicsConsentKeepsNobody`, `aFidIsNoPlateIfTheListHasItToo`.
+
+**`genotypes-writes-regenotyped-withdrawn`.** A variant with both `P100` and `F0_P100` made them two people, so `--remove P100` left the second. A list must now treat both names alike. The cost: two people who are really named so must be renamed to be parted. If no list parts them, they are still written as two. Test: `aListMayNotPartTwoNamesThatMayBeOnePersons`.
+
+**`genotypes-writes-removed-short-ids`.** `F0 1001` only warned beside `1001_1001`, which might be a member of family 1001. That excuse now needs another name that shows such numbering, as `2_1` does for `1_1`. A line with a repeated IID under a third FID only warned too, and is refused unless people are numbered within families. Both also hold for scans. Tests: `aShortIidMayBeDoubledUnlessItNumbersAFamilysMembers`, `aRepeatedIidUnderAThirdFidIsRefused`.

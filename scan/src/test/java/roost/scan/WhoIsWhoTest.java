@@ -129,6 +129,53 @@ class WhoIsWhoTest extends ScanFixture {
     assertRefused("several families have IID 3");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"north 4\nsouth 3\n", "south 3\n"})
+  void anotherClinicsConsentKeepsNobody(String list) throws IOException {
+    batch("a", 100, named("north #"));
+    Files.writeString(folder.resolve("consents"), list);
+    flags += " --keep consents";
+    assertRefused("/consents, line", "IID 3, but not with FID south");
+  }
+
+  @Test
+  void aFidIsNoPlateIfTheListHasItToo() throws IOException {
+    batch("a", 100, named("north #"));
+    remove("south 3\nnorth 4\n");
+    assertRefused("/gone, line 1", "may mean sample north_3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"P3", "F3 P3", "F3_P3"})
+  void aListMayNotPartTwoNamesThatMayBeOnePersons(String line) throws IOException {
+    batch("a", 100, named("P#"));
+    batch("b", 100, numbered(i -> "F" + i + (i == 3 ? "_P" : "_Q") + i));
+    remove(line);
+    assertRefused("'P3'", "'F3_P3'", "list both");
+    remove("P3\nF3_P3\n");
+    assertThat(written()).hasSize(2 * PEOPLE - 2).noneMatch(name -> name.endsWith("P3"));
+  }
+
+  @Test
+  void aShortIidMayBeDoubledUnlessItNumbersAFamilysMembers() throws IOException {
+    batch("a", 100, named("100#_100#"));
+    remove("F0 1003\n");
+    assertRefused("/gone, line 1", "may mean sample 1003_1003");
+    remove("1003_1003\n");
+    assertThat(written()).hasSize(PEOPLE - 1);
+    batch("a", 100, named("#_1"));
+    remove("2 1\n99 1\n");
+    assertThat(written()).hasSize(PEOPLE - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"P1 P1", "F1 P1"})
+  void aRepeatedIidUnderAThirdFidIsRefused(String line) throws IOException {
+    batch("a", 100, numbered(i -> "plate" + i + " P" + (i == 2 ? 1 : i)));
+    remove(line);
+    assertRefused("/gone, line 1", "IID P1, but not with FID");
+  }
+
   @Test
   void aControlOnTwoPlatesIsOnePerson() throws IOException {
     batch("a", 100, numbered(i -> "plate1 " + (i == 1 ? "NA12878" : "A" + i)));

@@ -3,7 +3,9 @@ package roost.scan.table;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -31,18 +33,24 @@ final class ListedSamples {
   private static final Pattern RELATIVES_HEADING =
       Pattern.compile("(?i)#?(fid|pat|mat|father|mother)([ _.]?i?id)?");
 
+  /** A row that a line names by its IID, under another FID. */
+  private record Guess(int row, String family, long line) {}
+
   private final TableFile file;
   private final SampleIds ids;
   private final boolean trustsFids;
   private final Lookalikes lookalikes;
   private final Mentions mentions;
   private final BitSet rows = new BitSet();
+  private final Set<String> listedFids = new HashSet<>();
+  private final List<Guess> guesses = new ArrayList<>();
+  private @Nullable Set<String> numbersInFamilies;
   private int unknown;
   private @Nullable String firstUnknown;
   private int lines;
 
   /**
-   * @param trustsFids false for the FIDs of genotype files, which may be plates
+   * @param trustsFids false if a line may name its IID under another FID, as files have plates
    */
   ListedSamples(TableFile file, SampleIds ids, boolean trustsFids) throws IOException {
     this.trustsFids = trustsFids;
@@ -56,9 +64,23 @@ final class ListedSamples {
         read(text, first);
       }
     }
+    refuseGuessesInListedFamilies();
     noteComments();
     mentions.refuseUnlessAmong(rows);
     lookalikes.compareOutside(rows);
+  }
+
+  /** A FID that the list itself uses is no plate, so the line may be about a namesake. */
+  private void refuseGuessesInListedFamilies() throws BadInputException {
+    for (Guess guess : guesses) {
+      String family = ids.family(guess.row());
+      if (family != null && listedFids.contains(family)) {
+        throw file.error(
+            guess.line(),
+            "it has FID %s, but may mean sample %s. If it does, give that sample's FID. If not, take the line out of the list"
+                .formatted(Spelling.shown(guess.family()), Spelling.shown(ids.full(guess.row()))));
+      }
+    }
   }
 
   /** Those above the first row, which a table's reader drops. */
@@ -179,7 +201,10 @@ final class ListedSamples {
     return ids.hasIid(iid) && !ids.needsFid(iid) ? ids.rowOf(iid) : ids.rowBehindFiller(iid);
   }
 
-  private int rowOfPair(String family, String id) throws BadInputException {
+  private int rowOfPair(String family, String id, long line) throws BadInputException {
+    if (!trustsFids) {
+      listedFids.add(family);
+    }
     int row = ids.rowOfListed(family, id);
     String joined = new SampleName(family, id).joined();
     if (row != Table.NO_ROW) {
@@ -191,18 +216,23 @@ final class ListedSamples {
     if (!ids.hasIid(id)) {
       return ids.rowBehindFiller(id);
     }
-    return !trustsFids && onlyFidDiffers(id) ? ids.rowOf(id) : Table.NO_ROW;
+    if (trustsFids || ids.isRepeated(id) || ids.areNumberedWithinFamilies()) {
+      return Table.NO_ROW;
+    }
+    guesses.add(new Guess(ids.rowOf(id), family, line));
+    return guesses.getLast().row();
   }
 
   private boolean onlyFidDiffers(String id) {
-    return !ids.isRepeated(id) && !ids.areNumberedWithinFamilies();
+    return !ids.areNumberedWithinFamilies()
+        && !(ids.isRepeated(id) && Lookalikes.isShortNumber(id));
   }
 
   private int rowOfSeveralCells(List<String> cells, boolean startsWithFid, long line)
       throws BadInputException {
     String first = cells.getFirst();
     List<String> rest = cells.subList(2, cells.size());
-    int row = rowOfPair(first, cells.get(1));
+    int row = rowOfPair(first, cells.get(1), line);
     boolean pedigree = PEDIGREE.matcher(String.join(" ", rest)).matches();
     boolean inFamily =
         ids.rowInFamily(first, cells.get(1)) != Table.NO_ROW
@@ -242,9 +272,22 @@ final class ListedSamples {
     // Before a word, the first may be an IID. A short number after a FID is anyone's.
     if (!Spelling.hasDigit(second) && Spelling.hasDigit(first)) {
       lookalikes.addId(first, line);
-    } else if (!Lookalikes.isShortNumber(second) || SampleName.isFiller(first, second)) {
+    } else if (!Lookalikes.isShortNumber(second)
+        || SampleName.isFiller(first, second)
+        || isDoubled(second)) {
       lookalikes.addId(second, line);
     }
+  }
+
+  /** Beside 2_1 or 1_2, 1_1 is the first of family 1. Otherwise PLINK has doubled an IID. */
+  private boolean isDoubled(String number) {
+    if (!ids.hasIid(number + "_" + number)) {
+      return false;
+    }
+    if (numbersInFamilies == null) {
+      numbersInFamilies = ids.numbersInFamilies();
+    }
+    return !numbersInFamilies.contains(number);
   }
 
   private static boolean isDated(List<String> cells) {
@@ -271,8 +314,8 @@ final class ListedSamples {
     return rows;
   }
 
-  /** Lines for the summary. */
-  List<String> notes() {
+  /** Lines for the summary, which call the known samples by this name. */
+  List<String> notes(String known) {
     if (lines == 0) {
       return List.of("Warning: %s lists no samples".formatted(file.name()));
     }
@@ -280,10 +323,6 @@ final class ListedSamples {
         ? List.of()
         : List.of(
             "Warning: %d of the samples in %s, such as '%s', are not in %s"
-                .formatted(
-                    unknown,
-                    file.name(),
-                    firstUnknown,
-                    trustsFids ? "the table" : TableOptions.EVERYONE));
+                .formatted(unknown, file.name(), firstUnknown, known));
   }
 }

@@ -221,7 +221,7 @@ public final class Table {
     rows.set(0, ids.size());
     String keep = options.samples().keep();
     if (keep != null) {
-      rows.and(listedIn(stored.apply(keep)));
+      rows.and(listedIn(stored.apply(keep), /* trustsFids= */ true));
       if (rows.isEmpty()) {
         throw stored
             .apply(keep)
@@ -232,15 +232,16 @@ public final class Table {
     }
     String remove = options.samples().remove();
     if (remove != null) {
-      rows.andNot(listedIn(stored.apply(remove)));
+      rows.andNot(listedIn(stored.apply(remove), options.hasPhenotypes()));
     }
     return rows;
   }
 
-  private BitSet listedIn(TableFile list) throws IOException {
-    ListedSamples listed = new ListedSamples(list, ids, options.hasPhenotypes());
+  /** In --keep a guess would add people, so it always trusts FIDs. */
+  private BitSet listedIn(TableFile list, boolean trustsFids) throws IOException {
+    ListedSamples listed = new ListedSamples(list, ids, trustsFids);
     lists.add(listed);
-    notes.addAll(listed.notes());
+    notes.addAll(listed.notes(options.hasPhenotypes() ? "the table" : TableOptions.EVERYONE));
     return listed.rows();
   }
 

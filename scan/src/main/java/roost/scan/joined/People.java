@@ -151,12 +151,23 @@ public final class People {
     return doubts;
   }
 
-  /** Refuses namesakes who were taken for one person with no sign that they are. */
+  /**
+   * Refuses namesakes who were taken for one person with no sign that they are. Refuses lists that
+   * part P1 from F1_P1: a variant with both may show a repeated sample.
+   */
   void refuseUnsure(BitSet chosen) throws BadInputException {
     for (Map.Entry<String, Families.Namesakes> unsure : families.unsure().entrySet()) {
       Integer row = rowsByKey.get(unsure.getKey());
       if (row != null && chosen.get(row)) {
         throw unclear(unsure.getValue().one(), unsure.getValue().other(), "");
+      }
+    }
+    for (Doubt doubt : doubts) {
+      boolean joined = !iid(doubt.row()).equals(iid(doubt.other()));
+      if (joined && chosen.get(doubt.row()) != chosen.get(doubt.other())) {
+        throw new BadInputException(
+            "%s and %s may be one person or two, and --keep or --remove leaves out only one of them. If they are one, list both names or neither. If not, give them unlike IIDs."
+                .formatted(sightingOf(doubt.other()), sightingOf(doubt.row())));
       }
     }
   }
