@@ -32,7 +32,7 @@ The tester's burst, on four crowded cores, in one run: 20,000 reads took 44 s wi
 ## Wrong guesses
 
 Turns at first always lapsed. A tester froze a holder under 600 large reads, so that more began each second, until the direct memory was used up. Now a turn lapses only while more work can be borne: while pages are not scarce, or while no call waits for a connection.
-Then 1,000 such reads took at most 119 MiB, with a heap of 256. `TurnsTest` shows it. The same tester saw a lack of memory end the watchdog's thread, which now goes on; that has no test.
+Then 1,000 such reads took at most 215 MiB, with a heap of 256, where 32 at a time took 119. `TurnsTest` shows it. The same tester saw a lack of memory end the watchdog's thread, which now goes on; that has no test.
 
 The first test of the reads' memory passed on the old code too. Platform threads started so slowly that few reads were ever in flight. It needed holders that take 300 ms to answer.
 

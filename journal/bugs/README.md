@@ -425,6 +425,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A swap took blocks from three copies to two](swap-dropped-third-copy.md)
 - [Stand-ins left blocks in one rack, and were replaced during their maintenance](stand-ins-in-one-rack.md)
 - [The leader dismissed a restarted stand-in that had the only copy](restarted-stand-in-dismissed.md)
+- [The new count of copies stalled two repairs and a drain](what-the-gate-broke.md)
 
 ## Failing disks
 
@@ -469,6 +470,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [One machine's power loss hung other machines' writes for five minutes](lost-peers-hold-buffers.md)
 - [A burst of calls hung a client for good](burst-hangs-client.md)
 - [A rack's excuse outlasted its outage, and a large commit hid an outage](outage-verdicts.md)
+- [Two partial cuts stopped all writes](cut-stopped-all-writes.md)
 
 ## Metadata nodes
 
