@@ -10,4 +10,6 @@
 
 **Test.** `CommitterTest`, `NamespaceTest.entriesThatMoveTogetherAllMoveOrNone`.
 
+**What the fix broke.** A second tester found that a data source which saves by `saveAsTextFile` was refused, since it passed for a writer of tables. The writer of RDDs is now told apart. `CommitterTest` shows it with a stand-in.
+
 **Cost.** A logged field in format 8. A dead job's `_pending-ID` stays until somebody removes it.

@@ -23,6 +23,9 @@ final class Callers {
   static final String LISTER =
       "org.apache.hadoop.tools.SimpleCopyListing$FileStatusProcessor.processItem";
 
+  private static final String SPARKS_WRITER_OF_RDDS =
+      "org.apache.spark.internal.io.SparkHadoopWriter";
+
   private Callers() {}
 
   /** Those loops never abort. See journal/bugs/cut-file-saved.md. */
@@ -47,6 +50,7 @@ final class Callers {
   static boolean setUpSparkTable() {
     List<String> methods = methods();
     return methods.stream().anyMatch(method -> method.endsWith(".setupJob"))
+        && methods.stream().noneMatch(method -> method.startsWith(SPARKS_WRITER_OF_RDDS))
         && methods.stream()
             .anyMatch(method -> method.startsWith("org.apache.spark.sql.execution.datasources."));
   }

@@ -95,6 +95,15 @@ class CommitterTest {
     assertThatThrownBy(() -> shared.setupJob(context)).hasMessageContaining("another job");
   }
 
+  @Test
+  void aDataSourceThatSavesAnRddMayUseItOneAtATime() throws IOException {
+    TaskAttemptContext context = context(Cluster.conf(), 0);
+    FileOutputCommitter shared = new FileOutputCommitter(table, context);
+    StandInWriter.setUpAsRdd(shared, context);
+    assertThatThrownBy(() -> StandInWriter.setUpAsRdd(shared, context))
+        .hasMessageContaining("another job");
+  }
+
   private final class Job {
     private final Configuration conf = Cluster.conf();
     private final boolean parquet;
