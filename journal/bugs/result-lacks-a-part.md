@@ -14,3 +14,13 @@ Comparing rows with the summary was rejected, since a query for one region would
 **Test.** `MissingPartTest`.
 
 **Cost.** Each reader also reads the summary.
+
+## The check's own faults
+
+Independent testers (models) found these in the fix.
+
+**It refused a whole result** (`results-refuses-whole-result`). Another job's output lay in the scan's folder, and its parts were counted with the scan's. Now only the scan's own tables go by its summary: the parts at the top if there are any, or else the folders of the phenotypes that it names. The test is `MissingPartTest.anotherJobsPartsAreNotCountedWithTheScans`.
+
+**It passed a table that had lost all its parts** (`results-passes-missing-table`). `results` printed 600 of 900 rows, since only folders with a part were checked. Now each phenotype that the summary names, and the reader wants, must have parts. The test is `MissingPartTest.aTableThatHasLostAllItsPartsIsRefused`.
+
+**A night passed an earlier one without parts**. With no part left, `results` exited 2, which the night takes for a result of another kind. The same rule makes it exit 3, and the same test shows that. A folder that has lost its summary too still gives 2.

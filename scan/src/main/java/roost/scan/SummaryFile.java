@@ -1,5 +1,6 @@
 package roost.scan;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -64,7 +65,11 @@ public final class SummaryFile {
   }
 
   public static boolean describes(String summary, String phenotype) {
-    return HEADING.matcher(summary).results().anyMatch(each -> each.group(1).equals(phenotype));
+    return phenotypes(summary).contains(phenotype);
+  }
+
+  public static List<String> phenotypes(String summary) {
+    return HEADING.matcher(summary).results().map(heading -> heading.group(1)).toList();
   }
 
   static String lineOfLimit(double maxP) {

@@ -39,4 +39,32 @@ class MissingPartTest extends AnalystsTools {
         exits 3 roost cat /ann/two/Z
         """);
   }
+
+  @Test
+  void anotherJobsPartsAreNotCountedWithTheScans() throws Exception {
+    run(
+        """
+        awk 'BEGIN { print "IID Y" } { print $2, NR * 7 % 11 }' c/small/few.fam | roost put - /ann/host.tsv
+        roost scan --input /ann/c/small --pheno /ann/host.tsv --pheno-name Y --reduces 3 --output /ann/host
+        roost results /ann/host >alone.tsv
+        roost cat /ann/host | roost put - /ann/host/top/part-00000
+        roost results /ann/host | cmp - alone.tsv
+        roost results /ann/host/top >top.tsv
+        """);
+  }
+
+  @Test
+  void aTableThatHasLostAllItsPartsIsRefused() throws Exception {
+    String script =
+        """
+        awk 'BEGIN { print "IID Y Z" } { print $2, NR * 7 % 11, NR % 5 }' c/small/few.fam | roost put - /ann/gone.tsv
+        roost scan --input /ann/c/small --pheno /ann/gone.tsv --pheno-name Y,Z --reduces 1 --output /ann/gone >&2
+        roost rm /ann/gone/Z/part-00000 >&2
+        exits 3 roost results /ann/gone >rows.tsv && cat err
+        roost results /ann/gone --pheno-name Y >rows.tsv
+        roost rm /ann/gone/Y/part-00000 >&2
+        exits 3 roost results /ann/gone --loci && cat err
+        """;
+    assertThat(run(script)).contains("lacks all parts of Z.", "lacks all parts of Y.");
+  }
 }

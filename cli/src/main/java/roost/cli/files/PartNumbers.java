@@ -50,9 +50,13 @@ final class PartNumbers {
       throws RoostException {
     Optional<String> lack = missing(files, summary);
     if (lack.isPresent()) {
-      throw new RoostException(
-          ErrorCode.NOT_FOUND,
-          lack.get() + " Finish its copy, bring them back with `roost restore`, or scan again.");
+      throw refusal(lack.get());
     }
+  }
+
+  static RoostException refusal(String lack) {
+    return new RoostException(
+        ErrorCode.NOT_FOUND,
+        lack + " Finish its copy, bring them back with `roost restore`, or scan again.");
   }
 }

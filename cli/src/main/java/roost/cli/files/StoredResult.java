@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,17 +89,50 @@ public final class StoredResult {
       RoostClient client, String top, List<ListedFile> files, List<String> named, Place start)
       throws IOException {
     Optional<String> summary = summaryOf(client, top, files);
-    PartNumbers.requireAll(files, summary);
+    if (files.stream().anyMatch(file -> file.path().equals(top))) {
+      throw new RoostException(
+          ErrorCode.INVALID, top + " is a file. Name the folder that holds all of the parts.");
+    }
+    requireWhole(top, files, named, summary);
     return new Summarised(rowsOf(top, files, named, start), summary);
+  }
+
+  /** Another job's output may lie in a scan's, so only the scan's tables go by its summary. */
+  private static void requireWhole(
+      String top, List<ListedFile> files, List<String> named, Optional<String> summary)
+      throws RoostException {
+    String summaryPath = RoostPaths.child(top, SummaryFile.NAME);
+    List<ListedFile> parts =
+        files.stream().filter(file -> !file.path().equals(summaryPath)).toList();
+    boolean hasSummary = parts.size() < files.size();
+    List<String> scanned = summary.map(SummaryFile::phenotypes).orElse(List.of());
+    List<ListedFile> own =
+        parts.stream().filter(part -> RoostPaths.parent(part.path()).equals(top)).toList();
+    if (!own.isEmpty()) {
+      PartNumbers.requireAll(
+          own, summary.filter(_ -> hasSummary || scanned.contains(phenotypeIn(top))));
+    } else if (hasSummary && !scanned.isEmpty()) {
+      Map<String, List<ListedFile>> tables =
+          parts.stream()
+              .collect(Collectors.groupingBy(part -> phenotypeIn(RoostPaths.parent(part.path()))));
+      Set<String> wanted = Set.copyOf(named.isEmpty() ? scanned : named);
+      List<ListedFile> ofTheScan = new ArrayList<>();
+      for (String phenotype : scanned.stream().filter(wanted::contains).toList()) {
+        List<ListedFile> table = tables.get(phenotype);
+        if (table == null) {
+          throw PartNumbers.refusal("%s lacks all parts of %s.".formatted(top, phenotype));
+        }
+        ofTheScan.addAll(table);
+      }
+      PartNumbers.requireAll(ofTheScan, summary);
+    } else {
+      PartNumbers.requireAll(parts, Optional.empty());
+    }
   }
 
   private static ScanResult rowsOf(
       String top, List<ListedFile> files, List<String> named, Place start) throws IOException {
     String summary = top + "/" + SummaryFile.NAME;
-    if (files.stream().anyMatch(file -> file.path().equals(top))) {
-      throw new RoostException(
-          ErrorCode.INVALID, top + " is a file. Name the folder that holds all of the parts.");
-    }
     Map<String, List<StoredFile>> partsByFolder =
         files.stream()
             .filter(file -> !file.path().equals(summary))
