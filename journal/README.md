@@ -268,6 +268,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [The review of `0058348`](review-follow-up.md) | What became of each finding | A record |
 | [Promises restored](promises-restored.md) | What a shorter manual had dropped | A record |
 | [Limits of imports, S3 and the trash that stay](limits-of-the-doors.md) | What was weighed, and not built | Stands |
+| [The testers of the first fixes in format 8](testers-of-format-8.md) | What they left open, with causes | A record |
 
 ## Measurements
 

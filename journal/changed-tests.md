@@ -556,3 +556,29 @@ To find others of its kind, the tests of jobs on real clusters ran once with a s
 | `GeneKitsTest` | The known bug of pooled kits must now pass for a linear trait, in more designs. It stays one for a disease |
 
 Two models that wrote none of these read them, but for the last form of `GeneKitsTest`, and one read the mends above. They found `EachTest` slightly looser, and the rest as strict or stricter. `RaceSearchTest` and `PanelSearchTest` went with the notaries, in 5a269d87.
+
+## With format 8
+
+Each reader was a model that had written none of these, and read them without running them.
+
+| Test | Change | The reader's verdict |
+|---|---|---|
+| `RelocationTest` | It let a former member delete a block that had one copy. It now demands that the block is kept | Stricter |
+| `BackupTest`, two cases | They waited for a second resume, and now demand that the file is read without one | **Looser:** one no longer demands that the late workers become the holders |
+| `MetaNodeTest`, `meta.TestCluster` | Fake workers keep reporting, and stand-ins fetch by the real manifest | As strict |
+| The simulation | More faults and one more check, so its seeds give other runs | Only skimmed |
+| The fault runner's audit | `locate` names stand-ins, so it also waits for them to leave | Not read |
+| `RotationsTest`, `PurgeMarksTest`, `TurnoverTest`, `MadeUpCluster` | They follow the fixes, or demanded the bug | As strict or stricter |
+| `ReuseTest.nothingStaysOfAnInputThatIsPurgedWhole` | It raced with earlier tests' mirrors, and now looks only at its own shuffle | **Slightly looser:** a copy under a new folder's name would pass |
+| `BucketImportTest`, `S3WritesTest`, `MadeUpBucket` | The first demanded that a broken link turn `--delete` off, and the second's known bug passes | As strict, but one file's bytes are no longer compared |
+| `ChangedTableTest`, `NewSamplesTest`, `ScanCheckerTest`, `CodingsTest` | They follow a longer file of weights, a computed range of P, and the sex on X | As strict or stricter |
+| `GeneKitsTest.soAreThoseWithPredictions`, `CohortSpellingsTest` | The first no longer has predictions that SITE explains. The second compares a gene's statistics with plain files of the same batches | **Slightly looser,** with reason |
+| `AccuracySweepTest` | It passes over rows in small levels, which the plain formulas no longer give | **Looser:** it skips from a shortfall of 1%, and the product changes rows only from 2% |
+| `Reduction` | Its oracles hold the kernels without the conditional step | **Looser:** `SmallLevelsTest` covers that step only on plain designs |
+| The specification's check `genes`, in a copy | A disease's SKAT is held to a tail that the check draws | **Looser:** 2% of the rows with gaps may miss by a deviate, and SKAT beyond 1e-8 is only bounded |
+| `TableChoicesTest`, `ListedSamplesTest`, `BgenTest`, `LociTest` | They demand refusals where they demanded warnings | As strict or stricter |
+| `AttemptTest`, `FileRulesTest` | New signatures, and the summary's last line | As strict |
+| `LauncherTest` | A new signature | **Slightly looser:** one assertion no longer shows that the run was not cut short |
+| `FileCommandsTest.catGivesOneResult…` | Its parts began at 10, so `cat` now rightly warned of a gap. They begin at 0 | Not read |
+| `ModuleStructureTest` | `LeaderSearch`, which was cut out of `MetaClient`, is in its layer | Not read |
+| `LoggedFieldsTest`, `StoredClusterTest`, `LocalDraftTest` | They gain format 7, and a disk without hard links | Not read |

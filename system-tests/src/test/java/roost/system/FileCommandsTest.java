@@ -41,8 +41,8 @@ class FileCommandsTest {
   void catGivesOneResultWhileAnotherIsMovedIntoPlace() throws Exception {
     for (String night : new String[] {"a", "b"}) {
       Path result = Files.createDirectory(work.resolve(night));
-      for (int part = 10; part < 50; part++) {
-        Files.writeString(result.resolve("part-000" + part), night.repeat(100_000));
+      for (int part = 0; part < 40; part++) {
+        Files.writeString(result.resolve("part-%05d".formatted(part)), night.repeat(100_000));
       }
       cluster.ok("put", result, "/" + night);
     }
