@@ -27,7 +27,13 @@ Only the last was built. The others were weighed on paper.
 
 ## Measured
 
-The tester's burst, on four crowded cores, in one run: 20,000 reads took 44 s with 1,423 connections at 256 at a time, and 31 s with 443 all at once.
+The testers' scripts, in one run each, with cores of their own:
+
+| | |
+|---|---|
+| 100,000 small reads, on two cores | 48 s and 776 connections all at once. 85 s and 1,717 at 256 at a time, which ran first, on a colder cluster |
+| The leader's death under 1,000 calls a second, on one core | No call failed, the longest took 10 s, and the backlog was gone within 15 s |
+| 7,500 idle clients | Others' commands took 2 to 5 s |
 
 ## Wrong guesses
 

@@ -383,6 +383,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [pyarrow and rclone failed at ordinary work](s3-refuses-ordinary-use.md)
 - [Spark's appends doubled or lost rows](spark-jobs-share-pending-files.md)
 - [`distcp -update` kept a changed file that ends with its own CRC32C](distcp-trusts-a-crc.md)
+- [A large Hadoop write to a taken name failed with Roost's own exception](hadoop-write-error-untyped.md)
 
 ## Repair and draining
 

@@ -1,6 +1,7 @@
 package roost.hadoop;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem.Statistics;
@@ -16,11 +17,43 @@ final class SavingStream extends FSDataOutputStream {
   private record Aborted(boolean alreadyClosed, @Nullable IOException anyCleanupException)
       implements AbortableResult {}
 
+  /** A large file hears that its name is taken at a write, and a small one at its close. */
+  private static final class WithHadoopsErrors extends OutputStream {
+    private final RoostOutputStream file;
+
+    WithHadoopsErrors(RoostOutputStream file) {
+      this.file = file;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      try {
+        file.write(bytes, offset, length);
+      } catch (RoostException e) {
+        throw Errors.typed(e);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      try {
+        file.close();
+      } catch (RoostException e) {
+        throw Errors.typed(e);
+      }
+    }
+  }
+
   private final RoostOutputStream file;
   private final AtomicBoolean ended = new AtomicBoolean();
 
   SavingStream(RoostOutputStream file, Statistics statistics) {
-    super(file, statistics);
+    super(new WithHadoopsErrors(file), statistics);
     this.file = file;
   }
 
@@ -30,11 +63,7 @@ final class SavingStream extends FSDataOutputStream {
     if (Callers.cleanUpFailedCopy()) {
       file.abort();
     }
-    try {
-      super.close();
-    } catch (RoostException e) {
-      throw Errors.typed(e);
-    }
+    super.close();
   }
 
   @Override

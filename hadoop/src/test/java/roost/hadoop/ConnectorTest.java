@@ -109,6 +109,16 @@ class ConnectorTest {
   }
 
   @Test
+  void aLargeLoserHearsTheSameFromItsWrite() throws IOException {
+    FSDataOutputStream late = fs.create(file, false);
+    write(fs, file, SMALL);
+
+    assertThatThrownBy(() -> late.write(LARGE)).isInstanceOf(FileAlreadyExistsException.class);
+    late.abort();
+    assertHolds(file, SMALL);
+  }
+
+  @Test
   void withTheSettingTheOldFileLastsUntilTheCloseAndGoesToTheTrash() throws IOException {
     write(fs, file, SMALL);
     try (FSDataOutputStream out = with("fs.roost.overwrite", "true").create(file, true)) {
