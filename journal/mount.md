@@ -14,7 +14,7 @@ So Roost calls libfuse's low-level interface through the JDK's foreign functions
 | Revocation of a file that is open and cached | The kernel asks for attributes once a second before it serves a read. The mount then reads one byte from a worker, which checks the right |
 | Memory for inodes | The least recently used are dropped, and the kernel gets ESTALE and looks again. Counting the kernel's look-ups would let it decide the bound |
 | Sequential or random | A read joins the cursor that it continues. After 2 MiB straight on, the cursor reads ahead |
-| A killed process | libfuse's `auto_unmount` |
+| A killed process | A shell that outlives it unmounts the folder. libfuse's `auto_unmount` [has a race](bugs/killed-mount-stays.md) |
 
 ## Measurements
 

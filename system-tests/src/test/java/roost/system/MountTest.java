@@ -202,4 +202,18 @@ class MountTest extends AnalystsTools {
                     """))
         .isEqualTo("0\n");
   }
+
+  @Test
+  void aMountThatIsSlowToDieIsRemovedToo() throws Exception {
+    String said =
+        run(
+            MOUNT
+                + """
+                start slow ann
+                python3 "$(dirname "$digest")/slow_death.py" $(cat slow.pid) || kill $(cat slow.pid)
+                await eval '! grep -q " $PWD/slow " /proc/mounts'
+                """);
+    assumeThat(said).doesNotContain("may not borrow");
+    assertThat(said).isEqualTo("killed\n");
+  }
 }

@@ -30,14 +30,16 @@ import java.util.function.Consumer;
  */
 public final class FuseSession {
   private static final Path DEVICE = Path.of("/dev/fuse");
-  private static final String OPTIONS = "ro,fsname=roost,subtype=roost,auto_unmount";
+  private static final String OPTIONS = "ro,fsname=roost,subtype=roost";
   private static final int OPERATIONS = 42;
 
   private final long session;
+  private final Runnable afterUnmount;
   private final AtomicBoolean unmounted = new AtomicBoolean();
 
-  private FuseSession(long session) {
+  private FuseSession(long session, Runnable afterUnmount) {
     this.session = session;
+    this.afterUnmount = afterUnmount;
   }
 
   /**
@@ -55,7 +57,9 @@ public final class FuseSession {
               : "This machine has no /dev/fuse. Install the package fuse3, and run `sudo modprobe fuse`. A container must be given the device.");
     }
     Operations operations = new Operations(tree, Structs.Owner.ofThisProcess(), failures);
-    FuseSession mounted = start(operations, List.of("roost", "-o", OPTIONS), folder.toString());
+    DeadMountWatch watch = new DeadMountWatch(folder);
+    long session = start(operations, List.of("roost", "-o", OPTIONS), folder.toString());
+    FuseSession mounted = new FuseSession(session, watch::cancel);
     Thread.ofPlatform().daemon().name("mount-pages").start(() -> mounted.sweep(operations.pages()));
     return mounted;
   }
@@ -73,10 +77,10 @@ public final class FuseSession {
       throws IOException {
     Libfuse.require();
     Operations operations = new Operations(tree, Structs.Owner.ROOT, failures);
-    return start(operations, List.of("roost"), "/dev/fd/" + descriptor);
+    return new FuseSession(start(operations, List.of("roost"), "/dev/fd/" + descriptor), () -> {});
   }
 
-  private static FuseSession start(Operations operations, List<String> arguments, String place)
+  private static long start(Operations operations, List<String> arguments, String place)
       throws IOException {
     Arena arena = Arena.global();
     MemorySegment callbacks = arena.allocate(ADDRESS, OPERATIONS);
@@ -96,7 +100,7 @@ public final class FuseSession {
           "Cannot mount on %s. It must be a folder that you may write, and the package fuse3 must be installed."
               .formatted(place));
     }
-    return new FuseSession(session);
+    return session;
   }
 
   private static MemorySegment callback(Operations operations, Operations.Kind kind) {
@@ -128,6 +132,7 @@ public final class FuseSession {
   public void unmount() {
     if (!unmounted.getAndSet(true)) {
       SESSION_UNMOUNT.call(session);
+      afterUnmount.run();
     }
   }
 }
