@@ -17,6 +17,7 @@ import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
 import roost.api.Bytes;
 import roost.api.TaskContext;
+import roost.cohort.People;
 import roost.scan.genotype.GenotypeEncoder;
 import roost.scan.genotype.Genotypes;
 import roost.scan.genotype.Units;
@@ -67,14 +68,18 @@ final class RowBench {
 
   static final Trait TRAIT = Trait.valueOf(System.getProperty("trait", "NORMAL"));
 
-  /** The covariates: as in the generator's phenome, with one far value, or with 400 levels too.
-   * The last has 12 of them, and an indicator for each of 29 small batches.
-   */
+  /** The covariates, of which there are 20 unless it says otherwise. */
   enum Design {
+    /** Sex, and normal ones. */
     PLAIN,
+    /** With one far value. */
     OUTLIER,
+    /** With 400 levels too. */
     LEVELS,
-    BATCHES
+    /** 12 plain ones, and an indicator for each of 29 small batches. */
+    BATCHES,
+    /** The generator's {@link People}, who also shape the phenotypes, alleles and missing calls. */
+    REAL
   }
 
   /** The variants. All but the first have 20 copies or more. */
@@ -116,13 +121,17 @@ final class RowBench {
   final boolean[] isMale = new boolean[SAMPLES];
   final Map<String, CRC32> digests = new TreeMap<>();
 
+  final People people = new People(Long.getLong("seed", 1));
+
+  Design design;
+  List<People.ByAncestry> shifts;
   double chosenFrequency;
   double ratio;
 
   void main(String[] args) throws IOException {
     Path folder = Files.createDirectories(Path.of(args[0]));
-    Design design = Design.valueOf(args[1].toUpperCase(Locale.ROOT));
-    Table table = table(folder, design, Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+    design = Design.valueOf(args[1].toUpperCase(Locale.ROOT));
+    Table table = table(folder, Integer.parseInt(args[2]), Integer.parseInt(args[3]));
     List<int[]> lists =
         IntStream.range(0, SAMPLES / FILE)
             .mapToObj(file -> IntStream.range(file * FILE, (file + 1) * FILE).toArray())
@@ -170,7 +179,8 @@ final class RowBench {
     System.out.printf("; digest %x; %s%n", digest, counts);
   }
 
-  Table table(Path folder, Design design, int diseases, int linear) throws IOException {
+  Table table(Path folder, int diseases, int linear) throws IOException {
+    shifts = IntStream.range(0, diseases + linear).mapToObj(people::shifts).toList();
     List<String> phenotypes = Stream.concat(names("CASE", diseases), names("Y", linear)).toList();
     List<String> levels = design == Design.LEVELS ? List.of("PLATE") : List.of();
     List<String> covariates =
@@ -179,7 +189,7 @@ final class RowBench {
     try (Writer out = Files.newBufferedWriter(file)) {
       out.write("IID\t%s\t%s\n".formatted(String.join("\t", covariates), String.join("\t", phenotypes)));
       for (int sample = 0; sample < SAMPLES; sample++) {
-        out.append(line(design, sample, diseases, linear));
+        out.append(line(sample, diseases, linear));
       }
     }
     TableOptions options =
@@ -200,13 +210,14 @@ final class RowBench {
     return table;
   }
 
-  StringBuilder line(Design design, int sample, int diseases, int linear) {
+  StringBuilder line(int sample, int diseases, int linear) {
     StringBuilder line = new StringBuilder("S").append(sample);
-    isMale[sample] = random.nextBoolean();
+    boolean real = design == Design.REAL;
+    isMale[sample] = real ? people.covariate(sample, People.SEX) > 0 : random.nextBoolean();
     double risk = 0;
     for (int j = 1; j <= (design == Design.BATCHES ? 12 : COVARIATES); j++) {
-      double value = j != 2 ? random.nextGaussian() : isMale[sample] ? 1 : -1;
-      risk += value / j;
+      double value = real ? people.covariate(sample, j) : j != 2 ? random.nextGaussian() : isMale[sample] ? 1 : -1;
+      risk += real ? value * People.effect(j) : value / j;
       isMinority[sample] |= j == 3 && value > 1;
       boolean far = design == Design.OUTLIER && sample == BATCH && j == COVARIATES;
       line.append('\t').append(Math.round(1000 * (far ? 1000 : value)));
@@ -221,13 +232,16 @@ final class RowBench {
     double odds = CASES * Math.exp(risk / 2 - 0.2);
     for (int i = 0; i < diseases; i++) {
       double own = odds * 0.43 * Math.exp(-0.268 * ((10 + 13 * i) % 21));
+      own *= real ? Math.exp(shifts.get(i).of(sample) + people.ofPatient(i, sample)) : 1;
       boolean isCase = random.nextDouble() < own / (1 + own);
       isFirstCase[sample] |= i == 0 && isCase;
       boolean lacks = random.nextDouble() < 0.03 || (i % 10 == 9 && isMale[sample]);
       line.append(lacks ? "\tNA" : isCase ? "\t2" : "\t1");
     }
     for (int i = 0; i < linear; i++) {
-      long value = Math.round(1000 * (100 + trait(risk, random.nextGaussian())));
+      double noise = random.nextGaussian();
+      double measured = real ? People.measured(i, risk + shifts.get(diseases + i).of(sample), noise) : trait(risk, noise);
+      long value = Math.round(1000 * (100 + measured));
       line.append('\t').append(random.nextDouble() < 0.03 ? "NA" : value);
     }
     return line.append('\n');
@@ -276,12 +290,16 @@ final class RowBench {
     int first = clinic ? own.nextInt(SAMPLES / BATCH - 1) * BATCH : 0;
     byte[] copies = new byte[clinic ? 2 * BATCH : SAMPLES];
     double frequency = chosenFrequency > 0 ? chosenFrequency : frequency(calling, number);
+    People.ByAncestry among = design == Design.REAL ? people.frequencies(frequency, own) : null;
+    double highest = among == null ? 0 : among.highest();
     for (long left = Math.round(frequency * 2 * copies.length); left > 0; ) {
       int sample = own.nextInt(copies.length);
       if (ratio > 1 && !isFirstCase[first + sample] && own.nextDouble(ratio) > 1) {
         continue;
       }
-      if (calling.isJoint() && frequency >= 0.001 && !isMinority[sample] && own.nextInt(5) < 2) {
+      if (among != null
+          ? own.nextDouble(highest) > among.of(first + sample)
+          : calling.isJoint() && frequency >= 0.001 && !isMinority[sample] && own.nextInt(5) < 2) {
         continue;
       }
       int gained = own.nextInt(2) >= copies[sample] ? 1 : 0;
@@ -289,6 +307,7 @@ final class RowBench {
       left -= gained;
     }
     double ofCases = calling == Calling.STATUS ? own.nextDouble(0.7) : 0;
+    double ofPatients = design == Design.REAL ? People.failedPatients(own) : 0;
     List<Piece> pieces = new ArrayList<>();
     Genotypes genotypes = new Genotypes();
     GenotypeEncoder encoder = new GenotypeEncoder();
@@ -303,7 +322,7 @@ final class RowBench {
           if (calling == Calling.SPARSE || calling == Calling.IMPUTED) {
             blur(genotypes.useDosages(), column, calls, frequency, own);
           } else {
-            fill(genotypes, calling, start + column, calls, ofCases, own);
+            fill(genotypes, calling, start + column, calls, ofCases, ofPatients, own);
           }
           listed = true;
         } else {
@@ -331,7 +350,7 @@ final class RowBench {
   }
 
   void fill(
-      Genotypes into, Calling calling, int first, byte[] calls, double ofCases, SplittableRandom own) {
+      Genotypes into, Calling calling, int first, byte[] calls, double ofCases, double ofPatients, SplittableRandom own) {
     int column = first % FILE;
     if (calling == Calling.DOSAGES || calling == Calling.VAGUE) {
       char[] units = into.useDosages();
@@ -347,6 +366,7 @@ final class RowBench {
       }
       if ((calling == Calling.Y && !isMale[first + i])
           || (calling == Calling.HALF && own.nextBoolean())
+          || (ofPatients > 0 && people.isPatient(first + i) && own.nextDouble() < ofPatients)
           || (ofCases > 0 && isFirstCase[first + i] && own.nextDouble() < ofCases)) {
         into.takeAsMissing(column + i);
       }

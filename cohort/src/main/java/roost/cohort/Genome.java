@@ -2,13 +2,16 @@ package roost.cohort;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every site and call of a cohort, as a function of the seed, so that none has to be kept.
  *
  * @param samples those of the first night
+ * @param people null if all are alike
  */
-record Genome(long seed, int variants, int samples, Kind kind) {
+record Genome(long seed, int variants, int samples, Kind kind, @Nullable People people) {
   static final byte MISSING = 3;
 
   private static final int CONTIGS = 22;
@@ -22,6 +25,8 @@ record Genome(long seed, int variants, int samples, Kind kind) {
   private static final int SITE_STREAM = -1;
   private static final int CARRIER_STREAM = -2;
   private static final int PARENT_STREAM = -3;
+  private static final int ANCESTRY_STREAM = -4;
+  private static final int FAILURE_STREAM = -5;
   private static final int SIBLINGS = 4;
 
   /** A variant. They are numbered in the order of a scan's output. */
@@ -118,15 +123,36 @@ record Genome(long seed, int variants, int samples, Kind kind) {
     Arrays.fill(calls, (byte) 0);
     if (kind.linked() && site.frequency() >= Spectrum.COMMON) {
       double draw = random(variant, PARENT_STREAM).nextDouble();
-      linkage().fill(variant, site.frequency(), draw, batch, random, calls);
+      People.ByAncestry among = frequencies(variant, site);
+      IntToDoubleFunction frequency = among == null ? _ -> site.frequency() : among::of;
+      linkage().fill(variant, frequency, draw, batch, random, calls);
     } else if (!addCarriers(variant, site, batch, random, calls)
         && listsOnlyItsOwnSites(kind, batch)) {
       return false;
     }
     if (kind.missingCalls() > 0) {
       dropCalls(random, calls);
+      dropPatients(variant, batch, random, calls);
     }
     return true;
+  }
+
+  private People.@Nullable ByAncestry frequencies(int variant, Site site) {
+    return people == null
+        ? null
+        : people.frequencies(site.frequency(), random(variant, ANCESTRY_STREAM));
+  }
+
+  private void dropPatients(int variant, Batch batch, SplittableRandom random, byte[] calls) {
+    if (people == null) {
+      return;
+    }
+    double failed = People.failedPatients(random(variant, FAILURE_STREAM));
+    for (int i = 0; failed > 0 && i < calls.length; i++) {
+      if (people.isPatient(batch.firstSample() + i) && random.nextDouble() < failed) {
+        calls[i] = MISSING;
+      }
+    }
   }
 
   private void dropCalls(SplittableRandom random, byte[] calls) {
@@ -176,10 +202,15 @@ record Genome(long seed, int variants, int samples, Kind kind) {
       }
       return any;
     }
-    double logRef = StrictMath.log1p(-site.frequency());
+    People.ByAncestry among = frequencies(variant, site);
+    double highest = among == null ? site.frequency() : among.highest();
+    double logRef = StrictMath.log1p(-highest);
     for (long i = gap(random, logRef); i < 2L * calls.length; i += 1 + gap(random, logRef)) {
-      calls[(int) (i / 2)]++;
-      any = true;
+      int column = (int) (i / 2);
+      if (among == null || random.nextDouble(highest) < among.of(batch.firstSample() + column)) {
+        calls[column]++;
+        any = true;
+      }
     }
     return any;
   }

@@ -1,6 +1,7 @@
 package roost.cohort;
 
 import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * A slice of a biobank's genome: two contigs, cut into blocks whose common variants are linked.
@@ -65,20 +66,21 @@ record Linkage(long seed, int variants) {
   /**
    * Fills in a batch's copies of a common variant's ALT.
    *
+   * @param frequency in each sample's ancestry
    * @param draw from 0 to 1, and the same for all batches
    */
   void fill(
       int variant,
-      double frequency,
+      IntToDoubleFunction frequency,
       double draw,
       Batch batch,
       SplittableRandom random,
       byte[] calls) {
     int block = blockOf(variant);
-    int end = onLine(frequency);
     int recombined = onLine(MOST_RECOMBINED * draw);
     for (int i = 0; i < calls.length; i++) {
       long places = ancestry(block, batch.firstSample() + i);
+      int end = onLine(frequency.applyAsDouble(batch.firstSample() + i));
       long draws = random.nextLong();
       int copies = 0;
       for (int side = 0; side < 2; side++) {

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.apache.commons.math3.analysis.solvers.BrentSolver;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a cohort's table. Each phenotype is made of noise, the covariates, and three variants or
@@ -35,13 +36,14 @@ final class Phenotypes {
   // Far from -9, which a table may use for "missing".
   private static final double MEAN = 170;
 
-  /** In a phenome, this covariate has two values. */
-  private static final int SEX = 2;
-
   private final Recipe recipe;
   private final Traits traits;
   private final int covariates;
   private final Signals signals;
+  private final @Nullable People people;
+
+  /** For the diseases and then the linear phenotypes. Empty without people. */
+  private final List<People.ByAncestry> shifts;
 
   /** For each sample: the linear phenotypes' mean, and each disease's chance. */
   private final double[] means;
@@ -53,6 +55,11 @@ final class Phenotypes {
     traits = recipe.shape().traits();
     covariates = recipe.shape().kind().covariates;
     signals = new Signals(recipe);
+    people = recipe.people();
+    shifts =
+        people == null
+            ? List.of()
+            : IntStream.range(0, traits.names().size()).mapToObj(people::shifts).toList();
     double[] genetic = geneticEffects(recipe);
     double[] polygenic = polygenicEffects(recipe);
     Arrays.parallelSetAll(polygenic, sample -> polygenic[sample] + signals.polygenic(sample));
@@ -64,7 +71,8 @@ final class Phenotypes {
     for (int sample = 0; sample < means.length; sample++) {
       double fromCovariates = 0;
       for (int i = 1; i <= covariates; i++) {
-        fromCovariates += deviation(sample, i) / i;
+        fromCovariates +=
+            people == null ? deviation(sample, i) / i : deviation(sample, i) * People.effect(i);
       }
       means[sample] = MEAN + genetic[sample] + fromCovariates + polygenic[sample];
       logOdds[sample] = oddsPerEffect * genetic[sample] + fromCovariates / 2 + polygenic[sample];
@@ -113,14 +121,14 @@ final class Phenotypes {
         if (linear.nextDouble() < traits.missing()) {
           text.append("\tNA");
         } else {
-          appendCell(text, means[sample] + signals.ofLinear(i, sample) + linear.nextGaussian());
+          appendCell(text, measured(i, sample, linear.nextGaussian()));
         }
       }
       SplittableRandom cases = random(sample, -2);
       for (int i = 0; i < traits.caseControl(); i++) {
         boolean missing =
             cases.nextDouble() < traits.missing()
-                || (traits.isOfOneSex(i) && deviation(sample, SEX) < 0);
+                || (traits.isOfOneSex(i) && deviation(sample, People.SEX) < 0);
         text.append(missing ? "\tNA" : cases.nextDouble() < risk(i, sample) ? "\t2" : "\t1");
       }
       for (int i = 1; i <= covariates; i++) {
@@ -131,15 +139,30 @@ final class Phenotypes {
     return ByteBuffer.wrap(text.toString().getBytes(US_ASCII));
   }
 
+  private double measured(int phenotype, int sample, double noise) {
+    double mean = means[sample] + signals.ofLinear(phenotype, sample);
+    if (people == null) {
+      return mean + noise;
+    }
+    double shift = shifts.get(traits.caseControl() + phenotype).of(sample);
+    return MEAN + People.measured(phenotype, mean - MEAN + shift, noise);
+  }
+
   private double risk(int disease, int sample) {
     double risk = risks[disease][sample];
     double logOdds = signals.ofDisease(disease, sample);
+    if (people != null) {
+      logOdds += shifts.get(disease).of(sample) + people.ofPatient(disease, sample);
+    }
     return logOdds == 0 ? risk : risk / (risk + (1 - risk) * StrictMath.exp(-logOdds));
   }
 
   private double deviation(int sample, int covariate) {
+    if (people != null) {
+      return people.covariate(sample, covariate);
+    }
     double normal = random(sample, covariate).nextGaussian();
-    return traits.phenome() && covariate == SEX ? Math.signum(normal) : normal;
+    return traits.phenome() && covariate == People.SEX ? Math.signum(normal) : normal;
   }
 
   private SplittableRandom random(int sample, int stream) {

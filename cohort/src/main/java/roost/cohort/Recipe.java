@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a cohort was made from, kept beside it so that its calls can be made again.
@@ -38,7 +39,11 @@ public record Recipe(Shape shape, long seed, int night, int variants) {
   }
 
   Genome genome() {
-    return new Genome(seed, variants, shape.samples(), shape.kind());
+    return new Genome(seed, variants, shape.samples(), shape.kind(), people());
+  }
+
+  @Nullable People people() {
+    return shape.traits().diverse() ? new People(seed) : null;
   }
 
   Night batches() {
@@ -62,7 +67,8 @@ public record Recipe(Shape shape, long seed, int night, int variants) {
             "pheno-missing=" + traits.missing(),
             "case-rate=" + traits.caseRate(),
             "phenome=" + traits.phenome(),
-            "hits=" + traits.hits()));
+            "hits=" + traits.hits(),
+            "diverse=" + traits.diverse()));
   }
 
   static Recipe load(Path cohort) throws IOException {
@@ -77,7 +83,8 @@ public record Recipe(Shape shape, long seed, int night, int variants) {
             Double.parseDouble(saved.getProperty("pheno-missing", "0.02")),
             Double.parseDouble(saved.getProperty("case-rate", "0.01")),
             Boolean.parseBoolean(saved.getProperty("phenome")),
-            Hits.valueOf(saved.getProperty("hits", Hits.CROWDED.name())));
+            Hits.valueOf(saved.getProperty("hits", Hits.CROWDED.name())),
+            Boolean.parseBoolean(saved.getProperty("diverse")));
     Shape shape =
         new Shape(
             saved.getProperty("shape", ""),

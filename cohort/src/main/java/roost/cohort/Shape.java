@@ -16,6 +16,9 @@ public record Shape(String name, long bytes, int files, int samples, Traits trai
     if (bytes < 1 || files < 1 || samples < 10) {
       throw new IllegalArgumentException("A cohort needs some bytes, a file and 10 samples");
     }
+    if (traits.diverse() && !Kind.named(name).linked()) {
+      throw new IllegalArgumentException("Only the shapes biobank and imputed can be diverse");
+    }
   }
 
   public static Shape named(String name) {

@@ -10,10 +10,17 @@ import java.util.stream.Stream;
  * @param missing the share of samples that each one lacks
  * @param phenome whether the diseases have many case rates, and some are of one sex
  * @param hits counts only in cohorts with linkage
+ * @param diverse whether a cohort with linkage is made of {@link People}, or is all alike
  */
 public record Traits(
-    int linear, int caseControl, double missing, double caseRate, boolean phenome, Hits hits) {
-  public static final Traits ONE = new Traits(1, 0, 0.03, 0.01, false, Hits.CROWDED);
+    int linear,
+    int caseControl,
+    double missing,
+    double caseRate,
+    boolean phenome,
+    Hits hits,
+    boolean diverse) {
+  public static final Traits ONE = new Traits(1, 0, 0.03, 0.01, false, Hits.CROWDED, false);
 
   private static final String CASE = "CASE";
 

@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.commons.math3.stat.correlation.PearsonsCorrelation;
+import org.apache.commons.math3.stat.descriptive.moment.Kurtosis;
+import org.apache.commons.math3.stat.descriptive.moment.Skewness;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -75,6 +77,42 @@ class BiobankTest {
     assertThat(blocksOfHits(Hits.NONE)).isEmpty();
   }
 
+  @Test
+  void diversePeopleDifferInAllelesAndTheirCallsAreMissingByStatus() throws IOException {
+    Traits traits = new Traits(3, 8, 0, 0.02, false, Hits.NONE, true);
+    Recipe recipe =
+        Recipe.of(Shape.of("biobank", 1_000_000L, null, 20_000, traits), 5, 1).withVariants(2_000);
+    CohortWriter.writeTable(recipe, dir);
+    Table table = Table.read(dir, recipe, List.of("CASE1", "PHENO1", "PHENO3"));
+    double[] cases = table.phenotypes()[0];
+    double[] component = Arrays.stream(table.design()).mapToDouble(row -> row[3]).toArray();
+    List<double[]> common =
+        IntStream.range(0, 2_000)
+            .filter(variant -> recipe.genome().site(variant).frequency() >= 0.01)
+            .mapToObj(variant -> recipe.genome().values(variant, recipe.batches()))
+            .toList();
+    double[] ofMissing =
+        common.stream()
+            .mapToDouble(
+                calls -> z(Arrays.stream(calls).map(g -> Double.isNaN(g) ? 1 : 0).toArray(), cases))
+            .toArray();
+    double[] ofAncestry =
+        common.stream()
+            .mapToDouble(
+                calls ->
+                    Math.abs(
+                        z(
+                            Arrays.stream(calls).map(g -> Double.isNaN(g) ? 0 : g).toArray(),
+                            component)))
+            .toArray();
+
+    assertThat(new Kurtosis().evaluate(component)).isGreaterThan(5);
+    assertThat(shareFrom(ofAncestry, HIT)).isGreaterThan(0.25);
+    assertThat(shareFrom(ofMissing, HIT)).isBetween(0.01, 0.3);
+    assertThat(new Skewness().evaluate(table.phenotypes()[1])).isCloseTo(0, within(0.1));
+    assertThat(new Skewness().evaluate(table.phenotypes()[2])).isGreaterThan(0.3);
+  }
+
   private static boolean isCrowded(int block) {
     return block == Linkage.CROWDED || block == Linkage.CROWDED + 1;
   }
@@ -103,7 +141,7 @@ class BiobankTest {
   }
 
   private static Recipe recipe(String shape, int samples, int variants, Hits hits) {
-    Traits traits = new Traits(1, 1, 0, 0.2, false, hits);
+    Traits traits = new Traits(1, 1, 0, 0.2, false, hits, false);
     return Recipe.of(Shape.of(shape, 1_000_000L, null, samples, traits), 5, 1)
         .withVariants(variants);
   }

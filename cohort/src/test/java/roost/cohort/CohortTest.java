@@ -107,7 +107,7 @@ class CohortTest {
 
   @Test
   void phenotypesHaveTheChosenSharesMissingAndOfCases() throws IOException {
-    Traits traits = new Traits(1, 1, 0.3, 0.05, false, Hits.CROWDED);
+    Traits traits = new Traits(1, 1, 0.3, 0.05, false, Hits.CROWDED, false);
     Recipe recipe = Recipe.of(Shape.of("demo", 9_000_000L, null, 40_000, traits), 3, 1);
     CohortWriter.writeTable(recipe, dir);
     double[][] columns = Table.read(dir, recipe, traits.names()).phenotypes();
@@ -118,7 +118,7 @@ class CohortTest {
 
   @Test
   void aPhenomeHasRareAndCommonDiseasesAndSomeOfOneSex() throws IOException {
-    Traits traits = new Traits(0, 21, 0, 0.01, true, Hits.CROWDED);
+    Traits traits = new Traits(0, 21, 0, 0.01, true, Hits.CROWDED, false);
     Recipe recipe = Recipe.of(Shape.of("demo", 9_000_000L, null, 20_000, traits), 3, 1);
     CohortWriter.writeTable(recipe, dir);
     Table table = Table.read(dir, recipe, traits.names());

@@ -94,6 +94,12 @@ public final class GenerateCommand implements Callable<Integer> {
   String hits = "crowded";
 
   @Option(
+      names = "--diverse",
+      description =
+          "For those two shapes: five ancestries, skewed measurements, and calls missing by status.")
+  boolean diverse;
+
+  @Option(
       names = "--night",
       paramLabel = "N",
       description =
@@ -131,7 +137,7 @@ public final class GenerateCommand implements Callable<Integer> {
       throw new IllegalArgumentException("A later night withdraws folders, so it can't be --flat");
     }
     Traits traits =
-        new Traits(linear, caseControl, phenoMissing, caseRate, phenome, Hits.named(hits));
+        new Traits(linear, caseControl, phenoMissing, caseRate, phenome, Hits.named(hits), diverse);
     Recipe sized = Recipe.of(Shape.of(shape, bytes, files, samples, traits), seed, night);
     Recipe recipe = variants == null ? sized : sized.withVariants(variants);
     Part share = Part.parse(part == null ? "1/1" : part);
