@@ -44,6 +44,7 @@ import roost.api.Split;
 import roost.api.Stage;
 import roost.api.TaskContext;
 import roost.scan.decoding.ScanMapper;
+import roost.scan.rows.PathCosts;
 
 /**
  * Runs a scan in memory as the engine runs a kept pipeline. The plan also decides the files' ids,
@@ -603,7 +604,9 @@ final class MemoryJob implements Finisher.Results {
 
     @Override
     public void count(String counter, long amount) {
-      counters.merge(counter, amount, Long::sum);
+      if (!PathCosts.isCounter(counter)) { // A job's report shows those apart.
+        counters.merge(counter, amount, Long::sum);
+      }
     }
 
     @Override

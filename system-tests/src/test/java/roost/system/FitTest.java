@@ -28,6 +28,9 @@ class FitTest {
     try (TestCluster cluster = TestCluster.start(scratch, "--racks=2", "--workers-per-rack=2")) {
       generate(cluster, "1");
       JsonObject plain = run(cluster, "scan", "pheno.tsv", "/plain", "--json").json();
+      assertThat(
+              plain.getAsJsonObject("row_paths").getAsJsonObject("linear").get("rows").getAsInt())
+          .isPositive();
       List<ProcessHandle> victim = cluster.processes(List.of("r1w1"));
       String id = run(cluster, "fit", "pheno.tsv", "/troubled", "--detach").out().strip();
       try (RoostClient client = cluster.client()) {

@@ -3,11 +3,16 @@ package roost.cli.jobs;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import roost.scan.rows.PathCosts;
+import roost.scan.rows.RowPath;
 import roost.wire.JobInputs;
 import roost.wire.Priorities;
 import roost.wire.SpaceUses;
 import roost.wire.TimeSpent;
+import roost.wire.proto.Counter;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.Usage;
@@ -85,8 +90,18 @@ final class JobJson {
     json.add("seconds_by_cause", spent);
 
     JsonObject counters = new JsonObject();
-    report.getCountersList().forEach(c -> counters.addProperty(c.getName(), c.getValue()));
+    Map<String, Long> ofPaths = new HashMap<>();
+    for (Counter counter : report.getCountersList()) {
+      if (PathCosts.isCounter(counter.getName())) {
+        ofPaths.put(counter.getName(), counter.getValue());
+      } else {
+        counters.addProperty(counter.getName(), counter.getValue());
+      }
+    }
     json.add("counters", counters);
+    if (!ofPaths.isEmpty()) {
+      addPaths(PathCosts.of(ofPaths), json);
+    }
     JsonArray waiting = new JsonArray();
     report.getWaitingList().forEach(waiting::add);
     json.add("waiting", waiting);
@@ -95,6 +110,18 @@ final class JobJson {
     json.add("warnings", warnings);
     json.addProperty("error", report.getError());
     return json.toString();
+  }
+
+  private static void addPaths(PathCosts costs, JsonObject json) {
+    JsonObject paths = new JsonObject();
+    for (RowPath path : RowPath.values()) {
+      JsonObject cost = new JsonObject();
+      cost.addProperty("rows", costs.rows(path));
+      cost.addProperty("seconds", costs.seconds(path));
+      paths.add(path.word(), cost);
+    }
+    json.add("row_paths", paths);
+    json.addProperty("dearest_row_seconds", costs.dearestSeconds());
   }
 
   private static @Nullable String moment(long millis) {

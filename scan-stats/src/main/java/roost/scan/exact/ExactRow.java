@@ -23,6 +23,8 @@ public final class ExactRow implements Answer {
 
   Outcome outcome = Outcome.TESTED;
   boolean isInDoubles;
+  long nanosInFloats;
+  long nanosInDoubles;
 
   public ExactRow(
       Function<DoubleStore.Buffer, DiseaseFit> disease,
@@ -49,5 +51,14 @@ public final class ExactRow implements Answer {
   /** Whether floats would not do. */
   public boolean isInDoubles() {
     return isInDoubles;
+  }
+
+  /** An even share of the time of the rows that were fitted together. */
+  public long nanosInFloats() {
+    return nanosInFloats;
+  }
+
+  public long nanosInDoubles() {
+    return nanosInDoubles;
   }
 }

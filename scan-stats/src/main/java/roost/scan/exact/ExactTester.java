@@ -38,6 +38,7 @@ public final class ExactTester {
 
   /** Takes no more than go {@link #together}. */
   public void test(List<ExactRow> rows) {
+    long start = System.nanoTime();
     List<FloatRow> fits = new ArrayList<>();
     for (ExactRow row : rows) {
       row.isInDoubles = true;
@@ -61,13 +62,17 @@ public final class ExactTester {
       fit.row.isInDoubles = !fit.isDone();
     }
     fits.clear();
+    long inFloats = System.nanoTime() - start;
     for (ExactRow row : rows) {
+      row.nanosInFloats = inFloats / rows.size();
       row.result.setTier(Tier.FULL);
       if (row.isInDoubles) {
+        long since = System.nanoTime();
         spare.clear(); // The doubles need the room.
         CaseControlTest test = new CaseControlTest(tiles.raw, row.maxLog10P, progress);
         row.outcome =
             row.genotypes.testWith(test, row.disease.apply(buffers.getFirst()), row.result);
+        row.nanosInDoubles = System.nanoTime() - since;
       }
     }
   }

@@ -36,6 +36,10 @@ final class Block implements Passes.Load<Block> {
       this.variant = variant;
     }
 
+    Block block() {
+      return Block.this;
+    }
+
     boolean isWanted() {
       return !closed;
     }
@@ -65,6 +69,7 @@ final class Block implements Passes.Load<Block> {
   private final Room room;
   private final long mostRows;
   private final List<Entry> entries = new ArrayList<>();
+  private final PathCosts costs = new PathCosts();
   private int spanned;
   private long copiedBytes;
   private volatile boolean closed;
@@ -116,6 +121,15 @@ final class Block implements Passes.Load<Block> {
   /** A pass that still has it then leaves its rows out. */
   void close() {
     closed = true;
+  }
+
+  /** Any core may call it. */
+  synchronized void charge(PathCosts more) {
+    costs.add(more);
+  }
+
+  synchronized void addCostsTo(PathCosts total) {
+    total.add(costs);
   }
 
   void writeTo(RowOutput output) throws IOException {

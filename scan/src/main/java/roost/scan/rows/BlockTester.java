@@ -1,6 +1,7 @@
 package roost.scan.rows;
 
 import java.util.List;
+import java.util.function.Supplier;
 import roost.scan.levels.LevelFit;
 import roost.scan.levels.Levels;
 import roost.scan.levels.RefittedRow;
@@ -37,10 +38,12 @@ final class BlockTester {
   private final double[] samples;
   private final double[] carriers;
   private final Runnable progress;
+  private final Supplier<ShareClock> clock;
 
   /** Takes what to call while it works, since a block may write no row for hours. */
-  BlockTester(Study study, Runnable progress) {
+  BlockTester(Study study, Runnable progress, Supplier<ShareClock> clock) {
     this.progress = progress;
+    this.clock = clock;
     this.study = study;
     design = study.design();
     Layout layout = design.layout();
@@ -124,9 +127,13 @@ final class BlockTester {
       Outcome outcome = linear.test(subject, floats, sumInDoubles, result);
       SexesOnX sexes = entry.variant.sexes();
       if (outcome == Outcome.TESTED && sexes != null) {
+        long start = System.nanoTime();
         outcome = sexes.areTooVague() ? Outcome.UNKNOWN_SEX : testBeside(sexes, subject);
+        clock.get().charge(entry, RowPath.SMALL_LEVELS, start);
       } else if (outcome == Outcome.TESTED && tails.concerns(result.statistic())) {
+        long start = System.nanoTime();
         tails.correct(linear.row(subject, result), result);
+        clock.get().charge(entry, RowPath.LINEAR_TAILS, start);
       }
       entry.set(trait, alleles, outcome, result);
     }

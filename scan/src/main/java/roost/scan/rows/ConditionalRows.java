@@ -68,28 +68,27 @@ final class ConditionalRows {
 
   private final Study study;
   private final Core.Task task;
+  private final ShareClock clock;
   private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
   private @Nullable Disease disease;
 
-  ConditionalRows(Study study, Core.Task task) {
+  ConditionalRows(Study study, Core.Task task, ShareClock clock) {
+    this.clock = clock;
     this.study = study;
     this.task = task;
   }
 
   /** Takes a row that the plain model has tested. */
-  Outcome correct(Variant variant, Trait trait, Alleles alleles, Result result) {
+  Outcome correct(Block.Entry entry, Trait trait, Alleles alleles, Result result) {
     if (disease == null || disease.trait.index() != trait.index()) {
       disease = new Disease(trait);
     }
-    Calls calls = variant.calls();
-    SexesOnX sexes = variant.sexes();
+    Calls calls = entry.variant.calls();
+    SexesOnX sexes = entry.variant.sexes();
     if (sexes != null) {
       return sexes.areTooVague()
           ? Outcome.UNKNOWN_SEX
-          : test(
-              disease.fitOn(calls, alleles.samples(), sexes.covariates(study.design().slots())),
-              calls,
-              result);
+          : refit(disease, entry, alleles, sexes.covariates(study.design().slots()), result);
     }
     double shortfall =
         disease.levels.shortfall(
@@ -109,8 +108,17 @@ final class ConditionalRows {
       return Outcome.TESTED;
     }
     // Carriers in levels with one outcome keep the plain row, which says nothing either.
-    var _ = test(disease.fitOn(calls, alleles.samples(), List.of()), calls, result);
+    var _ = refit(disease, entry, alleles, List.of(), result);
     return Outcome.TESTED;
+  }
+
+  private Outcome refit(
+      Disease of, Block.Entry entry, Alleles alleles, List<float[]> more, Result result) {
+    long start = System.nanoTime();
+    Calls calls = entry.variant.calls();
+    Outcome outcome = test(of.fitOn(calls, alleles.samples(), more), calls, result);
+    clock.charge(entry, RowPath.SMALL_LEVELS, start);
+    return outcome;
   }
 
   private Outcome test(ConditionalFit fit, Calls calls, Result result) {

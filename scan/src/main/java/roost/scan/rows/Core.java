@@ -22,22 +22,30 @@ final class Core {
   private final Spare<BlockTester> linear;
   private final Spare<ExactTester> exact;
   private Runnable progress = () -> {};
+  private ShareClock clock = new ShareClock();
 
   Core(Study study) {
     this.study = study;
-    linear = new Spare<>(() -> new BlockTester(study, () -> progress.run()));
+    linear = new Spare<>(() -> new BlockTester(study, () -> progress.run(), () -> clock));
     exact =
         new Spare<>(() -> new ExactTester(study.diseaseSamples().tiles(), () -> progress.run()));
   }
 
   void test(Task task, Share share) throws IOException {
     progress = task.progress();
+    clock = new ShareClock();
     if (share.linear()) {
       List<TraitGroup> groups = task.models().groups().subList(share.from(), share.to());
       linear.use(tester -> tester.test(task, groups));
     } else {
       testDiseases(task, share);
     }
+    clock.stop(share.linear() ? RowPath.LINEAR : RowPath.FIRST_STEP, task.entries());
+  }
+
+  /** That of the present share. */
+  ShareClock clock() {
+    return clock;
   }
 
   private void testDiseases(Task task, Share share) throws IOException {

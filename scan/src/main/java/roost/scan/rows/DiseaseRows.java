@@ -7,6 +7,7 @@ import roost.scan.casecontrol.DiseaseTester;
 import roost.scan.exact.Answer;
 import roost.scan.exact.ExactRow;
 import roost.scan.exact.ExactTester;
+import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Trait;
@@ -33,7 +34,7 @@ final class DiseaseRows implements DiseaseTester.Rows {
     this.study = study;
     this.core = core;
     this.task = task;
-    conditional = new ConditionalRows(study, task);
+    conditional = new ConditionalRows(study, task, core.clock());
   }
 
   @Override
@@ -47,15 +48,27 @@ final class DiseaseRows implements DiseaseTester.Rows {
     Alleles alleles = entry.variant.alleles(study, trait, called, units);
     if (entry.admits(trait, alleles)) {
       Result result = new Result();
+      long start = System.nanoTime();
       Answer answer = test.run(result);
       if (answer instanceof ExactRow row) {
         waiting.add(new Waiting(entry, trait, alleles, row, result));
       } else {
+        if (answer.outcome() == Outcome.TESTED) {
+          charge(entry, result, start);
+        }
         set(entry, trait, alleles, answer.outcome(), result);
       }
     }
     if (!waiting.isEmpty() && ++sinceFirst == MOST_PASSED) {
       finish();
+    }
+  }
+
+  private void charge(Block.Entry entry, Result result, long start) {
+    if (result.tier() != Result.Tier.STEP) {
+      core.clock().charge(entry, RowPath.SECOND_STEP, start);
+    } else if (!Reporting.isNormal(result.statistic())) {
+      core.clock().charge(entry, RowPath.TAILS, start);
     }
   }
 
@@ -65,7 +78,7 @@ final class DiseaseRows implements DiseaseTester.Rows {
     entry.set(
         trait,
         alleles,
-        mayChange ? conditional.correct(entry.variant, trait, alleles, result) : outcome,
+        mayChange ? conditional.correct(entry, trait, alleles, result) : outcome,
         result);
   }
 
@@ -82,14 +95,24 @@ final class DiseaseRows implements DiseaseTester.Rows {
           waiting.subList(i * waiting.size() / batches, (i + 1) * waiting.size() / batches);
       work.add(any -> fit(rows, any));
     }
+    long start = System.nanoTime();
     study.cores().share(core, work);
+    core.clock().leaveOut(start);
     for (Waiting each : waiting) {
       if (each.entry().isWanted()) {
+        charge(each.entry(), each.row());
         set(each.entry(), each.trait(), each.alleles(), each.row().outcome(), each.result());
       }
     }
     waiting.clear();
     sinceFirst = 0;
+  }
+
+  private void charge(Block.Entry entry, ExactRow row) {
+    core.clock().chargeApart(entry, RowPath.EXACT_IN_FLOATS, row.nanosInFloats());
+    if (row.isInDoubles()) {
+      core.clock().chargeApart(entry, RowPath.FULL_IN_DOUBLES, row.nanosInDoubles());
+    }
   }
 
   private void fit(List<Waiting> rows, Core on) {

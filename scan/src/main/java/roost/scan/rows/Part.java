@@ -25,6 +25,7 @@ final class Part {
   private final RowText text;
   private final @Nullable OutputStream points;
   private double effectScale = 1;
+  private long admitted;
 
   Part(
       Trait trait,
@@ -59,8 +60,14 @@ final class Part {
     Count filter = filter(filters, alleles);
     if (filter != null) {
       count(filter);
+    } else {
+      admitted++;
     }
     return filter == null;
+  }
+
+  void addRowsTo(PathCosts costs) {
+    costs.add(trait.linear() ? RowPath.LINEAR : RowPath.FIRST_STEP, admitted, 0);
   }
 
   /** The first filter that leaves the variant out, if any does. */

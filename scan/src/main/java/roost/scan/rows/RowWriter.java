@@ -62,6 +62,7 @@ public final class RowWriter implements VariantSink {
   private final QualityCheck quality;
   private final long maxBlockBytes;
   private final long turn;
+  private final PathCosts costs = new PathCosts();
   private Site.Ref ref = Site.Ref.GUESSED;
   private int line;
   private Residents<Models>.@Nullable Lease lease;
@@ -299,6 +300,7 @@ public final class RowWriter implements VariantSink {
     }
     progress(context); // A pass that had ended before the wait for it hides an interrupt.
     full.writeTo(output);
+    full.addCostsTo(costs);
     calls.release();
     if (recoded != null) {
       recoded.release();
@@ -314,5 +316,7 @@ public final class RowWriter implements VariantSink {
     parts.forEach(part -> tally.count(part.trait().index(), RowTally.Count.MIN_MAC, tooRare));
     output.finish();
     tally.write(note);
+    parts.forEach(part -> part.addRowsTo(costs));
+    costs.count(context::count);
   }
 }

@@ -9,12 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import roost.api.TaskContext;
 
 /** The little of a reducer's context that rows need, with its parts in memory. */
 final class MemoryTask {
   private final Map<String, List<ByteArrayOutputStream>> parts = new TreeMap<>();
+  private final Map<String, Long> counters = new ConcurrentHashMap<>();
   private final Path folder;
   private final Runnable progress;
 
@@ -39,6 +41,7 @@ final class MemoryTask {
                     progress.run();
                     yield null;
                   }
+                  case "count" -> counters.merge((String) args[0], (Long) args[1], Long::sum);
                   case "output" -> newPart(args == null ? "" : (String) args[0]);
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
@@ -48,6 +51,10 @@ final class MemoryTask {
     ByteArrayOutputStream part = new ByteArrayOutputStream();
     parts.computeIfAbsent(name, _ -> new ArrayList<>()).add(part);
     return part;
+  }
+
+  PathCosts paths() {
+    return PathCosts.of(counters);
   }
 
   /** What the tasks wrote, one after another, in a folder or in the only one. */

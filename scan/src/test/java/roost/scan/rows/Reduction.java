@@ -209,6 +209,10 @@ final class Reduction {
     return text(phenotype).lines().skip(1).map(Row::parse).toList();
   }
 
+  PathCosts paths() {
+    return task.paths();
+  }
+
   RowTally tally() {
     return tally;
   }
