@@ -24,6 +24,25 @@ def cpu_seconds(pids: list[int]) -> float:
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
+def is_java(pid: int) -> bool:
+    return os.path.realpath(f"/proc/{pid}/exe").endswith("/java")
+
+
+def core_ticks() -> list[int]:
+    """The columns of /proc/stat, over the cores of this process."""
+    own = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    lines = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    return [sum(map(int, column)) for column in zip(*(line[1:9] for line in lines if line[0] in own))]
+
+
+def core_use(ticks: list[tuple[float, list[int]]], start: float, end: float) -> dict[str, float]:
+    """The shares of the cores that were busy, that waited for the disk and that the host took, between two of the seconds."""
+    first, last = (min(ticks, key=lambda tick: abs(tick[0] - seconds))[1] for seconds in (start, end))
+    spent = [now - before for before, now in zip(first, last)]
+    idle, disk, stolen = spent[3], spent[4], spent[7]
+    return {name: round(part / max(1, sum(spent)), 2) for name, part in (("cores", sum(spent) - idle - disk - stolen), ("disk", disk), ("stolen", stolen))}
+
+
 class Pinned:
     def __init__(self, options: argparse.Namespace):
         self.options, self.folder = options, options.dir / "cluster"
@@ -34,13 +53,13 @@ class Pinned:
     def roost(self, *arguments: object) -> str:
         return run(self.options.roost, *arguments, env=self.env)
 
-    def start(self) -> None:
+    def start(self, delete_delay: int = 1) -> None:
         self.metas, self.workers = [], []
         cores, count = sorted(os.sched_getaffinity(0)), self.options.workers
         each = max(1, len(cores) // count)
         memory = self.options.memory or f"{GIB_PER_CORE * each}g"
         os.sched_setaffinity(0, cores[:each * count])  # The cluster shares out slots by the cores that it starts on.
-        self.roost("cluster", "start", "--dir", self.folder, f"--racks={count}", "--workers-per-rack=1", "--delete-delay=1", f"--memory={memory}")
+        self.roost("cluster", "start", "--dir", self.folder, f"--racks={count}", "--workers-per-rack=1", f"--delete-delay={delete_delay}", f"--memory={memory}")
         for node in self.nodes():
             if node["role"] != "worker":
                 self.metas.append(node["pid"])
@@ -58,6 +77,9 @@ class Pinned:
     def stop(self) -> None:
         if self.folder.exists():
             self.roost("cluster", "stop", "--dir", self.folder)
+
+    def runners(self) -> list[int]:
+        return [pid for worker in self.workers for pid in family(worker)[:-1] if is_java(pid)]
 
     def clocks(self) -> dict[str, float]:
         runners = [pid for worker in self.workers for pid in family(worker)[:-1]]

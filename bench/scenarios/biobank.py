@@ -19,6 +19,7 @@ SHAPES = {"calls": ("biobank", 0.225), "imputed": ("imputed", 1.0)}
 """With the share of variants that reach --min-mac."""
 MIN_MAC, HIT = "--min-mac=20", "--max-p=1e-5"
 TABLE, MODEL, ROWS = "/pheno.tsv.gz", "/model", "/rows"
+STUDY = "study.txt"
 CROWDED_REGION = "6", 28_500_000, 33_500_000
 
 
@@ -30,6 +31,7 @@ class Setting:
     rows: int
     model: bool
     seed: int
+    diverse: bool
 
     def variants(self, rows: float) -> int:
         """A multiple of the generator's 200 blocks. Fewer variants are always among more, and share their table."""
@@ -40,23 +42,33 @@ class Biobank:
     def __init__(self, cluster: Cluster | Pinned, setting: Setting, model_variants: int):
         self.cluster, self.options, self.setting, self.model_variants = cluster, cluster.options, setting, model_variants
         self.names, self.table = names("mixed", setting.phenotypes), self.options.dir / "table"
-        self.study: list[str] = []
 
-    def generate(self, folder: Path, variants: int, *flags: str) -> None:
+    def study(self, phenotypes: list[str]) -> list[str]:
+        """The generator names the phenotypes first, and then the covariates and how to read the files."""
+        flags = (self.table / STUDY).read_text().split()[1:]
+        return [f"--pheno={TABLE}", f"--pheno-name={','.join(phenotypes)}", *flags]
+
+    def some(self, count: int) -> list[str]:
+        """Up to so many phenotypes, in the mix of all."""
+        return names("mixed", min(count, len(self.names)))
+
+    def generate(self, folder: Path, variants: int, *flags: str) -> str:
         setting = self.setting
         shutil.rmtree(folder, ignore_errors=True)
-        self.study = run(self.options.generator, "generate", folder, f"--shape={SHAPES[setting.slice][0]}", f"--samples={setting.samples}",
-                         f"--variants={variants}", f"--seed={setting.seed}", "--phenome",
-                         *(f"--{kind}={count}" for kind, count in shares("mixed", setting.phenotypes).items()), *flags, env=self.cluster.env).split()
-        # An older version takes a BGEN's first allele for REF without being told.
-        if "--ref-first" not in run(self.options.roost, "scan", "--help"):
-            self.study = [flag for flag in self.study if flag != "--ref-first"]
+        return run(self.options.generator, "generate", folder, f"--shape={SHAPES[setting.slice][0]}", f"--samples={setting.samples}",
+                         f"--variants={variants}", f"--seed={setting.seed}", "--phenome", *["--diverse"] * setting.diverse,
+                         *(f"--{kind}={count}" for kind, count in shares("mixed", setting.phenotypes).items()), *flags, env=self.cluster.env)
 
     def write_table(self, *flags: str) -> None:
         """The cluster gets it in gzip, since it holds three copies, and each worker one more."""
-        self.generate(self.table, self.model_variants, "--part=0/1", *flags)
+        study = self.generate(self.table, self.model_variants, "--part=0/1", *flags)
+        (self.table / STUDY).write_text(study)
         with (self.table / "pheno.tsv").open("rb") as plain, (self.table / TABLE[1:]).open("wb") as packed, ThreadPoolExecutor() as pool:
             packed.writelines(pool.map(partial(gzip.compress, compresslevel=4, mtime=0), iter(partial(plain.read, 16 << 20), b"")))
+
+    def hits(self) -> str:
+        """Where the table has them."""
+        return re.findall("hits=(.*)", (self.table / "cohort.properties").read_text())[0].lower()
 
     def put_table(self) -> None:
         self.cluster.roost("put", self.table / TABLE[1:], TABLE)
@@ -66,15 +78,14 @@ class Biobank:
 
     def first_scan(self, genotypes: str) -> list[str]:
         """Of one disease. It leaves the genotypes decoded."""
-        return ["scan", f"--input={genotypes}", f"--pheno={TABLE}", *self.study[1:], "--pheno-name=CASE2", MIN_MAC, f"--output=/first{genotypes}"]
+        return ["scan", f"--input={genotypes}", *self.study(["CASE2"]), MIN_MAC, f"--output=/first{genotypes}"]
 
     def fit(self, genotypes: str) -> list[str]:
         self.cluster.roost("put", self.table / "array.txt", "/first/array.txt")
-        lean = ["--no-loco"] * ("--no-loco" in self.cluster.roost("fit", "--help"))
-        return ["fit", f"--input={genotypes}", f"--pheno={TABLE}", *self.study, "--extract=/first/array.txt", *lean, f"--output={MODEL}"]
+        return ["fit", f"--input={genotypes}", *self.study(self.names), "--extract=/first/array.txt", "--no-loco", f"--output={MODEL}"]
 
-    def scan(self, genotypes: str) -> list[str]:
-        return ["scan", f"--input={genotypes}", f"--pheno={TABLE}", *self.study, *[f"--model={MODEL}"] * self.setting.model, MIN_MAC,
+    def scan(self, genotypes: str, phenotypes: list[str]) -> list[str]:
+        return ["scan", f"--input={genotypes}", *self.study(phenotypes), *[f"--model={MODEL}"] * self.setting.model, MIN_MAC,
                 "--format=parquet", f"--output={ROWS}"]
 
     def count_rows(self, variants: int) -> int:
@@ -95,13 +106,13 @@ class Biobank:
         return {"all": len(hits), "diseases": len(diseases), "in_region": sum(contig == own and start <= at < end for contig, at in diseases)}
 
     def verify(self, variants: int, refits: int) -> str:
-        """A linear phenotype, a disease with hits in the crowded region, and a rare one of one sex."""
-        checked, local = [name for name in ("PHENO1", "CASE1", "CASE10") if name in self.names], self.options.dir / "rows"
+        """A linear phenotype, one that is skewed among diverse people, a disease with hits in the crowded region, and a rare one of one sex."""
+        checked, local = [name for name in ("PHENO1", "PHENO3", "CASE1", "CASE10") if name in self.names], self.options.dir / "rows"
         shutil.rmtree(local, ignore_errors=True)
-        for name in checked:
-            save_as_text(self.cluster, ROWS, name, local)
-        for name in ["design.bin", "variants.tsv", *(f"{each}.weights" for each in checked)] * self.setting.model:
-            self.cluster.roost("get", f"{MODEL}/{name}", local / "model" / name)
+        model = ["design.bin", "variants.tsv", *(f"{each}.weights" for each in checked)] * self.setting.model
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda name: save_as_text(self.cluster, ROWS, name, local), checked))
+            list(pool.map(lambda name: self.cluster.roost("get", f"{MODEL}/{name}", local / "model" / name), model))
         recipe = self.table / "cohort.properties"
         recipe.write_text(re.sub("variants=.*", f"variants={variants}", recipe.read_text()))
         verdict = run(self.options.generator, "verify", self.table, local, f"--pheno-name={','.join(checked)}", MIN_MAC, f"--rows={refits}",

@@ -28,7 +28,6 @@ def real_load(cluster: Cluster) -> Iterator[Result]:
     if cluster.is_driver:
         for folder in biobank.withdrawn():
             cluster.roost(*cluster.purge, f"{INPUT}/night1/vcf/{folder}")
-        (cluster.folder / "study").write_text(" ".join(biobank.study))
 
 
 def real_night(cluster: Cluster) -> Iterator[Result]:
@@ -43,7 +42,7 @@ def real_death(cluster: Cluster) -> Iterator[Result]:
 
 def biobank_of(cluster: Cluster) -> Biobank:
     options = cluster.options
-    setting = Setting(options.real_slice, options.real_samples, options.real_phenotypes, options.real_rows * cluster.workers, True, options.seed)
+    setting = Setting(options.real_slice, options.real_samples, options.real_phenotypes, options.real_rows * cluster.workers, True, options.seed, not options.real_plain)
     return Biobank(cluster, setting, setting.variants(min(MODEL_ROWS, setting.rows)))
 
 
@@ -74,9 +73,8 @@ def night(cluster: Cluster, name: str, fault: Fault | None) -> Iterator[Result]:
     cluster.start(REPAIR_DELAY)
     biobank, passed = biobank_of(cluster), cluster.folder / "digest"
     if cluster.is_driver:
-        biobank.study = (cluster.folder / "study").read_text().split()
         cluster.attempt(*cluster.purge, ROWS)
-    result = {"run": name} | timed(cluster, lambda: biobank.scan(INPUT), fault)
+    result = {"run": name} | timed(cluster, lambda: biobank.scan(INPUT, biobank.names), fault)
     if cluster.is_driver and "failure" not in result:
         result |= {"rows": biobank.count_rows(result["variants"]), "digest": biobank.digest()}
     yield result

@@ -1,4 +1,4 @@
-"""A slice of the real night: two sizes of one cohort on a local cluster, saved as it is before their second night."""
+"""A slice of the real night: three sizes of one cohort on a local cluster, saved as it is before their second night."""
 
 import argparse
 import json
@@ -6,122 +6,135 @@ import os
 import shutil
 import signal
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from dataclasses import asdict
 from pathlib import Path
 
 from harness.cluster import Result
-from harness.pinned import Pinned, cpu_seconds
+from harness.images import Image
+from harness.pinned import Pinned, core_ticks, core_use, cpu_seconds
+from harness.profiles import profiling
 from harness.shell import family, signal_family
-from scenarios.biobank import SHAPES, TABLE, Biobank, Setting
+from scenarios.biobank import ROWS, SHAPES, TABLE, Biobank, Setting
 from scenarios.phenome import DEATH_AT
 
+WARM_UP = "warm-up"
 SIZES = {"small": 0.2, "large": 1.0}
-"""The smaller has some of the larger's variants. They share the table and the model."""
+"""Each has some of the next one's variants. They share the table and the model."""
+SHARES = {WARM_UP: 0.1} | SIZES
 FEWEST_TESTED = 200
-LINKED_FROM_BYTES = 1 << 20
+WARMING_PHENOTYPES = 100
+NO_DELETING = 86_400
 
 
 class Slice(Pinned):
-    def __init__(self, options: argparse.Namespace, setting: Setting):
+    """One version. All versions share the loaded bytes and the model, and each has decoded the genotypes for itself."""
+
+    def __init__(self, options: argparse.Namespace, setting: Setting, version: str):
         super().__init__(options)
         self.setting = setting
-        self.biobank = Biobank(self, setting, self.variants("small"))
-        self.saved, self.record = options.dir / "saved", options.dir / "saved.json"
-        self.table_hits = ""
-        self.checked: dict[str, Result] = {}
+        self.biobank = Biobank(self, setting, self.variants(WARM_UP))
+        self.loaded, self.decoded = Image(options.dir / "loaded"), Image(options.dir / version)
+        self.verdicts = options.dir / "verdicts"
 
     def variants(self, size: str) -> int:
-        return self.setting.variants(SIZES[size] * self.setting.rows)
+        return self.setting.variants(SHARES[size] * self.setting.rows)
 
-    def load(self, size: str, night: int) -> None:
-        folder = self.options.dir / "genotypes"
-        self.biobank.generate(folder, self.variants(size), f"--night={night}", "--part=1/1")
-        self.roost("put", folder / "vcf", f"/{size}/night{night}")
-        shutil.rmtree(folder)
+    def load(self) -> Result:
+        """Unless that is done. Returns what its steps took."""
+        if self.loaded.exists():
+            return {}
+        if self.setting.model and self.variants(WARM_UP) * SHAPES[self.setting.slice][1] < FEWEST_TESTED:
+            raise SystemExit("The smallest size has too few variants for a model. Give more --rows")
+        start, steps = time.monotonic(), {}
+        self.erase()
+        self.start(NO_DELETING)
+        with ThreadPoolExecutor() as pool:
+            first = pool.submit(self.put_genotypes, WARM_UP, 1)
+            self.biobank.write_table()
+            self.biobank.put_table()
+            first.result()
+            # The fit leaves most cores idle.
+            fit = pool.submit(self.timed, *self.biobank.fit(f"/{WARM_UP}")) if self.setting.model else None
+            steps["table"] = round(time.monotonic() - start)
+            for size, night in [(size, 1) for size in SIZES] + [(size, 2) for size in SHARES]:
+                self.put_genotypes(size, night)
+            self.biobank.write_table("--night=2", "--hits=crowded")
+            steps["genotypes"] = round(time.monotonic() - start) - steps["table"]
+            steps |= {"fit": fit.result()["seconds"]} if fit else {}
+        self.stop()
+        for kept in self.folder.glob("r*w*/**/kept"):
+            shutil.rmtree(kept)
+        self.loaded.save(self.folder)
+        return {"loaded_seconds": round(time.monotonic() - start), "steps": steps}
 
-    def new_table(self, hits: str) -> None:
-        if self.table_hits != hits:
+    def put_genotypes(self, size: str, night: int) -> None:
+        self.biobank.generate(self.options.dir / "genotypes", self.variants(size), f"--night={night}", "--part=1/1",
+                              f"--put=/{size}/night1" if night == 1 else f"--put=/coming/{size}")
+
+    def decode(self) -> Result:
+        """Unless that is done: the first night, and then the day's changes."""
+        if self.decoded.exists():
+            return {}
+        start = time.monotonic()
+        self.erase()
+        self.loaded.restore(self.folder)
+        self.start(NO_DELETING)
+        if self.options.release and self.options.roost != self.options.release:
+            self.roost("upgrade", "finish")
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda size: self.roost(*self.biobank.first_scan(f"/{size}")), SHARES))
+            withdrawn = [f"/{size}/night1/vcf/{folder}" for size in SHARES for folder in self.biobank.withdrawn()]
+            list(pool.map(lambda path: self.roost("rm", "-r", "--purge", path), ["/first", *withdrawn]))
+        for size in SHARES:
+            self.roost("mv", f"/coming/{size}", f"/{size}/night2")
+        self.stop()
+        self.decoded.save(self.folder, self.loaded)
+        return {"decoded_seconds": round(time.monotonic() - start), "free_bytes": shutil.disk_usage(self.options.dir).free}
+
+    def erase(self) -> None:
+        self.stop()
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+    def turn(self, sizes: list[str], hits: str, death: bool = False) -> Iterator[Result]:
+        """New nodes, a night of a few phenotypes that compiles their code, and then each size on those same runners."""
+        if self.biobank.hits() != hits:
             self.biobank.write_table("--night=2", f"--hits={hits}")
-            self.table_hits = hits
+        self.erase()
+        self.decoded.restore(self.folder)
+        self.start()
+        warming = self.night(WARM_UP, self.biobank.some(WARMING_PHENOTYPES))
+        yield {name: warming[name] for name in ("size", "seconds", "cpu_seconds")}
+        nights = [self.night(size, self.biobank.names, death) for size in sizes]
+        for night in nights:
+            self.roost("mv", f"/done-{night['size']}", ROWS)
+            yield night | self.check(night["size"]) | {"rows": self.biobank.count_rows(night["variants"])}
+            self.roost("rm", "-r", ROWS)
+        self.erase()
+
+    def night(self, size: str, phenotypes: list[str], death: bool = False) -> Result:
+        """Its table is a new file, so that no night profits from the one before."""
+        self.roost("rm", "--purge", TABLE)
+        self.biobank.put_table()
+        os.sync()
+        command, runners = self.biobank.scan(f"/{size}", phenotypes), self.runners()
+        with profiling(runners, self.options.profiler if size == "large" else None, self.options.dir) as profile:
+            result = self.with_death(command) if death else self.timed(*command)
+        report, ticks = result.pop("report"), result.pop("ticks")
+        phases = {name: phase | {"use": core_use(ticks, phase["from"], phase["ninety"])} for name, phase in self.phases(report["id"]).items()}
+        self.roost("mv", ROWS, f"/done-{size}")
+        result |= {name: report.get(name) for name in ("reused_input_bytes", "row_paths", "dearest_row_seconds")}
+        return {"size": size, "variants": report["counters"]["variants"], "new_runners": len(set(self.runners()) - set(runners))} | result | profile | {"phases": phases}
 
     def timed(self, *command: str) -> Result:
-        before, free = self.clocks(), []
+        before, free, ticks = self.clocks(), [], []
         with ThreadPoolExecutor() as pool:
             job = pool.submit(lambda: (self.roost(*command, "--json"), self.clocks()))
-            while not free or not wait([job], timeout=1).done:
+            while not free or not wait([job], timeout=0.5).done:
                 free.append(shutil.disk_usage(self.folder).free)
+                ticks.append((time.monotonic() - before["seconds"], core_ticks()))
         report, after = job.result()
-        return {name: round(now - before[name], 1) for name, now in after.items()} | {"more_disk_bytes": free[0] - min(free), "report": json.loads(report)}
-
-    def prepare(self) -> Result:
-        """Unless that is done. Returns what its steps took."""
-        if self.record.exists():
-            if json.loads(self.record.read_text())["setting"] != asdict(self.setting):
-                raise SystemExit(f"{self.options.dir} was prepared with other flags. Give them again, or another --dir")
-            return {}
-        if self.setting.model and self.variants("small") * SHAPES[self.setting.slice][1] < FEWEST_TESTED:
-            raise SystemExit("The smaller size has too few variants for a model. Give more --rows")
-        self.stop()
-        for left_over in self.folder, self.saved:
-            shutil.rmtree(left_over, ignore_errors=True)
-        self.options.dir.mkdir(parents=True, exist_ok=True)
-        start, steps = time.monotonic(), {}
-        self.start()
-        self.biobank.write_table()
-        self.biobank.put_table()
-        for size in SIZES:
-            self.load(size, 1)
-            steps[f"first night, {size}"] = self.timed(*self.biobank.first_scan(f"/{size}"))["seconds"]
-            if size == "small" and self.setting.model:
-                steps["fit"] = self.timed(*self.biobank.fit("/small"))["seconds"]
-        for path in "/first", TABLE:
-            self.roost("rm", "-r", "--purge", path)
-        self.new_table("crowded")
-        for size in SIZES:
-            self.load(size, 2)
-            for folder in self.biobank.withdrawn():
-                self.roost("rm", "-r", "--purge", f"/{size}/night1/{folder}")
-        self.await_deletions()
-        self.stop()
-        self.folder.rename(self.saved)
-        lengths = {str(file.relative_to(self.saved)): file.stat().st_size for file in self.saved.rglob("*") if is_linked(file, self.saved)}
-        self.record.write_text(json.dumps({"setting": asdict(self.setting), "lengths": lengths}))
-        return {"prepared_seconds": round(time.monotonic() - start), "steps": steps, "saved_bytes": sum(lengths.values())}
-
-    def await_deletions(self) -> None:
-        """What is saved stays on the disk."""
-        def used() -> int:
-            return sum(os.lstat(file).st_blocks for file in self.folder.glob("r*w*/**/blocks/**/*") if file.exists())
-
-        before = None
-        while before != (before := used()):
-            time.sleep(5)
-
-    def rewind(self) -> None:
-        """Large files are shared with the saved cluster, so what a night appended to them is cut off."""
-        shutil.rmtree(self.folder, ignore_errors=True)
-        lengths = json.loads(self.record.read_text())["lengths"]
-        for name, length in lengths.items():
-            if (self.saved / name).stat().st_size > length:
-                os.truncate(self.saved / name, length)
-        shutil.copytree(self.saved, self.folder, symlinks=True,
-                        copy_function=lambda file, copy: (os.link if str(Path(file).relative_to(self.saved)) in lengths else shutil.copy2)(file, copy))
-
-    def night(self, size: str, hits: str, death: bool = False) -> Result:
-        """On nodes that have just started."""
-        self.new_table(hits)
-        self.rewind()
-        self.start()
-        self.biobank.put_table()
-        command = self.biobank.scan(f"/{size}")
-        result = self.with_death(command) if death else self.timed(*command)
-        report = result.pop("report")
-        result |= {"rows": self.biobank.count_rows(report["counters"]["variants"]), "reused_input_bytes": report.get("reused_input_bytes")}
-        result |= self.check(size) | {"phases": self.phases(report["id"])}
-        self.stop()
-        shutil.rmtree(self.folder)
-        return result
+        return {name: round(now - before[name], 1) for name, now in after.items()} | {"more_disk_bytes": free[0] - min(free), "report": json.loads(report), "ticks": ticks}
 
     def with_death(self, command: list[str]) -> Result:
         """The worker that has used the most CPU goes silent."""
@@ -147,13 +160,17 @@ class Slice(Pinned):
         return next((job["reduce_share"] for job in jobs if job["state"] == "running" and job["stage"] == job["stages"]), 0)
 
     def check(self, size: str) -> Result:
-        """Bytes that have passed once are not checked again."""
+        """Bytes that have been judged once are not checked again."""
         digest = self.biobank.digest()
-        if digest not in self.checked:
-            self.checked[digest] = {"digest": digest, "hits": self.biobank.count_hits(), "check": self.biobank.verify(self.variants(size), self.options.refits)}
-        return self.checked[digest]
-
-
-def is_linked(file: Path, cluster: Path) -> bool:
-    """Blocks and kept runs. No node changes their live bytes."""
-    return bool({"blocks", "kept"} & set(file.relative_to(cluster).parts)) and file.is_file() and file.stat().st_size >= LINKED_FROM_BYTES
+        verdict: Path = self.verdicts / digest
+        if not verdict.exists():
+            start = time.monotonic()
+            with ThreadPoolExecutor() as pool:
+                hits = pool.submit(self.biobank.count_hits)
+                try:
+                    found = {"right": True, "check": self.biobank.verify(self.variants(size), self.options.refits)}
+                except SystemExit as failure:
+                    found = {"right": False, "check": str(failure)}
+            self.verdicts.mkdir(exist_ok=True)
+            verdict.write_text(json.dumps(found | {"digest": digest, "hits": hits.result(), "check_seconds": round(time.monotonic() - start)}))
+        return json.loads(verdict.read_text())
