@@ -10,62 +10,73 @@ import roost.scan.sums.Listed;
 
 /** A row's carriers who have the phenotype. Reused. */
 final class CarrierList implements LinearRow.Counter {
+  /** The carriers among so many slots are listed at once. */
+  private static final int LISTED = 4096;
+
   int size;
   int[] slots = {};
   float[] copies = {};
 
   private final CarrierLister lister = new CarrierLister();
   private Grades.BySlot grades = new Grades.BySlot(new long[0]);
+  private int allSlots;
+  private double least;
+  private int most;
 
-  void take(LinearRow row, Grades.BySlot own) {
+  /** Goes to a phenotype. */
+  void take(Grades.BySlot own, int allSlots) {
     grades = own;
+    this.allSlots = allSlots;
+  }
+
+  void listAll(LinearRow row) {
+    list(row, 0, Integer.MAX_VALUE);
+  }
+
+  /** Those whose dosage has a say in the score, or only some more than so many of them. */
+  int[] leading(LinearRow row, Powers powers, int enough) {
+    list(row, Math.min(1, powers.g3 / powers.g2 / 2), enough);
+    return Arrays.copyOf(slots, size);
+  }
+
+  private void list(LinearRow row, double least, int most) {
+    this.least = least;
+    this.most = most;
     size = 0;
     row.addCarriers(this);
   }
 
-  private void reserve(int more) {
-    if (slots.length < size + more) {
-      slots = Arrays.copyOf(slots, size + size / 2 + more);
-      copies = Arrays.copyOf(copies, slots.length);
-    }
-  }
-
   @Override
   public void add(int slot, double amount) {
-    reserve(1);
-    slots[size] = slot;
-    copies[size] = (float) amount;
-    size += grades.of(slot) == Grades.NONE ? 0 : 1;
+    if (amount >= least) {
+      if (size == slots.length) {
+        slots = Arrays.copyOf(slots, size + size / 2 + 64);
+        copies = Arrays.copyOf(copies, slots.length);
+      }
+      slots[size] = slot;
+      copies[size] = (float) amount;
+      size += Math.min(grades.of(slot), 1);
+    }
   }
 
   @Override
   public void add(Carriers carriers) {
-    Listed list = lister.of(carriers);
-    reserve(list.size());
-    int count = size;
-    for (int i = list.from(); i < list.to(); i++) {
-      slots[count] = list.slots()[i];
-      copies[count] = list.units()[i] * (1f / UNITS_PER_COPY);
-      count += grades.of(list.slots()[i]) == Grades.NONE ? 0 : 1;
+    if (carriers instanceof Listed whole) {
+      addEach(whole);
+      return;
     }
-    size = count;
+    for (int first = 0; first < allSlots && size <= most; first += LISTED) {
+      addEach(lister.of(carriers, first, Math.min(allSlots, first + LISTED)));
+    }
   }
 
-  /** Those whose dosage has a say in the score, or only some more than so many of them. */
-  int[] leading(int most) {
-    double squares = 0;
-    double cubes = 0;
-    for (int i = 0; i < size; i++) {
-      squares += copies[i] * copies[i];
-      cubes += copies[i] * copies[i] * copies[i];
+  private void addEach(Listed list) {
+    char[] units = list.units();
+    int leastUnits = (int) Math.ceil(least * UNITS_PER_COPY);
+    for (int i = list.from(); i < list.to() && size <= most; i++) {
+      if (units[i] >= leastUnits) {
+        add(list.slots()[i], units[i] * (1.0 / UNITS_PER_COPY));
+      }
     }
-    double least = Math.min(1, cubes / squares / 2);
-    int[] some = new int[Math.min(size, most + 1)];
-    int count = 0;
-    for (int i = 0; i < size && count < some.length; i++) {
-      some[count] = slots[i];
-      count += copies[i] >= least ? 1 : 0;
-    }
-    return Arrays.copyOf(some, count);
   }
 }

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,15 +122,17 @@ final class Cells {
     int[] all = index.slots();
     int first = index.starts()[side.from];
     int end = index.starts()[side.to];
-    int[] members =
-        side.inside
-            ? Arrays.copyOfRange(all, first, end)
-            : IntStream.concat(Arrays.stream(all, 0, first), Arrays.stream(all, end, all.length))
-                .toArray();
+    int[] members = side.inside ? Arrays.copyOfRange(all, first, end) : without(all, first, end);
     for (Side earlier : cell.path) {
       members = on(earlier, members);
     }
     return ofEveryone ? members : chosen(members, slot -> grades.of(slot) != Grades.NONE);
+  }
+
+  private static int[] without(int[] all, int from, int to) {
+    int[] others = Arrays.copyOf(all, all.length - (to - from));
+    System.arraycopy(all, to, others, from, all.length - to);
+    return others;
   }
 
   private int[] on(Side side, int[] slots) {
@@ -153,8 +154,9 @@ final class Cells {
   /** The group that most exceeds its share of the carriers, if chance hardly explains that. */
   private @Nullable Cut bestCut(int[] carriers, int[][] sizes) {
     Search search = new Search();
+    int[][] counts = features.count(carriers);
     for (int feature = 0; carriers.length > 0 && feature < sizes.length; feature++) {
-      search.among(feature, features.all.get(feature).countBefore(carriers), sizes[feature]);
+      search.among(feature, counts[feature], sizes[feature]);
     }
     return search.best;
   }
@@ -168,22 +170,20 @@ final class Cells {
       double tries = StrictMath.log((double) own.binCount * features.all.size());
       int all = carriers[own.binCount];
       double samples = sizes[own.binCount];
-      own.forGroups(
-          (from, to) -> {
-            int count = carriers[to] - carriers[from];
-            int size = sizes[to] - sizes[from];
-            double excess = count * samples - (double) all * size;
-            // A group whose χ² is under this can't have so small a chance.
-            if (excess > 0
-                && excess * excess > (tries - least) * all * size * (samples - size)
-                && Math.min(size, samples - size) >= Feature.LEAST_SAMPLES) {
-              double logChance = tries + logTail(count, all, size / samples);
-              if (logChance < least) {
-                least = logChance;
-                best = new Cut(new Side(feature, from, to, true), logChance);
-              }
-            }
-          });
+      own.forGroups((from, to) -> {
+        int count = carriers[to] - carriers[from];
+        int size = sizes[to] - sizes[from];
+        double excess = count * samples - (double) all * size;
+        // A group whose χ² is under this can't have so small a chance.
+        if (excess * Math.abs(excess) > (tries - least) * all * size * (samples - size)
+            && Math.min(size, samples - size) >= Feature.LEAST_SAMPLES) {
+          double logChance = tries + logTail(count, all, size / samples);
+          if (logChance < least) {
+            least = logChance;
+            best = new Cut(new Side(feature, from, to, true), logChance);
+          }
+        }
+      });
     }
   }
 

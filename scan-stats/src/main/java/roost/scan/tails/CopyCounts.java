@@ -109,26 +109,40 @@ final class CopyCounts implements LinearRow.Counter {
   @Override
   public void add(Carriers carriers) {
     switch (carriers) {
-      case Listed list -> {
+      case Listed list when list.size() < LISTED -> {
         for (int i = list.from(); i < list.to(); i++) {
           add(list.slots()[i], list.units()[i] * (1.0 / UNITS_PER_COPY));
         }
       }
+      case Listed list -> {
+        addAlike(list);
+        takeAlike();
+      }
       case CarrierBits bits -> addBits(bits.words());
-      case Dosages dosages -> addDosages(dosages);
+      case Dosages dosages -> {
+        addAlike(dosages);
+        takeAlike();
+      }
     }
   }
 
-  /** Like dosages of a stratum are first counted together, with one addition each. */
-  private void addDosages(Dosages dosages) {
+  private byte[] codes() {
     if (!hasCodes) {
       codes = strata.codes(codes);
       hasCodes = true;
     }
+    return codes;
+  }
+
+  /** Like dosages of a stratum are first counted together, with one addition each. */
+  private void addAlike(Dosages dosages) {
     int end = Math.min(dosages.units().length, strata.words() * Long.SIZE);
     for (int first = 0; first < end; first += LISTED) {
       addAlike(lister.of(dosages, first, Math.min(end, first + LISTED)));
     }
+  }
+
+  private void takeAlike() {
     for (int at = CODES; at < alike.length; at++) {
       if (alike[at] > 0 && at % CODES > 0) {
         int count = (int) (alike[at] / ONE_MORE);
@@ -141,7 +155,9 @@ final class CopyCounts implements LinearRow.Counter {
   private void addAlike(Listed list) {
     int[] slots = list.slots();
     char[] units = list.units();
-    for (int i = list.from(); i < list.to(); i++) {
+    byte[] codes = codes();
+    long[] alike = this.alike;
+    for (int i = list.from(), to = list.to(); i < to; i++) {
       alike[(units[i] + ALIKE - 1) / ALIKE * CODES + codes[slots[i]]] += ONE_MORE + units[i];
     }
   }

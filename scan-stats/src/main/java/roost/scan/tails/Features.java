@@ -14,8 +14,14 @@ public final class Features {
   /** The heap for the counts of cells that were met before. */
   private static final int KEPT_BYTES = 8 << 20;
 
+  /** In a short loop, the processor waits for the bins of so many slots at once. */
+  private static final int FETCHED = 32;
+
   final List<Feature> all;
   final int slots;
+
+  /** Slot after slot, its bin in each. So a sample's are fetched together. */
+  private final char[] bins;
 
   /** The {@link #count} of all slots. */
   final int[][] ofEveryone;
@@ -40,6 +46,13 @@ public final class Features {
         levels[slot] = (char) design.level(slot);
       }
       all.add(new Feature(levels, design.layout().levels(), false));
+    }
+    bins = new char[Math.multiplyExact(slots, all.size())];
+    for (int feature = 0; feature < all.size(); feature++) {
+      char[] own = all.get(feature).bins;
+      for (int slot = 0; slot < slots; slot++) {
+        bins[slot * all.size() + feature] = own[slot];
+      }
     }
     ofEveryone = count(everyone);
     mostKept = KEPT_BYTES / Integer.BYTES / (64 + all.stream().mapToInt(f -> f.binCount + 8).sum());
@@ -68,7 +81,27 @@ public final class Features {
 
   /** By feature, as {@link Feature#countBefore} gives them. */
   int[][] count(int[] some) {
-    return all.stream().map(feature -> feature.countBefore(some)).toArray(int[][]::new);
+    int[][] before = new int[all.size()][];
+    Arrays.setAll(before, feature -> new int[all.get(feature).binCount + 1]);
+    char[] rows = new char[FETCHED * before.length];
+    for (int first = 0; first < some.length; first += FETCHED) {
+      int count = Math.min(FETCHED, some.length - first);
+      for (int i = 0; i < count; i++) {
+        System.arraycopy(
+            bins, some[first + i] * before.length, rows, i * before.length, before.length);
+      }
+      for (int at = 0; at < count * before.length; at += before.length) {
+        for (int feature = 0; feature < before.length; feature++) {
+          before[feature][rows[at + feature] + 1]++;
+        }
+      }
+    }
+    for (int[] own : before) {
+      for (int bin = 1; bin < own.length; bin++) {
+        own[bin] += own[bin - 1];
+      }
+    }
+    return before;
   }
 
   /** The same for all slots of a cell. Variants of one ancestry meet the same cells. */

@@ -36,6 +36,7 @@ final class GatheredTest {
 
   private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
   private final CarrierList carriers = new CarrierList();
+  private final CarrierPowers powers = new CarrierPowers();
   private final Weights weights = new Weights();
 
   /** Each slot's cell while a row is tested, and otherwise 0. */
@@ -59,11 +60,15 @@ final class GatheredTest {
     }
     if (fetched == null) {
       fetched = shape.grades.bySlot(buffer);
+      carriers.take(fetched, shape.grades.features().slots);
+      powers.take(shape.grades, fetched, shape.grades.features().slots);
     }
-    carriers.take(row, fetched);
-    int[] leading = carriers.leading(Cells.MOST_CARRIERS);
+    Powers sums = powers.of(row::addCarriers);
+    int[] leading = carriers.leading(row, sums, Cells.MOST_CARRIERS);
     if (leading.length > Cells.MOST_CARRIERS) {
-      double ratio = rowOf(shape, fetched, row, student).ownSpread().ratio(byStrata);
+      Row own = rowOf(shape, fetched, row, student);
+      double ratio =
+          own.ownSpread(own.grades.equals(shape.grades) ? sums : own.powers()).ratio(byStrata);
       return ratio == 1
           ? student
           : Spread.logChance(PValues.normalDeviate(student / PValues.LN_10) / Math.sqrt(ratio));
@@ -143,7 +148,13 @@ final class GatheredTest {
       return grades.values[bySlot.of(carriers.slots[carrier])];
     }
 
-    OwnSpread ownSpread() {
+    Powers powers() {
+      CarrierPowers own = new CarrierPowers();
+      own.take(grades, bySlot, grades.features().slots);
+      return own.of(row::addCarriers);
+    }
+
+    OwnSpread ownSpread(Powers sums) {
       double mean = grades.moment(totals, 0, 1);
       OwnSpread.Everyone everyone =
           new OwnSpread.Everyone(
@@ -151,8 +162,7 @@ final class GatheredTest {
               mean,
               grades.moment(totals, mean, 2),
               grades.moment(totals, mean, 4));
-      OwnSpread quick =
-          new OwnSpread(everyone, carriers.size, i -> carriers.copies[i], this::residualOf);
+      OwnSpread quick = new OwnSpread(everyone, sums);
       return quick.squares <= EXPLAINED * row.sums().squares()
           ? quick
           : OwnSpread.of(row.samples());
@@ -172,6 +182,7 @@ final class GatheredTest {
               .noneMatch(i -> isWide(cells.get(i), variances[i], sizes[i]))) {
         return student;
       }
+      carriers.listAll(row);
       mark(cells);
       try {
         double score = centre(sizes, means);

@@ -2,7 +2,6 @@ package roost.scan.tails;
 
 import java.util.Arrays;
 import java.util.function.DoubleSupplier;
-import java.util.function.IntToDoubleFunction;
 import roost.scan.stats.LinearRow;
 import roost.scan.stats.Vectors;
 
@@ -18,35 +17,17 @@ final class OwnSpread {
   record Everyone(int samples, double mean, double variance, double fourth) {}
 
   private final Everyone everyone;
+  private final Powers sums;
   private final double meanCopies;
 
   /** Σg̃², with g less its mean for g̃. */
   final double squares;
 
-  private final double slope;
-  private final int listed;
-  private final IntToDoubleFunction copies;
-  private final IntToDoubleFunction residuals;
-
-  /** Takes so many samples' genotypes and residuals. The others have no copy. */
-  OwnSpread(
-      Everyone everyone, int listed, IntToDoubleFunction copies, IntToDoubleFunction residuals) {
+  OwnSpread(Everyone everyone, Powers sums) {
     this.everyone = everyone;
-    this.listed = listed;
-    this.copies = copies;
-    this.residuals = residuals;
-    double sum = 0;
-    double second = 0;
-    double score = 0;
-    for (int i = 0; i < listed; i++) {
-      double g = copies.applyAsDouble(i);
-      sum += g;
-      second += g * g;
-      score += g * (residuals.applyAsDouble(i) - everyone.mean);
-    }
-    meanCopies = sum / everyone.samples;
-    squares = second - sum * meanCopies;
-    slope = score / squares;
+    this.sums = sums;
+    meanCopies = sums.g / everyone.samples;
+    squares = sums.g2 - sums.g * meanCopies;
   }
 
   /** With g̃ itself. */
@@ -55,7 +36,11 @@ final class OwnSpread {
     int count = residuals.length;
     double fourth = Arrays.stream(residuals).map(r -> r * r * r * r).sum() / count;
     Everyone everyone = new Everyone(count, 0, Vectors.dot(residuals, residuals) / count, fourth);
-    return new OwnSpread(everyone, count, i -> samples.genotypes()[i], i -> residuals[i]);
+    Powers sums = new Powers();
+    for (int i = 0; i < count; i++) {
+      sums.add(samples.genotypes()[i], residuals[i]);
+    }
+    return new OwnSpread(everyone, sums);
   }
 
   /**
@@ -63,23 +48,24 @@ final class OwnSpread {
    * multiple.
    */
   double ratio(DoubleSupplier expected) {
-    double weighted = 0;
-    double own = 0;
-    double weights = 0;
-    for (int i = 0; i < listed; i++) {
-      double g = copies.applyAsDouble(i) - meanCopies;
-      double left = residuals.applyAsDouble(i) - everyone.mean - slope * g;
-      weighted += g * g * left * left;
-      own += left * left;
-      weights += g * g * g * g;
-    }
+    double mean = meanCopies;
+    double slope = (sums.gr - everyone.mean * sums.g) / squares;
+    // What the genotype leaves is r + shift - slope g.
+    double shift = slope * mean - everyone.mean;
     double all = everyone.samples * everyone.variance - slope * slope * squares;
-    double ofOthers = meanCopies * meanCopies;
-    weighted += ofOthers * Math.max(0, all - own);
-    weights += ofOthers * ofOthers * (everyone.samples - listed);
+    double byCopies =
+        sums.gr2
+            + shift * (2 * sums.gr + shift * sums.g)
+            + slope * (slope * sums.g3 - 2 * (sums.g2r + shift * sums.g2));
+    double bySquares =
+        sums.g2r2
+            + shift * (2 * sums.g2r + shift * sums.g2)
+            + slope * (slope * sums.g4 - 2 * (sums.g3r + shift * sums.g3));
+    double weighted = bySquares - mean * (2 * byCopies - mean * all);
+    double weights = sums.g4 - mean * (4 * sums.g3 - mean * (6 * sums.g2 - 3 * mean * sums.g));
     double ratio = weighted / squares / (all / everyone.samples);
     double noise = everyone.fourth / (everyone.variance * everyone.variance) - 1;
-    double clear = 1 + CLEAR * Math.sqrt(noise * weights) / squares;
+    double clear = 1 + CLEAR * Math.sqrt(noise * Math.max(0, weights)) / squares;
     return ratio > clear && ratio > clear * expected.getAsDouble() ? ratio : 1;
   }
 }
