@@ -23,9 +23,15 @@ abstract sealed class Climb permits DiseaseClimb, NullClimb, PenalisedClimb {
    * @param explained how much of Σwa² the covariates still explain
    * @param staleSpreads how far the log odds have moved since the matrix of the pass's spreads
    * @param shrinking its length over that of the step before
+   * @param curvatureMet that along the step before, as a share of what had steered it, or NaN
    */
   record Step(
-      double move, double slopesMove, double explained, double staleSpreads, double shrinking) {}
+      double move,
+      double slopesMove,
+      double explained,
+      double staleSpreads,
+      double shrinking,
+      double curvatureMet) {}
 
   private enum State {
     GOING,
@@ -33,7 +39,7 @@ abstract sealed class Climb permits DiseaseClimb, NullClimb, PenalisedClimb {
     LOST
   }
 
-  private static final int MOST_PASSES = 60;
+  static final int MOST_PASSES = 60;
 
   /** No step moves any log odds further. */
   private static final double MOST_MOVE = 4;
@@ -82,8 +88,8 @@ abstract sealed class Climb permits DiseaseClimb, NullClimb, PenalisedClimb {
   double leastPivot;
 
   final Tiles tiles;
+  int passes;
   private State state = State.GOING;
-  private int passes;
   private Whitener whitener;
 
   /** The last step that moved any log odds, and the slope along it before it was taken. */
@@ -91,6 +97,9 @@ abstract sealed class Climb permits DiseaseClimb, NullClimb, PenalisedClimb {
 
   private double lastEffectStep;
   private double lastMove;
+
+  /** What the step that the matrix chose has been multiplied by. */
+  private double stepScale;
 
   /** Its first step may be set in the pass. */
   Climb(FitSamples samples) {
@@ -117,6 +126,15 @@ abstract sealed class Climb permits DiseaseClimb, NullClimb, PenalisedClimb {
 
   /** Whether to end with the next step. */
   abstract boolean isNear(Step step);
+
+  /** May change a step that is not the last. Returns the most that it then moves any log odds. */
+  double revise(Step step) {
+    return step.move();
+  }
+
+  int mostPasses() {
+    return MOST_PASSES;
+  }
 
   /** Chooses the sums of the next pass, from the most that its step moves. */
   abstract void plan(double move);
@@ -148,7 +166,7 @@ abstract sealed class Climb permits DiseaseClimb, NullClimb, PenalisedClimb {
 
   void advance() {
     double moved = pass.get(Largest.MOVE);
-    if (++passes > MOST_PASSES || Double.isNaN(moved)) {
+    if (++passes > mostPasses() || Double.isNaN(moved)) {
       state = State.LOST;
     } else if (pass.isTrial) {
       pass.isTrial = false;
@@ -192,7 +210,8 @@ abstract sealed class Climb permits DiseaseClimb, NullClimb, PenalisedClimb {
     pass.effectStep = 0;
   }
 
-  private void scaleStep(double share) {
+  void scaleStep(double share) {
+    stepScale *= share;
     Arrays.setAll(pass.step, i -> share * pass.step[i]);
     pass.effectStep *= share;
     rise *= share;
@@ -240,18 +259,22 @@ abstract sealed class Climb permits DiseaseClimb, NullClimb, PenalisedClimb {
     double[] gradient = gradient(inverse);
     score = slopeOfEffect(inverse) - Vectors.dot(pass.regression, gradient);
     double riseBefore = rise;
+    double met = riseBefore > 0 ? (1 - slopeAlongLastStep() / riseBefore) / stepScale : Double.NaN;
     rise = solve(steering(), gradient, pass.step);
+    stepScale = 1;
     double slopesMove = boundOnMove();
     addEffectStep();
     double move = slopesMove + Math.abs(pass.effectStep) * pass.get(Largest.ADJUSTED);
     double shrinking = riseBefore > 0 ? Math.sqrt(rise / riseBefore) : 0;
-    if (isNear(new Step(move, slopesMove, explained, staleSpreads, shrinking))) {
+    Step step = new Step(move, slopesMove, explained, staleSpreads, shrinking, met);
+    if (isNear(step)) {
       arrive();
     } else if (Double.isNaN(move) || variance < 0) {
       state = State.LOST;
     } else {
-      pass.isTrial = move > MOST_MOVE + DRIFTED;
-      plan(move);
+      double revised = revise(step);
+      pass.isTrial = revised > MOST_MOVE + DRIFTED;
+      plan(revised);
     }
   }
 
@@ -304,12 +327,8 @@ abstract sealed class Climb permits DiseaseClimb, NullClimb, PenalisedClimb {
         : Math.min(bound, Math.sqrt(2 * rise * pass.get(Largest.SPREAD)));
   }
 
-  boolean isPeak() {
-    return true;
-  }
-
   private void arrive() {
-    state = isPeak() ? State.ARRIVED : State.LOST;
+    state = State.ARRIVED;
     Vectors.addScaled(coefficients, 1, pass.step);
     effect += pass.effectStep;
     variance +=

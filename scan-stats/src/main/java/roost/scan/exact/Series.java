@@ -60,7 +60,9 @@ public final class Series {
       double skew = k[3] / k[2];
       double curvature = scale * k[2] + Math.max(0, skew * skew - k[4] / k[2]) / 2;
       double step = (score - scale * k[1] + skew / 2) / curvature;
-      effect += Math.clamp(step, -1, 1);
+      // Those who hold V move by about 1 at most. Where they have tiny dosages, that goes far.
+      double longest = 1 / Math.min(1, Math.max(Math.abs(skew), Math.sqrt(Math.abs(k[4] / k[2]))));
+      effect += Math.max(-longest, Math.min(longest, step));
       if (!(step * step * k[2] > precision * precision)) {
         return effect;
       }

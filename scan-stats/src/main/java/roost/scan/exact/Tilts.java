@@ -3,6 +3,7 @@ package roost.scan.exact;
 import static jdk.incubator.vector.FloatVector.broadcast;
 import static jdk.incubator.vector.FloatVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.LT;
 import static roost.scan.exact.Strips.FLOATS;
 import static roost.scan.exact.Strips.LANES;
 import static roost.scan.exact.Strips.STRIP;
@@ -11,6 +12,7 @@ import static roost.scan.exact.Tiles.TILE;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorMask;
 import roost.scan.stats.Lattice;
 
 /**
@@ -25,7 +27,8 @@ public final class Tilts {
   static final int ORDERS = 6;
 
   /**
-   * If log odds rose further, a sample without weight could come to matter. The sums are then NaN.
+   * Log odds that rise further from over minus half of it end certain, and their terms go on in a
+   * line. From lower ones, a sample without weight could come to matter. The sums are then NaN.
    */
   private static final float MOST_RISE = 40;
 
@@ -68,12 +71,13 @@ public final class Tilts {
       FloatVector a =
           fromArray(FLOATS, adjusted, first + i).blend(0, own.abs().compare(GT, Strips.FIXED / 2));
       a = a.blend(a.neg(), own.compare(GT, 0));
+      VectorMask<Float> soars = a.mul(t).compare(GT, MOST_RISE);
       a =
           a.blend(0, own.abs().compare(GT, Strips.LIMIT))
-              .blend(Float.NaN, a.mul(t).compare(GT, MOST_RISE));
+              .blend(Float.NaN, soars.and(own.abs().compare(GT, MOST_RISE / 2)));
       own.abs().neg().intoArray(chances, i);
       a.intoArray(turned, i);
-      a.mul(t).intoArray(changes, i);
+      a.mul(t).blend(MOST_RISE, soars).intoArray(changes, i);
     }
   }
 
@@ -114,11 +118,10 @@ public final class Tilts {
   private void addValues(int lane, int length, float t) {
     FloatVector sum = FloatVector.zero(FLOATS);
     for (int i = lane; i < length; i += STRIP) {
-      sum =
-          fromArray(FLOATS, turned, i)
-              .mul(-t)
-              .fma(fromArray(FLOATS, chances, i), fromArray(FLOATS, changes, i))
-              .add(sum);
+      FloatVector rise = fromArray(FLOATS, turned, i).mul(t);
+      FloatVector beyond = rise.sub(MOST_RISE);
+      FloatVector log = fromArray(FLOATS, changes, i).add(beyond.blend(0, beyond.compare(LT, 0)));
+      sum = rise.neg().fma(fromArray(FLOATS, chances, i), log).add(sum);
     }
     fromArray(FLOATS, sums, lane).add(sum).intoArray(sums, lane);
   }

@@ -21,6 +21,7 @@ import roost.scan.exact.ExactTester;
 import roost.scan.exact.Tiles;
 import roost.scan.exact.VariantGenotypes;
 import roost.scan.stats.CaseControlTest;
+import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.sums.Calls;
@@ -97,6 +98,48 @@ class ExactFitsTest {
         .allMatch(difference -> difference <= TierCheck.EXACT_SHARE);
   }
 
+  /** Where only slight dosages hold V, a peak may be very flat, and lie beyond ±100. */
+  @Test
+  void poorlyImputedVariantsStayInFloats() throws IOException {
+    Cohort cohort = new Cohort(12_000, 1);
+    double[] y = cohort.phenotype("CASE", _ -> cohort.isCase(-4));
+    cohort.covariate("AGE", i -> cohort.random.nextGaussian() + y[i] / 2);
+    cohort.batches(cohort.samples);
+    for (int variant = 0; variant < 40; variant++) {
+      double clear = cohort.logUniform(1, 200) / cohort.samples;
+      double doubt = Math.rint(cohort.logUniform(4, 30)) / 1000;
+      double inDoubt = cohort.logUniform(0.01, 0.4);
+      double ratio = cohort.logUniform(0.2, 8);
+      cohort.variant(
+          i ->
+              y[i] == 0 && cohort.random.nextDouble() < clear
+                  ? Math.rint(cohort.logUniform(10, 100)) / 100
+                  : cohort.random.nextDouble() < inDoubt * (y[i] == 1 ? ratio : 1) ? doubt : 0);
+    }
+    Fits fits = fit(cohort, 4, folder);
+    assertThat(fits.results()).anyMatch(result -> Math.abs(result.beta()) > 100);
+    assertThat(fits.differences())
+        .hasSize(fits.rows())
+        .allMatch(difference -> difference <= TierCheck.EXACT_SHARE);
+  }
+
+  /** A carrier who is a level's only case has so much leverage that no sum shows a peak. */
+  @Test
+  void carriersInSmallLevelsStayInFloats() throws IOException {
+    Cohort cohort = new Cohort(6000, 1);
+    double[] age = cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
+    cohort.category("PLATE", i -> i % 100);
+    double[] y = cohort.phenotype("CASE", i -> cohort.isCase(0.5 * age[i] - 4));
+    cohort.batches(cohort.samples);
+    for (int variant = 0; variant < 8; variant++) {
+      cohort.variant(i -> cohort.call(y[i] == 1 ? 0.02 : 0.001));
+    }
+    Fits fits = fit(cohort, 4, folder);
+    assertThat(fits.differences())
+        .hasSize(fits.rows())
+        .allMatch(difference -> difference <= TierCheck.EXACT_SHARE);
+  }
+
   @Test
   void noRowDependsOnTheOthersOfItsBatch() throws IOException {
     assertThat(fit(hits(), 5, folder).results())
@@ -150,8 +193,8 @@ class ExactFitsTest {
     double[] outcomes = reduction.bySlot(cohort.columns.get("CASE"));
     TierCheck.Unfitted unfitted =
         new TierCheck.Unfitted(diseases.traits().getFirst(), outcomes, _ -> 0);
-    List<Calls> variants =
-        reduction.calls().stream().filter(calls -> hasBoth(study, calls, outcomes)).toList();
+    List<Calls> all = reduction.calls();
+    List<Calls> variants = all.stream().filter(calls -> hasBoth(study, calls, outcomes)).toList();
     List<Result> results = variants.stream().map(_ -> new Result()).toList();
     List<ExactRow> rows = new ArrayList<>();
     for (int i = 0; i < variants.size(); i++) {
@@ -176,10 +219,30 @@ class ExactFitsTest {
         Result full = new Result();
         assertThat(doubles.test(unfitted, variants.get(i), full)).isEqualTo(Outcome.TESTED);
         assertThat(results.get(i).rank()).isEqualTo(full.rank());
-        differences.add(TierCheck.difference(results.get(i), full));
+        double difference = TierCheck.difference(results.get(i), full);
+        if (difference > TierCheck.EXACT_SHARE && !Reporting.isNormal(full.statistic())) {
+          double[] copies = cohort.variants.get(all.indexOf(variants.get(i)));
+          LogisticOracle truth = new LogisticOracle(new Regression(cohort, "CASE", copies));
+          difference = fromNearestPeak(results.get(i), full, truth);
+        }
+        differences.add(difference);
       }
     }
     return new Fits(tested, differences, results, passes[0]);
+  }
+
+  /** Firth's likelihood may have several. Z and P are still held to the fit in doubles. */
+  private static double fromNearestPeak(Result found, Result full, LogisticOracle truth) {
+    double sign = Math.signum(full.statistic() * truth.z());
+    return truth
+        .firth(sign * found.beta())
+        .mapToDouble(
+            peak -> {
+              full.setEffect(sign * peak.beta(), peak.error(), sign * truth.score);
+              return TierCheck.difference(found, full);
+            })
+        .min()
+        .orElseThrow();
   }
 
   private static boolean hasBoth(Study study, Calls calls, double[] outcomes) {
