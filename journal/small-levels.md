@@ -27,7 +27,14 @@ The package `levels` has one fit for any number of levels, apart from the tiers 
 
 **Cost.** A table has at most 1,000 levels, so a study that is all small levels has few samples. A row's own fit passes over its called samples two or three times, or once if nobody lacks a call. The cost of the check of each row at 500,000 samples was not measured.
 
+## Terms beyond reach
+
+Where covariates nearly separate the outcomes, g̃ can be 1e8 for a sample that is all but sure, and [the saddlepoint's formula fails](bugs/conditional-tail-of-sure-samples.md). So the tail is that of g̃ held within the score plus three standard deviations.
+
+A floor of twice the most copies would have spared ordinary rows any change. But by arithmetic, a term of 40 times the score can still make P 12 times too small, and one of 2.5 times only 1.3. No test's row moved beyond its tolerance without the floor.
+
+A held term still counts as a lump. In one design, with a chance of that lump not far under the tail's, 2e-10 became 2e-9.
+
 ## What is left
 
 - Only the categorical covariate with the most levels is conditioned on, or in gene tests the batches if they are more. A second one gets plain columns, which only raise V.
-- **The saddlepoint failed in one row, and the cause is not known.** Seed 509 of `DrawnStudiesTest` has 31 cases, 250 levels and about 120 batches across them. A null burden with a Z of 2.1 got a P of 1e-5730. A tail that is thinner than the square of the normal one is impossible, so such a row now gets Chebyshev's bound. A smaller error of the same cause would pass that check. The other 83 studies had none. That seed takes minutes, so it is not among the tests.

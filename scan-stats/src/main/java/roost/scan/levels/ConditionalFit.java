@@ -6,7 +6,6 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import roost.scan.levels.LevelFit.Genotype;
 import roost.scan.levels.LevelFit.Score;
-import roost.scan.stats.PValues;
 import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
 import roost.scan.stats.Saddlepoint;
@@ -29,6 +28,9 @@ public final class ConditionalFit {
 
   /** A share of V that doesn't matter. */
   private static final double SLIGHT = 0.005;
+
+  /** In the score's standard deviations. */
+  private static final double BY_FAR = 3;
 
   private final boolean[] isCase;
 
@@ -167,7 +169,7 @@ public final class ConditionalFit {
     progress.run();
     double[] copies = fit.copiesOf(genotype);
     double[] adjusted = fit.adjusted(copies, score);
-    GivenCases cumulants = new GivenCases(chances, logOdds, copies, adjusted);
+    GivenCases cumulants = new GivenCases(chances, logOdds, copies, withinReach(adjusted, score));
     double distance = cumulants.scoreOf(isCase);
     result.setScore(score.score(), score.variance(), fit.rank());
     result.setLog10P(distance * score.score() > 0 ? log10Tails(cumulants, distance) : 0);
@@ -178,13 +180,17 @@ public final class ConditionalFit {
   }
 
   /**
-   * A sum of outcomes has no tail much thinner than the square of a normal one. Where the
-   * saddlepoint says so, it has failed, and Chebyshev's bound stands. See journal/small-levels.md.
+   * A term that alone passes the score by far adds no more to a tail by being larger still, but it
+   * would ruin the saddlepoint's formula. Where an outcome is all but certain, the covariates' fit
+   * to g is not held in check, and g̃ can be in the millions. See journal/small-levels.md.
    */
+  private static double[] withinReach(double[] adjusted, Score score) {
+    double reach = Math.abs(score.score()) + BY_FAR * Math.sqrt(score.variance());
+    return Arrays.stream(adjusted).map(value -> Math.clamp(value, -reach, reach)).toArray();
+  }
+
   private static double log10Tails(GivenCases cumulants, double distance) {
-    double z = Math.abs(distance) / Math.sqrt(cumulants.variance());
-    double found = new Saddlepoint(cumulants, cumulants.variance()).tails(distance).log10P();
-    return found > 2 * PValues.log10Normal(z) ? found : Math.min(0, -2 * StrictMath.log10(z));
+    return new Saddlepoint(cumulants, cumulants.variance()).tails(distance).log10P();
   }
 
   /** Firth's, with the covariates moving as they do at first. Their next step would be small. */

@@ -1,7 +1,9 @@
 package roost.scan.levels;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -34,6 +36,47 @@ class ConditionalFitTest {
     fit.test(genotype, fit.fit().scoreOf(genotype), 0, result);
     double exact = -30 * Math.log10(1 + Math.exp(0.5));
     assertThat(result.log10P()).isBetween(exact - 0.2, exact + 0.5);
+  }
+
+  /** The last set's controls are so far out in a covariate that they could never be cases. */
+  @ParameterizedTest
+  @CsvSource({"2, 2000", "4, 2000", "40, 2000"})
+  void aSetThatACovariateSeparatesChangesNoTail(int size, double far) {
+    int others = 400;
+    Random random = new Random(1);
+    double[] covariate = new double[others + size];
+    Arrays.setAll(
+        covariate,
+        slot -> slot <= others ? random.nextGaussian() + (slot % size == 0 ? 0.2 : 0) : -far);
+    ConditionalFit with = fitOf(covariate, size);
+    ConditionalFit without = fitOf(Arrays.copyOf(covariate, others), size);
+    for (int left = 50; left > 0; left--) {
+      int[] copies =
+          IntStream.range(0, others)
+              .map(i -> random.nextGaussian() + (i % size == 0 ? 0.7 : 0) > covariate[i] ? 1 : 0)
+              .toArray();
+      Genotype genotype = sink -> IntStream.range(0, others).forEach(i -> sink.add(i, copies[i]));
+      double wanted = log10P(without, genotype);
+      assertThat(log10P(with, genotype)).isCloseTo(wanted, within(0.1 - 0.03 * wanted));
+    }
+  }
+
+  /** Each set's first is its case. */
+  private static ConditionalFit fitOf(double[] covariate, int size) {
+    int[] slots = IntStream.range(0, covariate.length).toArray();
+    return new ConditionalFit(
+        new Design(List.of(covariate), new char[slots.length]),
+        List.of(),
+        Levels.of(slots, IntStream.of(slots).mapToLong(slot -> slot / size).toArray()),
+        slot -> slot % size == 0,
+        _ -> 0,
+        () -> {});
+  }
+
+  private static double log10P(ConditionalFit fit, Genotype genotype) {
+    Result result = new Result();
+    fit.test(genotype, fit.fit().scoreOf(genotype), Double.NEGATIVE_INFINITY, result);
+    return result.log10P();
   }
 
   /** As where matched sets cut across many plates. */
