@@ -8,7 +8,7 @@ The added covariates pass at most a × b to T. Here a is the length of the genot
 
 1. **Which covariates.** The stage that prepares predictions tests each covariate against them, over all of the model's samples. A fit's own covariates explain none, by construction. One with a deviate over 4.5 is *added*.
 2. **How much offset.** Each line's predictions are multiplied by the phenotype's slope on them, beside all covariates, held to 0 to 1.
-3. **Each row** of 1.95 or more moves towards the plain scan's T by at most a × b, and only towards 0. `Leak` does that for traits, diseases and each of a gene's columns, from one pass over the carriers and the uncalled.
+3. **Each row** of 1.95 or more moves towards the plain scan's T by at most a × b, and [only at a heritable covariate's loci](#true-hits-at-the-covariates-own-loci) away from 0. `LeakMender` does that for traits, diseases and each of a gene's columns, from one pass over the carriers and the uncalled.
 
 ## Where it departs from the prototype
 
@@ -32,6 +32,25 @@ The first version passed over the covariates that the fit names, and so would ha
 
 The last release had 1.54 and 1.11 in one study with added ancestry, where it gave no false hit. That gain is what the guard costs, until the model is fitted again.
 
+## True hits at the covariate's own loci
+
+At first a row moved only towards 0, and kept its BETA. [That lost true hits](bugs/added-covariate-lost-true-hits.md). Moving both ways cures that, but the plain scan is inflated in large families. These are the null rows' mean χ² with added ancestry, among 10,000 people:
+
+| Rule | Sibships of 8 | Of 25 |
+|---|---|---|
+| No model | 1.96 | 4.42 |
+| Only towards 0 | 1.12 | 1.58 |
+| Both ways, but outwards only up to the plain T over the factor on BETA to the power 1.5 | 1.60 | 3.22 |
+| **Outwards only by the heritable covariates' part** | 1.12 | 1.58 |
+
+**A wrong guess** was that the factor on BETA measures kinship. It was 1.03 and 1.12 there, since that model has few variants. Nor can a row decide by whether its distance from the plain T matches the signed leak: by arithmetic, up to a quarter of ancestry's rows would match by chance.
+
+**Which covariates are heritable.** Let A and B be the odd and the even autosomes' parts of the predictions. Ancestry makes them go together, by at least as much as it explains of both. BMI explains both, and leaves them independent. So a covariate is heritable if its part of their covariance passes the whole by half of itself, and by four standard errors (`AddedCovariate`). A + B is the last line, and A − B the alternating sum of the others, so this works for REGENIE's files too. Only a phenotype with added covariates reads those lines.
+
+A row gains by at most a × b of the heritable covariates, with a less what chance gives. So other rows stay as they were. BETA moves within the same bounds, towards the plain BETA.
+
+**A disease's bound was too small.** Its weights favour middling risks, among which BMI varies less. After the move, BMI's loci kept a bias of 0.7 in Z: 7.7 and −4.7, for a plain 6.7 and −5.1. So b is multiplied by the ratio of the unweighted variance to the weighted, which gives 6.7 and −5.2. That bias had also been left in null rows.
+
 ## Cost
 
 At 500,000 samples and 20 covariates, in processor time on a crowded machine. A phenotype without added covariates pays only for one test of each covariate, once in a scan.
@@ -48,6 +67,7 @@ One null row in 20 is such a row, and an ordinary one takes 0.05 to 0.2 ms. So b
 ## What is left
 
 - In large families the plain scan is inflated itself, so a row that moves towards it keeps some inflation. The prototype had 2 to 3 times the level in sibships of eight.
-- A row only moves towards 0. A true effect that the leak hides stays hidden.
+- Beside added ancestry that explains more of the predictions, BMI doesn't count as heritable, and a true effect that its leak hides stays hidden. Telling them apart needs the two halves' regression on all covariates together.
+- With `--max-p`, a disease's row that only the move takes under the limit has U / V for its BETA, and not Firth's.
 - The factor on BETA allows for the offset's share, but not for the smaller residual deviation. With sibships of eight and added ancestry, BETA was 3% to 6% above the plain scan's.
 - Variants of `--condition` are not tested as covariates, since no other locus can cause a genotype. Nor are the batches that gene tests add.

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.flatMapping;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -110,6 +111,53 @@ class ModelSweepTest {
     }
     assertThat(modelled.summary())
         .containsPattern("predictions go with " + (byBmi > 0 ? "BMI" : "ORIGIN"));
+  }
+
+  /** BMI's loci also act directly: every other one against its effect through BMI. */
+  private PredictionList fitWithLociThatActTwice(Random random) throws IOException {
+    cohort = new ModelledCohort(random, PEOPLE, VARIANTS, 1, 2, 0, folder);
+    int[] loci = random.ints(0, VARIANTS).distinct().limit(32).toArray();
+    double[] inherited = cohort.score(Arrays.copyOf(loci, 12));
+    double[] own = cohort.score(Arrays.copyOfRange(loci, 12, 32));
+    double[] against = cohort.score(Arrays.copyOf(loci, 4));
+    double[] along = cohort.score(Arrays.copyOfRange(loci, 4, 8));
+    direct = Arrays.copyOf(loci, 8);
+    cohort.column("AGE", _ -> random.nextGaussian());
+    double[] bmi = cohort.column("BMI", i -> 0.7 * (inherited[i] + random.nextGaussian()));
+    double[] mean = cohort.each(i -> 1.5 * bmi[i] + 0.8 * own[i] + 0.3 * (along[i] - against[i]));
+    cohort.column("Y", i -> mean[i] + random.nextGaussian());
+    cohort.column("CASE", i -> random.nextDouble() < 1 / (1 + Math.exp(0.5 - mean[i])) ? 1 : 0);
+    return cohort.fit(PHENOTYPES, "AGE");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void bmisOwnLociKeepTheirHitsAndTheirEffects(long seed) throws IOException {
+    PredictionList model = fitWithLociThatActTwice(new Random(new Random(seed).longs(2).sum()));
+    MemoryJob plain = cohort.scan(PHENOTYPES, "AGE,BMI", null);
+    MemoryJob modelled = cohort.scan(PHENOTYPES, "AGE,BMI", model);
+
+    for (String name : PHENOTYPES) {
+      for (int j : direct) {
+        double wanted = column(plain, name, Scans.STATISTIC)[j];
+        assertThat(Math.signum(wanted) * column(modelled, name, Scans.STATISTIC)[j])
+            .as("%s at %d", name, j)
+            .isGreaterThan(0.9 * Math.abs(wanted) - 0.5);
+        assertThat(column(modelled, name, Scans.BETA)[j])
+            .as("%s at %d", name, j)
+            .isCloseTo(
+                column(plain, name, Scans.BETA)[j], within(1.5 * column(plain, name, Scans.SE)[j]));
+      }
+    }
+  }
+
+  /** The plain scan is inflated there, so no row may simply become its. */
+  @Test
+  void addedAncestryGivesNoFalseHitInLargeFamilies() throws IOException {
+    PredictionList model = fit(new Random(25), 25, 0, 1.5, 1);
+    MemoryJob modelled = cohort.scan(PHENOTYPES, "AGE,ORIGIN --categorical ORIGIN", model);
+
+    PHENOTYPES.forEach(name -> assertCalibrated(modelled, name));
   }
 
   @Test

@@ -8,23 +8,39 @@ import java.util.BitSet;
 /**
  * The covariates of a design that were added to a model's, and explain some of its predictions.
  *
- * @param levels whether the design's levels are among them
+ * @param heritable those that clearly come from the genotypes, unlike ancestry
  */
-public record Added(BitSet columns, boolean levels) {
+public record Added(Places all, Places heritable) {
+  /**
+   * Some covariates.
+   *
+   * @param levels whether the design's levels are among them
+   */
+  public record Places(BitSet columns, boolean levels) {
+    private void write(DataOutput out) throws IOException {
+      byte[] bytes = columns.toByteArray();
+      out.writeInt(bytes.length);
+      out.write(bytes);
+      out.writeBoolean(levels);
+    }
+
+    private static Places read(DataInput in) throws IOException {
+      byte[] bytes = new byte[in.readInt()];
+      in.readFully(bytes);
+      return new Places(BitSet.valueOf(bytes), in.readBoolean());
+    }
+  }
+
   public boolean isEmpty() {
-    return columns.isEmpty() && !levels;
+    return all.columns.isEmpty() && !all.levels;
   }
 
   void write(DataOutput out) throws IOException {
-    byte[] bytes = columns.toByteArray();
-    out.writeInt(bytes.length);
-    out.write(bytes);
-    out.writeBoolean(levels);
+    all.write(out);
+    heritable.write(out);
   }
 
   static Added read(DataInput in) throws IOException {
-    byte[] bytes = new byte[in.readInt()];
-    in.readFully(bytes);
-    return new Added(BitSet.valueOf(bytes), in.readBoolean());
+    return new Added(Places.read(in), Places.read(in));
   }
 }

@@ -1,15 +1,24 @@
 package roost.scan.added;
 
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
+
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 import roost.scan.stats.LinearFit;
 import roost.scan.stats.RawCovariates;
+import roost.scan.stats.Reporting;
+import roost.scan.stats.Result;
 import roost.scan.stats.Vectors;
+import roost.scan.sums.Calls;
+import roost.scan.sums.CarrierLister;
+import roost.scan.sums.Listed;
+import roost.scan.sums.SampleLists;
 import roost.scan.support.DoubleStore;
 import roost.scan.support.Indexes;
 
@@ -25,12 +34,20 @@ public final class Leak {
    *
    * @param trust the share of the predictions that is the offset
    * @param length of the offsets' projection on the added covariates, in residual deviations
+   * @param heritableLength the same for the heritable ones
    * @param narrowing the residuals' deviation with the offsets, over that without
+   * @param shrinkage the factor on BETA for the share of an effect that relatives' predictions take
    */
-  private record Figures(double trust, double length, double narrowing) {}
+  record Figures(
+      double trust, double length, double heritableLength, double narrowing, double shrinkage) {
+    /** The share of an effect that the offsets leave. */
+    double kept() {
+      return 1 - trust * (1 - 1 / shrinkage);
+    }
+  }
 
-  private final Projection projection;
-  private final Figures figures;
+  final Projection projection;
+  final Figures figures;
 
   /** For each slot its weight, and then what the covariates leave of its offset. */
   private final DoubleStore.StoredFloats bySlot;
@@ -54,9 +71,17 @@ public final class Leak {
     }
   }
 
-  /** Takes the predictions of the fit's slots. */
+  /**
+   * @param predictions of the fit's slots
+   * @param shrinkage the factor on BETA that would undo the shrinkage of the whole predictions
+   */
   public static Leak of(
-      RawCovariates covariates, Added added, Plain plain, double[] predictions, DoubleStore store)
+      RawCovariates covariates,
+      Added added,
+      Plain plain,
+      double[] predictions,
+      double shrinkage,
+      DoubleStore store)
       throws IOException {
     int[] slots = plain.slots;
     double[] weights = plain.weights;
@@ -80,24 +105,35 @@ public final class Leak {
       bySlot[2 * slots[i]] = (float) weights[i];
       bySlot[2 * slots[i] + 1] = (float) (trust * left[i]);
     }
-    double length = trust * projection.lengthOfAdded(whitened) / narrowing;
-    return new Leak(projection, new Figures(trust, length, narrowing), store.add(bySlot));
+    ToDoubleFunction<Projection.Part> reach =
+        part ->
+            trust * part.lengthOf(whitened) * part.stretchOf(whitened, slots, weights) / narrowing;
+    double length = reach.applyAsDouble(projection.ofAdded);
+    double heritableLength = reach.applyAsDouble(projection.ofHeritable);
+    return new Leak(
+        projection,
+        new Figures(trust, length, heritableLength, narrowing, shrinkage),
+        store.add(bySlot));
   }
 
   public void write(DataOutput out) throws IOException {
     projection.added.write(out);
     out.writeDouble(figures.trust);
     out.writeDouble(figures.length);
+    out.writeDouble(figures.heritableLength);
     out.writeDouble(figures.narrowing);
+    out.writeDouble(figures.shrinkage);
     ByteBuffer values = ByteBuffer.allocate((int) bytes(projection.design.slots()));
-    values.asFloatBuffer().put(bySlot(), 0, 2 * projection.design.slots());
+    values.asFloatBuffer().put(bySlot(new DoubleStore.Buffer()), 0, 2 * projection.design.slots());
     out.write(values.array());
   }
 
   public static Leak read(RawCovariates covariates, DataInput in, DoubleStore store)
       throws IOException {
     Added added = Added.read(in);
-    Figures figures = new Figures(in.readDouble(), in.readDouble(), in.readDouble());
+    Figures figures =
+        new Figures(
+            in.readDouble(), in.readDouble(), in.readDouble(), in.readDouble(), in.readDouble());
     float[] bySlot = new float[2 * covariates.design().slots()];
     byte[] values = new byte[Float.BYTES * bySlot.length];
     in.readFully(values);
@@ -117,78 +153,50 @@ public final class Leak {
     return Arrays.stream(predictions).map(value -> figures.trust * value).toArray();
   }
 
-  private float[] bySlot() {
-    return bySlot.fetch(new DoubleStore.Buffer());
+  float[] bySlot(DoubleStore.Buffer buffer) {
+    return bySlot.fetch(buffer);
   }
 
   /**
    * What to multiply BETA and SE by, after the factor that would undo the shrinkage of the whole
    * predictions.
    */
-  public double effectScale(double ofWhole) {
-    return 1 / (ofWhole - figures.trust * (ofWhole - 1));
+  public double effectScale() {
+    return 1 / (figures.shrinkage * figures.kept());
   }
 
   /** For genotypes that these slots have a call of. */
-  public Among among(BitSet called) {
-    return new Among(called);
+  public LeakMender among(BitSet called) {
+    return new LeakMender(this, bySlot(new DoubleStore.Buffer()), called);
   }
 
-  /** The sums of some slots, each times a factor and its weight. */
-  private final class Sums {
-    final double[] products;
-    double weights;
-    double squares;
-    double offsets;
+  /** Fetches a leak's values once for a run of its rows. Not thread-safe. */
+  public static final class Reader {
+    private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
+    private final CarrierLister lister = new CarrierLister();
+    private @Nullable Leak last;
+    private float[] values = {};
 
-    Sums(float[] values, int[] slots, IntToDoubleFunction factors) {
-      double[] weighted = new double[slots.length];
-      for (int i = 0; i < slots.length; i++) {
-        double times = factors.applyAsDouble(i);
-        weighted[i] = times * values[2 * slots[i]];
-        weights += weighted[i];
-        squares += times * weighted[i];
-        offsets += weighted[i] * values[2 * slots[i] + 1];
+    /** Mends a single variant's row. */
+    public void mend(Leak leak, Calls calls, SampleLists lists, Result result) {
+      result.scaleEffect(leak.effectScale());
+      if (leak.figures.heritableLength == 0 && Reporting.isNormal(result.statistic())) {
+        return;
       }
-      products = projection.productsOf(slots, weighted);
-    }
-  }
-
-  /** Judges the genotypes of one set of called slots. */
-  public final class Among {
-    private final float[] values = bySlot();
-    private final Sums uncalled;
-
-    private Among(BitSet called) {
-      BitSet others = new BitSet();
-      others.set(0, projection.design.slots());
-      others.andNot(called);
-      uncalled = new Sums(values, others.stream().toArray(), _ -> 1);
-    }
-
-    /**
-     * The share of a T or Z that stands. It moves towards that of a scan without predictions, by no
-     * more than can have leaked, and only towards 0. Those without a call count as the mean.
-     *
-     * @param carriers slots in order
-     * @param copies by place among those
-     */
-    public double shareOf(double statistic, int[] carriers, IntToDoubleFunction copies) {
-      Sums own = new Sums(values, carriers, copies);
-      double mean = own.weights / (projection.weight - uncalled.weights);
-      double[] whitened = own.products;
-      Vectors.addScaled(whitened, -mean, projection.ofEveryone);
-      Vectors.addScaled(whitened, mean, uncalled.products);
-      projection.equations.whiten(whitened);
-      double deviation =
-          Math.sqrt(own.squares - mean * own.weights - Vectors.dot(whitened, whitened));
-      if (!(deviation > 0) || statistic == 0) {
-        return 1;
+      if (!leak.equals(last)) {
+        last = null;
+        values = leak.bySlot(buffer);
+        last = leak;
       }
-      double plain =
-          statistic * figures.narrowing + (own.offsets + mean * uncalled.offsets) / deviation;
-      double most = figures.length * projection.lengthOfAdded(whitened) / deviation;
-      return Math.clamp(Math.max(plain / statistic, 1 - most / Math.abs(statistic)), 0, 1);
+      Listed list = lister.of(calls.carriers());
+      LeakMender mender = new LeakMender(leak, values, calls.calledSlots(lists));
+      LeakMender.Column column =
+          mender
+          .new Column(
+              list.slots(), list.from(), list.to(), i -> list.units()[i] * (1.0 / UNITS_PER_COPY));
+      if (column.matters(result.statistic())) {
+        var _ = column.mend(result.statistic(), result);
+      }
     }
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import roost.scan.stats.Equations;
+import roost.scan.stats.LinearFit;
 import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Vectors;
 import roost.scan.sums.Design;
@@ -27,54 +28,97 @@ final class Projection {
 
   final double[] ofEveryone;
 
-  private final int slopes;
+  final int samples;
 
-  /** The other covariates, whitened and orthonormal. */
-  private final List<double[]> others = new ArrayList<>();
+  final Part ofAdded;
+  final Part ofHeritable;
+
+  private final int slopes;
 
   Projection(RawCovariates covariates, Added added, int[] slots, double[] weights) {
     design = covariates.design();
     slopes = design.layout().slopes();
     this.added = added;
+    samples = slots.length;
     double[] sums = Layout.allocate(design.layout().sampleSums());
     new NarrowSums(design).sumWeights(slots, weights, sums);
     equations = new Equations(design);
     equations.factorDirect(sums);
     weight = Arrays.stream(weights).sum();
     ofEveryone = productsOf(slots, weights);
-    addOther(whitened(slots, weights));
+    ofAdded = new Part(added.all());
+    ofHeritable = new Part(added.heritable());
+    double[] constant = whitened(slots, weights);
+    ofAdded.addOther(constant);
+    ofHeritable.addOther(constant);
     for (int column = 0; column < covariates.columns(); column++) {
-      if (!added.columns().get(column)) {
-        double[] values = covariates.column(column).of(slots);
-        double mean = Arrays.stream(values).average().orElse(0);
-        Arrays.setAll(values, i -> (values[i] - mean) * weights[i]);
-        addOther(whitened(slots, values));
+      double[] values = covariates.column(column).of(slots);
+      double mean = Arrays.stream(values).average().orElse(0);
+      Arrays.setAll(values, i -> (values[i] - mean) * weights[i]);
+      double[] whitened = whitened(slots, values);
+      for (Part part : List.of(ofAdded, ofHeritable)) {
+        if (!part.places.columns().get(column)) {
+          part.addOther(whitened);
+        }
       }
     }
   }
 
-  private void addOther(double[] whitened) {
-    double before = Vectors.dot(whitened, whitened);
-    double[] left = beyondOthers(beyondOthers(whitened));
-    double squares = Vectors.dot(left, left);
-    if (squares > REDUNDANT * before) {
-      others.add(Arrays.stream(left).map(value -> value / Math.sqrt(squares)).toArray());
-    }
-  }
+  /** What some covariates explain beyond the others. */
+  final class Part {
+    private final Added.Places places;
 
-  private double[] beyondOthers(double[] whitened) {
-    double[] left = whitened.clone();
-    if (!added.levels()) {
-      Arrays.fill(left, slopes, left.length, 0);
-    }
-    others.forEach(other -> Vectors.addScaled(left, -Vectors.dot(other, left), other));
-    return left;
-  }
+    /** The other covariates, whitened and orthonormal. */
+    private final List<double[]> others = new ArrayList<>();
 
-  /** The length of what the added covariates explain of a vector, beyond the others. */
-  double lengthOfAdded(double[] whitened) {
-    double[] left = beyondOthers(whitened);
-    return Math.sqrt(Vectors.dot(left, left));
+    private Part(Added.Places places) {
+      this.places = places;
+    }
+
+    int columns() {
+      return places.columns().cardinality() + (places.levels() ? design.layout().levels() - 1 : 0);
+    }
+
+    private void addOther(double[] whitened) {
+      double before = Vectors.dot(whitened, whitened);
+      double[] left = beyondOthers(beyondOthers(whitened));
+      double squares = Vectors.dot(left, left);
+      if (squares > REDUNDANT * before) {
+        others.add(Arrays.stream(left).map(value -> value / Math.sqrt(squares)).toArray());
+      }
+    }
+
+    private double[] beyondOthers(double[] whitened) {
+      double[] left = whitened.clone();
+      if (!places.levels()) {
+        Arrays.fill(left, slopes, left.length, 0);
+      }
+      others.forEach(other -> Vectors.addScaled(left, -Vectors.dot(other, left), other));
+      return left;
+    }
+
+    /**
+     * By how much more what they explain of a vector varies among all samples than by the weights.
+     * A disease's weights favour middling risks, which hides some of what covariates share.
+     */
+    double stretchOf(double[] whitened, int[] slots, double[] weights) {
+      double[] fitted = new double[slots.length];
+      LinearFit.subtractFit(design, equations, beyondOthers(whitened), slots, fitted);
+      double mean = Arrays.stream(fitted).average().orElse(0);
+      double plain = 0;
+      double weighted = 0;
+      for (int i = 0; i < fitted.length; i++) {
+        plain += (fitted[i] - mean) * (fitted[i] - mean) / fitted.length;
+        weighted += weights[i] * fitted[i] * fitted[i] / weight;
+      }
+      return plain > weighted && weighted > 0 ? plain / weighted : 1;
+    }
+
+    /** The length of what they explain of a vector. */
+    double lengthOf(double[] whitened) {
+      double[] left = beyondOthers(whitened);
+      return columns() == 0 ? 0 : Math.sqrt(Vectors.dot(left, left));
+    }
   }
 
   /** Takes some slots' values times their weights. */

@@ -130,15 +130,18 @@ public final class Result {
     standardError /= root;
   }
 
-  /** Keeps this share of T or Z, and of P's deviate. BETA stays, and SE is widened to match. */
-  public void weaken(double share) {
-    if (share < 1 && log10P < Reporting.LARGEST_LOG10_P) {
-      double deviate = PValues.normalDeviate(log10P);
-      double kept = Math.max(share, PValues.normalDeviate(Reporting.LARGEST_LOG10_P) / deviate);
-      log10P = PValues.log10Normal(kept * deviate);
-      statistic *= kept;
-      standardError /= kept;
+  /** Multiplies T or Z and P's deviate by one factor, and BETA by another. SE follows them. */
+  public void move(double ofStatistic, double ofEffect) {
+    if (ofStatistic != 1) {
+      double deviate =
+          log10P < Reporting.LARGEST_LOG10_P
+              ? PValues.normalDeviate(log10P)
+              : Math.min(Math.abs(statistic), PValues.normalDeviate(Reporting.LARGEST_LOG10_P));
+      log10P = PValues.log10Normal(ofStatistic * deviate);
+      statistic *= ofStatistic;
     }
+    beta *= ofEffect;
+    standardError *= ofEffect * ofStatistic > 0 ? ofEffect / ofStatistic : 1;
   }
 
   public void scaleEffect(double times) {

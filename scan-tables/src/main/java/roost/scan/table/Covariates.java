@@ -13,7 +13,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
-import roost.scan.support.Indexes;
 
 /**
  * The covariates by row of the table, as columns of numbers without an intercept. A categorical one
@@ -208,24 +207,6 @@ public final class Covariates {
   /** As the tables head them. */
   public List<String> names() {
     return named.stream().map(Covariate::name).toList();
-  }
-
-  /**
-   * Those that explain more of a model's predictions than chance would. A fit's own covariates
-   * explain none, so this needs no names, and finds a column that was replaced since.
-   *
-   * @param ownRows the row of each prediction, or {@link Table#NO_ROW}
-   */
-  public List<String> explaining(double[] predictions, int[] ownRows) {
-    int[] known =
-        Indexes.below(
-            ownRows.length, i -> ownRows[i] != Table.NO_ROW && !Double.isNaN(predictions[i]));
-    int[] knownRows = Arrays.stream(known).map(i -> ownRows[i]).toArray();
-    double[] values = Indexes.pick(predictions, known);
-    return named.parallelStream()
-        .filter(covariate -> Explained.of(covariate, knownRows, values).isClear())
-        .map(Covariate::name)
-        .toList();
   }
 
   List<Covariate> named() {

@@ -6,7 +6,7 @@ import roost.scan.support.Indexes;
 import roost.scan.table.Covariates.Covariate;
 
 /** The χ² of the regression of some values on one covariate. */
-record Explained(double chiSquare, int freedom) {
+record Explained(double chiSquare, int freedom, double variance, int samples) {
   /** Chance gives such a normal deviate once in 300,000 times. */
   private static final double CLEAR = 4.5;
 
@@ -25,7 +25,8 @@ record Explained(double chiSquare, int freedom) {
   private static Explained byNumber(double[] numbers, double[] values, double variance) {
     double[] own = centred(numbers);
     double products = dot(own, values);
-    return new Explained(products * products / dot(own, own) / variance, 1);
+    return new Explained(
+        products * products / dot(own, own) / variance, 1, variance, values.length);
   }
 
   /** In place. A constant becomes exactly 0. */
@@ -54,12 +55,17 @@ record Explained(double chiSquare, int freedom) {
       squares += sums[level] * sums[level] / Math.max(1, sizes[level]);
       present += Math.min(1, sizes[level]);
     }
-    return new Explained(squares / variance, present - 1);
+    return new Explained(squares / variance, present - 1, variance, values.length);
+  }
+
+  /** The part of the values' variance. */
+  double explained() {
+    return chiSquare * variance / samples;
   }
 
   /** By Wilson and Hilferty's deviate. Nothing constant is. */
   boolean isClear() {
-    double variance = 2.0 / (9 * freedom);
-    return StrictMath.cbrt(chiSquare / freedom) - 1 + variance > CLEAR * Math.sqrt(variance);
+    double ofRoot = 2.0 / (9 * freedom);
+    return StrictMath.cbrt(chiSquare / freedom) - 1 + ofRoot > CLEAR * Math.sqrt(ofRoot);
   }
 }

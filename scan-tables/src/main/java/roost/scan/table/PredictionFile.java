@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -131,8 +132,10 @@ public final class PredictionFile {
     }
 
     /** Comes after the last line. */
-    public void noteAdded(List<String> covariates) throws IOException {
-      byte[] bytes = String.join(BETWEEN_NAMES, covariates).getBytes(UTF_8);
+    public void noteAdded(List<AddedCovariate> covariates) throws IOException {
+      byte[] bytes =
+          String.join(BETWEEN_NAMES, covariates.stream().map(AddedCovariate::coded).toList())
+              .getBytes(UTF_8);
       out.write(bytes);
       written += bytes.length;
     }
@@ -164,7 +167,7 @@ public final class PredictionFile {
   private final Place[] places = new Place[Contigs.X];
   private final BitSet lacking;
   private final EffectScales scales;
-  private final List<String> added;
+  private final List<AddedCovariate> added;
 
   /** What {@code roost fit} makes of a prediction, which is accurate to 0.001. */
   public static double rounded(double prediction) {
@@ -210,9 +213,11 @@ public final class PredictionFile {
     added =
         afterLines >= lineEnd
             ? List.of()
-            : List.of(
-                new String(file.read(afterLines, (int) (lineEnd - afterLines)), UTF_8)
-                    .split(BETWEEN_NAMES, -1));
+            : Arrays.stream(
+                    new String(file.read(afterLines, (int) (lineEnd - afterLines)), UTF_8)
+                        .split(BETWEEN_NAMES, -1))
+                .map(AddedCovariate::parse)
+                .toList();
     lacking = BitSet.valueOf(file.read(lineEnd, (int) (end - lineEnd)));
   }
 
@@ -243,7 +248,7 @@ public final class PredictionFile {
     return samples == 0 ? List.of() : List.of(joined.split(BETWEEN_NAMES, -1));
   }
 
-  List<String> added() {
+  List<AddedCovariate> added() {
     return added;
   }
 

@@ -244,7 +244,7 @@ public final class Predictions {
   }
 
   /** The scan's covariates that the fit lacked, and that explain some of the predictions. */
-  public List<String> added() {
+  public List<AddedCovariate> added() {
     return parts.getFirst().file.added();
   }
 
@@ -254,7 +254,9 @@ public final class Predictions {
         ? Optional.empty()
         : Optional.of(
             "Warning: the predictions go with %s, so the fit seems to have lacked %s. The scan guards against false hits, which costs power. Fit again with the scan's covariates"
-                .formatted(String.join(", ", added()), added().size() == 1 ? "it" : "them"));
+                .formatted(
+                    String.join(", ", added().stream().map(AddedCovariate::name).toList()),
+                    added().size() == 1 ? "it" : "them"));
   }
 
   EffectScales scales() {

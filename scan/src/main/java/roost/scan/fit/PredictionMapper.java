@@ -3,6 +3,7 @@ package roost.scan.fit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,8 @@ import roost.api.Emitter;
 import roost.api.Mapper;
 import roost.api.Split;
 import roost.api.TaskContext;
+import roost.scan.stats.Vectors;
+import roost.scan.table.AddedCovariate;
 import roost.scan.table.EffectScales;
 import roost.scan.table.LocoText;
 import roost.scan.table.Phenotype;
@@ -139,7 +142,47 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
       additions.complete(line, values);
       out.add(line, values);
     }
-    finish(phenotype, modelsSamples(additions.model()), whole, additions.scorer()::isPresent, out);
+    finish(
+        phenotype,
+        modelsSamples(additions.model()),
+        whole,
+        () -> contrastOf(own, whole.length),
+        additions.scorer()::isPresent,
+        out);
+  }
+
+  private double[] contrastOf(PredictionFile file, int samples) throws IOException {
+    double[] contrast = new double[samples];
+    for (int line = 1; line < ContigSums.LINES; line++) {
+      addToContrast(contrast, line, file.line(line, context));
+    }
+    return contrast;
+  }
+
+  /** NaN unless the file has each autosome's line. */
+  private double[] contrastOf(String path) throws IOException {
+    try (LocoText text =
+        new LocoText(path, Binary.from(TableFile.unpacked(Model.file(context, path))))) {
+      double[] contrast = new double[text.readHeader().size()];
+      double[] values = new double[contrast.length];
+      int count = 0;
+      for (int line = text.readLine(values); line > 0; line = text.readLine(values)) {
+        if (line < ContigSums.LINES) {
+          addToContrast(contrast, line, values);
+          count++;
+        }
+      }
+      if (count != ContigSums.LINES - 1) {
+        Arrays.fill(contrast, Double.NaN);
+      }
+      return contrast;
+    }
+  }
+
+  /** A line is the whole less its contig's part, and the whole cancels. */
+  private void addToContrast(double[] contrast, int line, double[] values) {
+    Vectors.addScaled(contrast, line % 2 == 0 ? 1 : -1, values);
+    context.progress();
   }
 
   private FittedTable.Samples modelsSamples(Model model) throws IOException {
@@ -192,7 +235,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
       IntPredicate present = additions == null ? _ -> true : additions.scorer()::isPresent;
       FittedTable.Samples fitted =
           additions == null ? samples(header, path) : modelsSamples(additions.model());
-      finish(phenotype, fitted, ofHighest, present, out);
+      finish(phenotype, fitted, ofHighest, () -> contrastOf(path), present, out);
     }
   }
 
@@ -201,6 +244,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
       int place,
       FittedTable.Samples samples,
       double[] predictions,
+      AddedCovariate.Lines all,
       IntPredicate present,
       PredictionFile.Writer out)
       throws IOException {
@@ -218,7 +262,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
     BitSet usable = (BitSet) phenotype.get().usable().clone();
     usable.and(table.chosen());
     IntPredicate scanned = present.and(i -> rows[i] != Table.NO_ROW && usable.get(rows[i]));
-    out.noteAdded(table.covariates().explaining(predictions, rows));
+    out.noteAdded(AddedCovariate.among(table.covariates(), predictions, all, rows));
     Shrinkage shrinkage = fitted.shrinkages().get(name);
     out.finish(
         shrinkage == null

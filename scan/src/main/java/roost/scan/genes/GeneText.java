@@ -69,7 +69,7 @@ public final class GeneText {
         text.put('\t').putDecimal(row.variants()).put('\t').putDecimal(result.carriers());
         putNumber((cells - (double) row.calls()[study.traits().get(model.index).usable()]) / cells);
         double scale = study.traits().get(model.index).scales().onContig(gene.contig());
-        scale *= model.leak == null ? 1 : model.leak.effectScale(scale);
+        scale *= model.leak == null ? 1 : model.leak.effectScale();
         putNumber(scale * result.beta());
         putNumber(scale * result.standardError());
         putP(result.burden());

@@ -19,6 +19,7 @@ import roost.scan.rows.Slots;
 import roost.scan.stats.RawCovariates;
 import roost.scan.sums.SampleLists;
 import roost.scan.support.DoubleStore;
+import roost.scan.table.EffectScales;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Predictions;
 import roost.scan.table.Table;
@@ -222,12 +223,12 @@ public final class ModelFitter {
         return new OfLine(withStrata(unpredicted), null);
       }
       double[] whole = predictions.of(rows, line, context);
-      Leak leak = leakOf(whole, context);
+      Leak leak = leakOf(whole, EffectScales.of(phenotype).onContig(line), context);
       Fitted plainFit = plainFit(leak == null ? whole : leak.offsetsOf(whole));
       return new OfLine(withStrata(boundToBatch ? plainFit : adjusted(plainFit)), leak);
     }
 
-    private @Nullable Leak leakOf(double[] predictions, TaskContext context) {
+    private @Nullable Leak leakOf(double[] predictions, double shrinkage, TaskContext context) {
       Added added = slots.addedFor(phenotype);
       if (added.isEmpty()) {
         return null;
@@ -242,7 +243,7 @@ public final class ModelFitter {
                   Arrays.stream(values).map(Odds::residual).toArray());
       try {
         DoubleStore onHeap = new DoubleStore(context.workFolder(), Long.MAX_VALUE);
-        return Leak.of(covariates, added, without, predictions, onHeap);
+        return Leak.of(covariates, added, without, predictions, shrinkage, onHeap);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import roost.scan.added.Leak;
+import roost.scan.added.LeakMender;
 import roost.scan.genes.Columns.Tested;
 import roost.scan.genes.GroupSums.Score;
 import roost.scan.stats.Result;
@@ -39,7 +39,7 @@ final class SetRows {
   private final SetTester tester;
   private final @Nullable Column[] columns;
   private final Map<List<Object>, RowResult> results = new HashMap<>();
-  private final Leak.@Nullable Among leak;
+  private final @Nullable LeakMender leak;
   private final BitSet burdens = new BitSet();
 
   /**
@@ -122,8 +122,8 @@ final class SetRows {
     int[] carriers = bySlot.keySet().stream().mapToInt(slot -> slot).toArray();
     List<Double> copies = List.copyOf(bySlot.values());
     double share =
-        leak.shareOf(tested.score() / Math.sqrt(tested.variance()), carriers, copies::get);
-    tested.result().weaken(share);
+        leak.mend(
+            tested.score() / Math.sqrt(tested.variance()), carriers, copies::get, tested.result());
     return new Tested(
         Outcome.TESTED, tested.result(), share * tested.score(), tested.variance(), tested.kept());
   }

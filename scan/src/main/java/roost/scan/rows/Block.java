@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import roost.scan.added.Leak;
 import roost.scan.cells.Row;
 import roost.scan.output.RowOutput;
 import roost.scan.stats.Result;
@@ -49,16 +50,20 @@ final class Block implements Passes.Load<Block> {
       return isWanted() && parts.get(trait.index()).admits(alleles);
     }
 
-    void set(Trait trait, Alleles alleles, Outcome outcome, Result result) {
+    void set(Trait trait, Alleles alleles, Outcome outcome, Result result, Leak.Reader leaks) {
       if (outcome == Outcome.TESTED) {
-        models.leaks().correct(trait, variant.calls(), result);
+        models.leaks().correct(trait, variant.calls(), result, leaks);
       }
+      take(trait, alleles, outcome, result);
+    }
+
+    private void take(Trait trait, Alleles alleles, Outcome outcome, Result result) {
       rows[trait.index()] = parts.get(trait.index()).take(variant, alleles, outcome, result);
     }
 
     void setRepeated(Trait trait) {
       if (admits(trait, Alleles.NONE)) {
-        set(trait, Alleles.NONE, Outcome.REPEATED, new Result());
+        take(trait, Alleles.NONE, Outcome.REPEATED, new Result());
       }
     }
   }

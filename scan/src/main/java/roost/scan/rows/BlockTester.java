@@ -2,6 +2,7 @@ package roost.scan.rows;
 
 import java.util.List;
 import java.util.function.Supplier;
+import roost.scan.added.Leak;
 import roost.scan.levels.LevelFit;
 import roost.scan.levels.Levels;
 import roost.scan.levels.RefittedRow;
@@ -30,6 +31,7 @@ final class BlockTester {
   private final BlockSums sums;
   private final LinearTest linear;
   private final TailTest tails = new TailTest();
+  private final Leak.Reader leaks = new Leak.Reader();
   private final NarrowSums summer;
   private final SpanSums spanSums;
   private final FloatError floats;
@@ -135,7 +137,7 @@ final class BlockTester {
         tails.correct(linear.row(subject, result), result);
         clock.get().charge(entry, RowPath.LINEAR_TAILS, start);
       }
-      entry.set(trait, alleles, outcome, result);
+      entry.set(trait, alleles, outcome, result, leaks);
     }
   }
 

@@ -3,6 +3,7 @@ package roost.scan.rows;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import roost.scan.added.Leak;
 import roost.scan.casecontrol.DiseaseTester;
 import roost.scan.exact.Answer;
 import roost.scan.exact.ExactRow;
@@ -27,6 +28,7 @@ final class DiseaseRows implements DiseaseTester.Rows {
   private final Core core;
   private final Core.Task task;
   private final ConditionalRows conditional;
+  private final Leak.Reader leaks = new Leak.Reader();
   private final List<Waiting> waiting = new ArrayList<>();
   private int sinceFirst;
 
@@ -79,7 +81,8 @@ final class DiseaseRows implements DiseaseTester.Rows {
         trait,
         alleles,
         mayChange ? conditional.correct(entry, trait, alleles, result) : outcome,
-        result);
+        result,
+        leaks);
   }
 
   /** Fits the rows that wait. */

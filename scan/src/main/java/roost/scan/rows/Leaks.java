@@ -1,25 +1,20 @@
 package roost.scan.rows;
 
 import static java.util.Objects.requireNonNull;
-import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import roost.api.TaskContext;
 import roost.scan.added.Leak;
 import roost.scan.exact.DiseaseFitter;
 import roost.scan.exact.Odds;
-import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
 import roost.scan.stats.Trait;
 import roost.scan.sums.Calls;
-import roost.scan.sums.CarrierLister;
-import roost.scan.sums.Listed;
 import roost.scan.support.DoubleStore;
 import roost.scan.support.Indexes;
 import roost.scan.table.EffectScales;
@@ -66,7 +61,8 @@ final class Leaks {
     double[] own =
         Arrays.stream(plain.slots()).mapToDouble(slot -> byRow[study.rowOfSlot()[slot]]).toArray();
     try {
-      Leak leak = Leak.of(study.covariates(), study.added(index), plain, own, store);
+      double shrinkage = EffectScales.of(phenotype(index)).onContig(line);
+      Leak leak = Leak.of(study.covariates(), study.added(index), plain, own, shrinkage, store);
       byPhenotype.put(index, leak);
       return leak.offsetsOf(byRow);
     } catch (IOException e) {
@@ -96,17 +92,10 @@ final class Leaks {
   }
 
   /** Takes a row that was tested. */
-  void correct(Trait trait, Calls calls, Result result) {
+  void correct(Trait trait, Calls calls, Result result, Leak.Reader reader) {
     Leak leak = byPhenotype.isEmpty() ? null : byPhenotype.get(trait.index());
-    if (leak == null) {
-      return;
-    }
-    result.scaleEffect(leak.effectScale(EffectScales.of(phenotype(trait.index())).onContig(line)));
-    if (!Reporting.isNormal(result.statistic())) {
-      Leak.Among among = leak.among(calls.calledSlots(study.lists()));
-      Listed list = new CarrierLister().of(calls.carriers());
-      IntToDoubleFunction copies = i -> (double) list.units()[list.from() + i] / UNITS_PER_COPY;
-      result.weaken(among.shareOf(result.statistic(), list.toArray(), copies));
+    if (leak != null) {
+      reader.mend(leak, calls, study.lists(), result);
     }
   }
 }

@@ -6,11 +6,13 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import roost.scan.added.Added;
 import roost.scan.stats.Basis;
 import roost.scan.stats.RawCovariates;
 import roost.scan.sums.Design;
 import roost.scan.sums.SampleLists;
+import roost.scan.table.AddedCovariate;
 import roost.scan.table.Covariates;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Predictions;
@@ -97,17 +99,24 @@ public final class Slots {
   /** Where the design has the covariates that a phenotype's predictions name as added. */
   public Added addedFor(Phenotype phenotype) {
     Predictions predictions = phenotype.predictions();
+    List<AddedCovariate> added = predictions == null ? List.of() : predictions.added();
+    return new Added(
+        placesOf(added.stream()), placesOf(added.stream().filter(AddedCovariate::isHeritable)));
+  }
+
+  private Added.Places placesOf(Stream<AddedCovariate> some) {
+    List<String> names = some.map(AddedCovariate::name).toList();
     BitSet columns = new BitSet();
     boolean inLevels = false;
-    for (int column = 0, own = 0; predictions != null && column < covariates.columns(); column++) {
-      boolean isAdded = predictions.added().contains(covariates.covariateOf(column));
+    for (int column = 0, own = 0; !names.isEmpty() && column < covariates.columns(); column++) {
+      boolean isAdded = names.contains(covariates.covariateOf(column));
       if (absorbed.replaces(column)) {
         inLevels |= isAdded;
       } else {
         columns.set(own++, isAdded);
       }
     }
-    return new Added(columns, inLevels);
+    return new Added.Places(columns, inLevels);
   }
 
   private int[] rowsOf(int[] slots) {
