@@ -72,6 +72,8 @@ public final class Leak {
   }
 
   /**
+   * Works one out.
+   *
    * @param predictions of the fit's slots
    * @param shrinkage the factor on BETA that would undo the shrinkage of the whole predictions
    */

@@ -26,6 +26,8 @@ public record AddedCovariate(String name, boolean isHeritable) {
   }
 
   /**
+   * Finds them.
+   *
    * @param whole the predictions from all autosomes
    * @param ownRows the row of each, or {@link Table#NO_ROW}
    */
