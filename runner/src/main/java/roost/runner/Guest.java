@@ -38,6 +38,9 @@ final class Guest {
 
   /** Call {@link #attemptEnded} once it has run. */
   Attempt newAttempt(Launch launch) {
+    if (!launch.getLeader().isEmpty()) {
+      machine.meta().follow(launch.getLeader());
+    }
     users.register();
     return new Attempt(machine, job, launch);
   }

@@ -52,6 +52,10 @@ final class LeaderSearch {
     }
   }
 
+  void follow(String leader) {
+    current.set(new Target(leader, false));
+  }
+
   /** Every so often ignores the hint, which may name a leader that this client can't reach. */
   void moveOn(String failed, String hint, int tries) {
     if (!hint.isEmpty()) {

@@ -71,6 +71,11 @@ public final class MetaClient {
     return members.addresses();
   }
 
+  /** Takes another's word on who leads, and so needn't wait out the silence of one that did. */
+  public void follow(String address) {
+    leader.follow(address);
+  }
+
   /** Calls a method that is safe to repeat. Fails with UNAVAILABLE if no member serves it. */
   public <Q extends Message, R extends Message> R call(Method<Q, R> method, Q request)
       throws IOException {

@@ -60,6 +60,28 @@ class MetaClientTest {
   }
 
   @Test
+  void aClientThatIsToldOfANewLeaderNeverAsksTheOldOne() throws IOException {
+    List<String> asked = new CopyOnWriteArrayList<>();
+    List<String> members = new ArrayList<>();
+    for (String name : List.of("old", "new")) {
+      members.add(
+          member(
+              _ -> {
+                asked.add(name);
+                return Reply.getDefaultInstance();
+              }));
+    }
+    MetaClient client = new MetaClient(rpc, members);
+
+    for (String leader : members) {
+      client.follow(leader);
+      client.mutate(Command.newBuilder());
+    }
+
+    assertThat(asked).containsExactly("old", "new");
+  }
+
+  @Test
   void aRequestThatTheLeaderHoldsBackFailsWithItsReason() throws IOException {
     Failure.Builder waiting = Failure.newBuilder().setCode(ErrorCode.NOT_LEADER).setHeldBack(true);
     String leader =

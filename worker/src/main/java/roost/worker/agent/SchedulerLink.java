@@ -36,7 +36,7 @@ public final class SchedulerLink implements AutoCloseable {
     /** All that the worker holds, apart from the epoch. */
     Attach.Builder state();
 
-    void attached(Outbox<WorkerEvent> session);
+    void attached(String leader, Outbox<WorkerEvent> session);
 
     /** Gets whole lists of homes and map outputs, never changes to them. */
     void onOrder(SchedulerOrder order);
@@ -107,17 +107,17 @@ public final class SchedulerLink implements AutoCloseable {
       SchedulerOrder order = exchange.receive(SchedulerOrder.parser());
       if (claim(sessionsBefore, order.getEpoch())) {
         LOG.info("Attached to the scheduler at {}, epoch {}", member, order.getEpoch());
-        converse(exchange, order);
+        converse(member, exchange, order);
       }
     }
   }
 
-  private void converse(Exchange exchange, SchedulerOrder first) {
+  private void converse(String member, Exchange exchange, SchedulerOrder first) {
     try {
       Outbox<WorkerEvent> events = new Outbox<>(WorkerEvent.getDefaultInstance());
       exchange.timeout(SILENCE_TIMEOUT);
       events.drainTo(exchange);
-      agent.attached(events);
+      agent.attached(member, events);
       Amendments amendments = new Amendments();
       for (SchedulerOrder order = first;
           order.getEpoch() >= epoch;

@@ -60,6 +60,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   private final List<Thread> stagings = new CopyOnWriteArrayList<>();
   private final Reporter reporter = new Reporter();
   private final Bookkeeper bookkeeper;
+  private String leader = "";
   private long jobsHosted;
   private boolean closed;
 
@@ -99,7 +100,9 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   }
 
   @Override
-  public synchronized void attached(Outbox<WorkerEvent> session) {
+  public synchronized void attached(String leader, Outbox<WorkerEvent> session) {
+    this.leader = leader;
+    access.meta().follow(leader);
     reporter.attach(session, jobs.values());
   }
 
@@ -187,7 +190,8 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     HostedJob job = job(launch.getAttempt().getJob());
     job.launched = true;
     LOG.debug("Launched {}", launch.getAttempt().getPhase());
-    supervisor.launch(access.withTickets(launch, job.setup.getJob()));
+    Launch led = launch.toBuilder().setLeader(leader).build();
+    supervisor.launch(access.withTickets(led, job.setup.getJob()));
     if (job.staged == null) {
       prepare(job);
     }

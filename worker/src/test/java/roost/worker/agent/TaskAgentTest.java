@@ -126,6 +126,14 @@ class TaskAgentTest {
   }
 
   @Test
+  void aRunnerHearsWithEachTaskWhoLeads() throws Exception {
+    setUpAndLaunch(0);
+
+    assertThat(runnerOrder(RunnerOrder::hasRun).getRun().getLeader())
+        .isEqualTo(scheduler.address());
+  }
+
+  @Test
   void aLeaderAtANewAddressIsFoundThroughItsFollower() throws Exception {
     setUpAndLaunch(0);
     awaitRun(0);
