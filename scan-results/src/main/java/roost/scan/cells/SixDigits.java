@@ -7,6 +7,7 @@ import roost.scan.text.ByteWriter;
 public final class SixDigits {
   private static final int DIGITS = 6;
   private static final int LARGEST_POWER = 300;
+  private static final double LN_10 = StrictMath.log(10);
   private static final double[] POWERS_OF_TEN =
       IntStream.rangeClosed(0, LARGEST_POWER).mapToDouble(i -> StrictMath.pow(10, i)).toArray();
 
@@ -50,8 +51,11 @@ public final class SixDigits {
         + (StrictMath.log10(Math.rint(sixDigitsOfLog10(log10))) - (DIGITS - 1));
   }
 
+  /** Only its rounding counts, so the strict power is needed only near a tie. */
   private static double sixDigitsOfLog10(double log10) {
-    return StrictMath.pow(10, log10 - Math.floor(log10) + DIGITS - 1);
+    double exponent = log10 - Math.floor(log10) + DIGITS - 1;
+    double quick = Math.exp(LN_10 * exponent); // It errs by under 1e-8 on any processor.
+    return Math.abs(quick - Math.rint(quick)) < 0.4999 ? quick : StrictMath.pow(10, exponent);
   }
 
   private static boolean isExtreme(double size) {

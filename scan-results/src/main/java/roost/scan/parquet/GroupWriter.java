@@ -1,38 +1,46 @@
 package roost.scan.parquet;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.EnumMap;
-import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.OptionalLong;
 import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ColumnWriteStore;
-import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.column.ParquetProperties;
-import org.apache.parquet.column.values.factory.DefaultV1ValuesWriterFactory;
 import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
-import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import roost.scan.cells.Row;
+import roost.scan.cells.Site;
 
 /** Gathers one row group in memory, as compressed pages. */
 final class GroupWriter {
-  /** BYTE_STREAM_SPLIT would save a tenth, but Spark can't read it. */
-  static final ParquetProperties PROPERTIES = properties();
+  static final ParquetProperties PROPERTIES =
+      ParquetProperties.builder()
+          .withStatisticsTruncateLength(256)
+          .withSizeStatisticsEnabled(false)
+          .build();
 
   private static final List<Column> SITE =
       List.of(Column.CHROM, Column.POS, Column.ID, Column.REF, Column.ALT, Column.A1);
 
   private final ColumnChunkPageWriteStore pages;
-  private final ColumnWriteStore store;
-  private final Map<Column, ColumnWriter> writers = new EnumMap<>(Column.class);
-  private final Map<String, Binary> words = new HashMap<>();
+  private final Map<Column, ColumnPages> columns = new EnumMap<>(Column.class);
+  private final WordPages phenotypes;
+  private final WordPages notes;
+  private final NumberPages samples;
+  private final NumberPages betas;
+  private final NumberPages errors;
+  private final NumberPages ts;
+  private final NumberPages zs;
+  private final NumberPages scores;
+  private final NumberPages frequencies;
+  private final NumberPages minorCounts;
+  private final NumberPages cases;
+  private final NumberPages caseCopies;
   private int rows;
 
   GroupWriter(MessageType schema) {
@@ -42,93 +50,92 @@ final class GroupWriter {
             .withSchema(schema)
             .withAllocator(PROPERTIES.getAllocator())
             .build();
-    store = PROPERTIES.newColumnWriteStore(schema, pages);
     for (ColumnDescriptor column : schema.getColumns()) {
-      writers.put(Column.valueOf(column.getPath()[0]), store.getColumnWriter(column));
+      columns.put(
+          Column.valueOf(column.getPath()[0]),
+          column.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY
+              ? new WordPages(column, pages.getPageWriter(column))
+              : new NumberPages(column, pages.getPageWriter(column)));
     }
+    phenotypes = words(Column.PHENO);
+    notes = words(Column.NOTE);
+    samples = numbers(Column.OBS_CT);
+    betas = numbers(Column.BETA);
+    errors = numbers(Column.SE);
+    ts = numbers(Column.T_STAT);
+    zs = numbers(Column.Z_STAT);
+    scores = numbers(Column.LOG10P);
+    frequencies = numbers(Column.A1_FREQ);
+    minorCounts = numbers(Column.MAC);
+    cases = numbers(Column.CASE_CT);
+    caseCopies = numbers(Column.A1_CASE_CT);
   }
 
-  private static ParquetProperties properties() {
-    ParquetProperties.Builder properties =
-        ParquetProperties.builder()
-            // The default factory is shared, and takes the settings of whoever built last.
-            .withValuesWriterFactory(new DefaultV1ValuesWriterFactory())
-            .withStatisticsTruncateLength(256)
-            .withSizeStatisticsEnabled(false);
-    // These have too many values for a dictionary to pay.
-    EnumSet.range(Column.OBS_CT, Column.MAC)
-        .forEach(column -> properties.withDictionaryEncoding(column.name(), false));
-    return properties.build();
+  private WordPages words(Column column) {
+    return (WordPages) requireNonNull(columns.get(column));
+  }
+
+  private NumberPages numbers(Column column) {
+    return (NumberPages) requireNonNull(columns.get(column));
   }
 
   /** Adds one variant's rows, given its cells from CHROM to A1. */
-  void add(String[] site, List<Row> variant) {
-    long position = Long.parseLong(site[1]);
-    List<Binary> cells = Stream.of(site).map(GroupWriter::binary).toList();
+  void add(String[] cells, List<Row> variant) throws IOException {
+    addSite(cells, variant.getFirst().site(), variant.size());
     for (Row row : variant) {
-      for (int cell = 0; cell < SITE.size(); cell++) {
-        if (SITE.get(cell) == Column.POS) {
-          writer(Column.POS).write(position, 0, 0);
-        } else {
-          writer(SITE.get(cell)).write(cells.get(cell), 0, 0);
-        }
-      }
       addResult(row);
-      store.endRecord();
-      rows++;
+    }
+    rows += variant.size();
+  }
+
+  private void addSite(String[] cells, Site site, int times) throws IOException {
+    for (int cell = 0; cell < SITE.size(); cell++) {
+      if (SITE.get(cell) == Column.POS) {
+        repeat(Column.POS, OptionalLong.of(Long.parseLong(cells[cell])), times);
+      } else {
+        words(SITE.get(cell)).add(cells[cell], times);
+      }
+    }
+    words(Column.PROVISIONAL_REF).add(site.ref().cell(), times);
+    repeat(Column.END, site.end(), times);
+    if (columns.get(Column.INFO) instanceof NumberPages infos) {
+      double info = ShortDoubles.number(site.info());
+      for (int i = 0; i < times; i++) {
+        infos.addDouble(info);
+      }
     }
   }
 
-  private void addResult(Row row) {
+  private void repeat(Column column, OptionalLong value, int times) throws IOException {
+    NumberPages into = numbers(column);
+    for (int i = 0; i < times; i++) {
+      if (value.isPresent()) {
+        into.addWhole(value.getAsLong());
+      } else {
+        into.addNull();
+      }
+    }
+  }
+
+  private void addResult(Row row) throws IOException {
     boolean linear = row.phenotype().linear();
-    putWord(Column.PHENO, row.phenotype().name());
-    writer(Column.OBS_CT).write(row.samples(), 0, 0);
-    putOrNull(Column.BETA, ShortDoubles.number(row.beta()));
-    putOrNull(Column.SE, ShortDoubles.number(row.standardError()));
-    putOrNull(linear ? Column.T_STAT : Column.Z_STAT, ShortDoubles.number(row.statistic()));
-    putNull(linear ? Column.Z_STAT : Column.T_STAT);
-    putOrNull(Column.LOG10P, ShortDoubles.minusLog10(row.log10P()));
-    putOrNull(Column.A1_FREQ, ShortDoubles.number(row.frequency()));
-    writer(Column.MAC).write(ShortDoubles.count(row.minorCount()), 0, 0);
-    putWord(Column.NOTE, row.note());
-    putWord(Column.PROVISIONAL_REF, row.site().ref().cell());
-    if (row.phenotype().hasInfo()) {
-      putOrNull(Column.INFO, ShortDoubles.number(row.site().info()));
-    }
-    row.site()
-        .end()
-        .ifPresentOrElse(end -> writer(Column.END).write(end, 0, 1), () -> putNull(Column.END));
+    phenotypes.add(row.phenotype().name(), 1);
+    samples.addWhole(row.samples());
+    betas.addDouble(ShortDoubles.number(row.beta()));
+    errors.addDouble(ShortDoubles.number(row.standardError()));
+    (linear ? ts : zs).addDouble(ShortDoubles.number(row.statistic()));
+    (linear ? zs : ts).addNull();
+    scores.addDouble(ShortDoubles.minusLog10(row.log10P()));
+    frequencies.addDouble(ShortDoubles.number(row.frequency()));
+    minorCounts.addWhole(Double.doubleToLongBits(ShortDoubles.count(row.minorCount())));
+    notes.add(row.note(), 1);
     if (linear) {
-      putNull(Column.CASE_CT);
-      putNull(Column.A1_CASE_CT);
+      cases.addNull();
+      caseCopies.addNull();
     } else {
-      writer(Column.CASE_CT).write(row.cases(), 0, 1);
-      putOrNull(Column.A1_CASE_CT, ShortDoubles.count(row.caseCopies()));
+      cases.addWhole(row.cases());
+      caseCopies.addDouble(ShortDoubles.count(row.caseCopies()));
     }
-  }
-
-  private void putWord(Column column, String word) {
-    writer(column).write(words.computeIfAbsent(word, GroupWriter::binary), 0, 0);
-  }
-
-  private static Binary binary(String text) {
-    return Binary.fromConstantByteArray(text.getBytes(UTF_8));
-  }
-
-  private void putOrNull(Column column, double value) {
-    if (Double.isNaN(value)) {
-      putNull(column);
-    } else {
-      writer(column).write(value, 0, 1);
-    }
-  }
-
-  private void putNull(Column column) {
-    writer(column).writeNull(0, 0);
-  }
-
-  private ColumnWriter writer(Column column) {
-    return requireNonNull(writers.get(column));
   }
 
   int rows() {
@@ -136,14 +143,19 @@ final class GroupWriter {
   }
 
   long bytes() {
-    return store.getBufferedSize();
+    long bytes = 0;
+    for (ColumnPages column : columns.values()) {
+      bytes += column.bytes();
+    }
+    return bytes;
   }
 
   void writeTo(ParquetFileWriter file) throws IOException {
-    try (pages;
-        store) {
+    try (pages) {
       file.startBlock(rows);
-      store.flush();
+      for (ColumnPages column : columns.values()) {
+        column.finish();
+      }
       pages.flushToFileWriter(file);
       file.endBlock();
     }

@@ -158,6 +158,49 @@ class FormatsTest {
     }
   }
 
+  /** With one row for each variant, the IDs get no dictionary. */
+  @ParameterizedTest
+  @CsvSource({"1,PLAIN", "3,PLAIN_DICTIONARY"})
+  void everyColumnOfManyPagesHasItsValuesAndTheirBounds(int rows, String ofIds, @TempDir Path in)
+      throws IOException, SQLException {
+    List<List<Row>> variants =
+        variants(45_000).stream().limit(45_000).map(all -> all.subList(0, rows)).toList();
+    ByteArrayOutputStream part = new ByteArrayOutputStream();
+    ResultWriter writer = new ResultWriter(part, THREE);
+    for (List<Row> variant : variants) {
+      writer.add(variant);
+    }
+    writer.finish(THREE);
+    String file = "'" + Files.write(in.resolve("part.parquet"), part.toByteArray()) + "'";
+
+    try (var database = DriverManager.getConnection("jdbc:duckdb:");
+        var one = database.createStatement();
+        var other = database.createStatement()) {
+      ResultSet found = one.executeQuery("from " + file);
+      for (Row row : variants.stream().flatMap(List::stream).toList()) {
+        assertThat(found.next()).isTrue();
+        assertThat(row.site().cells().toString()).contains("\t" + found.getString("ID") + "\t");
+        assertThat(found.getString("NOTE")).isEqualTo(row.note());
+        assertThat(found.getLong("END")).isEqualTo(row.site().end().orElse(0));
+      }
+      ResultSet column = one.executeQuery("from parquet_metadata(" + file + ")");
+      while (column.next()) {
+        String name = column.getString("path_in_schema");
+        ResultSet bounds =
+            other.executeQuery(
+                "select min(x)::text, max(x)::text, count(*) - count(x) from (select \"%s\" x from %s)"
+                    .formatted(name, file));
+        assertThat(bounds.next()).isTrue();
+        assertThat(column.getString("stats_min_value")).as(name).isEqualTo(bounds.getString(1));
+        assertThat(column.getString("stats_max_value")).as(name).isEqualTo(bounds.getString(2));
+        assertThat(column.getLong("stats_null_count")).as(name).isEqualTo(bounds.getLong(3));
+        if (name.equals("ID")) {
+          assertThat(column.getString("encodings").split(", ", -1)).contains(ofIds);
+        }
+      }
+    }
+  }
+
   @Test
   void usesOnlyEncodingsThatSparkReads(@TempDir Path folder) throws IOException, SQLException {
     Path file = Files.write(folder.resolve("part.parquet"), part(THREE, variants(1000)));
