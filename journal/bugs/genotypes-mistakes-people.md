@@ -21,3 +21,17 @@ Another independent tester (a model) found these in the fix. Each ended with exi
 **`genotypes-writes-regenotyped-withdrawn`.** A variant with both `P100` and `F0_P100` made them two people, so `--remove P100` left the second. A list must now treat both names alike. The cost: two people who are really named so must be renamed to be parted. If no list parts them, they are still written as two. Test: `aListMayNotPartTwoNamesThatMayBeOnePersons`.
 
 **`genotypes-writes-removed-short-ids`.** `F0 1001` only warned beside `1001_1001`, which might be a member of family 1001. That excuse now needs another name that shows such numbering, as `2_1` does for `1_1`. A line with a repeated IID under a third FID only warned too, and is refused unless people are numbered within families. Both also hold for scans. Tests: `aShortIidMayBeDoubledUnlessItNumbersAFamilysMembers`, `aRepeatedIidUnderAThirdFidIsRefused`.
+
+## What those left
+
+Two more were known issues, and reading found two beside them. All four are now refused with a remedy. The tests are in `WhoIsWhoTest`.
+
+**`plate 1001` beside `F0_1001`** only warned, since a short number after a FID is anyone's. `JoinedIds` now asks whether the ids' endings repeat, as those of families do. If they don't, an ending names one person. That replaces the rule for `1001_1001`. Without a table, `--remove` holds `plate_P3` and `P3_P3` against `F3_P3` likewise. Test: `refusesALineThatOnlyResemblesAName`.
+
+**`--keep` with `B 1` kept clinic A's `1`** if A's files had no FIDs. A FID that can't be compared is now refused if the list itself repeats its IIDs, also in a scan. Without a table it is also refused before a short number. Tests: `norIfTheFilesHaveNoFids`, `aFidThatTheFilesLackMayKeepAnIdButNoShortNumber`.
+
+**`plate1_P3` was removed, and `plate2_P3` written.** `Repeats` finds the few IIDs that two files share under other FIDs, and no list may part those. Test: `aListMayNotPartSomeoneWhoIsOnTwoPlates`.
+
+**Cost.** A consortium's list with `OSL_42` is refused by `roost genotypes --remove` beside a sample `BER_42`, until the line is taken out.
+
+**Left.** Two cases have the very names of a sound input. A whole plate that was run again under another FID looks like a second clinic (`aWithdrawalFindsSomeoneWhoseWholePlateWasRunAgain` is a known bug). And a `--keep` with only `B P1` looks like a `.fam` of the files' own `P1`, if those have no FIDs.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import roost.api.BadInputException;
 import roost.scan.BinaryFiles.Marker;
 import roost.scan.MemoryJob.Plan;
 import roost.scan.joined.Form;
+import roost.testing.KnownBug;
 
 /** Without a table, roost genotypes finds the people that a scan finds, or refuses to guess. */
 class WhoIsWhoTest extends ScanFixture {
@@ -84,7 +86,18 @@ class WhoIsWhoTest extends ScanFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"F#_P#, P3", "F#_P#, 0 P3", "P#, P3_out", "P#, F3_P3"})
+  @CsvSource({
+    "F#_P#, P3",
+    "F#_P#, 0 P3",
+    "P#, P3_out",
+    "P#, F3_P3",
+    "F#_100#, plate 1003",
+    "0 F#_100#, plate 1003",
+    "F#_100#, 1003_1003",
+    "F#_P#, plate_P3",
+    "F#_P#, 0_P3",
+    "F#_P#, P3_P3 2024-05-01"
+  })
   void refusesALineThatOnlyResemblesAName(String inFile, String line) throws IOException {
     batch("a", 100, named(inFile));
     remove(line);
@@ -136,6 +149,52 @@ class WhoIsWhoTest extends ScanFixture {
     Files.writeString(folder.resolve("consents"), list);
     flags += " --keep consents";
     assertRefused("/consents, line", "IID 3, but not with FID south");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"#, #", "0 #, #", "0_#, #", "P#, P#", "P# P#, P#", "P#_P#, P#"})
+  void norIfTheFilesHaveNoFids(String inFile, String iid) throws IOException {
+    batch("a", 100, named(inFile));
+    List<String> consents = new ArrayList<>(named("south " + iid));
+    consents.addAll(named("north " + iid).subList(5, PEOPLE));
+    Files.write(folder.resolve("consents"), consents);
+    flags += " --keep consents";
+    assertRefused("/consents, line 1", "FID south", "may be a namesake");
+    Files.write(folder.resolve("consents"), named(iid).subList(5, PEOPLE));
+    assertThat(written()).hasSize(PEOPLE - 5);
+  }
+
+  @Test
+  void aFidThatTheFilesLackMayKeepAnIdButNoShortNumber() throws IOException {
+    flags += " --keep consents";
+    batch("a", 100, named("P#"));
+    Files.writeString(folder.resolve("consents"), "south P3\nsouth P4\n");
+    assertThat(written()).containsExactly("P3", "P4");
+    batch("a", 100, named("#"));
+    Files.writeString(folder.resolve("consents"), "south 3\nsouth 4\n");
+    assertRefused("/consents, line 1", "may be a namesake");
+  }
+
+  @Test
+  void aListMayNotPartSomeoneWhoIsOnTwoPlates() throws IOException {
+    batch("a", 100, named("plate1_P#"));
+    batch("b", 100, numbered(i -> "plate2_" + (i == 3 ? "P" : "Q") + i));
+    remove("plate1 P3");
+    assertRefused("'plate1_P3'", "'plate2_P3'", "list both");
+    remove("plate1 P3\nplate2 P3\n");
+    assertThat(written()).hasSize(2 * PEOPLE - 2);
+    batch("b", 100, named("plate2_P#"));
+    remove("plate1 P3");
+    assertThat(written()).hasSize(2 * PEOPLE - 1);
+  }
+
+  @Test
+  @KnownBug("Clinics that number people alike have the same names as a batch that was run twice")
+  void aWithdrawalFindsSomeoneWhoseWholePlateWasRunAgain() throws IOException {
+    batch("a", 100, named("plate1 P#"));
+    batch("b", 100, named("plate2 P#"));
+    remove("plate1 P3");
+    assertThat(written()).noneMatch(name -> name.endsWith("P3"));
   }
 
   @Test

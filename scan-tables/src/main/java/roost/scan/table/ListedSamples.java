@@ -38,22 +38,33 @@ final class ListedSamples {
 
   private final TableFile file;
   private final SampleIds ids;
+  private final boolean keeps;
+  private final boolean hasTable;
+
+  /** False if a line may name its IID under another FID, as files have plates. */
   private final boolean trustsFids;
+
   private final Lookalikes lookalikes;
   private final Mentions mentions;
   private final BitSet rows = new BitSet();
   private final Set<String> listedFids = new HashSet<>();
   private final List<Guess> guesses = new ArrayList<>();
-  private @Nullable Set<String> numbersInFamilies;
+
+  /** The lines of --keep whose FID can't be compared, since their sample has none. */
+  private final List<Guess> unchecked = new ArrayList<>();
+
   private int unknown;
   private @Nullable String firstUnknown;
   private int lines;
 
   /**
-   * @param trustsFids false if a line may name its IID under another FID, as files have plates
+   * @param keeps whether it is a --keep, where a guess would add people
+   * @param hasTable false if the ids are only those of the genotype files
    */
-  ListedSamples(TableFile file, SampleIds ids, boolean trustsFids) throws IOException {
-    this.trustsFids = trustsFids;
+  ListedSamples(TableFile file, SampleIds ids, boolean keeps, boolean hasTable) throws IOException {
+    this.keeps = keeps;
+    this.hasTable = hasTable;
+    trustsFids = keeps || hasTable;
     lookalikes = new Lookalikes(file, ids);
     this.file = file;
     this.ids = ids;
@@ -65,6 +76,7 @@ final class ListedSamples {
       }
     }
     refuseGuessesInListedFamilies();
+    refuseKeptNamesakes();
     noteComments();
     mentions.refuseUnlessAmong(rows);
     lookalikes.compareOutside(rows);
@@ -79,6 +91,25 @@ final class ListedSamples {
             guess.line(),
             "it has FID %s, but may mean sample %s. If it does, give that sample's FID. If not, take the line out of the list"
                 .formatted(Spelling.shown(guess.family()), Spelling.shown(ids.full(guess.row()))));
+      }
+    }
+  }
+
+  /**
+   * An IID alone must not let in another clinic's namesake. A list that repeats its IIDs shows that
+   * it has such, and a short number is anyone's unless a table vouches for it.
+   */
+  private void refuseKeptNamesakes() throws BadInputException {
+    long names = unchecked.stream().map(own -> List.of(own.row(), own.family())).distinct().count();
+    long people = unchecked.stream().mapToInt(Guess::row).distinct().count();
+    boolean numbered = SampleName.areNumberedInFamilies((int) (names - people), (int) names);
+    for (Guess guess : unchecked) {
+      String id = ids.id(guess.row());
+      if (numbered || (!hasTable && Lookalikes.isShortNumber(SampleName.withoutFiller(id)))) {
+        throw file.error(
+            guess.line(),
+            "it has FID %s, but sample %s has no FID, so it may be a namesake. List only the people of these samples' own study, by their IIDs alone"
+                .formatted(Spelling.shown(guess.family()), Spelling.shown(id)));
       }
     }
   }
@@ -171,7 +202,7 @@ final class ListedSamples {
         row = rowOfSeveralCells(parts, startsWithFid, line);
       } else {
         mentions.add(parts, line);
-        lookalikes.addId(whole, line);
+        addUnknownId(whole, line);
       }
     }
     lines++;
@@ -181,6 +212,14 @@ final class ListedSamples {
       firstUnknown = Spelling.shown(whole);
     }
     return row != Table.NO_ROW;
+  }
+
+  /** Without a table, nothing shows that OSL_42 is a whole IID, and not F3_42 on a plate. */
+  private void addUnknownId(String id, long line) {
+    lookalikes.addId(id, line);
+    if (!trustsFids) {
+      lookalikes.addJoined(id, line);
+    }
   }
 
   private int rowOfOneId(String id, long line) throws BadInputException {
@@ -208,19 +247,26 @@ final class ListedSamples {
     int row = ids.rowOfListed(family, id);
     String joined = new SampleName(family, id).joined();
     if (row != Table.NO_ROW) {
-      return row;
+      return family.equals(ids.family(row)) ? row : byIidAlone(row, family, id, line);
     }
     if (ids.hasIid(joined)) {
       return ids.rowOf(joined);
     }
     if (!ids.hasIid(id)) {
-      return ids.rowBehindFiller(id);
+      return byIidAlone(ids.rowBehindFiller(id), family, id, line);
     }
     if (trustsFids || ids.isRepeated(id) || ids.areNumberedWithinFamilies()) {
       return Table.NO_ROW;
     }
     guesses.add(new Guess(ids.rowOf(id), family, line));
     return guesses.getLast().row();
+  }
+
+  private int byIidAlone(int row, String family, String id, long line) {
+    if (keeps && row != Table.NO_ROW && !SampleName.isFiller(family, id)) {
+      unchecked.add(new Guess(row, family, line));
+    }
+    return row;
   }
 
   private boolean onlyFidDiffers(String id) {
@@ -246,7 +292,7 @@ final class ListedSamples {
       mentions.add(List.of(first), line);
       row = rowOfOneId(first, line);
       if (row == Table.NO_ROW) {
-        lookalikes.addId(first, line);
+        addUnknownId(first, line);
       }
       return row;
     }
@@ -269,25 +315,14 @@ final class ListedSamples {
   }
 
   private void addUnknownPair(String first, String second, long line) {
-    // Before a word, the first may be an IID. A short number after a FID is anyone's.
+    // Before a word, the first may be an IID. A short number may be a part of any id.
     if (!Spelling.hasDigit(second) && Spelling.hasDigit(first)) {
       lookalikes.addId(first, line);
-    } else if (!Lookalikes.isShortNumber(second)
-        || SampleName.isFiller(first, second)
-        || isDoubled(second)) {
+    } else if (!Lookalikes.isShortNumber(second) || SampleName.isFiller(first, second)) {
       lookalikes.addId(second, line);
+    } else {
+      lookalikes.addJoined(first + "_" + second, line);
     }
-  }
-
-  /** Beside 2_1 or 1_2, 1_1 is the first of family 1. Otherwise PLINK has doubled an IID. */
-  private boolean isDoubled(String number) {
-    if (!ids.hasIid(number + "_" + number)) {
-      return false;
-    }
-    if (numbersInFamilies == null) {
-      numbersInFamilies = ids.numbersInFamilies();
-    }
-    return !numbersInFamilies.contains(number);
   }
 
   private static boolean isDated(List<String> cells) {

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.scan.text.SampleName;
 
@@ -39,7 +40,8 @@ final class Lookalikes {
   private final Map<String, List<Word>> wordsByPart = new HashMap<>();
   private final Map<String, List<Word>> unknownIds = new HashMap<>();
 
-  private List<Doubt> doubts = List.of();
+  private final List<Doubt> doubts = new ArrayList<>();
+  private @Nullable JoinedIds joinedIds;
 
   Lookalikes(TableFile file, SampleIds ids) {
     this.file = file;
@@ -55,6 +57,14 @@ final class Lookalikes {
     Word word = new Word(id, line);
     parts.forEach(part -> put(wordsByPart, part, word));
     put(unknownIds, Spelling.hasDigit(id) ? parts.getFirst() : ending(parts.getFirst()), word);
+  }
+
+  /** Takes a line's FID_IID. Its IID may be that of a sample with another FID. */
+  void addJoined(String joined, long line) {
+    for (String iid : JoinedIds.iidsIn(joined).toList()) {
+      joinedIds = joinedIds == null ? new JoinedIds(ids) : joinedIds;
+      joinedIds.rowsOf(iid).forEach(row -> doubts.add(new Doubt(new Word(joined, line), row)));
+    }
   }
 
   /** Takes a word from elsewhere on a line. It may hold a known id. */
@@ -82,14 +92,16 @@ final class Lookalikes {
 
   /** Compares the words with the rows that the list leaves out. */
   void compareOutside(BitSet listed) {
+    doubts.removeIf(doubt -> listed.get(doubt.row()));
+    joinedIds = null;
     if (!wordsByPart.isEmpty()) {
-      doubts =
+      doubts.addAll(
           IntStream.range(0, ids.size())
               .parallel()
               .filter(row -> !listed.get(row))
               .boxed()
               .flatMap(row -> wordsLike(row).map(word -> new Doubt(word, row)))
-              .toList();
+              .toList());
     }
     wordsByPart.clear();
     unknownIds.clear();

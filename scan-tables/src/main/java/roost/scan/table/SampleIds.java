@@ -4,9 +4,7 @@ import static roost.scan.text.SampleName.isFiller;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -190,18 +188,6 @@ final class SampleIds {
     int doubled = rowOfKey(id + "_" + id);
     // 1_1 may well be the first of family 1.
     return Lookalikes.isShortNumber(id) || doubled == Table.NO_ROW ? rowOfKey("0_" + id) : doubled;
-  }
-
-  /** The short numbers in IIDs such as 2_1, which join a family and a member. */
-  Set<String> numbersInFamilies() {
-    Set<String> numbers = new HashSet<>();
-    for (int row = 0; row < size(); row++) {
-      String[] parts = id(row).split("_", -1);
-      if (parts.length == 2 && !isFiller(parts[0], parts[1])) {
-        Arrays.stream(parts).filter(Lookalikes::isShortNumber).forEach(numbers::add);
-      }
-    }
-    return numbers;
   }
 
   /** A table may join a study of families with others, whose files have plates for FIDs. */

@@ -221,7 +221,7 @@ public final class Table {
     rows.set(0, ids.size());
     String keep = options.samples().keep();
     if (keep != null) {
-      rows.and(listedIn(stored.apply(keep), /* trustsFids= */ true));
+      rows.and(listedIn(stored.apply(keep), /* keeps= */ true));
       if (rows.isEmpty()) {
         throw stored
             .apply(keep)
@@ -232,14 +232,13 @@ public final class Table {
     }
     String remove = options.samples().remove();
     if (remove != null) {
-      rows.andNot(listedIn(stored.apply(remove), options.hasPhenotypes()));
+      rows.andNot(listedIn(stored.apply(remove), /* keeps= */ false));
     }
     return rows;
   }
 
-  /** In --keep a guess would add people, so it always trusts FIDs. */
-  private BitSet listedIn(TableFile list, boolean trustsFids) throws IOException {
-    ListedSamples listed = new ListedSamples(list, ids, trustsFids);
+  private BitSet listedIn(TableFile list, boolean keeps) throws IOException {
+    ListedSamples listed = new ListedSamples(list, ids, keeps, options.hasPhenotypes());
     lists.add(listed);
     notes.addAll(listed.notes(options.hasPhenotypes() ? "the table" : TableOptions.EVERYONE));
     return listed.rows();

@@ -32,7 +32,7 @@ class ListedSamplesTest {
     for (int row = 0; row < 60; row++) {
       ids.add(iid.apply(row), fid.apply(row), row);
     }
-    ListedSamples listed = new ListedSamples(file, ids, true);
+    ListedSamples listed = new ListedSamples(file, ids, /* keeps= */ false, /* hasTable= */ true);
     BitSet all = new BitSet();
     all.set(0, ids.size());
     listed.refuseLookalikes(all, strangers);

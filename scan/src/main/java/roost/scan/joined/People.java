@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import roost.api.BadInputException;
 import roost.scan.text.Names;
 import roost.scan.text.SampleName;
@@ -41,6 +42,9 @@ public final class People {
   private final Map<String, Integer> rowsByKey = new HashMap<>();
   private final List<Doubt> doubts = new ArrayList<>();
 
+  /** They are written as two people, but no list may part them. */
+  private final List<Doubt> repeats;
+
   public People(List<Listed> lists) throws BadInputException {
     this.lists = lists;
     List<Integer> order = new ArrayList<>();
@@ -60,6 +64,7 @@ public final class People {
       add(list);
     }
     findDoubts();
+    repeats = Repeats.among(names, firstLists);
   }
 
   private String keyOf(SampleName name) {
@@ -162,7 +167,7 @@ public final class People {
         throw unclear(unsure.getValue().one(), unsure.getValue().other(), "");
       }
     }
-    for (Doubt doubt : doubts) {
+    for (Doubt doubt : Stream.concat(doubts.stream(), repeats.stream()).toList()) {
       boolean joined = !iid(doubt.row()).equals(iid(doubt.other()));
       if (joined && chosen.get(doubt.row()) != chosen.get(doubt.other())) {
         throw new BadInputException(
