@@ -1,5 +1,7 @@
 # Gaps make levels
 
+[A later design](gaps-given-covariates.md) changed what a gap stands for, and which patterns are levels.
+
 ## The problem
 
 A gene test counts a missing call as `0/0`. [The earlier design](genes-and-batches.md) adjusted a set only for a gap that held 2% of the samples, and in which the phenotype differed by five standard errors. Ordinary data lies under both lines, and small gaps add up over a gene: [half of the null genes became hits](bugs/small-gaps-make-gene-hits.md). Tiny batches were a third case, which worked only for linear traits.

@@ -7,11 +7,8 @@ The machine was very crowded, and most causes were only read. This lists what is
 
 | What | Cause |
 |---|---|
-| Gaps in the variants of a small ancestry: 11 to 19 of 40 null burdens reach 0.001 | `Gaps.meansOf` fills a gap with the whole batch's mean, not the mean given the covariates |
-| With 30 cases in 100 sites, 2% of random gaps leave 0.78 of true burdens' χ² | `GapLevels` cuts each site by harmless gaps |
 | Recessive rows on X reach 0.001 about 25 times too often if a trait spreads more in men | `BlockTester.testBeside` fits the sexes' means, but `TailTest`'s strata lack the sex |
 | Variants private to a group with wild values reach 0.001 7 to 9 times too often, with 1,200 carriers or with two or three | Above `Cells.MOST_CARRIERS` only `OwnSpread.ratio` guards. `Cells.Search` never cuts for three carriers |
-| The table's order moves `P_SKAT` by up to 1.9 times | `DrawnScores`' terms follow the levels' order of first appearance |
 
 Matched sets were not checked: two scans of 12 diseases with hundreds of levels were too slow to finish.
 

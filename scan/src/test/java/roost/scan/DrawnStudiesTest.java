@@ -17,12 +17,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.scan.DrawnStudy.Ancestry;
 import roost.scan.DrawnStudy.Clinic;
 import roost.scan.DrawnStudy.Design;
 import roost.scan.DrawnStudy.Linkage;
 import roost.scan.DrawnStudy.Trait;
 import roost.scan.MemoryJob.Plan;
 import roost.scan.rows.Levels;
+import roost.testing.KnownBug;
 
 /**
  * Gene tests, and the single variants of diseases, hold their level and find the true genes in
@@ -44,6 +46,9 @@ class DrawnStudiesTest extends ScanFixture {
 
   private static final Clinic PLAIN = new Clinic(1, 1, 0, 0, 1);
 
+  private static final List<Trait> BOTH_KINDS =
+      List.of(Trait.NORMAL, Trait.NORMAL, Trait.COMMON_DISEASE, Trait.COMMON_DISEASE);
+
   /** The log₁₀ P of null rows, by their kind of phenotype and their test. */
   private final Map<String, List<Double>> nulls = new TreeMap<>();
 
@@ -53,14 +58,59 @@ class DrawnStudiesTest extends ScanFixture {
   void studiesThatNobodyChose() throws IOException {
     for (long seed = SEED; seed < SEED + STUDIES; seed++) {
       Random random = new Random(new Random(seed).nextLong());
-      scan(new DrawnStudy(Design.drawn(random, SAMPLES, GENES), random), "Seed " + seed);
+      scan(
+          new DrawnStudy(Design.drawn(random, SAMPLES, GENES), Ancestry.NONE, random),
+          "Seed " + seed);
     }
     judge(nulls, "All studies");
     assertThat(faults).isEmpty();
   }
 
+  @Test
+  void studiesWithTwoAncestries() throws IOException {
+    for (long seed = SEED; seed < SEED + STUDIES; seed++) {
+      Random random = new Random(new Random(-seed).nextLong());
+      Design design = Design.withGaps(random, SAMPLES, GENES, List.of(Trait.values()));
+      scan(new DrawnStudy(design, Ancestry.drawn(random), random), "Seed " + seed);
+    }
+    judge(nulls, "All studies");
+    assertThat(faults).isEmpty();
+  }
+
+  /** The clinic has a kit of its own, or its calls fail, or both. */
+  @ParameterizedTest
+  @CsvSource({"0.5, 0, 0.1, true", "1, 0.3, 0.2, false", "0.5, 0.1, 0.2, true"})
+  void gapsInTheVariantsOfOneAncestry(
+      double sites, double missing, double share, boolean byComponent) throws IOException {
+    Design design = oneFile(40, BOTH_KINDS, PLAIN, new Clinic(1, sites, missing, 2, 1));
+    assertSound(design, new Ancestry(share, 1, byComponent));
+  }
+
+  @Test
+  @KnownBug("A batch that lacks a variant wholly gets one intercept for all ancestries")
+  void aBatchThatLacksTheVariantsOfOneAncestry() throws IOException {
+    List<Clinic> clinics = List.of(PLAIN, new Clinic(1, 0.5, 0, 2, 1));
+    assertSound(
+        new Design(
+            3000, clinics, 3000, 0, false, false, 0, false, 0, Linkage.NONE, 40, 25, BOTH_KINDS),
+        new Ancestry(0.2, 1, false));
+  }
+
+  @Test
+  @KnownBug("A merged file doesn't show its batches, whose sizes decide what they list")
+  void aFileMergedFromTinyBatchesWhereTheSmallerHaveHigherValues() throws IOException {
+    List<Clinic> clinics = List.of(new Clinic(1, 1, 0, 2, 1), PLAIN);
+    assertSound(
+        new Design(
+            3000, clinics, 2, 5, true, true, 0, false, 0, Linkage.STRETCH, 1, 40, BOTH_KINDS));
+  }
+
   private void assertSound(Design design) throws IOException {
-    scan(new DrawnStudy(design, new Random(SEED)), "The study");
+    assertSound(design, Ancestry.NONE);
+  }
+
+  private void assertSound(Design design, Ancestry ancestry) throws IOException {
+    scan(new DrawnStudy(design, ancestry, new Random(SEED)), "The study");
     assertThat(faults).isEmpty();
   }
 
@@ -185,7 +235,7 @@ class DrawnStudiesTest extends ScanFixture {
     int[] all = IntStream.range(0, traits.size()).toArray();
     int[] diseases = IntStream.of(all).filter(i -> traits.get(i).isDisease()).limit(4).toArray();
     Map<String, List<Double>> own = new TreeMap<>();
-    String named = label + ", " + study.design;
+    String named = label + ", " + study.design + ", " + study.ancestry;
 
     MemoryJob genes = run(study, all, " --sets sets.txt --aaf-bins 0.5");
     for (int index : all) {

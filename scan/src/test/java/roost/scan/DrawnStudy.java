@@ -47,6 +47,22 @@ final class DrawnStudy {
   record Clinic(double share, double sites, double missing, double risk, double spread) {}
 
   /**
+   * A smaller ancestry, which a covariate marks. The clinics' risks hold only for its people.
+   *
+   * @param share of the samples, or 0 for none
+   * @param variants the share of the null variants that only its people carry
+   * @param byComponent whether that covariate is a number, and no category
+   */
+  record Ancestry(double share, double variants, boolean byComponent) {
+    static final Ancestry NONE = new Ancestry(0, 0, false);
+
+    static Ancestry drawn(Random random) {
+      return new Ancestry(
+          Design.pick(random, 0.05, 0.2, 0.5), Design.pick(random, 0.5, 1.0), random.nextBoolean());
+    }
+  }
+
+  /**
    * @param batch the samples that are called together, but at the end of a clinic
    * @param growth how many more that is in each further clinic
    * @param onlyCarried whether a batch lists only the variants that it carries
@@ -100,6 +116,35 @@ final class DrawnStudy {
           Collections.nCopies(3, Trait.values()).stream().flatMap(Arrays::stream).toList());
     }
 
+    /** Clinics whose gaps differ much. Batches of their own list all variants. */
+    static Design withGaps(Random random, int samples, int nullGenes, List<Trait> traits) {
+      boolean merged = random.nextInt(4) > 0;
+      List<Clinic> clinics = new ArrayList<>(List.of(new Clinic(1, 1, 0.02, 0, 1)));
+      for (int left = random.nextInt(1, 3); left > 0; left--) {
+        clinics.add(
+            new Clinic(
+                pick(random, 0.3, 1.0),
+                merged ? pick(random, 0.25, 0.6, 1.0) : 1,
+                pick(random, 0.0, 0.02, 0.3),
+                pick(random, 1.0, 2.0),
+                pick(random, 1.0, 1.6)));
+      }
+      return new Design(
+          samples,
+          clinics,
+          pick(random, 400, samples),
+          0,
+          false,
+          merged,
+          pick(random, 0, 0, 12, 300),
+          true,
+          pick(random, 0.0, 0.0, 0.1),
+          pick(random, Linkage.NONE, Linkage.NONE, Linkage.HAPLOTYPE),
+          pick(random, 6, 20, 50),
+          nullGenes,
+          traits);
+    }
+
     @SafeVarargs
     private static <T> T pick(Random random, T... choices) {
       return choices[random.nextInt(choices.length)];
@@ -115,12 +160,18 @@ final class DrawnStudy {
   private static final int TRUE_VARIANTS = 20;
 
   final Design design;
+  final Ancestry ancestry;
 
   private final Random random;
   private final int[] clinicOf;
   private final List<int[]> batches = new ArrayList<>();
   private final double[] age;
   private final int[] levelOf;
+
+  /** By sample: 1 in the smaller ancestry, and what its covariate is. */
+  private final int[] origins;
+
+  private final String[] marks;
   private final List<double[]> phenotypes = new ArrayList<>();
 
   /** By variant and sample, with −1 for no call. */
@@ -128,7 +179,8 @@ final class DrawnStudy {
 
   private final Map<String, List<Integer>> genes = new LinkedHashMap<>();
 
-  DrawnStudy(Design design, Random random) {
+  DrawnStudy(Design design, Ancestry ancestry, Random random) {
+    this.ancestry = ancestry;
     this.design = design;
     this.random = random;
     clinicOf = new int[design.samples()];
@@ -140,6 +192,15 @@ final class DrawnStudy {
     Arrays.setAll(
         levelOf,
         i -> design.level() == 0 ? 0 : Math.min(places.get(i) / design.level(), MOST_LEVELS - 1));
+    origins = new int[design.samples()];
+    Arrays.setAll(origins, _ -> happens(ancestry.share()) ? 1 : 0);
+    marks = new String[origins.length];
+    Arrays.setAll(
+        marks,
+        i ->
+            ancestry.byComponent()
+                ? Float.toString((float) (20 * origins[i] + random.nextGaussian()))
+                : "A" + origins[i]);
     design.traits().forEach(trait -> phenotypes.add(phenotype(trait)));
     for (int gene = 0; gene < design.nullGenes(); gene++) {
       addNullGene("NULL" + gene);
@@ -147,6 +208,10 @@ final class DrawnStudy {
     for (int index = 0; index < phenotypes.size(); index++) {
       addTrueGene(index);
     }
+  }
+
+  private boolean happens(double chance) {
+    return chance > 0 && random.nextDouble() < chance;
   }
 
   private void fillClinics() {
@@ -173,7 +238,8 @@ final class DrawnStudy {
     Arrays.setAll(
         values,
         i -> {
-          double mean = 0.7 * age[i] + clinicOf(i).risk() + ofLevels[levelOf[i]];
+          double risk = clinicOf(i).risk() * (ancestry.share() > 0 ? origins[i] : 1);
+          double mean = 0.7 * age[i] + risk + ofLevels[levelOf[i]];
           return switch (trait) {
             case NORMAL -> mean + clinicOf(i).spread() * random.nextGaussian();
             case LOG_NORMAL ->
@@ -205,9 +271,11 @@ final class DrawnStudy {
     for (int left = design.variantsEach(); left > 0; left--) {
       byte[] g = new byte[design.samples()];
       double frequency = 0.012 * Math.pow(random.nextDouble(), 2);
+      boolean isPrivate = happens(ancestry.variants());
       for (int i = 0; i < g.length && design.linkage() != Linkage.STRETCH; i++) {
         // They follow the covariate, but only in half of the samples.
         double chance = frequency * Math.exp(i % 4 < 2 ? 0.5 * age[i] : 0);
+        chance *= isPrivate ? 2 * origins[i] / ancestry.share() : 1;
         g[i] = (byte) (random.nextDouble() < chance ? 1 : 0);
       }
       switch (design.linkage()) {
@@ -280,7 +348,7 @@ final class DrawnStudy {
   }
 
   String covariates() {
-    return design.level() == 0 ? "AGE" : "AGE,LEVEL";
+    return (design.level() == 0 ? "AGE" : "AGE,LEVEL") + (ancestry.share() > 0 ? ",ORIGIN" : "");
   }
 
   private List<Integer> shuffled(IntStream samples) {
@@ -294,12 +362,16 @@ final class DrawnStudy {
         i ->
             phenotypes.stream()
                 .map(values -> " " + (float) values[i])
-                .collect(joining("", "S%d %s L%d".formatted(i, (float) age[i], levelOf[i]), "\n"));
+                .collect(
+                    joining(
+                        "",
+                        "S%d %s L%d %s".formatted(i, (float) age[i], levelOf[i], marks[i]),
+                        "\n"));
     String names =
         IntStream.range(0, phenotypes.size()).mapToObj(i -> " " + name(i)).collect(joining());
     return shuffled(IntStream.range(0, age.length)).stream()
         .map(row::apply)
-        .collect(joining("", "IID AGE LEVEL" + names + "\n", ""));
+        .collect(joining("", "IID AGE LEVEL ORIGIN" + names + "\n", ""));
   }
 
   String sets() {

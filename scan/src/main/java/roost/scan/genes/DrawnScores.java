@@ -29,6 +29,15 @@ final class DrawnScores {
   /** A smaller dosage ties no columns together, and all such count as one size. */
   private static final double SLIGHT = 0.1;
 
+  /**
+   * The terms take their draws in turn. The groups' numbers follow the order of the table, so they
+   * must not decide, and neither must the last digits of a sum.
+   */
+  private static final Comparator<Term> BY_CONTENT =
+      Comparator.comparing(Term::columns, Arrays::compare)
+          .thenComparing(Term::times, Arrays::compare)
+          .thenComparingDouble(term -> (float) term.sum().variance());
+
   private final Gene gene;
   private final List<Sparse> columns;
   private final Draws draws;
@@ -49,12 +58,14 @@ final class DrawnScores {
     for (int column = 0; column < columns.size(); column++) {
       addOwnTerms(column, shared);
     }
+    int own = terms.size();
     shared.forEach(
         (group, entries) ->
             addTerm(
                 membersOf(group).toArray(),
                 entries.stream().mapToInt(Entry::place).toArray(),
                 entries.stream().mapToDouble(Entry::copies).toArray()));
+    terms.subList(own, terms.size()).sort(BY_CONTENT);
     scaleTo(variances, kept);
   }
 
@@ -74,9 +85,11 @@ final class DrawnScores {
   private IntStream sharedGroups() {
     double[] squares = new double[gene.groupEnds().length];
     double[] largest = new double[squares.length];
-    for (Sparse column : columns) {
-      for (Sparse.Cursor entry = column.cursor(); entry.next(); ) {
+    long[] hashes = new long[squares.length];
+    for (int column = 0; column < columns.size(); column++) {
+      for (Sparse.Cursor entry = columns.get(column).cursor(); entry.next(); ) {
         double square = entry.copies() < SLIGHT ? 0 : entry.copies() * entry.copies();
+        hashes[entry.place] += CarrierGroups.mixed((long) column << Integer.SIZE | entry.units);
         squares[entry.place] += square;
         largest[entry.place] = Math.max(largest[entry.place], square);
       }
@@ -91,7 +104,9 @@ final class DrawnScores {
     return IntStream.range(0, ties.length)
         .filter(group -> ties[group] > 0)
         .boxed()
-        .sorted(Comparator.comparingDouble(group -> -ties[group]))
+        .sorted(
+            Comparator.<Integer>comparingDouble(group -> (float) -ties[group])
+                .thenComparingLong(group -> hashes[group]))
         .limit(MOST_SHARED)
         .mapToInt(group -> group);
   }

@@ -12,129 +12,164 @@ import roost.scan.sums.Design;
 /**
  * The levels and further covariates of a set's own fit, by the slots of its frame.
  *
- * <p>Samples of one batch and level that lack the same calls are a level, so that no gap has a say
- * there. Those whom nobody matches are one more for each batch and level, and those who are still
- * alone one for each level. Among all these, covariates stand for what they lack.
+ * <p>The gaps' means keep a score's centre right, so these only have to give each kit its own
+ * variance, and must not take much information. A level takes about that of one sample. So samples
+ * who lack the same calls, or else share a tiny batch, are a level if together they lack as many
+ * calls as one sample has. Covariates stand for what all samples lack.
  */
 final class GapLevels {
   final Levels levels;
-
-  /** The slots whose level holds more than one pattern of gaps. */
-  final BitSet unmatched = new BitSet();
 
   final List<float[]> covariates = new ArrayList<>();
 
   private final Frame frame;
   private final List<Lack> lacks;
   private final BitSet used;
+  private final int[] slots;
+  private final Kits.Patterns patterns;
 
   /**
    * @param batchOf by the study's slots: the batches that the frame doesn't tell apart
-   * @param gaps with the residuals of the shared model
+   * @param residuals by the study's slots: those of the shared model
    */
-  GapLevels(Subject subject, IntUnaryOperator batchOf, GapSums gaps) {
+  GapLevels(Subject subject, IntUnaryOperator batchOf, float[] residuals) {
     frame = subject.model().frame;
     lacks = subject.gene().kits().lacks();
     used = subject.model().bitsOf(subject.gene());
     Design design = frame.covariates.design();
-    int[] slots = used.stream().toArray();
+    patterns = subject.gene().kits().patterns();
+    slots = used.stream().toArray();
     long[] keys = Arrays.stream(slots).mapToLong(design::level).toArray();
     if (!lacks.isEmpty()) {
-      int[] patterns = subject.gene().kits().patterns();
-      IntUnaryOperator batch = slot -> batchOf.applyAsInt(frame.studySlotOf(slot));
-      long[] ofBatch = refined(keys, slots, batch);
-      long[] ofPattern = refined(ofBatch, slots, slot -> patterns[frame.studySlotOf(slot)]);
+      long[] ofBatch = refined(keys, batchOf);
+      long[] ofPattern = refined(ofBatch, slot -> patterns.hashes()[slot]);
       int[] left = match(IntStream.range(0, slots.length).toArray(), ofPattern, keys);
-      Arrays.stream(left).forEach(i -> unmatched.set(slots[i]));
       var _ = match(left, ofBatch, keys);
+      addCovariates(subject, residuals);
     }
     levels = Levels.of(slots, keys);
-    if (!unmatched.isEmpty()) {
-      addCovariates(subject.gene(), gaps);
-    }
   }
 
-  private static long[] refined(long[] keys, int[] slots, IntUnaryOperator label) {
+  /** Takes labels by the study's slots. */
+  private long[] refined(long[] keys, IntUnaryOperator label) {
     long[] finer = new long[keys.length];
     Arrays.setAll(
         finer,
-        i -> CarrierGroups.mixed(CarrierGroups.mixed(keys[i] + 1) + label.applyAsInt(slots[i])));
+        i ->
+            CarrierGroups.mixed(
+                CarrierGroups.mixed(keys[i] + 1) + label.applyAsInt(frame.studySlotOf(slots[i]))));
     return finer;
   }
 
-  /** Gives the samples that share a finer key that key, and returns the others. */
-  private static int[] match(int[] samples, long[] finer, long[] keys) {
+  /** Gives a finer key to the samples for whom it is worth a level, and returns the others. */
+  private int[] match(int[] samples, long[] finer, long[] keys) {
     Levels found = Levels.of(samples, Arrays.stream(samples).mapToLong(i -> finer[i]).toArray());
-    IntStream.Builder alone = IntStream.builder();
+    long[] lacked = new long[found.count()];
+    for (int i = 0; i < found.samples(); i++) {
+      lacked[found.levelOf(i)] += patterns.counts()[frame.studySlotOf(slots[found.slotOf(i)])];
+    }
+    IntStream.Builder others = IntStream.builder();
     for (int i = 0; i < found.samples(); i++) {
       int sample = found.slotOf(i);
-      if (found.size(found.levelOf(i)) > 1) {
+      int level = found.levelOf(i);
+      if (found.size(level) > 1 && lacked[level] >= patterns.variants()) {
         keys[sample] = finer[sample];
       } else {
-        alone.add(sample);
+        others.add(sample);
       }
     }
-    return alone.build().toArray();
+    return others.build().toArray();
   }
 
   /**
    * Stray gaps give each member of a kit a pattern of her own. So one covariate is what her gaps
    * predict of the phenotype, which sets the kits apart. With its square, three get a mean each.
    */
-  private void addCovariates(Gene gene, GapSums gaps) {
-    int slots = frame.covariates.design().slots();
-    float[] predicted = new float[slots];
-    for (int place = 0; place < lacks.size(); place++) {
-      double squares = centredSquares(lacks.get(place));
-      add(lacks.get(place), squares > 0 ? gaps.ofLack(place) / squares : 0, predicted);
+  private void addCovariates(Subject subject, float[] residuals) {
+    int all = frame.covariates.design().slots();
+    float[] copies = new float[all];
+    Gene gene = subject.gene();
+    Lacked ofRows = Lacked.sum(gene.rows().stream().map(row -> lackedOf(gene, row)).toList());
+    for (int i = 0; i < ofRows.places().length; i++) {
+      add(lacks.get(ofRows.places()[i]), ofRows.times()[i], copies);
     }
-    float[] squared = standardised(predicted).clone();
-    unmatched.stream().forEach(slot -> squared[slot] *= squared[slot]);
-    float[] copies = new float[slots];
-    Lacked all = Lacked.sum(gene.rows().stream().map(row -> lackedOf(gene, row)).toList());
-    for (int i = 0; i < all.places().length; i++) {
-      add(lacks.get(all.places()[i]), all.times()[i], copies);
+    covariates.add(standardised(copies));
+
+    float[] predicted = new float[all];
+    boolean predicts = false;
+    for (Lack lack : lacks) {
+      double slope = slopeOn(lack, subject, residuals);
+      if (slope != 0) {
+        add(lack, slope, predicted);
+        predicts = true;
+      }
     }
-    covariates.addAll(List.of(standardised(copies), predicted, squared));
+    if (predicts) {
+      float[] squared = standardised(predicted).clone();
+      Arrays.stream(slots).forEach(slot -> squared[slot] *= squared[slot]);
+      covariates.addAll(List.of(predicted, squared));
+    }
   }
 
   private static Lacked lackedOf(Gene gene, Gene.Row row) {
     return gene.columns().get(row.burden()).lacked();
   }
 
-  private double centredSquares(Lack lack) {
-    double[] sums = new double[2];
+  private static final class Moments {
+    double sum;
+    double squares;
+    double products;
+
+    /** Two estimates of the products' variance. The first holds for a few cases or wild values. */
+    double observed;
+
+    double expected;
+  }
+
+  /**
+   * That of the residuals, less what chance gives the luckiest of the set's lacks. Otherwise random
+   * gaps would together pick out a rare disease's cases, and take their information.
+   */
+  private double slopeOn(Lack lack, Subject subject, float[] residuals) {
+    boolean linear = subject.model().linear;
+    double variance = subject.variance();
+    Moments own = new Moments();
     lack.addTo(
         1,
         (slot, amount) -> {
           if (used.get(frame.slotOf(slot))) {
-            sums[0] += amount;
-            sums[1] += amount * amount;
+            double product = amount * residuals[slot];
+            double size = Math.abs(residuals[slot]);
+            own.sum += amount;
+            own.squares += amount * amount;
+            own.products += product;
+            own.observed += product * product;
+            own.expected += amount * amount * (linear ? variance : size * (1 - size));
           }
         });
-    double centred = sums[1] - sums[0] * sums[0] / levels.samples();
-    return centred > 1e-9 * sums[1] ? centred : 0;
+    double centred = own.squares - own.sum * own.sum / slots.length;
+    if (!(centred > 1e-9 * own.squares)) {
+      return 0;
+    }
+    double noise = Math.max(own.observed, own.expected) * centred / own.squares;
+    double byChance = 2 * StrictMath.log(lacks.size()) * noise;
+    double found = own.products * own.products;
+    return found > byChance ? (1 - byChance / found) * own.products / centred : 0;
   }
 
   private void add(Lack lack, double times, float[] into) {
-    lack.addTo(
-        times,
-        (slot, amount) -> {
-          if (unmatched.get(frame.slotOf(slot))) {
-            into[frame.slotOf(slot)] += (float) amount;
-          }
-        });
+    lack.addTo(times, (slot, amount) -> into[frame.slotOf(slot)] += (float) amount);
   }
 
   private float[] standardised(float[] values) {
-    double mean = unmatched.stream().mapToDouble(slot -> values[slot]).average().orElse(0);
+    double mean = Arrays.stream(slots).mapToDouble(slot -> values[slot]).average().orElse(0);
     double squares =
-        unmatched.stream()
+        Arrays.stream(slots)
             .mapToDouble(slot -> (values[slot] - mean) * (values[slot] - mean))
             .average()
             .orElse(0);
     double scale = squares > 0 ? 1 / Math.sqrt(squares) : 0;
-    unmatched.stream().forEach(slot -> values[slot] = (float) ((values[slot] - mean) * scale));
+    Arrays.stream(slots).forEach(slot -> values[slot] = (float) ((values[slot] - mean) * scale));
     return values;
   }
 }

@@ -77,14 +77,9 @@ final class GapSums {
     }
   }
 
-  /** Σer. */
-  double ofLack(int place) {
-    return sums.get(place).first();
-  }
-
   /** What a column's score would gain if its gaps counted as their means. */
   double scoreOf(Gene.Column column) {
-    return column.lacked().total(this::ofLack);
+    return column.lacked().total(place -> sums.get(place).first());
   }
 
   /** What its V gains, in residual variances, if its called samples spread more than the others. */

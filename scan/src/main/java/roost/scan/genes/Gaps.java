@@ -10,14 +10,12 @@ import roost.scan.sums.SampleLists;
 
 /**
  * Gathers the calls that a set's samples lack although others of their batch have them: where files
- * were merged, batches are tiny, or calls failed. Each stands for the mean of the batch's calls.
+ * were merged, batches are tiny, or calls failed. Each stands for its {@link CalledMeans mean}.
  */
 final class Gaps {
-  /** The largest of a variant's means has so many units, which take two bytes. */
-  private static final int UNITS = (1 << 14) - 1;
-
   private final SampleLists lists;
   private final Batches batches;
+  private final CalledMeans calledMeans;
   private final SparseStore store;
   private final List<Lack> lacks = new ArrayList<>();
 
@@ -25,12 +23,14 @@ final class Gaps {
   private final Map<Sparse, Integer> ofColumns = new HashMap<>();
 
   private final Map<Integer, Integer> ofCells = new HashMap<>();
-  private int[] patterns = {};
-  private long variants;
+  private int[] hashes = {};
+  private int[] counts = {};
+  private int variants;
 
-  Gaps(SampleLists lists, Batches batches, SparseStore store) {
-    this.lists = lists;
-    this.batches = batches;
+  Gaps(GeneStudy study, SparseStore store) {
+    lists = study.lists();
+    batches = study.batches();
+    calledMeans = study.calledMeans();
     this.store = store;
   }
 
@@ -40,16 +40,9 @@ final class Gaps {
     if (slots.length == 0) {
       return Lacked.none(variant.copies());
     }
-    double[] means = meansOf(variant, slots);
-    double largest = Double.MIN_NORMAL;
-    for (int slot : slots) {
-      largest = Math.max(largest, means[batches.groupOf(slot)]);
-    }
-    Sparse.Builder builder = new Sparse.Builder();
-    for (int slot : slots) {
-      builder.add(slot, (int) Math.round(means[batches.groupOf(slot)] / largest * UNITS));
-    }
-    Sparse shares = builder.build();
+    double[] means = calledMeans.of(variant, slots);
+    double unit = Lack.Few.unitFor(means);
+    Sparse shares = Lack.Few.pack(slots, means, unit);
     Integer place = ofColumns.get(shares);
     if (place == null) {
       place = lacks.size();
@@ -57,7 +50,7 @@ final class Gaps {
       lacks.add(new Lack.Few(kept));
       ofColumns.put(kept, place);
     }
-    return Lacked.of(place, largest / UNITS, variant.copies());
+    return Lacked.of(place, unit, variant.copies());
   }
 
   /** Takes a rare variant, which counts only in the sum of those that are in the same rows. */
@@ -70,9 +63,9 @@ final class Gaps {
       lacks.add(new Lack.All(new float[lists.slots()]));
     }
     if (lacks.get(ofCells.getOrDefault(cell, 0)) instanceof Lack.All(float[] copies)) {
-      double[] means = meansOf(variant, slots);
-      for (int slot : slots) {
-        copies[slot] += (float) means[batches.groupOf(slot)];
+      double[] means = calledMeans.of(variant, slots);
+      for (int i = 0; i < slots.length; i++) {
+        copies[slots[i]] += (float) means[i];
       }
     }
   }
@@ -94,37 +87,23 @@ final class Gaps {
       }
       slots = all.stream().toArray();
     }
-    patterns = slots.length > 0 && patterns.length == 0 ? new int[lists.slots()] : patterns;
+    if (slots.length > 0 && hashes.length == 0) {
+      hashes = new int[lists.slots()];
+      counts = new int[lists.slots()];
+    }
     int mark = (int) CarrierGroups.mixed(++variants);
     for (int slot : slots) {
-      patterns[slot] += mark;
+      hashes[slot] += mark;
+      counts[slot]++;
     }
     return slots;
-  }
-
-  /** By {@link Batches#groupOf group}. One without calls gets the mean of all. */
-  private double[] meansOf(Member variant, int[] lacking) {
-    int[] called = batches.groupSizes();
-    for (int slot : lacking) {
-      called[batches.groupOf(slot)]--;
-    }
-    double[] means = new double[called.length];
-    for (Sparse.Cursor entry = variant.carriers().cursor(); entry.next(); ) {
-      means[batches.groupOf(entry.place)] += entry.copies();
-    }
-    double ofAll = variant.copies() / (variant.listed(lists) - variant.missing().length);
-    for (int group = 0; group < means.length; group++) {
-      means[group] = called[group] > 0 ? means[group] / called[group] : ofAll;
-    }
-    return means;
   }
 
   List<Lack> lacks() {
     return lacks;
   }
 
-  /** By slot: a hash of the variants that it lacks. Empty if none lacks any. */
-  int[] patterns() {
-    return patterns;
+  Kits.Patterns patterns() {
+    return new Kits.Patterns(hashes, counts, variants);
   }
 }

@@ -54,7 +54,7 @@ final class GeneBuilder {
     held = 0;
     Coverage coverage = new Coverage(study.lists());
     FoundNames names = new FoundNames();
-    Gaps gaps = new Gaps(study.lists(), study.batches(), store);
+    Gaps gaps = new Gaps(study, store);
     fewestListed = Integer.MAX_VALUE;
     // Missing calls are not held, but those of a variant whose bin depends on who is yet to come.
     List<Member> undecided = new ArrayList<>();

@@ -40,6 +40,7 @@ public final class GeneStudy {
   private final Budget budget;
   private final int[] lines;
   private final Batches batches;
+  private final CalledMeans calledMeans;
   private final Frame plain;
   private final Frame batched;
   private final List<Usable> usables = new ArrayList<>();
@@ -115,6 +116,7 @@ public final class GeneStudy {
             budget.design(),
             budget.ranks());
     batches = new Batches(covariates.lists());
+    calledMeans = new CalledMeans(covariates, batches);
     plain = new Frame(covariates, budget);
     batched = plain.with(batches.strata(), progress);
     for (String name : Binary.readTexts(in)) {
@@ -184,6 +186,10 @@ public final class GeneStudy {
   /** The distinct sets of the phenotypes' samples. */
   List<Usable> usables() {
     return usables;
+  }
+
+  CalledMeans calledMeans() {
+    return calledMeans;
   }
 
   Batches batches() {

@@ -8,13 +8,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pieces see {@link Batches#piecesOf}
  * @param sameSites whether all lists that cover it have all variants of its rows
- * @param patterns see {@link Gaps#patterns}
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Kits(int @Nullable [] pieces, boolean sameSites, List<Lack> lacks, int[] patterns) {
+record Kits(int @Nullable [] pieces, boolean sameSites, List<Lack> lacks, Patterns patterns) {
+  /**
+   * Which of a set's variants each slot lacks. The arrays are empty if none lacks any.
+   *
+   * @param hashes of those
+   * @param counts how many they are
+   * @param variants how many the set has
+   */
+  record Patterns(int[] hashes, int[] counts, int variants) {}
+
   /** About the heap that it takes. */
   long bytes() {
-    return (long) Integer.BYTES * (patterns.length + (pieces == null ? 0 : pieces.length))
+    return Integer.BYTES * (2L * patterns.hashes.length + (pieces == null ? 0 : pieces.length))
         + lacks.stream().mapToLong(Lack::bytes).sum();
   }
 }

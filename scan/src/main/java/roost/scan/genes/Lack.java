@@ -17,11 +17,36 @@ sealed interface Lack {
 
   record Sums(double first, double second) {}
 
+  /** The lowest bit of each entry is its sign. */
   record Few(Sparse units) implements Lack {
+    /** The largest amount has so many units, which take two bytes with their sign. */
+    private static final int MOST = (1 << 13) - 1;
+
+    static double unitFor(double[] amounts) {
+      double largest = MOST * Double.MIN_NORMAL;
+      for (double amount : amounts) {
+        largest = Math.max(largest, Math.abs(amount));
+      }
+      return largest / MOST;
+    }
+
+    static Sparse pack(int[] slots, double[] amounts, double unit) {
+      Sparse.Builder builder = new Sparse.Builder();
+      for (int i = 0; i < slots.length; i++) {
+        int units = (int) Math.round(amounts[i] / unit);
+        builder.add(slots[i], (units << 1) ^ (units >> 31));
+      }
+      return builder.build();
+    }
+
+    private static int signed(int packed) {
+      return (packed >>> 1) ^ -(packed & 1);
+    }
+
     @Override
     public void addTo(double times, Sink sink) {
       for (Sparse.Cursor entry = units.cursor(); entry.next(); ) {
-        sink.add(entry.place, times * entry.units);
+        sink.add(entry.place, times * signed(entry.units));
       }
     }
 
@@ -30,8 +55,9 @@ sealed interface Lack {
       double first = 0;
       double second = 0;
       for (Sparse.Cursor entry = units.cursor(); entry.next(); ) {
-        first += entry.units * r[entry.place];
-        second += s.length == 0 ? 0 : entry.units * s[entry.place];
+        int amount = signed(entry.units);
+        first += amount * r[entry.place];
+        second += s.length == 0 ? 0 : amount * s[entry.place];
       }
       return new Sums(first, second);
     }
@@ -52,7 +78,7 @@ sealed interface Lack {
     @Override
     public void addTo(double times, Sink sink) {
       for (int slot = 0; slot < copies.length; slot++) {
-        if (copies[slot] > 0) {
+        if (copies[slot] != 0) {
           sink.add(slot, times * copies[slot]);
         }
       }

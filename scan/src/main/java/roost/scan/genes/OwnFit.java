@@ -16,14 +16,13 @@ import roost.scan.stats.Vectors;
 import roost.scan.sums.Design;
 
 /**
- * A set's columns under a fit with its {@link GapLevels}. Where a level has several patterns, a gap
- * counts as the mean of the calls, which leaves a score's mean at 0 even if the fit misses a kit.
+ * A set's columns under a fit with its {@link GapLevels}. A gap counts as its {@link CalledMeans
+ * mean}, which leaves a score's mean at 0 even if the fit misses a kit.
  */
 final class OwnFit implements Columns {
   private final Subject subject;
   private final Gene gene;
   private final Frame frame;
-  private final GapLevels chosen;
   private final LevelFit fit;
   private final LinearColumns linear;
 
@@ -51,7 +50,7 @@ final class OwnFit implements Columns {
     this.progress = progress;
     gene = subject.gene();
     frame = subject.model().frame;
-    chosen = new GapLevels(subject, batchOf, shared);
+    GapLevels chosen = new GapLevels(subject, batchOf, room.residuals);
     Design design = frame.covariates.design();
     float[] values = subject.values();
     if (subject.model().linear) {
@@ -101,15 +100,9 @@ final class OwnFit implements Columns {
     Lacked lacked = column.lacked();
     return sink -> {
       gene.forCarriers(column, (carrier, copies) -> sink.add(gene.slots()[carrier], copies));
-      for (int i = 0; i < lacked.places().length && !chosen.unmatched.isEmpty(); i++) {
+      for (int i = 0; i < lacked.places().length; i++) {
         Lack lack = gene.kits().lacks().get(lacked.places()[i]);
-        lack.addTo(
-            lacked.times()[i],
-            (slot, copies) -> {
-              if (chosen.unmatched.get(frame.slotOf(slot))) {
-                sink.add(frame.slotOf(slot), copies);
-              }
-            });
+        lack.addTo(lacked.times()[i], (slot, copies) -> sink.add(frame.slotOf(slot), copies));
       }
     };
   }

@@ -1,0 +1,31 @@
+# Gaps, given the covariates
+
+## The problem
+
+Testers broke [the design for gaps](gaps-make-levels.md) from both sides. It did too little where variants [belong to one ancestry](bugs/gaps-in-one-ancestry-make-gene-hits.md), and too much where [gaps are harmless](bugs/random-gaps-lose-true-genes.md). Its levels had to keep a score's centre and its variance right at once, so they could not be made fewer.
+
+## The design
+
+The two jobs are now apart. **The centre** is kept by what a gap stands for: the regression of the variant on the covariates, among its batch's calls (`CalledMeans`). With one batch and a linear trait, that is nearly the score of the called samples alone, as in a single-variant test. It counts in all samples. **Levels and covariates** then only give each kit its variance, and are made only where they are worth their information.
+
+The other options were weighed by reasoning, and not built.
+
+| Question | Chosen | Other options |
+|---|---|---|
+| The mean | Each variant's own regression | A mean for each level misses an ancestry that components mark. One shape for the whole gene fails SKAT, since each variant has its own ancestry. Using the covariates only where they are significant halves the mean of 11 copies in half of the cohort |
+| Solving it | Conjugate gradients in a basis of the batch, which pass only over the gaps | The normal equations cost the square of the covariates for each gap. One regression across the batches must also pass over all that lack the variant wholly |
+| Few calls | A gap counts as a slight observation of the mean. Where most calls are lacking and fewer than ten are left for each term, the plain mean stands | An exact fit to the two calls of a tiny batch's singleton leaves no information |
+| Which patterns are levels | Those whose members together lack one sample's calls. A level takes about one sample's information, so it costs no more than its gaps have | A least size loses merged pairs. A test of each pattern has no power in pairs, or for 30 cases. No levels unless the gaps move the row: with 30 cases they often do by chance |
+| What the gaps predict | Each column's slope, less what chance gives the luckiest of them. Its variance is the larger of the model's and the observed | Leaving each sample out of her own prediction gives her residual away within a kit |
+
+**A wrong guess.** My first sweep with ancestries drew the old designs and added an ancestry. The old code passed it, since few of those clinics had both gaps and a risk. It now draws such clinics, and the old code fails.
+
+## What was measured
+
+The testers' scripts pass.
+
+## What is left
+
+- **A batch that lacks a variant wholly has no gaps,** and only gets an intercept. If the variant belongs to one ancestry, whose phenotype differs between the batches more than the others', null genes are still hits. A regression within each batch would cure it, but would move the rows of all sound batches off the stated formula. `DrawnStudiesTest` has it as a known bug.
+- A file that was merged from tiny batches of unlike sizes, which is a known bug there too. A set of one variant doesn't show who was called together. The gaps of the whole file would, which takes another pass in the first stage. Not built.
+- The mean is linear in the covariates, so an ancestry that only lies amid two others is filled in less well.
