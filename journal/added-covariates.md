@@ -62,6 +62,8 @@ At 500,000 samples and 20 covariates, in processor time on a crowded machine. A 
 | The same with 100,000 carriers | 5 ms, and 15 before it used the vector kernels |
 | The same if half of the samples have no call | 11 to 16 ms |
 
+With a heritable covariate, a smaller row may be a hidden hit, so it takes one product with the offsets. That is 1 µs with 500 carriers, 7 with 5,000 and 210 with 100,000. Where half of the calls are missing at random it is 1,750. Rare rows took 37 to 99 µs until a bound spared them the uncalled. A row that would reach 1.95 without the model then costs as above. Added ancestry alone pays nothing for this.
+
 One null row in 20 is such a row, and an ordinary one takes 0.05 to 0.2 ms. So by arithmetic these phenotypes' rows take about two or three times as long, and about ten times where half of the calls are absent. A leak holds eight bytes a sample, which spill to disk.
 
 ## What is left

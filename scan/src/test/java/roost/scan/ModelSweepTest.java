@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import roost.scan.rows.Levels;
 import roost.scan.table.PredictionList;
+import roost.testing.KnownBug;
 
 /**
  * Demands both the null level and the true hits of scans that add covariates to their model's. A
@@ -114,8 +115,9 @@ class ModelSweepTest {
   }
 
   /** BMI's loci also act directly: every other one against its effect through BMI. */
-  private PredictionList fitWithLociThatActTwice(Random random) throws IOException {
-    cohort = new ModelledCohort(random, PEOPLE, VARIANTS, 1, 2, 0, folder);
+  private PredictionList fitWithLociThatActTwice(Random random, double byAncestry)
+      throws IOException {
+    cohort = new ModelledCohort(random, PEOPLE, VARIANTS, 1, 2, byAncestry > 0 ? 0.55 : 0, folder);
     int[] loci = random.ints(0, VARIANTS).distinct().limit(32).toArray();
     double[] inherited = cohort.score(Arrays.copyOf(loci, 12));
     double[] own = cohort.score(Arrays.copyOfRange(loci, 12, 32));
@@ -124,7 +126,14 @@ class ModelSweepTest {
     direct = Arrays.copyOf(loci, 8);
     cohort.column("AGE", _ -> random.nextGaussian());
     double[] bmi = cohort.column("BMI", i -> 0.7 * (inherited[i] + random.nextGaussian()));
-    double[] mean = cohort.each(i -> 1.5 * bmi[i] + 0.8 * own[i] + 0.3 * (along[i] - against[i]));
+    double[] mean =
+        cohort.each(
+            i ->
+                1.5 * bmi[i]
+                    + 0.8 * own[i]
+                    + 0.3 * (along[i] - against[i])
+                    + byAncestry * cohort.ancestry[i]);
+    cohort.column("ORIGIN", i -> cohort.ancestry[i]);
     cohort.column("Y", i -> mean[i] + random.nextGaussian());
     cohort.column("CASE", i -> random.nextDouble() < 1 / (1 + Math.exp(0.5 - mean[i])) ? 1 : 0);
     return cohort.fit(PHENOTYPES, "AGE");
@@ -133,9 +142,19 @@ class ModelSweepTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void bmisOwnLociKeepTheirHitsAndTheirEffects(long seed) throws IOException {
-    PredictionList model = fitWithLociThatActTwice(new Random(new Random(seed).longs(2).sum()));
-    MemoryJob plain = cohort.scan(PHENOTYPES, "AGE,BMI", null);
-    MemoryJob modelled = cohort.scan(PHENOTYPES, "AGE,BMI", model);
+    assertLociKept(
+        fitWithLociThatActTwice(new Random(new Random(seed).longs(2).sum()), 0), "AGE,BMI");
+  }
+
+  @Test
+  @KnownBug("Ancestry that explains more of the predictions hides that BMI is heritable")
+  void soTheyDoIfAncestryIsAddedToo() throws IOException {
+    assertLociKept(fitWithLociThatActTwice(new Random(1), 2), "AGE,BMI,ORIGIN");
+  }
+
+  private void assertLociKept(PredictionList model, String covariates) throws IOException {
+    MemoryJob plain = cohort.scan(PHENOTYPES, covariates, null);
+    MemoryJob modelled = cohort.scan(PHENOTYPES, covariates, model);
 
     for (String name : PHENOTYPES) {
       for (int j : direct) {

@@ -33,13 +33,19 @@ public final class Leak {
    * What a leak is made from, beside the covariates.
    *
    * @param trust the share of the predictions that is the offset
+   * @param deviation that of what the covariates leave of the offsets
    * @param length of the offsets' projection on the added covariates, in residual deviations
    * @param heritableLength the same for the heritable ones
    * @param narrowing the residuals' deviation with the offsets, over that without
    * @param shrinkage the factor on BETA for the share of an effect that relatives' predictions take
    */
   record Figures(
-      double trust, double length, double heritableLength, double narrowing, double shrinkage) {
+      double trust,
+      double deviation,
+      double length,
+      double heritableLength,
+      double narrowing,
+      double shrinkage) {
     /** The share of an effect that the offsets leave. */
     double kept() {
       return 1 - trust * (1 - 1 / shrinkage);
@@ -114,13 +120,20 @@ public final class Leak {
     double heritableLength = reach.applyAsDouble(projection.ofHeritable);
     return new Leak(
         projection,
-        new Figures(trust, length, heritableLength, narrowing, shrinkage),
+        new Figures(
+            trust,
+            trust * Math.sqrt(squares / projection.weight),
+            length,
+            heritableLength,
+            narrowing,
+            shrinkage),
         store.add(bySlot));
   }
 
   public void write(DataOutput out) throws IOException {
     projection.added.write(out);
     out.writeDouble(figures.trust);
+    out.writeDouble(figures.deviation);
     out.writeDouble(figures.length);
     out.writeDouble(figures.heritableLength);
     out.writeDouble(figures.narrowing);
@@ -135,7 +148,12 @@ public final class Leak {
     Added added = Added.read(in);
     Figures figures =
         new Figures(
-            in.readDouble(), in.readDouble(), in.readDouble(), in.readDouble(), in.readDouble());
+            in.readDouble(),
+            in.readDouble(),
+            in.readDouble(),
+            in.readDouble(),
+            in.readDouble(),
+            in.readDouble());
     float[] bySlot = new float[2 * covariates.design().slots()];
     byte[] values = new byte[Float.BYTES * bySlot.length];
     in.readFully(values);
@@ -172,6 +190,18 @@ public final class Leak {
     return new LeakMender(this, bySlot(new DoubleStore.Buffer()), called);
   }
 
+  /**
+   * Whether a row is small without the predictions too, even if those who lack a call have offsets
+   * that are a whole deviation from the others'.
+   */
+  private boolean staysSmall(double statistic, Column column, int called) {
+    double weight = projection.weight * called / projection.design.slots();
+    double length = column.length(weight);
+    double ofUncalled = column.sum / weight * (projection.weight - weight) * figures.deviation;
+    return Reporting.isNormal(
+        Math.abs(statistic * figures.narrowing + column.product / length) + ofUncalled / length);
+  }
+
   /** Fetches a leak's values once for a run of its rows. Not thread-safe. */
   public static final class Reader {
     private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
@@ -182,7 +212,9 @@ public final class Leak {
     /** Mends a single variant's row. */
     public void mend(Leak leak, Calls calls, SampleLists lists, Result result) {
       result.scaleEffect(leak.effectScale());
-      if (leak.figures.heritableLength == 0 && Reporting.isNormal(result.statistic())) {
+      double statistic = result.statistic();
+      boolean isSmall = Reporting.isNormal(statistic);
+      if (isSmall && leak.figures.heritableLength == 0) {
         return;
       }
       if (!leak.equals(last)) {
@@ -191,13 +223,19 @@ public final class Leak {
         last = leak;
       }
       Listed list = lister.of(calls.carriers());
+      Column column =
+          new Column(
+              values,
+              list.slots(),
+              list.from(),
+              list.to(),
+              i -> list.units()[i] * (1.0 / UNITS_PER_COPY));
+      if (isSmall && leak.staysSmall(statistic, column, calls.called())) {
+        return;
+      }
       LeakMender mender = new LeakMender(leak, values, calls.calledSlots(lists));
-      LeakMender.Column column =
-          mender
-          .new Column(
-              list.slots(), list.from(), list.to(), i -> list.units()[i] * (1.0 / UNITS_PER_COPY));
-      if (column.matters(result.statistic())) {
-        var _ = column.mend(result.statistic(), result);
+      if (!isSmall || mender.isPlainlyLarge(statistic, column)) {
+        var _ = mender.mend(statistic, column, result);
       }
     }
   }

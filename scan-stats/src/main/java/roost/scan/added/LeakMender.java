@@ -77,82 +77,51 @@ public final class LeakMender {
    * @param copies by place among those
    */
   public double mend(double statistic, int[] carriers, IntToDoubleFunction copies, Result result) {
-    return new Column(carriers, 0, carriers.length, copies).mend(statistic, result);
+    return mend(statistic, new Column(values, carriers, 0, carriers.length, copies), result);
   }
 
-  /** One genotype. */
-  final class Column {
-    private final int[] carriers;
-    private final int from;
-    private final int to;
-    private final IntToDoubleFunction copies;
-    private final double mean;
+  /** The T or Z without predictions, for a g̃ of this length. */
+  private double plain(double statistic, Column column, double length) {
+    return statistic * figures.narrowing()
+        + (column.product - column.sum / weight * offsets) / length;
+  }
 
-    /** About its mean: Σwg², and Σwg times the offsets. */
-    private final double squares;
+  /** Whether a row might be significant without the predictions. */
+  boolean isPlainlyLarge(double statistic, Column column) {
+    return !Reporting.isNormal(plain(statistic, column, column.length(weight)));
+  }
 
-    private final double product;
-
-    Column(int[] carriers, int from, int to, IntToDoubleFunction copies) {
-      this.carriers = carriers;
-      this.from = from;
-      this.to = to;
-      this.copies = copies;
-      double first = 0;
-      double second = 0;
-      double withOffsets = 0;
-      for (int i = from; i < to; i++) {
-        double g = copies.applyAsDouble(i);
-        double weighted = g * values[2 * carriers[i]];
-        first += weighted;
-        second += g * weighted;
-        withOffsets += weighted * values[2 * carriers[i] + 1];
-      }
-      mean = first / weight;
-      squares = second - mean * first;
-      product = withOffsets - mean * offsets;
+  double mend(double statistic, Column column, Result result) {
+    double[] whitened =
+        productsOf(
+            Arrays.copyOfRange(column.carriers, column.from, column.to),
+            i -> column.copies.applyAsDouble(column.from + i));
+    double mean = column.sum / weight;
+    Vectors.addScaled(whitened, -mean, ofCalled());
+    projection.equations.whiten(whitened);
+    double length = Math.sqrt(column.squares - mean * column.sum - Vectors.dot(whitened, whitened));
+    if (!(length > 0) || statistic == 0) {
+      return 1;
     }
+    double size = Math.abs(statistic);
+    double plain = Math.signum(statistic) * plain(statistic, column, length);
+    double loss = figures.length() * projection.ofAdded.lengthOf(whitened) / length;
+    double gain = figures.heritableLength() * alongHeritable(whitened, length);
+    double least = Math.min(Math.max(0, size - loss), size - gain);
+    double moved = Math.clamp(plain, least, size + gain);
+    double effect = Math.clamp(plain / figures.narrowing() * figures.kept(), least, size + gain);
+    result.move(moved / size, effect / size);
+    return moved / size;
+  }
 
-    /** The T or Z without predictions, for a g̃ of this length. */
-    private double plain(double statistic, double length) {
-      return statistic * figures.narrowing() + product / length;
-    }
-
-    /** Whether it might be significant with the predictions or without. This needs no covariate. */
-    boolean matters(double statistic) {
-      return !Reporting.isNormal(statistic)
-          || !Reporting.isNormal(plain(statistic, Math.sqrt(squares)));
-    }
-
-    double mend(double statistic, Result result) {
-      double[] whitened =
-          productsOf(Arrays.copyOfRange(carriers, from, to), i -> copies.applyAsDouble(from + i));
-      Vectors.addScaled(whitened, -mean, ofCalled());
-      projection.equations.whiten(whitened);
-      double length = Math.sqrt(squares - Vectors.dot(whitened, whitened));
-      if (!(length > 0) || statistic == 0) {
-        return 1;
-      }
-      double size = Math.abs(statistic);
-      double plain = Math.signum(statistic) * plain(statistic, length);
-      double loss = figures.length() * projection.ofAdded.lengthOf(whitened) / length;
-      double gain = figures.heritableLength() * alongHeritable(whitened, length);
-      double least = Math.min(Math.max(0, size - loss), size - gain);
-      double moved = Math.clamp(plain, least, size + gain);
-      double effect = Math.clamp(plain / figures.narrowing() * figures.kept(), least, size + gain);
-      result.move(moved / size, effect / size);
-      return moved / size;
-    }
-
-    /**
-     * The share of g̃'s length that heritable covariates explain beyond chance. Only that lets a
-     * row gain, since in large families the scan without predictions is inflated.
-     */
-    private double alongHeritable(double[] whitened, double length) {
-      double along = projection.ofHeritable.lengthOf(whitened) / length;
-      double columns = projection.ofHeritable.columns();
-      double byChance = (columns + CHANCE * Math.sqrt(2 * columns)) / projection.samples;
-      return Math.sqrt(Math.max(0, along * along - byChance));
-    }
+  /**
+   * The share of g̃'s length that heritable covariates explain beyond chance. Only that lets a row
+   * gain, since in large families the scan without predictions is inflated.
+   */
+  private double alongHeritable(double[] whitened, double length) {
+    double along = projection.ofHeritable.lengthOf(whitened) / length;
+    double columns = projection.ofHeritable.columns();
+    double byChance = (columns + CHANCE * Math.sqrt(2 * columns)) / projection.samples;
+    return Math.sqrt(Math.max(0, along * along - byChance));
   }
 }
