@@ -23,3 +23,13 @@ Whole calls keep their stride, and so their P. So do rows where half a stride mo
 **Wrong guess.** The specification asks for the half step for whole calls only, so dropping it for all dosages looked right. But calls with a jitter of 0.02 then reach a level 16.6 times too often.
 
 **What remains.** Where few carriers can be cases, or dosages are nearly whole, U is lumpy. The exact P then falls across each lump, and a smooth formula can't follow it. P stays on the large side there. Following it would take a convolution for each row.
+
+**A trial of that convolution,** in numpy: 4,000 people, 100 cases, a true effect, and dosages in 255ths. Each line has about 60 variants, and gives the median and the 90th percentile of a difference in the upper tail's log₁₀.
+
+| Clarity of the imputation | Rounded calls, less exact | Exact, if carriers' dosages move by a 255th | Hits at 5e-8: calls, exact |
+|---|---|---|---|
+| 5 | 0.60, 1.08 | 0.01, 0.02 | 14, 18 |
+| 7 | 0.09, 0.79 | 0.13, 0.57 | 18, 19 |
+| 20 | 0, 0 | 0.23, 0.63 | 17, 17 |
+
+At a clarity of 5 the present rule already follows most of the gain. From 7 on, the exact P depends on a dosage's last bit about as much as it differs from the calls', and it won one hit in 35. Two formats of one cohort would then disagree beyond the stated accuracy. So it was not built, and `DosageTailsTest` has a `@KnownBug`.

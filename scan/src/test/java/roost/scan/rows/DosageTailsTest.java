@@ -7,11 +7,13 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.scan.rows.Reduction.Row;
 import roost.scan.stats.Result.Tier;
+import roost.testing.KnownBug;
 
 /** Holds case/control P for dosages, from vague to whole, to an exact convolution of U. */
 class DosageTailsTest {
@@ -64,6 +66,12 @@ class DosageTailsTest {
                       1.03 * exact.applyAsDouble(0) - 0.15,
                       0.97 * exact.applyAsDouble(slack) + 0.15);
             });
+  }
+
+  @Test
+  @KnownBug("The exact tail falls across each lump of U, which the saddlepoint can't follow")
+  void soItIsWithoutSlackForNearlyWholeDosages() throws IOException {
+    pIsNearTheExactTail(7, 100, 0);
   }
 
   /** Beside a group without cases, every row takes a draw. */
