@@ -31,6 +31,29 @@ The prototype, in numpy, had one pool of scaled residuals for each cell, and cut
 - The normal tail for a cell's deviate under 1.95 gave 0.14 where the exact chance was under 0.1. It now serves only under 1.
 - The bytes are of the phenotype's fit. A huge covariate in a batch that lacks the variant leaves the row other residuals, and a normal trait's row was marked. The row's variance is now compared with the bytes', and if they differ the row makes its own.
 
+## Very few and very many carriers
+
+[Both were still too bold](bugs/wild-groups-with-few-or-many-carriers.md) in a group with wild values.
+
+**Up to 16 carriers.** If one of them has one of the trait's 256 largest residuals, the cells are also sought for them and their *peers*: all whose residuals are at least 0.7 of that one. The larger P stands. A true hit's carriers are their own only peers, so nothing changes for them. This also mends singletons, which the specification excepts.
+
+Strata for wild values would have served too, but they cost every row of the trait. A cheaper correction for the number of groups just lets three carriers through with 12 covariates, and by arithmetic no longer with 20.
+
+All rows with the same peers share a needless cut, and `roost verify` can't foresee it. So its chance is 0.05 for four samples, and falls with the cube of their number.
+
+**Over 1,024.** White's variance is valid beside any wild value, but adds noise, so it stood only if it was clearly larger. Now one that is not clear, but would change P by 1.4 times, calls for the search after all. The smaller of its P and White's stands, since both are valid.
+
+## A small group that spreads a little more
+
+A group of 30 among 3,000 has a level of its own. These are its private variants' shares at 0.001 as multiples of that level, over 300 traits with 400 variants each. In brackets is the share of rows that change if the trait is normal.
+
+| The cell must be wide at | One carrier | Two | Ten |
+|---|---|---|---|
+| **0.02** | 16 (0) | 0.5 (0.16%) | 1.4 (0.10%) |
+| 0.2 | 16 (0) | 0.08 (0.36%) | 0.26 (1.4%) |
+
+So over many traits only singletons fail, and a looser test doesn't reach them, since one carrier gathers nowhere. To reach them, any level that is wide at about 0.1 would have to change its singletons' rows, also in a normal trait, which must keep them. It stays a `@KnownBug`.
+
 ## Checks
 
 `CalibrationSweepTest` draws whole studies. The last release fails all three of its null studies, and loses a true hit in one. These passed: 12 studies of up to 20,000 people, and 12 of up to 100,000 with 2,000 variants of each of up to 17 kinds against 8 traits. The large run came before the last mend above.
@@ -59,7 +82,7 @@ A linear phenotype holds one more byte a sample, also a normal one. A covariate 
 
 ## What is left
 
-- Singletons that are private to a group with wild values, and one or two carriers in a group that only two covariates mark, can still be too bold.
+- Up to three carriers in a group with only one or two wild values, and one or two in a group that only two covariates mark, can still be too bold.
 - A small group of an otherwise normal trait keeps Student's P while chance can explain its spread. In one of four such traits, with 30 samples drawn 1.5 times as wide, its private variants reached 0.001 five times too often, and 20 times with one or two carriers. A sample of a normal trait can look just so, and must keep its rows.
 - Indicators are told to be one covariate by marking different samples. Two nested covariates side by side can so be taken as one, which only changes the groups that are tried.
 - A curve that the model lacks still counts as noise in a stratum. Cells are centred, but P is never under Student's, which counts that curve too. So centring the strata could win little, and was not built.

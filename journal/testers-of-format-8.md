@@ -5,12 +5,7 @@ The machine was very crowded, and most causes were only read. This lists what is
 
 ## Wrong answers
 
-| What | Cause |
-|---|---|
-| Recessive rows on X reach 0.001 about 25 times too often if a trait spreads more in men | `BlockTester.testBeside` fits the sexes' means, but `TailTest`'s strata lack the sex |
-| Variants private to a group with wild values reach 0.001 7 to 9 times too often, with 1,200 carriers or with two or three | Above `Cells.MOST_CARRIERS` only `OwnSpread.ratio` guards. `Cells.Search` never cuts for three carriers |
-
-Matched sets were not checked: two scans of 12 diseases with hundreds of levels were too slow to finish.
+Those that they showed are fixed. Matched sets were not checked: two scans of 12 diseases with hundreds of levels were too slow to finish.
 
 ## Wrong bytes, and leaks
 

@@ -2,6 +2,7 @@ package roost.cohort;
 
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.apache.commons.math3.distribution.BinomialDistribution;
 import org.apache.commons.math3.linear.MatrixUtils;
@@ -33,7 +34,7 @@ record SkewedRange(double least, double greatest) {
     // The carriers' own residuals are one of the draws.
     double least = Math.max(tail.log10P(1.01 * score), -carriers.length * Math.log10(r.length));
     double greatest =
-        carriers.length <= FEW && gather(carriers, called)
+        carriers.length <= FEW && (gather(carriers, called) || gatherWithPeers(carriers, r, called))
             ? 0
             : Math.max(tail.log10P(0.92 * score), byOwnSpread(g, r, called));
     return new SkewedRange((1 + ERROR_SHARE) * least - ERROR, (1 - ERROR_SHARE) * greatest + ERROR);
@@ -80,6 +81,16 @@ record SkewedRange(double least, double greatest) {
                 leastChance(carriers, Arrays.stream(called.x()).mapToDouble(x -> x[j]).toArray())
                         * called.width()
                     < 0.1);
+  }
+
+  /** The scan adds those with like wild values to a few carriers. Chance seldom cuts for more. */
+  private static boolean gatherWithPeers(int[] carriers, double[] r, Called called) {
+    double wildest = Arrays.stream(carriers).mapToDouble(i -> Math.abs(r[i])).max().orElse(0);
+    return DoubleStream.of(1.35, 1.6)
+        .mapToObj(
+            times -> IntStream.range(0, r.length).filter(i -> times * Math.abs(r[i]) >= wildest))
+        .map(peers -> IntStream.concat(Arrays.stream(carriers), peers).distinct().toArray())
+        .anyMatch(all -> all.length <= FEW / 2 && gather(all, called));
   }
 
   /** Times about the number of such ranges. One that reaches neither end has at least 1% of all. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.scan.BinaryFiles.Marker;
 import roost.scan.MemoryJob.Plan;
+import roost.scan.rows.Levels;
 
 /** Recessive and dominant tests on X, of phenotypes that differ between the sexes. */
 class CodingsOnXTest extends ScanFixture {
@@ -107,6 +108,31 @@ class CodingsOnXTest extends ScanFixture {
     assertThat(found)
         .filteredOn(row -> Scans.number(row, Scans.P) < -4)
         .containsExactly(found.getLast());
+  }
+
+  /** Nearly all of a rare allele's homozygotes are men. */
+  @Test
+  void nullRowsKeepTheirLevelIfATraitSpreadsMoreInMen() throws IOException {
+    markers.clear();
+    for (int variant = 0; variant < 600; variant++) {
+      String calls = each(i -> "" + (random.nextInt(20) > 0 ? 0 : isMale(i) ? 2 : 1), "");
+      markers.add(new Marker("X", 50_000_000 + variant, ".", "A", "C", calls));
+    }
+    table =
+        "IID Y AGE\n"
+            + each(
+                i ->
+                    "S%d %s %d"
+                        .formatted(
+                            i,
+                            random.nextGaussian(isMale(i) ? 12 : 1, isMale(i) ? 4 : 0.5),
+                            random.nextInt(40, 70)),
+                "\n");
+    writeBed(i -> isMale(i) ? "1" : "2");
+
+    List<Double> log10Ps =
+        scan("Y", "recessive", "AGE").stream().map(row -> Scans.number(row, Scans.P)).toList();
+    assertThat(Levels.excess(log10Ps)).isEmpty();
   }
 
   @Test

@@ -9,15 +9,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts the samples where one genotype's carriers gather, and then each side again. No residual has
- * a say, so a true hit's carriers never get a small pool for their values.
+ * Cuts the samples where some of them gather, such as one genotype's carriers, and then each side
+ * again. It weighs no residual, so a true hit's carriers never get a small pool for their values.
  */
 final class Cells {
-  /** With more carriers, their own residuals show their spread, and a search would be slow. */
+  /** With more carriers, their own residuals show their spread, and a search is the last resort. */
   static final int MOST_CARRIERS = 1024;
 
   /** Bounds the chance of cutting a cell whose carriers are spread evenly. */
   private static final double CHANCE = 0.05;
+
+  /** So many just show a group of a twelfth of the samples. */
+  private static final int FEWEST_PEERS = 4;
 
   private static final int DEEPEST = 4;
 
@@ -56,9 +59,11 @@ final class Cells {
   private final Grades.BySlot grades;
   private final boolean ofEveryone;
   private final List<Cell> found = new ArrayList<>();
+  private final double chance;
   private int cuts;
 
-  private Cells(Features features, Grades.BySlot grades, boolean ofEveryone) {
+  private Cells(Features features, Grades.BySlot grades, boolean ofEveryone, double chance) {
+    this.chance = chance;
     this.features = features;
     this.grades = grades;
     this.ofEveryone = ofEveryone;
@@ -66,8 +71,23 @@ final class Cells {
 
   /** Takes the slots of carriers who have the phenotype. The rest comes first, and may be all. */
   static List<Cell> of(int[] carriers, Grades phenotype, Grades.BySlot grades) {
+    return of(carriers, phenotype, grades, CHANCE);
+  }
+
+  /**
+   * For a few carriers and those with like wild values. All such rows of a phenotype would share a
+   * needless cut, so it must be the clearer the more there are to show it.
+   */
+  static List<Cell> ofPeers(int[] slots, Grades phenotype, Grades.BySlot grades) {
+    double few = Math.min(1, (double) FEWEST_PEERS / slots.length);
+    return of(slots, phenotype, grades, CHANCE * few * few * few);
+  }
+
+  private static List<Cell> of(
+      int[] carriers, Grades phenotype, Grades.BySlot grades, double chance) {
     Features features = phenotype.features();
-    Cells cells = new Cells(features, grades, phenotype.samples >= NEARLY_ALL * features.slots);
+    Cells cells =
+        new Cells(features, grades, phenotype.samples >= NEARLY_ALL * features.slots, chance);
     cells.split(
         new Cell(List.of(), new int[0], carriers, 0),
         cells.ofEveryone ? features.ofEveryone : phenotype.ownCounts(grades));
@@ -163,27 +183,28 @@ final class Cells {
 
   private final class Search {
     @Nullable Cut best;
-    private double least = StrictMath.log(CHANCE);
+    private double least = StrictMath.log(chance);
 
     void among(int feature, int[] carriers, int[] sizes) {
       Feature own = features.all.get(feature);
       double tries = StrictMath.log((double) own.binCount * features.all.size());
       int all = carriers[own.binCount];
       double samples = sizes[own.binCount];
-      own.forGroups((from, to) -> {
-        int count = carriers[to] - carriers[from];
-        int size = sizes[to] - sizes[from];
-        double excess = count * samples - (double) all * size;
-        // A group whose χ² is under this can't have so small a chance.
-        if (excess * Math.abs(excess) > (tries - least) * all * size * (samples - size)
-            && Math.min(size, samples - size) >= Feature.LEAST_SAMPLES) {
-          double logChance = tries + logTail(count, all, size / samples);
-          if (logChance < least) {
-            least = logChance;
-            best = new Cut(new Side(feature, from, to, true), logChance);
-          }
-        }
-      });
+      own.forGroups(
+          (from, to) -> {
+            int count = carriers[to] - carriers[from];
+            int size = sizes[to] - sizes[from];
+            double excess = count * samples - (double) all * size;
+            // A group whose χ² is under this can't have so small a chance.
+            if (excess * Math.abs(excess) > (tries - least) * all * size * (samples - size)
+                && Math.min(size, samples - size) >= Feature.LEAST_SAMPLES) {
+              double logChance = tries + logTail(count, all, size / samples);
+              if (logChance < least) {
+                least = logChance;
+                best = new Cut(new Side(feature, from, to, true), logChance);
+              }
+            }
+          });
     }
   }
 
@@ -191,11 +212,18 @@ final class Cells {
   private static double logTail(int count, int all, double share) {
     int others = all - count;
     double fall = others * share / ((count + 1) * (1 - share));
-    return LOG_FACTORIALS[all]
-        - LOG_FACTORIALS[count]
-        - LOG_FACTORIALS[others]
+    return logFactorial(all)
+        - logFactorial(count)
+        - logFactorial(others)
         + count * StrictMath.log(share)
         + others * StrictMath.log1p(-share)
         - StrictMath.log1p(-fall);
+  }
+
+  /** Beyond the table it is Stirling's. */
+  private static double logFactorial(int n) {
+    return n < LOG_FACTORIALS.length
+        ? LOG_FACTORIALS[n]
+        : n * (StrictMath.log(n) - 1) + StrictMath.log(2 * Math.PI * n) / 2;
   }
 }

@@ -2,10 +2,12 @@ package roost.scan.tails;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import roost.scan.stats.RawCovariates;
 import roost.scan.sums.Design;
 
@@ -29,24 +31,14 @@ public final class Features {
   /** Which of them a machine has kept changes no result. */
   private final Map<List<Cells.Side>, int[][]> kept = new ConcurrentHashMap<>();
 
-  private final int mostKept;
-
   /** Takes the table's own columns, since the design's are mixtures that mark no group. */
   public Features(RawCovariates covariates) {
-    Design design = covariates.design();
-    slots = design.slots();
-    int[] everyone = IntStream.range(0, slots).toArray();
-    all = new ArrayList<>();
-    for (int column = 0; column < covariates.columns(); column++) {
-      add(covariates.column(column).of(everyone));
-    }
-    if (design.layout().levels() > 1) {
-      char[] levels = new char[slots];
-      for (int slot : everyone) {
-        levels[slot] = (char) design.level(slot);
-      }
-      all.add(new Feature(levels, design.layout().levels(), false));
-    }
+    this(listOf(covariates), covariates.design().slots());
+  }
+
+  private Features(List<Feature> all, int slots) {
+    this.all = all;
+    this.slots = slots;
     bins = new char[Math.multiplyExact(slots, all.size())];
     for (int feature = 0; feature < all.size(); feature++) {
       char[] own = all.get(feature).bins;
@@ -54,15 +46,43 @@ public final class Features {
         bins[slot * all.size() + feature] = own[slot];
       }
     }
-    ofEveryone = count(everyone);
-    mostKept = KEPT_BYTES / Integer.BYTES / (64 + all.stream().mapToInt(f -> f.binCount + 8).sum());
+    ofEveryone = count(IntStream.range(0, slots).toArray());
+  }
+
+  private static List<Feature> listOf(RawCovariates covariates) {
+    Design design = covariates.design();
+    int[] everyone = IntStream.range(0, design.slots()).toArray();
+    List<Feature> all = new ArrayList<>();
+    for (int column = 0; column < covariates.columns(); column++) {
+      add(covariates.column(column).of(everyone), all);
+    }
+    if (design.layout().levels() > 1) {
+      char[] levels = new char[everyone.length];
+      for (int slot : everyone) {
+        levels[slot] = (char) design.level(slot);
+      }
+      all.add(new Feature(levels, design.layout().levels(), false));
+    }
+    return all;
+  }
+
+  /** These and one more, whose levels are some distinct groups of slots and all others. */
+  public Features with(List<BitSet> groups) {
+    char[] own = new char[slots];
+    for (int i = 0; i < groups.size(); i++) {
+      char bin = (char) (i + 1);
+      groups.get(i).stream().forEach(slot -> own[slot] = bin);
+    }
+    Feature more = new Feature(own, groups.size() + 1, false);
+    return new Features(Stream.concat(all.stream(), Stream.of(more)).toList(), slots);
   }
 
   /**
    * Neighbouring indicators that mark different samples are one covariate. Its first level, which
    * has no column, is those whom none marks.
    */
-  private void add(double[] column) {
+  private static void add(double[] column, List<Feature> all) {
+    int slots = column.length;
     if (!Arrays.stream(column).allMatch(value -> value == 0 || value == 1)) {
       all.add(Feature.measured(column));
       return;
@@ -109,7 +129,8 @@ public final class Features {
     int[][] counts = kept.get(cell);
     if (counts == null) {
       counts = count(members);
-      if (kept.size() >= mostKept) {
+      int each = 64 + all.stream().mapToInt(feature -> feature.binCount + 8).sum();
+      if (kept.size() >= KEPT_BYTES / Integer.BYTES / each) {
         kept.clear();
       }
       kept.put(cell, counts);

@@ -34,6 +34,9 @@ final class GatheredTest {
   /** With this Σg̃², a genotype varies among so many that their spread would show in the strata. */
   private static final double WIDESPREAD = 16 * Cells.MOST_CARRIERS;
 
+  /** So few carriers may not show their group, unless those with like wild values are added. */
+  private static final int FEW = 16;
+
   private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
   private final CarrierList carriers = new CarrierList();
   private final CarrierPowers powers = new CarrierPowers();
@@ -52,9 +55,10 @@ final class GatheredTest {
   /**
    * The natural logarithm of P, or Student's, which it takes, if nothing speaks against that.
    *
-   * @param byStrata the score's variance as the strata have it, over that of least squares
+   * @param drawn the one from the strata
+   * @param byStrata the score's variance as those have it, over that of least squares
    */
-  double logP(Shape shape, LinearRow row, double student, DoubleSupplier byStrata) {
+  double logP(Shape shape, LinearRow row, double student, double drawn, DoubleSupplier byStrata) {
     if (shape.isNormal() && row.sums().squares() > WIDESPREAD) {
       return student;
     }
@@ -66,15 +70,39 @@ final class GatheredTest {
     Powers sums = powers.of(row::addCarriers);
     int[] leading = carriers.leading(row, sums, Cells.MOST_CARRIERS);
     if (leading.length > Cells.MOST_CARRIERS) {
-      Row own = rowOf(shape, fetched, row, student);
-      double ratio =
-          own.ownSpread(own.grades.equals(shape.grades) ? sums : own.powers()).ratio(byStrata);
-      return ratio == 1
-          ? student
-          : Spread.logChance(PValues.normalDeviate(student / PValues.LN_10) / Math.sqrt(ratio));
+      Row many = rowOf(shape, fetched, row, student);
+      OwnSpread.Ratio ratio =
+          many.ownSpread(many.grades.equals(shape.grades) ? sums : many.powers()).ratio();
+      double own = ratio.times() > 1 ? widened(student, ratio.times()) : student;
+      if (ratio.isClear(byStrata)) {
+        return own;
+      }
+      if (shape.isNormal() || own - Math.max(student, drawn) <= TailTest.allowed(student)) {
+        return student;
+      }
+      // Chance may have given the carriers their wild values, unless they gather among those.
+      int[] all = carriers.leading(row, sums, Integer.MAX_VALUE);
+      List<Cell> cells = Cells.of(all, shape.grades, fetched);
+      return cells.size() == 1 ? student : Math.min(own, many.among(cells, student));
     }
-    List<Cell> cells = Cells.of(leading, shape.grades, fetched);
-    return cells.size() == 1 ? student : rowOf(shape, fetched, row, student).among(cells, student);
+    double logP = among(Cells.of(leading, shape.grades, fetched), shape, fetched, row, student);
+    if (leading.length <= FEW && !shape.isNormal()) {
+      int[] withPeers = shape.grades.withPeers(leading, fetched);
+      if (withPeers.length > leading.length) {
+        List<Cell> cells = Cells.ofPeers(withPeers, shape.grades, fetched);
+        return Math.max(logP, among(cells, shape, fetched, row, student));
+      }
+    }
+    return logP;
+  }
+
+  private static double widened(double student, double ratio) {
+    return Spread.logChance(PValues.normalDeviate(student / PValues.LN_10) / Math.sqrt(ratio));
+  }
+
+  private double among(
+      List<Cell> cells, Shape shape, Grades.BySlot bySlot, LinearRow row, double student) {
+    return cells.size() == 1 ? student : rowOf(shape, bySlot, row, student).among(cells, student);
   }
 
   /** A fit on the row's own samples may leave other residuals than the phenotype's did. */

@@ -1,7 +1,9 @@
 package roost.scan.tails;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.scan.support.DoubleStore;
 import roost.scan.support.Indexes;
@@ -22,6 +24,12 @@ final class Grades {
   private static final int SHIFT = 49;
   private static final long LEAST = Double.doubleToRawLongBits(0x1p-6) >>> SHIFT;
 
+  /** So many of the largest residuals are listed at most. More would show in the strata. */
+  private static final int FARTHEST = 256;
+
+  /** A residual is like another that is at most so many sizes larger. */
+  private static final int ALIKE = 4;
+
   /** Each slot's grade, eight to a word. */
   @SuppressWarnings("ArrayRecordComponent")
   record BySlot(long[] words) {
@@ -39,6 +47,11 @@ final class Grades {
   private final DoubleStore.StoredLongs words;
   private final Supplier<Features> features;
   private int @Nullable [][] ownCounts;
+
+  /** The least size among the listed residuals, and their slots once they are needed. */
+  private final int farSize;
+
+  private int @Nullable [] farSlots;
 
   /** Takes some slots' residuals, and their standard deviation. */
   static Grades of(
@@ -75,6 +88,41 @@ final class Grades {
     this.samples = samples;
     this.words = words;
     this.features = features;
+    int size = SIZES;
+    for (int far = 0; size > 0 && far + countOfSize(size - 1) <= FARTHEST; size--) {
+      far += countOfSize(size - 1);
+    }
+    farSize = size;
+  }
+
+  private int countOfSize(int size) {
+    return totals[2 * size + 1] + totals[2 * size + 2];
+  }
+
+  /** −1 for {@link #NONE}. */
+  private static int sizeOf(int grade) {
+    return (grade - 1) >> 1;
+  }
+
+  /**
+   * If one of some slots has a far residual, adds those whose residuals are about as large, or
+   * larger.
+   */
+  int[] withPeers(int[] slots, BySlot grades) {
+    int size = Arrays.stream(slots).map(slot -> sizeOf(grades.of(slot))).max().orElse(-1);
+    if (size < farSize) {
+      return slots;
+    }
+    IntStream peers =
+        Arrays.stream(farSlots(grades)).filter(slot -> sizeOf(grades.of(slot)) >= size - ALIKE);
+    return IntStream.concat(Arrays.stream(slots), peers).distinct().toArray();
+  }
+
+  private synchronized int[] farSlots(BySlot grades) {
+    if (farSlots == null) {
+      farSlots = Indexes.below(features().slots, slot -> sizeOf(grades.of(slot)) >= farSize);
+    }
+    return farSlots;
   }
 
   Grades movedTo(DoubleStore store) throws IOException {

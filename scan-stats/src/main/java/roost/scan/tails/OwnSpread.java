@@ -44,10 +44,18 @@ final class OwnSpread {
   }
 
   /**
-   * As a multiple of what least squares takes it to be, or 1 unless it clearly passes an expected
-   * multiple.
+   * The variance.
+   *
+   * @param times what least squares takes the variance to be
+   * @param byChance the most that chance makes of that, as a multiple of the expected one
    */
-  double ratio(DoubleSupplier expected) {
+  record Ratio(double times, double byChance) {
+    boolean isClear(DoubleSupplier expected) {
+      return times > byChance && times > byChance * expected.getAsDouble();
+    }
+  }
+
+  Ratio ratio() {
     double mean = meanCopies;
     double slope = (sums.gr - everyone.mean * sums.g) / squares;
     // What the genotype leaves is r + shift - slope g.
@@ -65,7 +73,6 @@ final class OwnSpread {
     double weights = sums.g4 - mean * (4 * sums.g3 - mean * (6 * sums.g2 - 3 * mean * sums.g));
     double ratio = weighted / squares / (all / everyone.samples);
     double noise = everyone.fourth / (everyone.variance * everyone.variance) - 1;
-    double clear = 1 + CLEAR * Math.sqrt(noise * Math.max(0, weights)) / squares;
-    return ratio > clear && ratio > clear * expected.getAsDouble() ? ratio : 1;
+    return new Ratio(ratio, 1 + CLEAR * Math.sqrt(noise * Math.max(0, weights)) / squares);
   }
 }

@@ -62,6 +62,24 @@ public final class Shape {
         pools, grades, isNormal, excessesOf(pools), packed.words(), _ -> packed.planes());
   }
 
+  /**
+   * Finds the strata too.
+   *
+   * @param slots those that have the phenotype, in order. The residuals follow them
+   * @param values by slot, in the residuals' unit
+   */
+  public static @Nullable Shape find(
+      Features features, int[] slots, double[] residuals, IntToDoubleFunction values, int rank) {
+    double[] fitted = new double[slots.length];
+    double[] bySlot = new double[features.slots];
+    for (int i = 0; i < slots.length; i++) {
+      fitted[i] = values.applyAsDouble(slots[i]) - residuals[i];
+      bySlot[slots[i]] = residuals[i];
+    }
+    byte[] strata = StrataFinder.find(features, slots, residuals, fitted);
+    return of(strata, slot -> bySlot[slot], rank, () -> features);
+  }
+
   /** The same, with what it has of each slot in a store. */
   public Shape movedTo(DoubleStore store) throws IOException {
     DoubleStore.StoredLongs stored = store.add(planes.fetch(new DoubleStore.Buffer()));

@@ -59,14 +59,16 @@ public final class TailTest {
       double student = result.log10P() * PValues.LN_10;
       double byStrata = shape.isNormal() ? student : logP(shape, row, student);
       double drawn =
-          Math.max(byStrata, gathered.logP(shape, row, student, () -> varianceRatio(() -> row)));
+          Math.max(
+              byStrata,
+              gathered.logP(shape, row, student, byStrata, () -> varianceRatio(() -> row)));
       if (drawn - student > allowed(student)) {
         result.raiseP(drawn / PValues.LN_10);
       }
     }
   }
 
-  private static double allowed(double student) {
+  static double allowed(double student) {
     return KEPT - KEPT_SHARE * student;
   }
 

@@ -54,7 +54,7 @@ class OwnSpreadTest {
             grades.moment(grades.totals, mean, 2),
             grades.moment(grades.totals, mean, 4));
 
-    assertThat(new OwnSpread(everyone, sums).ratio(() -> 1))
+    assertThat(new OwnSpread(everyone, sums).ratio().times())
         .isGreaterThan(1.1)
         .isCloseTo(ratioOf(centred(g), centred(r)), withinPercentage(0.001));
   }

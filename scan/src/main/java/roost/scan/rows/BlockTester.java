@@ -6,6 +6,7 @@ import roost.scan.added.Leak;
 import roost.scan.levels.LevelFit;
 import roost.scan.levels.Levels;
 import roost.scan.levels.RefittedRow;
+import roost.scan.stats.LinearRow;
 import roost.scan.stats.LinearTest;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
@@ -22,6 +23,7 @@ import roost.scan.sums.NarrowSums;
 import roost.scan.sums.Panel;
 import roost.scan.sums.SpanSums;
 import roost.scan.support.DoubleStore;
+import roost.scan.tails.Shape;
 import roost.scan.tails.TailTest;
 
 /** Tests blocks of variants against a study's panels. Not thread-safe. */
@@ -31,6 +33,7 @@ final class BlockTester {
   private final BlockSums sums;
   private final LinearTest linear;
   private final TailTest tails = new TailTest();
+  private final TailTest tailsBySex = new TailTest();
   private final Leak.Reader leaks = new Leak.Reader();
   private final NarrowSums summer;
   private final SpanSums spanSums;
@@ -151,8 +154,18 @@ final class BlockTester {
             slot -> subject.panel().residual(slot, subject.lane()));
     RefittedRow row = new RefittedRow(fit, subject.calls().carriers());
     Outcome outcome = row.test(subject.trait().unit(), result);
-    if (outcome == Outcome.TESTED) {
-      tails.correct(row, result);
+    if (outcome == Outcome.TESTED && tails.concerns(result.statistic())) {
+      // The phenotype's own shape knows neither the sexes' means nor their spreads.
+      Trait trait = subject.trait();
+      LinearRow.Samples own = row.samples();
+      tailsBySex.take(
+          Shape.find(
+              study.features().with(List.of(sexes.men(), sexes.unknown())),
+              own.slots(),
+              own.residuals(),
+              slot -> trait.values().applyAsDouble(slot) / trait.unit(),
+              fit.rank()));
+      tailsBySex.correct(row, result);
     }
     return outcome;
   }

@@ -14,7 +14,6 @@ import roost.scan.support.DoubleStore;
 import roost.scan.support.Indexes;
 import roost.scan.table.Predictions;
 import roost.scan.tails.Shape;
-import roost.scan.tails.StrataFinder;
 
 /** One phenotype's residuals, by slot, as a {@link Panel} holds them. No other plays a part. */
 final class NullModel {
@@ -110,13 +109,9 @@ final class NullModel {
     }
     double[] own = left(study, progress);
     double[] values = study.values(trait.index());
-    double[] fitted = new double[usable.length];
-    Arrays.setAll(fitted, i -> values[usable[i]] / trait.unit() - own[i]);
-    byte[] strata = StrataFinder.find(study.features(), usable, own, fitted);
-    for (int i = 0; i < usable.length; i++) {
-      values[usable[i]] = own[i];
-    }
-    Shape shape = Shape.of(strata, slot -> values[slot], trait.rank(), study::features);
+    Shape shape =
+        Shape.find(
+            study.features(), usable, own, slot -> values[slot] / trait.unit(), trait.rank());
     try {
       return shape == null ? null : shape.movedTo(store);
     } catch (IOException e) {

@@ -69,7 +69,25 @@ class CalibrationSweepTest {
   void nullVariantsKeepTheirLevel(long seed) throws IOException {
     DrawnStudy study = new DrawnStudy(seed, PEOPLE);
     study.addUnevenPhenotypes(PHENOTYPES);
-    List<Kind> kinds = kindsOf(study);
+    assertThat(excesses(study, kindsOf(study))).isEmpty();
+  }
+
+  /** The wild values show their group where a few carriers can't, and many carriers hide none. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoThoseWithFewestAndMostCarriersInGroupsWithWildValues(long seed) throws IOException {
+    DrawnStudy study = new DrawnStudy(seed, PEOPLE);
+    List<Kind> kinds = new ArrayList<>();
+    for (Group group : study.groups) {
+      int[] own = group.members();
+      study.addWildPhenotype(group);
+      kinds.add(new Kind("few of " + group, () -> study.pick(own, study.random.nextInt(2, 4))));
+      kinds.add(new Kind("half of " + group, () -> study.pick(own, own.length / 2)));
+    }
+    assertThat(excesses(study, kinds)).isEmpty();
+  }
+
+  private List<String> excesses(DrawnStudy study, List<Kind> kinds) throws IOException {
     List<int[]> variants =
         kinds.stream()
             .flatMap(kind -> Stream.generate(kind.carriers).limit(VARIANTS_EACH))
@@ -87,7 +105,7 @@ class CalibrationSweepTest {
                     .ifPresent(how -> excesses.add(what + how));
               }
             });
-    assertThat(excesses).isEmpty();
+    return excesses;
   }
 
   /** The covariates have no say in who carries these. */

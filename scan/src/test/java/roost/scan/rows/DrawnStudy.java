@@ -111,6 +111,19 @@ final class DrawnStudy {
     IntStream.range(0, count).forEach(number -> addUneven("Y" + number));
   }
 
+  /** A normal one, but for 8 to 24 values in one group. They have both signs. */
+  void addWildPhenotype(Group group) {
+    String name = "W" + phenotypes.size();
+    double[] noise = each(_ -> random.nextGaussian());
+    int[] wild = pick(group.members, 2 * random.nextInt(4, 13));
+    double size = logUniform(6, 40);
+    for (int i = 0; i < wild.length; i++) {
+      noise[wild[i]] = (i % 2 == 0 ? size : -size) * random.nextDouble(0.9, 1.1);
+    }
+    story.put(name, "%d values of %.0f in %s".formatted(wild.length, size, group));
+    phenotype(name, i -> noise[i]);
+  }
+
   private void addUneven(String name) {
     List<UglyTrait> shapes =
         List.of(UglyTrait.LOG_NORMAL, UglyTrait.MOSTLY_ZERO, UglyTrait.LONG_TAILED);

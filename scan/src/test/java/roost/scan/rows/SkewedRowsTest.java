@@ -8,6 +8,7 @@ import static roost.scan.rows.Regression.residual;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.api.BadInputException;
 import roost.scan.rows.Reduction.Row;
+import roost.testing.KnownBug;
 
 /** Holds the rows of skewed phenotypes to references that share no code with the scan. */
 class SkewedRowsTest {
@@ -177,6 +179,24 @@ class SkewedRowsTest {
 
     assertThat(rows(true).getFirst().log10P()).isLessThan(-3);
     assertThat(rows(false).getFirst().log10P()).isBetween(-1.6, -1.0);
+  }
+
+  @Test
+  @KnownBug("One carrier shows no group, and a normal trait's group of 30 can look as wide")
+  void singletonsInASmallGroupThatSpreadsALittleMoreKeepTheirLevel() throws IOException {
+    int group = 30;
+    cohort.category("SITE", i -> i < group ? 0 : 1 + cohort.random.nextInt(40));
+    cohort.batches(SAMPLES);
+    for (int trait = 0; trait < 60; trait++) {
+      cohort.phenotype("Y" + trait, i -> cohort.random.nextGaussian() * (i < group ? 1.5 : 1));
+    }
+    IntStream.range(0, group).forEach(carrier -> cohort.variant(i -> i == carrier ? 1 : 0));
+    Reduction done = new Reduction(cohort, folder).run();
+    List<Double> log10Ps = new ArrayList<>();
+    for (String name : cohort.phenotypes) {
+      done.rows(name).forEach(row -> log10Ps.add(row.log10P()));
+    }
+    assertThat(Levels.excess(log10Ps)).isEmpty();
   }
 
   @Test

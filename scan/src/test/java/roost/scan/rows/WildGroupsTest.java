@@ -1,0 +1,64 @@
+package roost.scan.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import roost.testing.KnownBug;
+
+/** Null variants that are private to an ancestry, in which a few values are wild. */
+class WildGroupsTest {
+  private static final int SAMPLES = 30_000;
+  private static final int GROUP = 2400;
+
+  private final Cohort cohort = new Cohort(SAMPLES, Long.getLong("seed", 1));
+
+  @TempDir Path folder;
+
+  private List<Double> log10Ps(IntToDoubleFunction values, int carriers, int variants)
+      throws IOException {
+    cohort.covariate("PC1", i -> cohort.random.nextGaussian() + (i < GROUP ? 12 : 0));
+    IntStream.rangeClosed(2, 12)
+        .forEach(k -> cohort.covariate("PC" + k, _ -> cohort.random.nextGaussian()));
+    cohort.phenotype("Y", values);
+    List<Double> found = new ArrayList<>();
+    new StreamedScan(cohort, folder)
+        .run(
+            variants,
+            genotypes ->
+                cohort
+                    .random
+                    .ints(0, GROUP)
+                    .distinct()
+                    .limit(carriers)
+                    .forEach(i -> genotypes.setCopies(i, 1)),
+            row -> found.add(row.log10P()));
+    return found;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 60, 1200, 1500", "10, 7, 3, 6000", "10, 7, 2, 6000", "10, 7, 1, 12000"})
+  void theyKeepTheirLevel(int wild, double value, int carriers, int variants) throws IOException {
+    assertThat(
+            Levels.excess(
+                log10Ps(i -> i < wild ? value : cohort.random.nextGaussian(), carriers, variants)))
+        .isEmpty();
+  }
+
+  @Test
+  @KnownBug("Two carriers and two wild values are too few to show their group")
+  void soDoTwoCarriersBesideTwoWildValues() throws IOException {
+    // Such a variant is one in 600, so its P must be at least half of that.
+    assertThat(log10Ps(i -> i < 2 ? 12 : cohort.random.nextGaussian(), 2, 3000))
+        .filteredOn(log10P -> log10P < -3.5)
+        .hasSizeLessThan(2);
+  }
+}
