@@ -206,8 +206,20 @@ public final class CarrierTails implements Saddlepoint.Cumulants {
     return isKnown ? new Lattice.Step(size, 0.1 * size) : new Lattice.Step(size / 2, size / 2);
   }
 
-  /** Bounds what the covariates' leverages add to the effect's slope. */
-  private double leveragesPull(double information) {
+  /** What the covariates' leverages add to the effect's slope, beyond the weights' growth. */
+  private NullRow.Pull leveragesPull(double information) {
+    double ofOthers = penalty.length() * (Math.sqrt(others.variance()) + errors.adjusted());
+    double bound = boundOnPull(information);
+    return row.pullOfTerms(effect)
+        .map(
+            own ->
+                new NullRow.Pull(
+                    own.value() + penalty.growth() * atEffect[1], own.error() + ofOthers))
+        .filter(measured -> measured.error() < bound)
+        .orElse(new NullRow.Pull(0, bound));
+  }
+
+  private double boundOnPull(double information) {
     double root = Math.sqrt(row.variance());
     double ofAll = penalty.length() * (root + 1.5 * Math.abs(information - row.variance()) / root);
     double ofTerms = row.farthest() * Math.max(information, moments.squares()) / stride / 2;
@@ -223,8 +235,13 @@ public final class CarrierTails implements Saddlepoint.Cumulants {
     double skew = atEffect[3] / atEffect[2];
     double curvature = information + (skew * skew - atEffect[4] / atEffect[2]) / 2;
     double revived = penalty.revived().applyAsDouble(effect);
+    NullRow.Pull levered = leveragesPull(information);
+    double further = levered.value() / curvature;
+    // The pull and the curvature change on that way, by about this share.
+    double bending = Math.abs(further) * Math.max(moments.reach(), others.reach());
     double informationError =
         others.errorAt(2, effect)
+            + bending * bending * information
             + errors.weights() * information
             + varianceError
             + (share * share - products.shared() / 2)
@@ -244,7 +261,8 @@ public final class CarrierTails implements Saddlepoint.Cumulants {
         (pull * share - Math.abs(products.mixed()) / 2)
             + errors.adjusted() * (pull + (size + 1.5 / size / information) * share);
     double ofPenalty =
-        leveragesPull(information)
+        levered.error()
+            + bending * Math.abs(levered.value())
             + penalty.length() * share
             + growth * (growth * Math.abs(row.score()) + share * size)
             + revived;
@@ -255,9 +273,9 @@ public final class CarrierTails implements Saddlepoint.Cumulants {
                 + ofOthers * ofOthers
                 + ofCovariates * ofCovariates
                 + ofPenalty * ofPenalty);
-    double left = information - products.shared();
+    double left = information * (1 + skew * further) - products.shared();
     double error = 1 / Math.sqrt(left);
-    double beta = effect + products.mixed() / curvature;
+    double beta = effect + further + products.mixed() / curvature;
     if (!(information >= LEAST_INFORMATION
         && curvature >= LEAST_CURVATURE * information
         && informationError / left / 2 <= EFFECT_SHARE * 0.1

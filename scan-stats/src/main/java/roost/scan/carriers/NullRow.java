@@ -1,5 +1,6 @@
 package roost.scan.carriers;
 
+import java.util.Optional;
 import java.util.function.DoubleUnaryOperator;
 import roost.scan.stats.Lattice;
 
@@ -42,6 +43,9 @@ public interface NullRow {
   record Products(
       double mixed, double pulled, double shared, double furtherPull, double furtherShare) {}
 
+  /** What the covariates' leverages add to the effect's slope, and its error figure. */
+  record Pull(double value, double error) {}
+
   /** U. */
   double score();
 
@@ -55,6 +59,13 @@ public interface NullRow {
   Others others();
 
   Products productsOf(Terms terms);
+
+  /**
+   * Σwa(p − p̄) over the terms at an effect, with p = (½ − μ)xᵀH⁻¹x, if their spreads are known.
+   */
+  default Optional<Pull> pullOfTerms(double effect) {
+    return Optional.empty();
+  }
 
   /** Whether every carrier has a term. */
   boolean listsAll();

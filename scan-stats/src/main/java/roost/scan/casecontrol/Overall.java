@@ -21,6 +21,9 @@ final class Overall {
   /** Σ|r|. */
   final double misses;
 
+  /** Σw. */
+  final double weight;
+
   /** The weighted mean of μ. */
   final double typicalChance;
 
@@ -91,6 +94,7 @@ final class Overall {
       }
     }
     usable = count;
+    this.weight = weight;
     misses = sizes;
     typicalChance = 0.5 - halves / weight;
     chanceLength =

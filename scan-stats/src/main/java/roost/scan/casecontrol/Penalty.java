@@ -16,13 +16,13 @@ final class Penalty {
   final Solver curvature;
 
   private final RowDraw draw;
-  private final double[] direction;
+  private final Spreads spreads;
   private final double[] sample;
 
   Penalty(Samples samples, RowDraw draw) {
     this.draw = draw;
     curvature = new Solver(samples);
-    direction = samples.newVector();
+    spreads = new Spreads(samples);
     sample = curvature.matrix.newRow();
   }
 
@@ -38,23 +38,9 @@ final class Penalty {
 
   /** Leaves xᵀH⁻¹x, for the levels and the first columns, in each member's second array. */
   void setSpreads(Solver information, int columns) {
-    for (int i = 0; i < direction.length; i++) {
-      direction[i] = information.inversePivot(i);
-    }
+    spreads.set(information, columns);
     for (Terms terms : draw.terms) {
-      terms.predict(direction, 0, terms.second);
-    }
-    for (int column = 0; column < columns; column++) {
-      information.adjusted(column, direction);
-      float inverse = (float) information.inversePivot(column);
-      for (Terms terms : draw.terms) {
-        terms.predict(direction, column + 1, terms.first);
-        Floats.addScaled(
-            terms.second,
-            inverse,
-            terms.times(terms.first, terms.first, terms.first),
-            terms.length);
-      }
+      spreads.of(terms.members.people, terms.columns, terms.second, terms.first);
     }
   }
 

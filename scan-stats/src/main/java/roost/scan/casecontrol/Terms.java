@@ -97,7 +97,7 @@ final class Terms {
   final float[] third;
 
   private final Samples samples;
-  private final float[][] columns;
+  final float[][] columns;
   private final ColumnSquares squares;
   private final double[] products;
   private final float[] partial = new float[4 * Floats.STRIP];

@@ -2,6 +2,7 @@ package roost.scan.casecontrol;
 
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import roost.scan.carriers.CarrierTails;
 import roost.scan.carriers.CarrierTails.Verdict;
@@ -18,8 +19,9 @@ import roost.scan.sums.Listed;
 
 /**
  * Gives the first tier's rows their tails. It lists ever more of the carriers, those with the most
- * copies first, until the error figures fit. A carrier's adjusted genotype is the best multiple of
- * b, its genotype less the mean, and the rest is in the figures. It is reused.
+ * copies first, until the error figures fit. A carrier's adjusted genotype is first the best
+ * multiple of b, its genotype less the mean, and the rest is in the figures. If that won't do, a
+ * {@link MeasuredRow} fetches the carriers' covariates. It is reused.
  */
 final class VariantTails {
   /** The most carriers of each try. */
@@ -34,6 +36,13 @@ final class VariantTails {
   /** Smaller dosages blur U's steps as their variance alone says. */
   private static final double SLIGHT_COPIES = 0.15;
 
+  /** The largest cut that leaves only those. The true carriers of an imputed allele reach it. */
+  private static final int CLEAR_UNITS =
+      Integer.highestOneBit((int) (SLIGHT_COPIES * UNITS_PER_COPY));
+
+  /** A term costs as much as the powers of so many slots. */
+  private static final int LISTED_FOR_POWERS = 32;
+
   /** What floats may have done to a sum of squares, as a share. */
   private static final double ROUNDING = 1e-5;
 
@@ -46,15 +55,18 @@ final class VariantTails {
   private final Tilts tilts = new Tilts();
   private final DosagePowers dosagePowers = new DosagePowers();
   private final float[] partial = new float[Strips.STRIP];
-  private final ListProducts covariates;
+  private final GatheredTerms gathered;
   private float[] products = {};
+
+  /** Bounds the root of each term's spread in the disease's fit. */
+  private float[] reaches = {};
 
   VariantTails(Samples samples, Score score, NullShift shift, double maxLog10P) {
     this.samples = samples;
     this.score = score;
     this.shift = shift;
     this.maxLog10P = maxLog10P;
-    covariates = new ListProducts(samples);
+    gathered = new GatheredTerms(samples, terms, tilts);
   }
 
   /** Takes a result that has its score. */
@@ -66,13 +78,28 @@ final class VariantTails {
         hasMuch && genotype.carriers > MOST_LISTED[0]
             ? tryWith(new Listing(row, leverages, Genotype.ABOVE_ALL), result)
             : Verdict.DOUBTED;
-    boolean sumsPowers = hasMuch && genotype.dense && genotype.calls.carriers() instanceof Dosages;
+    int clear = genotype.isWhole() ? genotype.carriers : genotype.count(CLEAR_UNITS);
+    boolean sumsPowers =
+        hasMuch
+            && clear > samples.slots / LISTED_FOR_POWERS
+            && genotype.dense
+            && genotype.calls.carriers() instanceof Dosages;
     if (verdict == Verdict.DOUBTED && sumsPowers) {
       verdict = tryWith(new Listing(row, leverages, Genotype.ABOVE_ALL).withPowers(row), result);
     }
-    for (int i = sumsPowers ? 2 : 0, tried = 0;
-        verdict == Verdict.DOUBTED && i < MOST_LISTED.length;
-        i++) {
+    int tried = 0;
+    boolean hasMeasured = false;
+    if (verdict == Verdict.DOUBTED && !genotype.isWhole() && clear > 0 && clear <= MOST_LISTED[2]) {
+      Listing listing = new Listing(row, leverages, CLEAR_UNITS);
+      tried = clear;
+      hasMeasured = listing.listsMost();
+      verdict = tryWith(listing, result);
+    }
+    for (int i = sumsPowers ? 2 : 0; verdict == Verdict.DOUBTED && i < MOST_LISTED.length; i++) {
+      // Slight dosages blur the steps of a tiny V. They change little else.
+      if (MOST_LISTED[i] <= 2 * tried || (hasMeasured && i > 1)) {
+        continue;
+      }
       int cut = genotype.cutFor(MOST_LISTED[i]);
       int count = genotype.count(cut);
       if (count > 2 * tried && ((hasMuch && !sumsPowers) || cut <= UNITS_PER_COPY)) {
@@ -83,8 +110,14 @@ final class VariantTails {
     return verdict;
   }
 
+  /** Each term's covariates are a miss in the caches, and their lengths mostly say enough. */
   private Verdict tryWith(Listing listing, Result result) {
-    return new CarrierTails(listing, terms, tilts).finish(maxLog10P, result);
+    Verdict verdict = new CarrierTails(listing, terms, tilts).finish(maxLog10P, result);
+    if (verdict == Verdict.DOUBTED && listing.listsMost()) {
+      verdict = new CarrierTails(listing.measure(), terms, tilts).finish(maxLog10P, result);
+      gathered.clear();
+    }
+    return verdict;
   }
 
   /** One try, with a term for each carrier who has so many units. */
@@ -92,6 +125,7 @@ final class VariantTails {
     private final Genotype genotype;
     private final Overall overall;
     private final Leverages leverages;
+    private final int cut;
     private final int count;
     private final Listed list;
 
@@ -128,11 +162,13 @@ final class VariantTails {
       genotype = row.genotype();
       overall = row.model().overall();
       this.leverages = leverages;
+      this.cut = cut;
       count = genotype.count(cut);
       double below = Math.min(2, (cut - 1.0) / UNITS_PER_COPY);
       mostCopies = count == genotype.carriers ? 0 : genotype.isWhole() ? Math.floor(below) : below;
       farthest = leverages.farthest();
       terms.clear(count);
+      reaches = reaches.length < terms.length() ? new float[terms.length()] : reaches;
       products = products.length < terms.length() ? new float[terms.length()] : products;
       list = count > 0 ? genotype.exactly(cut, lister) : Listed.of(new int[0]);
       if (count > 0) {
@@ -157,16 +193,7 @@ final class VariantTails {
       }
       Strips.toLogOdds(odds, 0, terms.length(), terms.logOdds);
       addSums();
-      if (count <= MOST_LISTED[1]) {
-        float longest = 0;
-        for (int i = list.from(); i < list.to(); i++) {
-          longest =
-              samples.squaredLengths[slots[i]] > longest
-                  ? samples.squaredLengths[slots[i]]
-                  : longest;
-        }
-        farthest = Math.min(farthest, overall.steepest * longest);
-      }
+      addReaches();
       float[] logOdds = terms.logOdds;
       if (stepsEach()) {
         float[] moves = count == genotype.carriers ? score.carrierMoves : null;
@@ -181,6 +208,21 @@ final class VariantTails {
       float move = (float) StrictMath.log(scale);
       for (int i = 0; i < count; i++) {
         logOdds[i] -= move * Math.signum(logOdds[i]);
+      }
+    }
+
+    private void addReaches() {
+      int[] slots = list.slots();
+      for (int i = 0; i < count; i++) {
+        reaches[i] = samples.squaredLengths[slots[list.from() + i]];
+      }
+      Arrays.fill(reaches, count, terms.length(), 0);
+      double longest = Floats.largest(reaches, reaches, terms.length());
+      farthest = Math.min(farthest, overall.steepest * Math.sqrt(longest) * (1 + ROUNDING));
+      float steepest = (float) overall.steepest;
+      float most = (float) farthest;
+      for (int i = 0; i < count; i++) {
+        reaches[i] = (float) Math.sqrt(Math.min(most, steepest * reaches[i]));
       }
     }
 
@@ -212,22 +254,41 @@ final class VariantTails {
       listedSquares = ownSquares - mean * (2 * ownCopies - mean * ownWeight);
     }
 
+    private double listedVariance() {
+      return scale * shrinkage * shrinkage * listedSquares;
+    }
+
+    /**
+     * Whether the others hold so little of V, or so few copies, that their moments don't matter.
+     */
+    boolean listsMost() {
+      return count > 0 && (2 * listedVariance() > score.variance || mostCopies == 0);
+    }
+
+    private Unlisted unlisted(double variance) {
+      return new Unlisted(
+          variance,
+          listedVariance(),
+          mean,
+          explained,
+          shift.anyQuartic(leverages),
+          shift.inflation * leverages.farthest());
+    }
+
+    /** It changes the terms. */
+    NullRow measure() {
+      gathered.take(genotype.reaching(cut, lister), leverages, score);
+      return new MeasuredRow(
+          this, gathered, score, shift, overall, left -> unlisted(left).within(mostCopies));
+    }
+
     @Override
     public Others others() {
-      double listed = scale * shrinkage * shrinkage * listedSquares;
-      double left = Math.max(0, score.variance - listed);
-      Unlisted unlisted =
-          new Unlisted(
-              left,
-              listed,
-              mean,
-              explained,
-              shift.anyQuartic(leverages),
-              shift.inflation * leverages.farthest());
+      Unlisted unlisted = unlisted(Math.max(0, score.variance - listedVariance()));
       if (powers != null) {
         return unlisted.withPowers(weight, powers, overall.chancesAfter(shift));
       }
-      return listed > left || mostCopies == 0
+      return listsMost()
           ? unlisted.within(mostCopies)
           : unlisted.withMoments(
               mostCopies,
@@ -238,18 +299,16 @@ final class VariantTails {
 
     @Override
     public Products productsOf(Terms own) {
-      double[] pulls = samples.newVector();
-      double[] shares = samples.newVector();
-      for (int done = 0; done < count; done += SlotSums.RUN) {
-        int size = Math.min(SlotSums.RUN, count - done);
-        covariates.add(list.slots(), list.from() + done, size, own.pulls, done, pulls);
-        covariates.add(list.slots(), list.from() + done, size, own.shares, done, shares);
-      }
-      return new Products(0, 0, 0, lengthOf(pulls), lengthOf(shares));
+      return new Products(0, 0, 0, boundOnLength(own.pulls), boundOnLength(own.shares));
     }
 
-    private double lengthOf(double[] sum) {
-      return Math.sqrt(shift.solver.squaredLength(sum) / (1 - shift.lost));
+    /** As if all terms' covariates pointed the same way. */
+    private double boundOnLength(float[] factors) {
+      for (int i = 0; i < count; i++) {
+        products[i] = Math.abs(factors[i]) * reaches[i];
+      }
+      double sum = Strips.sum(products, 0, count, partial) * (1 + SlotSums.ROUNDING);
+      return sum * Math.sqrt(shift.inflation / (1 - shift.lost));
     }
 
     /** Leaves the terms of the sum in the last array. */

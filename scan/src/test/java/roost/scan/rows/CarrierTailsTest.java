@@ -52,6 +52,31 @@ class CarrierTailsTest {
     assertThat(check.inDoubles).isZero();
   }
 
+  /** Their spreads are many times the mean, and so are the plain bounds on Firth's penalty. */
+  @Test
+  void farAncestriesKeepARareDiseasesTailsFromTheDraw() throws IOException {
+    Cohort cohort = new Cohort(20_000, 1);
+    for (int group = 0; group < 6; group++) {
+      int own = group;
+      cohort.covariate("PC" + own, i -> (i % 30 == own ? 1 : 0) + cohort.random.nextGaussian() / 9);
+    }
+    double[] y = cohort.phenotype("CASE", _ -> cohort.isCase(-4.2));
+    cohort.batches(cohort.samples);
+    for (int variant = 0; variant < 40; variant++) {
+      double frequency = cohort.logUniform(0.001, 0.02);
+      double ratio = 1 + 2.8 / Math.sqrt(2 * frequency * 300);
+      double ofFirst = variant % 3 == 0 ? 6 : 1;
+      double quality = variant % 2 == 0 ? 0.9 : 1;
+      cohort.variant(
+          i ->
+              cohort.imputed(
+                  frequency * (y[i] == 1 ? ratio : 1) * (i % 30 == 0 ? ofFirst : 1), quality));
+    }
+    TierCheck check = TiersTest.check(cohort, folder);
+    assertThat(check.differing).isEmpty();
+    assertThat(check.tails.getOrDefault(Tier.STEP, 0)).isGreaterThanOrEqualTo(24);
+  }
+
   /**
    * With so many cases, the uncalled samples' Σμ is far from their Σw. They come in matched pairs,
    * so the first step is short enough.
