@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import roost.scan.support.Indexes;
 import roost.scan.table.Covariates.Covariate;
 
@@ -35,18 +36,25 @@ public record AddedCovariate(String name, boolean isHeritable) {
       Covariates covariates, double[] whole, Lines lines, int[] ownRows) throws IOException {
     int[] known =
         Indexes.below(ownRows.length, i -> ownRows[i] != Table.NO_ROW && !Double.isNaN(whole[i]));
-    int[] rows = Arrays.stream(known).map(i -> ownRows[i]).toArray();
-    double[] values = Indexes.pick(whole, known);
+    UnaryOperator<double[]> byRow =
+        given -> {
+          double[] placed = new double[covariates.rows()];
+          Arrays.fill(placed, Double.NaN);
+          for (int i : known) {
+            placed[ownRows[i]] = given[i];
+          }
+          return placed;
+        };
+    double[] values = byRow.apply(whole);
     List<Covariate> clear =
         covariates.named().parallelStream()
-            .filter(covariate -> Explained.of(covariate, rows, values).isClear())
+            .filter(covariate -> Explained.of(covariate, values).isClear())
             .toList();
-    double[] contrast = clear.isEmpty() ? values : Indexes.pick(lines.contrast(), known);
+    double[] contrast = clear.isEmpty() ? values : byRow.apply(lines.contrast());
     List<AddedCovariate> added = new ArrayList<>();
     for (Covariate covariate : clear) {
       boolean isHeritable =
-          isHeritable(
-              Explained.of(covariate, rows, values), Explained.of(covariate, rows, contrast));
+          isHeritable(Explained.of(covariate, values), Explained.of(covariate, contrast));
       added.add(new AddedCovariate(covariate.name(), isHeritable));
     }
     return added;

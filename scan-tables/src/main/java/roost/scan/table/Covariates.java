@@ -209,6 +209,10 @@ public final class Covariates {
     return named.stream().map(Covariate::name).toList();
   }
 
+  int rows() {
+    return rows;
+  }
+
   List<Covariate> named() {
     return named;
   }

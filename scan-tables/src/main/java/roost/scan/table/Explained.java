@@ -1,8 +1,5 @@
 package roost.scan.table;
 
-import static roost.scan.table.Adjustment.dot;
-
-import roost.scan.support.Indexes;
 import roost.scan.table.Covariates.Covariate;
 
 /** The χ² of the regression of some values on one covariate. */
@@ -10,52 +7,77 @@ record Explained(double chiSquare, int freedom, double variance, int samples) {
   /** Chance gives such a normal deviate once in 300,000 times. */
   private static final double CLEAR = 4.5;
 
-  /** Among those of some rows that have the covariate. */
-  static Explained of(Covariate covariate, int[] rows, double[] given) {
-    double[] all = covariate.values().get(rows);
-    int[] present = Indexes.below(all.length, i -> !Double.isNaN(all[i]));
-    double[] own = Indexes.pick(all, present);
-    double[] values = centred(Indexes.pick(given, present));
-    double variance = dot(values, values) / values.length;
-    return covariate.levels().isEmpty()
-        ? byNumber(own, values, variance)
-        : byLevels(own, covariate.levels().size(), values, variance);
+  /** Takes the values by row of the table. Rows that lack one, or the covariate, are left out. */
+  static Explained of(Covariate covariate, double[] byRow) {
+    Sums sums = new Sums(covariate.levels().size());
+    covariate.values().forEachRun((first, own, count) -> sums.add(own, byRow, first, count));
+    return covariate.levels().isEmpty() ? sums.byNumber() : sums.byLevels();
   }
 
-  private static Explained byNumber(double[] numbers, double[] values, double variance) {
-    double[] own = centred(numbers);
-    double products = dot(own, values);
-    return new Explained(
-        products * products / dot(own, own) / variance, 1, variance, values.length);
-  }
+  /** Of distances from the first row's x and y, so that a constant gives exactly 0. */
+  private static final class Sums {
+    private final double[] ofLevels;
+    private final int[] sizes;
+    private double firstX;
+    private double firstY;
+    private int count;
+    private double xs;
+    private double ys;
+    private double xSquares;
+    private double ySquares;
+    private double products;
 
-  /** In place. A constant becomes exactly 0. */
-  private static double[] centred(double[] values) {
-    double origin = values.length == 0 ? 0 : values[0];
-    double sum = 0;
-    for (double value : values) {
-      sum += value - origin;
+    Sums(int levels) {
+      ofLevels = new double[levels];
+      sizes = new int[levels];
     }
-    for (int i = 0; i < values.length; i++) {
-      values[i] = values[i] - origin - sum / values.length;
-    }
-    return values;
-  }
 
-  private static Explained byLevels(double[] levels, int count, double[] values, double variance) {
-    double[] sums = new double[count];
-    int[] sizes = new int[count];
-    for (int i = 0; i < values.length; i++) {
-      sums[(int) levels[i]] += values[i];
-      sizes[(int) levels[i]]++;
+    void add(double[] covariate, double[] byRow, int first, int rows) {
+      for (int i = 0; i < rows; i++) {
+        if (!Double.isNaN(covariate[i] + byRow[first + i])) {
+          add(covariate[i], byRow[first + i]);
+        }
+      }
     }
-    double squares = 0;
-    int present = 0;
-    for (int level = 0; level < count; level++) {
-      squares += sums[level] * sums[level] / Math.max(1, sizes[level]);
-      present += Math.min(1, sizes[level]);
+
+    private void add(double covariate, double value) {
+      if (count++ == 0) {
+        firstX = covariate;
+        firstY = value;
+      }
+      double x = covariate - firstX;
+      double y = value - firstY;
+      xs += x;
+      ys += y;
+      xSquares += x * x;
+      ySquares += y * y;
+      products += x * y;
+      if (sizes.length > 0) {
+        ofLevels[(int) covariate] += y;
+        sizes[(int) covariate]++;
+      }
     }
-    return new Explained(squares / variance, present - 1, variance, values.length);
+
+    private double variance() {
+      return (ySquares - ys * ys / count) / count;
+    }
+
+    Explained byNumber() {
+      double centred = products - xs * ys / count;
+      double squares = xSquares - xs * xs / count;
+      return new Explained(centred * centred / squares / variance(), 1, variance(), count);
+    }
+
+    Explained byLevels() {
+      double squares = 0;
+      int present = 0;
+      for (int level = 0; level < sizes.length; level++) {
+        double centred = ofLevels[level] - ys * sizes[level] / count;
+        squares += centred * centred / Math.max(1, sizes[level]);
+        present += Math.min(1, sizes[level]);
+      }
+      return new Explained(squares / variance(), present - 1, variance(), count);
+    }
   }
 
   /** The part of the values' variance. */

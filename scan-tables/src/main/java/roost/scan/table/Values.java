@@ -137,10 +137,16 @@ final class Values {
     private final int[] units = new int[RUN_ROWS];
     private final double[] values = new double[RUN_ROWS];
 
-    /** Valid until the next call. */
-    double[] startingAt(int row) {
+    /** Valid until the next call of either. */
+    ByteBuffer packedAt(int row) {
       long run = runs[row / RUN_ROWS];
       store.read(place(run), RUN_ROWS * width(run), bytes, block);
+      return bytes;
+    }
+
+    double[] startingAt(int row) {
+      long run = runs[row / RUN_ROWS];
+      var _ = packedAt(row);
       switch (width(run)) {
         case Double.BYTES -> bytes.asDoubleBuffer().get(values);
         case Integer.BYTES -> {
@@ -165,12 +171,22 @@ final class Values {
     }
   }
 
-  double[] toArray() {
-    double[] all = new double[size];
+  /** Takes some rows' values, which are valid until it returns. */
+  @FunctionalInterface
+  interface RunTaker {
+    void take(int firstRow, double[] values, int count);
+  }
+
+  void forEachRun(RunTaker taker) {
     RunReader reader = new RunReader();
     for (int row = 0; row < size; row += RUN_ROWS) {
-      System.arraycopy(reader.startingAt(row), 0, all, row, Math.min(RUN_ROWS, size - row));
+      taker.take(row, reader.startingAt(row), Math.min(RUN_ROWS, size - row));
     }
+  }
+
+  double[] toArray() {
+    double[] all = new double[size];
+    forEachRun((row, run, count) -> System.arraycopy(run, 0, all, row, count));
     return all;
   }
 
@@ -221,14 +237,34 @@ final class Values {
 
   private BitSet between(double least, double most) {
     long[] words = new long[runs.length * (RUN_ROWS / Long.SIZE)];
+    byte[] bitOfByte = new byte[BYTE_VALUES.length];
+    for (int code = 0; code < bitOfByte.length; code++) {
+      bitOfByte[code] = (byte) (BYTE_VALUES[code] >= least && BYTE_VALUES[code] <= most ? 1 : 0);
+    }
     RunReader reader = new RunReader();
     for (int row = 0; row < size; row += RUN_ROWS) {
-      double[] run = reader.startingAt(row);
-      for (int i = 0; i < RUN_ROWS; i += Long.SIZE) {
-        words[(row + i) / Long.SIZE] = between(least, most, run, i);
+      if (width(runs[row / RUN_ROWS]) == Byte.BYTES) {
+        byte[] run = reader.packedAt(row).array();
+        for (int i = 0; i < RUN_ROWS; i += Long.SIZE) {
+          words[(row + i) / Long.SIZE] = bitsOf(bitOfByte, run, i);
+        }
+      } else {
+        double[] run = reader.startingAt(row);
+        for (int i = 0; i < RUN_ROWS; i += Long.SIZE) {
+          words[(row + i) / Long.SIZE] = between(least, most, run, i);
+        }
       }
     }
     return BitSet.valueOf(words);
+  }
+
+  /** A disease's cases are sought many times a night, so its bytes are not unpacked for that. */
+  private static long bitsOf(byte[] bitOfByte, byte[] run, int from) {
+    long word = 0;
+    for (int i = 0; i < Long.SIZE; i++) {
+      word |= (long) bitOfByte[run[from + i] & 0xFF] << i;
+    }
+    return word;
   }
 
   /** Without a branch, since no order of cases can be foreseen. */
