@@ -103,7 +103,8 @@ final class Block implements Passes.Load<Block> {
     copiedBytes += BlockSums.copiedBytes(variant.calls());
   }
 
-  int size() {
+  @Override
+  public int size() {
     return entries.size();
   }
 

@@ -29,10 +29,16 @@ import roost.scan.support.Lookups;
 final class Passes<B extends Passes.Load<B>, T> {
   private static final long PROGRESS_MILLIS = 1000;
 
+  /** With so many variants, a second pass costs less than the idle cores at a lone one's end. */
+  static final int AMPLE_VARIANTS = 800;
+
   /** What a pass needs to know of a block. */
   interface Load<B> {
     /** The share of a pass's memory that it takes. */
     double weight();
+
+    /** Its variants. */
+    int size();
 
     /** Whether the two can be in one pass. */
     boolean isLike(B other);
@@ -84,6 +90,7 @@ final class Passes<B extends Passes.Load<B>, T> {
   }
 
   private final Cores<T> cores;
+  private final int halfOfCores;
   private final BiFunction<List<B>, Runnable, List<Cores.Work<T>>> planner;
   private final AtomicLong turns = new AtomicLong();
   private final NavigableSet<Request> waiting =
@@ -99,6 +106,7 @@ final class Passes<B extends Passes.Load<B>, T> {
   Passes(
       int count, Supplier<T> newCore, BiFunction<List<B>, Runnable, List<Cores.Work<T>>> planner) {
     this.planner = planner;
+    halfOfCores = Math.ceilDiv(count, 2);
     cores = new Cores<>(count, newCore, this::nextShare, this::hasWork);
   }
 
@@ -165,15 +173,21 @@ final class Passes<B extends Passes.Load<B>, T> {
     return shares.poll();
   }
 
+  /** Shares differ in length, so half of the reducers are left for a pass that fills the gaps. */
   private Pass gather() {
     Pass pass = new Pass();
     B oldest = waiting.first().block;
     double weight = 0;
+    int variants = 0;
     for (Request request : waiting) {
+      if (pass.members.size() >= halfOfCores && variants >= AMPLE_VARIANTS) {
+        break;
+      }
       B block = request.block;
       if (pass.members.isEmpty() || (block.isLike(oldest) && weight + block.weight() <= 1)) {
         pass.members.add(request);
         weight += block.weight();
+        variants += block.size();
       }
     }
     pass.members.forEach(waiting::remove);

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * diseases. Each share repeats some work for each variant, so none is small.
  */
 record Share(boolean linear, int from, int to) {
-  private static final int LEAST_GROUPS = 4;
+  private static final int LEAST_GROUPS = 3;
   private static final int LEAST_DISEASES = 96;
 
   /** Diseases are summed in panels of so many. */

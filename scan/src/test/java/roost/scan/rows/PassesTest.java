@@ -31,6 +31,12 @@ class PassesTest {
       return new Load("whole", 1, _ -> shares);
     }
 
+    /** A name with a star stands for many variants. */
+    @Override
+    public int size() {
+      return name.endsWith("*") ? Passes.AMPLE_VARIANTS : 1;
+    }
+
     @Override
     public boolean isLike(Load other) {
       return name.charAt(0) == other.name.charAt(0);
@@ -163,6 +169,21 @@ class PassesTest {
   }
 
   @Test
+  void longBlocksMakeTwoPassesSoThatOneFillsTheOthersEnd() throws IOException {
+    passes = withCores(4);
+    var _ = start(-1, Load.of(Collections.nCopies(4, _ -> go.join())));
+    List<Reducer> waiting =
+        IntStream.range(0, 4).mapToObj(i -> start(i, "a" + i + "*", 0.1, _ -> {})).toList();
+
+    go.complete(true);
+    for (Reducer reducer : waiting) {
+      reducer.await();
+    }
+
+    assertThat(gathered).hasToString("[[whole], [a0*, a1*], [a2*, a3*]]");
+  }
+
+  @Test
   void aPassGoesOnUntilItsLastReducerIsKilled() throws IOException {
     AtomicInteger steps = new AtomicInteger();
     Consumer<Runnable> endless =
@@ -239,7 +260,7 @@ class PassesTest {
   void sharesCoverEachPhenotypeOnceAndFillTheCoresEvenly() {
     assertThat(Share.of(7, 800, 8))
         .map(share -> share.to() - share.from())
-        .containsExactly(7, 128, 128, 96, 128, 96, 128, 96);
+        .containsExactly(4, 3, 160, 128, 128, 128, 128, 128);
     for (int cores = 1; cores <= 9; cores++) {
       for (int groups = 0; groups < 60; groups++) {
         for (int diseases = 0; diseases < 1500; diseases += 37) {
