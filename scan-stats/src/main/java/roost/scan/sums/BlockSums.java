@@ -33,6 +33,11 @@ public final class BlockSums {
 
   private int[] places = {};
 
+  /** By variant: its called slots, and its {@link FloatError#runFor run} in floats. */
+  private int[] called = {};
+
+  private int[] runs = {};
+
   /** The panel in hand, as a place among those whose common variants were summed. */
   private int panelNumber;
 
@@ -83,6 +88,7 @@ public final class BlockSums {
         common.add(own);
       }
     }
+    called = block.stream().mapToInt(Calls::called).toArray();
     listed.take(lists);
     uncalled.take(block.stream().map(Calls::missing).toList());
     minority.startBlock();
@@ -124,12 +130,31 @@ public final class BlockSums {
   private void sumUncalled(Panel panel, int phenotypes) {
     if (!hasShared) {
       moments.clear(uncalled.variants());
+      chooseRuns();
     }
     residuals.clear(width, phenotypes, uncalled.variants());
     for (int tile = 0; tile < uncalled.tiles(); tile++) {
       if (!uncalled.isEmpty(tile)) {
         addUncalled(panel, tile);
       }
+    }
+  }
+
+  private void chooseRuns() {
+    runs = new int[places.length];
+    double[] sums = Layout.allocate(layout.carrierSums());
+    for (int variant = 0; variant < runs.length; variant++) {
+      Arrays.fill(sums, 0);
+      addSharedCarriers(variant, sums);
+      runs[variant] = FloatError.runFor(layout, sums, uncalled.size(variant), called[variant]);
+    }
+  }
+
+  private void addSharedCarriers(int variant, double[] into) {
+    if (places[variant] >= 0) {
+      dense.addShared(places[variant], into);
+    } else {
+      carriers.addTo(into, 1, variant);
     }
   }
 
@@ -143,7 +168,7 @@ public final class BlockSums {
     uncalled.visit(
         tile,
         (variant, list, from, to) -> {
-          residuals.add(variant, list.slots(), from, to);
+          residuals.add(variant, list.slots(), from, to, runs[variant]);
           if (!hasShared) {
             moments.add(variant, design.level(first), rows, first, list.slots(), from, to);
           }
@@ -181,6 +206,7 @@ public final class BlockSums {
       moments.addTo(samples, -1, variant, error);
     }
     minority.moments.addTo(samples, minorityLacks ? 1 : -1, variant, error);
+    error.run = Math.min(runs[variant], uncalled.size(variant));
     error.outcome = residuals.subtractFrom(samples, variant, lane);
   }
 }

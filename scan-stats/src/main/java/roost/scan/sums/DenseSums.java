@@ -229,13 +229,18 @@ public final class DenseSums {
     }
   }
 
+  /** Adds the sums over all of one variant's carriers, but for Σgr. */
+  void addShared(int variant, double[] into) {
+    subsets.getFirst().addTo(into, 1, variant);
+  }
+
   /** Sets one phenotype's sums over the carriers of one of the variants. */
   void pick(int variant, int panel, int lane, double[] into) {
     Arrays.fill(into, 0);
     into[Layout.SCORE] = scores[panel][variant / VARIANTS][lane * VARIANTS + variant % VARIANTS];
     int own = firsts[panel] + lane;
     if (minorityLacks.get(own)) {
-      subsets.getFirst().addTo(into, 1, variant);
+      addShared(variant, into);
     }
     subsets.get(own).addTo(into, minorityLacks.get(own) ? -1 : 1, variant);
   }

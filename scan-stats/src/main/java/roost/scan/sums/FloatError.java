@@ -13,6 +13,14 @@ public final class FloatError {
   /** The bounds hold while the covariates' products are right to this share. */
   private static final double SMALL = 0.01;
 
+  /** Runs in floats are so short that a row should have about this error, as a share of SE. */
+  private static final double EXPECTED = 3e-6;
+
+  /** Shorter runs are no quicker than doubles, and longer ones leave the first cache. */
+  private static final int SHORTEST_RUN = 12;
+
+  private static final int LONGEST_RUN = 160;
+
   /**
    * Bounds √Σ(|v|·|x|)² over those samples, for coefficients v.
    *
@@ -33,6 +41,9 @@ public final class FloatError {
   /** Σr² over the uncalled samples. */
   double outcome;
 
+  /** The most samples whose products with r were added up in floats. */
+  int run;
+
   /** The most times that a product of two covariates has been rounded. */
   int roundings;
 
@@ -45,10 +56,32 @@ public final class FloatError {
     counts = new double[layout.levels()];
   }
 
+  /**
+   * How many of a variant's uncalled samples may have their products with r added up in floats, or
+   * 0. It expects {@link #ofResiduals} from the sums over all slots, so no phenotype has a say.
+   *
+   * @param carriers those sums, in the usual layout
+   */
+  static int runFor(Layout layout, double[] carriers, int uncalled, int called) {
+    double size = Math.abs(carriers[Layout.COPIES]);
+    for (int j = 1; j < layout.columns(); j++) {
+      double product = 0;
+      for (int level = 0; level < layout.levels(); level++) {
+        product += carriers[layout.carriers(level) + j];
+      }
+      size += Math.abs(product);
+    }
+    double copies = carriers[Layout.COPIES];
+    double squares = carriers[Layout.SQUARES] - copies * copies / called;
+    double run = EXPECTED * Math.sqrt(squares) * called / (UNIT * size * uncalled);
+    return run >= SHORTEST_RUN ? (int) Math.min(run, LONGEST_RUN) : 0;
+  }
+
   void clear() {
     Arrays.fill(squares, 0);
     Arrays.fill(counts, 0);
     outcome = 0;
+    run = 0;
     roundings = 0;
   }
 
@@ -111,13 +144,13 @@ public final class FloatError {
     return roundings * UNIT * ((1 + 2 * share) * u.whole() * v.whole() - u.levels() * v.levels());
   }
 
-  /** In v·Σrx, whose factors alone were rounded to floats. */
+  /** In v·Σrx. */
   public double ofResiduals(Reach v, double share) {
-    return (1 + 4 * share) * UNIT * Math.sqrt(outcome) * (2 * v.slopes() + v.levels());
+    return (1 + 4 * share) * UNIT * Math.sqrt(outcome) * ((2 + run) * v.slopes() + (1 + run) * v.levels());
   }
 
   /** In Σr². */
   public double ofOutcome() {
-    return 2 * UNIT * outcome;
+    return (2 + run) * UNIT * outcome;
   }
 }

@@ -19,7 +19,7 @@ final class Packed {
   static final int STRIP = 2 * LANES;
 
   /** Processors with the widest vectors have twice as many. */
-  private static final boolean HAS_MANY_REGISTERS = LANES >= 8;
+  static final boolean HAS_MANY_REGISTERS = LANES >= 8;
 
   final double[] values;
 

@@ -10,9 +10,9 @@ import jdk.incubator.vector.DoubleVector;
 
 /**
  * For each variant of a block and phenotype of a panel: Σr² and each level's Σrx over the uncalled
- * samples. The factors are floats, so their products are exact. Those are added as doubles in the
- * order of the slots, with vectors across a wide panel or across a lone phenotype's covariates, to
- * the same bits. Not thread-safe.
+ * samples, in the order of their slots. The factors are floats. Where a variant allows it, so are
+ * the sums of short runs. Otherwise the products, which are exact, are added as doubles. Vectors go
+ * across a wide panel or across a lone phenotype's covariates, to the same bits. Not thread-safe.
  */
 final class ResidualSums {
   private static final int LONE_STEP = 3 * LANES;
@@ -27,6 +27,7 @@ final class ResidualSums {
   private double[] sums = {};
 
   private FloatRows residuals = new FloatRows(0, 0);
+  private FloatResiduals floats;
   private int width;
   private int lanes;
   private int firstSlot;
@@ -38,6 +39,7 @@ final class ResidualSums {
     this.rows = rows;
     this.tileSlots = tileSlots;
     packedRows = new Packed(layout.slopes());
+    floats = new FloatResiduals(layout.slopes(), rows, residuals);
   }
 
   private static int levelLength(Layout layout, int width) {
@@ -64,6 +66,7 @@ final class ResidualSums {
     sums = Layout.cleared(sums, variantAt(variants));
     if (residuals.stride != width) {
       residuals = new FloatRows(width, tileSlots);
+      floats = new FloatResiduals(layout.slopes(), rows, residuals);
     }
   }
 
@@ -74,15 +77,26 @@ final class ResidualSums {
     level = panel.design().level(from);
   }
 
-  /** Adds some of those. */
-  void add(int variant, int[] slots, int from, int to) {
+  /** Adds some of those. Takes how many may be summed in floats at a time, which may be 0. */
+  void add(int variant, int[] slots, int from, int to, int run) {
     int squaresAt = variantAt(variant);
     int at = squaresAt + levelAt(level);
-    if (width == 1) {
-      addLone(slots, from, to, squaresAt, at);
-      return;
+    if (width > 1) {
+      Fetch.stretch(sums, at, at + levelLength(layout, width));
     }
-    Fetch.stretch(sums, at, at + levelLength(layout, width));
+    if (run > 0) {
+      for (int start = from; start < to; start += run) {
+        floats.sum(firstSlot, slots, start, Math.min(to, start + run), lanes);
+        floats.addTo(sums, squaresAt, at);
+      }
+    } else if (width == 1) {
+      addLone(slots, from, to, squaresAt, at);
+    } else {
+      addWide(slots, from, to, squaresAt, at);
+    }
+  }
+
+  private void addWide(int[] slots, int from, int to, int squaresAt, int at) {
     for (int start = from, count; start < to; start += count) {
       count = Math.min(to - start, Packed.ROWS);
       packedRows.take(rows, layout.slopes(), firstSlot, slots, start, count);
