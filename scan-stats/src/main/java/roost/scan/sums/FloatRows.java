@@ -14,8 +14,12 @@ final class FloatRows {
   final int stride;
 
   FloatRows(int stride, int capacity) {
+    this(stride, new float[capacity * stride + Products.SLACK]);
+  }
+
+  FloatRows(int stride, float[] values) {
     this.stride = stride;
-    values = new float[capacity * stride + Products.SLACK];
+    this.values = values;
   }
 
   /** The slots in a tile. Sums of floats depend on it, so nothing but the design may. */

@@ -110,13 +110,17 @@ final class BlockTester {
       }
       System.arraycopy(covered, 0, samples, 0, design.layout().sampleSums());
       sums.subtractUncalled(i, lane, samples, floats);
-      sums.pickCarriers(i, lane, carriers);
+      sums.pickCarriers(i, lane, carriers, floats);
       Subject subject = new Subject(trait, variant.calls(), panel, lane, samples, carriers);
-      test(entry, subject, () -> sumInDoubles(subject, covered));
+      int place = i;
+      test(entry, subject, () -> sumInDoubles(subject, place, covered));
     }
   }
 
-  private void sumInDoubles(Subject subject, double[] covered) {
+  private void sumInDoubles(Subject subject, int place, double[] covered) {
+    if (floats.hasCarriers()) {
+      sums.pickCarriersInDoubles(place, subject.lane(), carriers);
+    }
     summer.sumSamples(subject.panel(), subject.lane(), subject.calls().missing(), samples);
     for (int sum = 0; sum < design.layout().sampleSums(); sum++) {
       samples[sum] = covered[sum] - samples[sum];
