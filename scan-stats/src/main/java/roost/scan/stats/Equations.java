@@ -117,11 +117,6 @@ public final class Equations {
     return floats.share(amplification, farthest, sums);
   }
 
-  /** See {@link FloatError#ofCarriersSquared}. */
-  double ofCarriersSquared(FloatError floats) {
-    return floats.ofCarriersSquared(amplification);
-  }
-
   /** A bound on |L⁻¹s|² for all s of ±1, and so on (Σ|v|)² / vᵀHv. */
   private double amplification() {
     for (int i = 0, rowI = 0; i < slopes; rowI += ++i) {

@@ -57,7 +57,7 @@ public final class LinearTest {
   /**
    * Tests one row.
    *
-   * @param floats describes the subject's sums
+   * @param floats describes the subject's sums over its samples
    * @param sumInDoubles makes those again
    */
   public Outcome test(Subject subject, FloatError floats, Runnable sumInDoubles, Result result) {
@@ -151,17 +151,10 @@ public final class LinearTest {
     double share = equations.shareOf(floats, subject.samples());
     equations.solve(adjusted.genotype, coefficients);
     FloatError.Reach g = floats.reach(coefficients);
-    double inVariance =
-        floats.ofProducts(g, g, share)
-            + 2 * floats.ofCarriers(coefficients, share)
-            + floats.ofCarriersSquares()
-            + equations.ofCarriersSquared(floats);
     equations.solve(adjusted.residual, coefficients);
     FloatError.Reach y = floats.reach(coefficients);
-    double inScore =
-        floats.ofProducts(g, y, share)
-            + floats.ofResiduals(g, share)
-            + floats.ofCarriers(coefficients, share);
+    double inScore = floats.ofProducts(g, y, share) + floats.ofResiduals(g, share);
+    double inVariance = floats.ofProducts(g, g, share);
     double inLeft =
         floats.ofOutcome()
             + floats.ofProducts(y, y, share)

@@ -182,24 +182,18 @@ public final class BlockSums {
     minority.sum(fewer.slots());
   }
 
-  /** Sets that phenotype's sums over a variant's carriers, and says how well. */
-  public void pickCarriers(int variant, int lane, double[] into, FloatError error) {
+  /** Sets that phenotype's sums over a variant's carriers. */
+  public void pickCarriers(int variant, int lane, double[] into) {
     if (places[variant] >= 0) {
-      dense.pick(places[variant], panelNumber, lane, into, error);
+      dense.pick(places[variant], panelNumber, lane, into);
       return;
     }
-    error.carrierRun = 0;
     Arrays.fill(into, 0);
     into[Layout.SCORE] = width == 1 ? carriers.score(variant) : scores.of(variant, lane);
     if (minorityLacks) {
       carriers.addTo(into, 1, variant);
     }
     minority.carriers.addTo(into, minorityLacks ? -1 : 1, variant);
-  }
-
-  /** Makes them again, if they have come from floats. */
-  public void pickCarriersInDoubles(int variant, int lane, double[] into) {
-    dense.pickInDoubles(places[variant], panelNumber, lane, into);
   }
 
   /** Takes a variant's uncalled samples out of that phenotype's sums, and says how well. */

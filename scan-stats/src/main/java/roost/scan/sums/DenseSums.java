@@ -1,6 +1,5 @@
 package roost.scan.sums;
 
-import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 import static roost.scan.sums.DosageStrip.VARIANTS;
 import static roost.scan.sums.Packed.ROWS;
 import static roost.scan.sums.Packed.STRIP;
@@ -15,8 +14,7 @@ import roost.scan.support.DoubleStore;
 /**
  * Linear phenotypes' sums over the carriers of a block's common variants, as matrix products in
  * doubles. One product a slot gives Σgr. The sums without r are made once over all slots, and each
- * phenotype corrects them by those of its {@link MinoritySums minority}, which are made in floats if
- * few slots lack it. Not thread-safe.
+ * phenotype corrects them by those of its {@link MinoritySums minority}. Not thread-safe.
  */
 public final class DenseSums {
   /** A variant is common if more than one slot in so many carries it. */
@@ -33,9 +31,6 @@ public final class DenseSums {
   /** The minorities' sums for so many strips stay in the third cache. */
   private static final int STRIPS_AT_ONCE = 4;
 
-  /** A minority's run in floats is this over its share of the slots, so their errors are alike. */
-  private static final int RUN_TIMES_SHARE = 4;
-
   private static final int[] IN_ORDER = IntStream.range(0, ROWS).toArray();
 
   /**
@@ -51,16 +46,8 @@ public final class DenseSums {
     private final double[][] sums;
     private int[] inTile = {};
 
-    /** How many slots are added up in floats, or 0. Σg stays exact. */
-    private final int run;
-
-    /** With floats, each covariate's Σx², and in the end the root of that. */
-    private final double[] lengths = new double[layout.slopes()];
-
-    Subset(BitSet slots, boolean mayRound) {
+    Subset(BitSet slots) {
       this.slots = slots;
-      long longest = (long) RUN_TIMES_SHARE * design.slots() / Math.max(1, slots.cardinality());
-      run = mayRound && longest >= FloatError.SHORTEST_RUN ? (int) Math.min(longest, ROWS) : 0;
       sums = new double[DosageStrip.count(variants.size())][rowsOfSubset(layout) * VARIANTS];
     }
 
@@ -87,8 +74,6 @@ public final class DenseSums {
   private final double[] buffer = Layout.allocate(ROWS * Panel.MAX_WIDTH);
   private final double[] unused = new double[2 * VARIANTS];
   private final DosageStrip strip;
-  private final FloatRows rows;
-  private final FloatProducts floats;
   private final int[] chosen;
 
   private List<Carriers> variants = List.of();
@@ -110,8 +95,6 @@ public final class DenseSums {
     covariates = new Packed(layout.slopes());
     strip = new DosageStrip(Math.min(LIST_TILE, design.slots()));
     chosen = new int[Math.min(LIST_TILE, design.slots())];
-    rows = new FloatRows(FloatMoments.strideOf(layout), chosen.length);
-    floats = new FloatProducts(layout.slopes(), rows, new FloatRows(VARIANTS, strip.units));
   }
 
   /** Whether a variant's sums are made here. All others' carriers are lists. */
@@ -151,13 +134,12 @@ public final class DenseSums {
         addSubsets(first, from, to);
       }
     }
-    subsets.forEach(subset -> Arrays.setAll(subset.lengths, j -> Math.sqrt(subset.lengths[j])));
   }
 
   private void start(List<Source> panels) {
     BitSet all = new BitSet();
     all.set(0, design.slots());
-    subsets.add(new Subset(all, false));
+    subsets.add(new Subset(all));
     firsts = new int[panels.size()];
     for (int panel = 0; panel < firsts.length; panel++) {
       int rows = Products.roundUp(panels.get(panel).usable().size(), Products.FEATURES_AT_ONCE);
@@ -166,7 +148,7 @@ public final class DenseSums {
       for (long[] usable : panels.get(panel).usable()) {
         Minority minority = Minority.of(usable, design.slots());
         minorityLacks.set(subsets.size(), minority.lacks());
-        subsets.add(new Subset(minority.slots(), minority.lacks()));
+        subsets.add(new Subset(minority.slots()));
       }
     }
     while (residuals.size() < panels.size() * SCORE_TILE / ROWS) {
@@ -222,37 +204,13 @@ public final class DenseSums {
       }
       subset.inTile = Arrays.copyOf(chosen, count);
     }
-    roundCovariates(from, to, firstStrip == 0);
     int levelAt = rowOfLevel(layout, design.level(from)) * VARIANTS;
     int endStrip = Math.min(firstStrip + STRIPS_AT_ONCE, DosageStrip.count(variants.size()));
     for (int number = firstStrip; number < endStrip; number++) {
       strip.load(variants, number, from, to - from);
       for (Subset subset : subsets) {
-        int step = subset.run > 0 ? subset.run : ROWS;
-        for (int done = 0; done < subset.inTile.length; done += step) {
-          if (subset.run > 0) {
-            int end = Math.min(subset.inTile.length, done + step);
-            floats.sum(from, subset.inTile, done, end, lanesOf(number));
-            floats.addTo(subset.sums[number], 0, levelAt, VARIANTS);
-          } else {
-            addSlots(subset, number, done, from, levelAt);
-          }
-        }
-      }
-    }
-  }
-
-  private void roundCovariates(int from, int to, boolean measures) {
-    if (subsets.stream().anyMatch(subset -> subset.run > 0 && subset.inTile.length > 0)) {
-      for (int slot = from; slot < to; slot++) {
-        rows.setCovariates(slot - from, design, slot);
-      }
-    }
-    for (Subset subset : subsets) {
-      for (int i = 0; measures && subset.run > 0 && i < subset.inTile.length; i++) {
-        for (int j = 0; j < subset.lengths.length; j++) {
-          double value = design.covariate(subset.inTile[i], j);
-          subset.lengths[j] += value * value;
+        for (int done = 0; done < subset.inTile.length; done += ROWS) {
+          addSlots(subset, number, done, from, levelAt);
         }
       }
     }
@@ -276,47 +234,14 @@ public final class DenseSums {
     subsets.getFirst().addTo(into, 1, variant);
   }
 
-  /** Sets one phenotype's sums over the carriers of one of the variants, and says how well. */
-  void pick(int variant, int panel, int lane, double[] into, FloatError error) {
-    int own = firsts[panel] + lane;
-    Subset subset = subsets.get(own);
-    start(variant, panel, lane, into);
-    subset.addTo(into, minorityLacks.get(own) ? -1 : 1, variant);
-    double squares = subset.sums[variant / VARIANTS][variant % VARIANTS];
-    error.carrierRun = squares > 0 ? subset.run : 0;
-    error.carrierLengths = subset.lengths;
-    error.genotypeLength = Math.sqrt(squares) / UNITS_PER_COPY;
-  }
-
-  private void start(int variant, int panel, int lane, double[] into) {
+  /** Sets one phenotype's sums over the carriers of one of the variants. */
+  void pick(int variant, int panel, int lane, double[] into) {
     Arrays.fill(into, 0);
     into[Layout.SCORE] = scores[panel][variant / VARIANTS][lane * VARIANTS + variant % VARIANTS];
-    if (minorityLacks.get(firsts[panel] + lane)) {
+    int own = firsts[panel] + lane;
+    if (minorityLacks.get(own)) {
       addShared(variant, into);
     }
-  }
-
-  /** The same in doubles, for sums that {@link #pick} has given from floats. */
-  void pickInDoubles(int variant, int panel, int lane, double[] into) {
-    BitSet lacking = subsets.get(firsts[panel] + lane).slots;
-    CarrierSums sums = new CarrierSums(design);
-    sums.clear(1);
-    char[] units = new char[chosen.length + Carriers.OVERRUN];
-    for (int from = 0, to; from < design.slots(); from = to) {
-      to = Math.min(design.endOfLevel(from), from + LIST_TILE);
-      variants.get(variant).copyUnits(from, to - from, units, 0);
-      int count = 0;
-      for (int slot = lacking.nextSetBit(from);
-          slot >= 0 && slot < to;
-          slot = lacking.nextSetBit(slot + 1)) {
-        chosen[count] = slot;
-        units[count++] = units[slot - from];
-      }
-      if (count > 0) {
-        sums.add(0, new Listed(chosen, units, 0, count), 0, count, null);
-      }
-    }
-    start(variant, panel, lane, into);
-    sums.addTo(into, -1, 0);
+    subsets.get(own).addTo(into, minorityLacks.get(own) ? -1 : 1, variant);
   }
 }

@@ -3,8 +3,7 @@ package roost.scan.sums;
 import java.util.Arrays;
 
 /**
- * Bounds what floats have done to one row's sums over its uncalled samples, and over the carriers
- * that lack its phenotype. It is reused. The proof
+ * Bounds what floats have done to one row's sums over its uncalled samples. It is reused. The proof
  * is in journal/linear-rows.md.
  */
 public final class FloatError {
@@ -18,7 +17,7 @@ public final class FloatError {
   private static final double EXPECTED = 3e-6;
 
   /** Shorter runs are no quicker than doubles, and longer ones leave the first cache. */
-  static final int SHORTEST_RUN = 12;
+  private static final int SHORTEST_RUN = 12;
 
   private static final int LONGEST_RUN = 160;
 
@@ -47,14 +46,6 @@ public final class FloatError {
 
   /** The most times that a product of two covariates has been rounded. */
   int roundings;
-
-  /** Of the samples whose genotypes were summed in floats: each covariate's √Σx², and √Σg². */
-  double[] carrierLengths = {};
-
-  double genotypeLength;
-
-  /** The most of them that were added up in floats, or 0. */
-  int carrierRun;
 
   private final Layout layout;
 
@@ -96,11 +87,7 @@ public final class FloatError {
 
   /** Whether nothing was summed in floats. */
   public boolean isNone() {
-    return roundings == 0 && outcome == 0 && !hasCarriers();
-  }
-
-  public boolean hasCarriers() {
-    return carrierRun > 0;
+    return roundings == 0 && outcome == 0;
   }
 
   /** The coefficients are the slopes, and then the intercepts. */
@@ -160,34 +147,6 @@ public final class FloatError {
   /** In v·Σrx. */
   public double ofResiduals(Reach v, double share) {
     return (1 + 4 * share) * UNIT * Math.sqrt(outcome) * ((2 + run) * v.slopes() + (1 + run) * v.levels());
-  }
-
-  /** In v·Σgx, with g in copies. Σg is exact. */
-  public double ofCarriers(double[] coefficients, double share) {
-    double reach = 0;
-    for (int j = 0; hasCarriers() && j < carrierLengths.length; j++) {
-      reach += Math.abs(coefficients[j]) * carrierLengths[j];
-    }
-    return (1 + 4 * share) * (1 + carrierRun) * UNIT * genotypeLength * reach;
-  }
-
-  /**
-   * The square of what that can do to L⁻¹Σgx, which is V's error of the second order.
-   *
-   * @param amplification as for {@link #share}
-   */
-  public double ofCarriersSquared(double amplification) {
-    double longest = 0;
-    for (int j = 0; hasCarriers() && j < carrierLengths.length; j++) {
-      longest = Math.max(longest, carrierLengths[j]);
-    }
-    double most = (1 + carrierRun) * UNIT * genotypeLength * longest;
-    return 2 * amplification * most * most;
-  }
-
-  /** In Σg². */
-  public double ofCarriersSquares() {
-    return carrierRun * UNIT * genotypeLength * genotypeLength;
   }
 
   /** In Σr². */

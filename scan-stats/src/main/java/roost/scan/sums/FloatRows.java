@@ -14,12 +14,8 @@ final class FloatRows {
   final int stride;
 
   FloatRows(int stride, int capacity) {
-    this(stride, new float[capacity * stride + Products.SLACK]);
-  }
-
-  FloatRows(int stride, float[] values) {
     this.stride = stride;
-    this.values = values;
+    values = new float[capacity * stride + Products.SLACK];
   }
 
   /** The slots in a tile. Sums of floats depend on it, so nothing but the design may. */

@@ -27,7 +27,7 @@ final class ResidualSums {
   private double[] sums = {};
 
   private FloatRows residuals = new FloatRows(0, 0);
-  private FloatProducts floats;
+  private FloatResiduals floats;
   private int width;
   private int lanes;
   private int firstSlot;
@@ -39,7 +39,7 @@ final class ResidualSums {
     this.rows = rows;
     this.tileSlots = tileSlots;
     packedRows = new Packed(layout.slopes());
-    floats = new FloatProducts(layout.slopes(), rows, residuals);
+    floats = new FloatResiduals(layout.slopes(), rows, residuals);
   }
 
   private static int levelLength(Layout layout, int width) {
@@ -66,7 +66,7 @@ final class ResidualSums {
     sums = Layout.cleared(sums, variantAt(variants));
     if (residuals.stride != width) {
       residuals = new FloatRows(width, tileSlots);
-      floats = new FloatProducts(layout.slopes(), rows, residuals);
+      floats = new FloatResiduals(layout.slopes(), rows, residuals);
     }
   }
 
@@ -87,7 +87,7 @@ final class ResidualSums {
     if (run > 0) {
       for (int start = from; start < to; start += run) {
         floats.sum(firstSlot, slots, start, Math.min(to, start + run), lanes);
-        floats.addTo(sums, squaresAt, at, at + width);
+        floats.addTo(sums, squaresAt, at);
       }
     } else if (width == 1) {
       addLone(slots, from, to, squaresAt, at);

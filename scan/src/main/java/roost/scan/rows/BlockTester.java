@@ -110,17 +110,13 @@ final class BlockTester {
       }
       System.arraycopy(covered, 0, samples, 0, design.layout().sampleSums());
       sums.subtractUncalled(i, lane, samples, floats);
-      sums.pickCarriers(i, lane, carriers, floats);
+      sums.pickCarriers(i, lane, carriers);
       Subject subject = new Subject(trait, variant.calls(), panel, lane, samples, carriers);
-      int place = i;
-      test(entry, subject, () -> sumInDoubles(subject, place, covered));
+      test(entry, subject, () -> sumInDoubles(subject, covered));
     }
   }
 
-  private void sumInDoubles(Subject subject, int place, double[] covered) {
-    if (floats.hasCarriers()) {
-      sums.pickCarriersInDoubles(place, subject.lane(), carriers);
-    }
+  private void sumInDoubles(Subject subject, double[] covered) {
     summer.sumSamples(subject.panel(), subject.lane(), subject.calls().missing(), samples);
     for (int sum = 0; sum < design.layout().sampleSums(); sum++) {
       samples[sum] = covered[sum] - samples[sum];

@@ -4,16 +4,15 @@ import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Σv², Σv and Σvx of a run of samples, in floats, where each lane of a tile has its v: a phenotype's
- * residual, or a variant's units. Vectors go across the lanes, or across a lone one's covariates,
- * to the same bits. Each sum is added to zero before it is stored, and not in a method of its own,
- * since the compiler would otherwise box it. Not thread-safe.
+ * Σr², Σr and Σrx of a run of samples, in floats. Vectors go across a wide panel, or across a lone
+ * phenotype's covariates, to the same bits. Each sum is added to zero before it is stored, and not in
+ * a method of its own, since the compiler would otherwise box it. Not thread-safe.
  */
-final class FloatProducts {
+final class FloatResiduals {
   private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
   private static final int LANES = FLOATS.length();
 
-  /** The sums of many lanes have rows of this length: one of Σv², one of Σv, and then the slopes. */
+  /** A wide panel's sums have rows of this length: one of Σr², one of Σr, and then the slopes. */
   private static final int ROW = Panel.MAX_WIDTH;
 
   private static final int SLOPES = 2;
@@ -23,25 +22,25 @@ final class FloatProducts {
 
   private final int slopes;
   private final FloatRows rows;
-  private final FloatRows byLane;
+  private final FloatRows residuals;
   private final float[] sums;
   private int firstSlot;
 
-  FloatProducts(int slopes, FloatRows rows, FloatRows byLane) {
+  FloatResiduals(int slopes, FloatRows rows, FloatRows residuals) {
     this.slopes = slopes;
     this.rows = rows;
-    this.byLane = byLane;
+    this.residuals = residuals;
     sums = new float[(SLOPES + Products.roundUp(slopes, FEW)) * ROW];
   }
 
   /** Sums some slots of the tiles, which start with this one. */
-  void sum(int firstSlot, int[] slots, int from, int to, int lanes) {
+  void sum(int firstSlot, int[] slots, int from, int to, int phenotypes) {
     this.firstSlot = firstSlot;
-    if (byLane.stride == 1) {
+    if (residuals.stride == 1) {
       sumLone(slots, from, to);
       return;
     }
-    for (int lane = 0; lane < lanes; lane += 2 * LANES) {
+    for (int lane = 0; lane < phenotypes; lane += 2 * LANES) {
       sumPlain(slots, from, to, lane);
       int slope = 0;
       for (; Packed.HAS_MANY_REGISTERS && slope + FEW < slopes; slope += 2 * FEW) {
@@ -53,23 +52,22 @@ final class FloatProducts {
     }
   }
 
-  /** Adds them to doubles at these places. Each sum has a row as wide as the tile. */
-  void addTo(double[] totals, int squaresAt, int totalAt, int slopesAt) {
-    if (byLane.stride == 1) {
+  /** Adds them to doubles, which have Σr² and Σr at these places and the slopes after Σr. */
+  void addTo(double[] totals, int squaresAt, int at) {
+    int width = residuals.stride;
+    if (width == 1) {
       totals[squaresAt] += sums[0];
-      totals[totalAt] += sums[1];
-      for (int j = 0; j < slopes; j++) {
-        totals[slopesAt + j] += sums[SLOPES + j];
+      for (int j = 0; j <= slopes; j++) {
+        totals[at + j] += sums[1 + j];
       }
       return;
     }
     addRows(0, 1, totals, squaresAt);
-    addRows(1, 1, totals, totalAt);
-    addRows(SLOPES, slopes, totals, slopesAt);
+    addRows(1, 1 + slopes, totals, at);
   }
 
   private void addRows(int first, int count, double[] totals, int at) {
-    int width = byLane.stride;
+    int width = residuals.stride;
     for (int row = 0; row < count; row++) {
       int from = (first + row) * ROW;
       int to = at + row * width;
@@ -88,9 +86,9 @@ final class FloatProducts {
     float squares = 0;
     float total = 0;
     for (int i = from; i < to; i++) {
-      float value = byLane.values[slots[i] - firstSlot];
-      squares = Math.fma(value, value, squares);
-      total += value;
+      float residual = residuals.values[slots[i] - firstSlot];
+      squares = Math.fma(residual, residual, squares);
+      total += residual;
     }
     sums[0] = squares;
     sums[1] = total;
@@ -106,7 +104,7 @@ final class FloatProducts {
     for (int i = from; i < to; i++) {
       int place = slots[i] - firstSlot;
       int row = place * rows.stride + slope;
-      FloatVector factor = FloatVector.broadcast(FLOATS, byLane.values[place]);
+      FloatVector factor = FloatVector.broadcast(FLOATS, residuals.values[place]);
       low = FloatVector.fromArray(FLOATS, rows.values, row).fma(factor, low);
       high = FloatVector.fromArray(FLOATS, rows.values, row + LANES).fma(factor, high);
     }
@@ -117,9 +115,9 @@ final class FloatProducts {
   /** In so short a loop, the processor also fetches many samples' rows at once. */
   private void sumPlain(int[] slots, int from, int to, int lane) {
     float[] x = rows.values;
-    float[] v = byLane.values;
+    float[] r = residuals.values;
     int stride = rows.stride;
-    int width = byLane.stride;
+    int width = residuals.stride;
     int base = firstSlot;
     FloatVector zero = FloatVector.zero(FLOATS);
     FloatVector lowSquares = zero;
@@ -129,8 +127,8 @@ final class FloatProducts {
     int read = 0;
     for (int i = from; i < to; i++) {
       int place = slots[i] - base;
-      FloatVector low = FloatVector.fromArray(FLOATS, v, place * width + lane);
-      FloatVector high = FloatVector.fromArray(FLOATS, v, place * width + lane + LANES);
+      FloatVector low = FloatVector.fromArray(FLOATS, r, place * width + lane);
+      FloatVector high = FloatVector.fromArray(FLOATS, r, place * width + lane + LANES);
       lowSquares = low.fma(low, lowSquares);
       highSquares = high.fma(high, highSquares);
       lowTotal = low.add(lowTotal);
@@ -144,12 +142,12 @@ final class FloatProducts {
     zero.add(highTotal).intoArray(sums, ROW + lane + LANES);
   }
 
-  /** For five slopes and two vectors of lanes. */
+  /** For five slopes and two vectors of phenotypes. */
   private void sumFive(int[] slots, int from, int to, int slope, int lane) {
     float[] x = rows.values;
-    float[] v = byLane.values;
+    float[] r = residuals.values;
     int stride = rows.stride;
-    int width = byLane.stride;
+    int width = residuals.stride;
     int base = firstSlot;
     FloatVector zero = FloatVector.zero(FLOATS);
     FloatVector low0 = zero;
@@ -164,8 +162,8 @@ final class FloatProducts {
     FloatVector high4 = zero;
     for (int i = from; i < to; i++) {
       int place = slots[i] - base;
-      FloatVector low = FloatVector.fromArray(FLOATS, v, place * width + lane);
-      FloatVector high = FloatVector.fromArray(FLOATS, v, place * width + lane + LANES);
+      FloatVector low = FloatVector.fromArray(FLOATS, r, place * width + lane);
+      FloatVector high = FloatVector.fromArray(FLOATS, r, place * width + lane + LANES);
       int row = place * stride + slope;
       FloatVector factor = FloatVector.broadcast(FLOATS, x[row]);
       low0 = low.fma(factor, low0);
@@ -199,9 +197,9 @@ final class FloatProducts {
   /** As {@link #sumFive}, to the same bits, with fewer loads for each product. */
   private void sumTen(int[] slots, int from, int to, int slope, int lane) {
     float[] x = rows.values;
-    float[] v = byLane.values;
+    float[] r = residuals.values;
     int stride = rows.stride;
-    int width = byLane.stride;
+    int width = residuals.stride;
     int base = firstSlot;
     FloatVector zero = FloatVector.zero(FLOATS);
     FloatVector low0 = zero;
@@ -226,8 +224,8 @@ final class FloatProducts {
     FloatVector high9 = zero;
     for (int i = from; i < to; i++) {
       int place = slots[i] - base;
-      FloatVector low = FloatVector.fromArray(FLOATS, v, place * width + lane);
-      FloatVector high = FloatVector.fromArray(FLOATS, v, place * width + lane + LANES);
+      FloatVector low = FloatVector.fromArray(FLOATS, r, place * width + lane);
+      FloatVector high = FloatVector.fromArray(FLOATS, r, place * width + lane + LANES);
       int row = place * stride + slope;
       FloatVector factor = FloatVector.broadcast(FLOATS, x[row]);
       low0 = low.fma(factor, low0);
