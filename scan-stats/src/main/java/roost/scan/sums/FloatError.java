@@ -146,7 +146,10 @@ public final class FloatError {
 
   /** In v·Σrx. */
   public double ofResiduals(Reach v, double share) {
-    return (1 + 4 * share) * UNIT * Math.sqrt(outcome) * ((2 + run) * v.slopes() + (1 + run) * v.levels());
+    return (1 + 4 * share)
+        * UNIT
+        * Math.sqrt(outcome)
+        * ((2 + run) * v.slopes() + (1 + run) * v.levels());
   }
 
   /** In Σr². */

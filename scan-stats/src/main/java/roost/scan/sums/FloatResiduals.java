@@ -5,8 +5,8 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Σr², Σr and Σrx of a run of samples, in floats. Vectors go across a wide panel, or across a lone
- * phenotype's covariates, to the same bits. Each sum is added to zero before it is stored, and not in
- * a method of its own, since the compiler would otherwise box it. Not thread-safe.
+ * phenotype's covariates, to the same bits. Each sum is added to zero before it is stored, and not
+ * in a method of its own, since the compiler would otherwise box it. Not thread-safe.
  */
 final class FloatResiduals {
   private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
@@ -133,7 +133,9 @@ final class FloatResiduals {
       highSquares = high.fma(high, highSquares);
       lowTotal = low.add(lowTotal);
       highTotal = high.add(highTotal);
-      read ^= Float.floatToRawIntBits(x[place * stride]) ^ Float.floatToRawIntBits(x[place * stride + slopes]);
+      read ^=
+          Float.floatToRawIntBits(x[place * stride])
+              ^ Float.floatToRawIntBits(x[place * stride + slopes]);
     }
     Fetch.keep(read);
     zero.add(lowSquares).intoArray(sums, lane);

@@ -11,6 +11,9 @@ final class MinoritySums {
   /** What so many slots need is fetched together, and stays in the first cache. */
   private static final int FETCHED = 64;
 
+  /** Its tiles are so many times smaller, since the variants' sums pass through the same cache. */
+  private static final int SMALLER = 3;
+
   /** Over the minority's uncalled samples, and over its carriers. */
   final FloatMoments moments;
 
@@ -41,7 +44,7 @@ final class MinoritySums {
     moments = new FloatMoments(design.layout());
     carriers = new CarrierSums(design);
     this.rows = rows;
-    slots = new int[FloatRows.tileSlots(design)];
+    slots = new int[Math.ceilDiv(FloatRows.tileSlots(design), SMALLER)];
   }
 
   /** The lists have taken another block. */
