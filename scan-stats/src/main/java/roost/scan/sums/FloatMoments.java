@@ -11,6 +11,7 @@ import jdk.incubator.vector.VectorSpecies;
 final class FloatMoments {
   private static final int CHUNK = 128;
   private static final int ROWS_AT_ONCE = 8;
+  private static final int FEW_ROWS = 5;
   private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
   private static final int LANES = FLOATS.length();
 
@@ -76,7 +77,11 @@ final class FloatMoments {
       longest[variant] = Math.max(longest[variant], end - start);
       // In this order, what a patch writes past the end of a row is written over by a later one.
       for (int a = 0; a <= slopes; a += ROWS_AT_ONCE) {
-        for (int b = (a + ROWS_AT_ONCE - 1) / LANES * LANES; b >= 0; b -= LANES) {
+        int b = (a + ROWS_AT_ONCE - 1) / LANES * LANES;
+        for (; slopes - a < FEW_ROWS && b >= LANES; b -= 2 * LANES) {
+          setWidePatch(rows, base, numbers, start, end, a, b - LANES);
+        }
+        for (; b >= 0; b -= LANES) {
           setPatch(rows, base, numbers, start, end, a, b);
         }
       }
@@ -117,6 +122,55 @@ final class FloatMoments {
     setRow(rowAt(a + 5) + b, s5);
     setRow(rowAt(a + 6) + b, s6);
     setRow(rowAt(a + 7) + b, s7);
+  }
+
+  /** For the last few rows, and two strips. */
+  private void setWidePatch(
+      FloatRows rows, int base, int[] numbers, int from, int to, int a, int b) {
+    float[] x = rows.values;
+    int stride = rows.stride;
+    FloatVector zero = FloatVector.zero(FLOATS);
+    FloatVector low0 = zero;
+    FloatVector high0 = zero;
+    FloatVector low1 = zero;
+    FloatVector high1 = zero;
+    FloatVector low2 = zero;
+    FloatVector high2 = zero;
+    FloatVector low3 = zero;
+    FloatVector high3 = zero;
+    FloatVector low4 = zero;
+    FloatVector high4 = zero;
+    for (int i = from; i < to; i++) {
+      int row = (numbers[i] - base) * stride;
+      FloatVector low = FloatVector.fromArray(FLOATS, x, row + b);
+      FloatVector high = FloatVector.fromArray(FLOATS, x, row + b + LANES);
+      int factors = row + a;
+      FloatVector factor = FloatVector.broadcast(FLOATS, x[factors]);
+      low0 = low.fma(factor, low0);
+      high0 = high.fma(factor, high0);
+      factor = FloatVector.broadcast(FLOATS, x[factors + 4]);
+      low4 = low.fma(factor, low4);
+      high4 = high.fma(factor, high4);
+      factor = FloatVector.broadcast(FLOATS, x[factors + 1]);
+      low1 = low.fma(factor, low1);
+      high1 = high.fma(factor, high1);
+      factor = FloatVector.broadcast(FLOATS, x[factors + 2]);
+      low2 = low.fma(factor, low2);
+      high2 = high.fma(factor, high2);
+      factor = FloatVector.broadcast(FLOATS, x[factors + 3]);
+      low3 = low.fma(factor, low3);
+      high3 = high.fma(factor, high3);
+    }
+    zero.add(low0).intoArray(chunk, rowAt(a) + b);
+    zero.add(high0).intoArray(chunk, rowAt(a) + b + LANES);
+    zero.add(low1).intoArray(chunk, rowAt(a + 1) + b);
+    zero.add(high1).intoArray(chunk, rowAt(a + 1) + b + LANES);
+    zero.add(low2).intoArray(chunk, rowAt(a + 2) + b);
+    zero.add(high2).intoArray(chunk, rowAt(a + 2) + b + LANES);
+    zero.add(low3).intoArray(chunk, rowAt(a + 3) + b);
+    zero.add(high3).intoArray(chunk, rowAt(a + 3) + b + LANES);
+    zero.add(low4).intoArray(chunk, rowAt(a + 4) + b);
+    zero.add(high4).intoArray(chunk, rowAt(a + 4) + b + LANES);
   }
 
   /** Stored directly, a loop's sum may be of a class that the compiler can't see, and be boxed. */

@@ -30,7 +30,7 @@ final class FloatResiduals {
     this.slopes = slopes;
     this.rows = rows;
     this.residuals = residuals;
-    sums = new float[(SLOPES + Products.roundUp(slopes, FEW)) * ROW];
+    sums = new float[(SLOPES + Products.roundUp(slopes, FEW)) * ROW + Products.SLACK];
   }
 
   /** Sums some slots of the tiles, which start with this one. */
