@@ -2,9 +2,10 @@ package roost.scan.tails;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,16 +41,87 @@ final class Cells {
     Side other() {
       return new Side(feature, from, to, !inside);
     }
+
+    /** 1 if a bin is on it, and otherwise 0. A branch would often be guessed wrong. */
+    int has(int bin) {
+      return ((bin - from) | (to - 1 - bin)) >>> 31 ^ (inside ? 1 : 0);
+    }
   }
 
-  /**
-   * @param members not listed for the one that has all who are in no other
-   * @param logChance of the carriers' gathering in it
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Cell(List<Side> path, int[] members, int[] carriers, double logChance) {
+  /** The slots that are on each side of a path. */
+  final class Cell {
+    private final List<Side> path;
+    private final @Nullable Cell parent;
+
+    /** The other part of that, unless this is the smaller one. */
+    private final @Nullable Cell smaller;
+
+    private final boolean isRest;
+    private final int[] carriers;
+    private final double logChance;
+    private int @Nullable [] members;
+
+    private Cell(int[] carriers) {
+      path = List.of();
+      parent = null;
+      smaller = null;
+      isRest = true;
+      this.carriers = carriers;
+      logChance = 0;
+    }
+
+    private Cell(Cell parent, Side side, @Nullable Cell smaller, Cut cut) {
+      path = Stream.concat(parent.path.stream(), Stream.of(side)).toList();
+      this.parent = parent;
+      isRest = parent.isRest && smaller != null;
+      this.smaller = smaller;
+      carriers = on(side, parent.carriers);
+      logChance = parent.logChance + (side.inside ? cut.logChance : 0);
+    }
+
+    List<Side> path() {
+      return path;
+    }
+
+    /** Whether it has all who are in no other. */
     boolean isRest() {
-      return members.length == 0;
+      return isRest;
+    }
+
+    int[] carriers() {
+      return carriers;
+    }
+
+    /** Of the carriers' gathering in it. */
+    double logChance() {
+      return logChance;
+    }
+
+    /** They are listed on first use, and never for the rest. */
+    int[] members() {
+      if (members == null) {
+        members = membersOn(path);
+      }
+      return members;
+    }
+
+    /**
+     * Counts something of the members of any but the rest. The larger part of a cell is counted as
+     * that less the smaller one.
+     */
+    int[] count(Function<Cell, int[]> directly) {
+      return parent == null || smaller == null
+          ? directly.apply(this)
+          : difference(parent.count(directly), smaller.count(directly));
+    }
+
+    /** Those of some slots that it has. */
+    int[] among(int[] slots) {
+      int[] some = slots;
+      for (Side side : path) {
+        some = on(side, some);
+      }
+      return some;
     }
   }
 
@@ -89,7 +161,7 @@ final class Cells {
     Cells cells =
         new Cells(features, grades, phenotype.samples >= NEARLY_ALL * features.slots, chance);
     cells.split(
-        new Cell(List.of(), new int[0], carriers, 0),
+        cells.new Cell(carriers),
         cells.ofEveryone ? features.ofEveryone : phenotype.ownCounts(grades));
     cells.found.sort(Comparator.comparing(cell -> !cell.isRest()));
     return cells.found;
@@ -106,14 +178,16 @@ final class Cells {
     int[] before = sizes[side.feature];
     boolean fewerInside = 2 * (before[side.to] - before[side.from]) <= before[before.length - 1];
     Side fewer = fewerInside ? side : side.other();
-    int[] members = membersOn(fewer, cell);
-    Cell smaller = partOf(cell, fewer, members, cut);
-    Cell larger = partOf(cell, fewer.other(), on(fewer.other(), cell.members), cut);
+    Cell smaller = new Cell(cell, fewer, null, cut);
+    Cell larger = new Cell(cell, fewer.other(), smaller, cut);
     if (smaller.path.size() == DEEPEST) {
       found.addAll(List.of(smaller, larger));
       return;
     }
-    int[][] own = ofEveryone ? features.count(smaller.path, members) : features.count(members);
+    int[][] own =
+        ofEveryone
+            ? features.count(smaller.path, smaller::members)
+            : features.count(smaller.members());
     int[][] left = new int[own.length][];
     Arrays.setAll(left, feature -> difference(sizes[feature], own[feature]));
     split(fewerInside ? smaller : larger, fewerInside ? own : left);
@@ -126,27 +200,27 @@ final class Cells {
     return left;
   }
 
-  private Cell partOf(Cell cell, Side side, int[] members, Cut cut) {
-    return new Cell(
-        Stream.concat(cell.path.stream(), Stream.of(side)).toList(),
-        members,
-        on(side, cell.carriers),
-        cell.logChance + (side.inside ? cut.logChance : 0));
+  /** It starts from the side that has fewest. */
+  private int[] membersOn(List<Side> path) {
+    Side narrowest = Collections.min(path, Comparator.comparingInt(this::sizeOf));
+    Feature.Index index = features.all.get(narrowest.feature).index();
+    int[] all = index.slots();
+    int first = index.starts()[narrowest.from];
+    int end = index.starts()[narrowest.to];
+    int[] members =
+        narrowest.inside ? Arrays.copyOfRange(all, first, end) : without(all, first, end);
+    for (Side side : path) {
+      members = side.equals(narrowest) ? members : on(side, members);
+    }
+    return ofEveryone
+        ? members
+        : Arrays.stream(members).filter(slot -> grades.of(slot) != Grades.NONE).toArray();
   }
 
-  private int[] membersOn(Side side, Cell cell) {
-    if (!cell.isRest()) {
-      return on(side, cell.members);
-    }
-    Feature.Index index = features.all.get(side.feature).index();
-    int[] all = index.slots();
-    int first = index.starts()[side.from];
-    int end = index.starts()[side.to];
-    int[] members = side.inside ? Arrays.copyOfRange(all, first, end) : without(all, first, end);
-    for (Side earlier : cell.path) {
-      members = on(earlier, members);
-    }
-    return ofEveryone ? members : chosen(members, slot -> grades.of(slot) != Grades.NONE);
+  private int sizeOf(Side side) {
+    int[] before = features.ofEveryone[side.feature];
+    int inside = before[side.to] - before[side.from];
+    return side.inside ? inside : features.slots - inside;
   }
 
   private static int[] without(int[] all, int from, int to) {
@@ -157,16 +231,11 @@ final class Cells {
 
   private int[] on(Side side, int[] slots) {
     char[] bins = features.all.get(side.feature).bins;
-    return chosen(
-        slots, slot -> (char) (bins[slot] - side.from) < side.to - side.from == side.inside);
-  }
-
-  private static int[] chosen(int[] slots, IntPredicate test) {
     int[] some = new int[slots.length];
     int size = 0;
     for (int slot : slots) {
       some[size] = slot;
-      size += test.test(slot) ? 1 : 0;
+      size += side.has(bins[slot]);
     }
     return Arrays.copyOf(some, size);
   }
@@ -190,21 +259,23 @@ final class Cells {
       double tries = StrictMath.log((double) own.binCount * features.all.size());
       int all = carriers[own.binCount];
       double samples = sizes[own.binCount];
-      own.forGroups(
-          (from, to) -> {
-            int count = carriers[to] - carriers[from];
-            int size = sizes[to] - sizes[from];
-            double excess = count * samples - (double) all * size;
-            // A group whose χ² is under this can't have so small a chance.
-            if (excess * Math.abs(excess) > (tries - least) * all * size * (samples - size)
-                && Math.min(size, samples - size) >= Feature.LEAST_SAMPLES) {
-              double logChance = tries + logTail(count, all, size / samples);
-              if (logChance < least) {
-                least = logChance;
-                best = new Cut(new Side(feature, from, to, true), logChance);
-              }
-            }
-          });
+      int[] groups = own.groups;
+      for (int i = 0; i < groups.length; i += 2) {
+        int from = groups[i];
+        int to = groups[i + 1];
+        int count = carriers[to] - carriers[from];
+        int size = sizes[to] - sizes[from];
+        double excess = count * samples - (double) all * size;
+        // A group whose χ² is under this can't have so small a chance.
+        if (excess * Math.abs(excess) > (tries - least) * all * size * (samples - size)
+            && Math.min(size, samples - size) >= Feature.LEAST_SAMPLES) {
+          double logChance = tries + logTail(count, all, size / samples);
+          if (logChance < least) {
+            least = logChance;
+            best = new Cut(new Side(feature, from, to, true), logChance);
+          }
+        }
+      }
     }
   }
 

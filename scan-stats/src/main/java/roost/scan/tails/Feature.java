@@ -2,6 +2,7 @@ package roost.scan.tails;
 
 import java.util.Arrays;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One covariate in bins: its levels, or ranges of a measurement. Thread-safe. */
@@ -15,12 +16,6 @@ final class Feature {
   /** So many of {@link Bins} make one of {@link #standardised}. */
   private static final int MERGED = 4;
 
-  /** Takes the bins from one up to another. */
-  @FunctionalInterface
-  interface Groups {
-    void take(int from, int to);
-  }
-
   /** By slot. */
   final char[] bins;
 
@@ -28,6 +23,12 @@ final class Feature {
 
   /** Whether neighbouring bins are alike, which a category's levels are not. */
   final boolean ordered;
+
+  /**
+   * The groups that it marks, each as its first bin and its end: each bin, and of a measurement
+   * both tails at every edge.
+   */
+  final int[] groups;
 
   /** The slots in the order of their bins, and where each bin starts there. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -39,6 +40,14 @@ final class Feature {
     this.bins = bins;
     this.binCount = binCount;
     this.ordered = ordered;
+    IntStream.Builder bounds = IntStream.builder();
+    for (int bin = 0; bin < binCount; bin++) {
+      bounds.add(bin).add(bin + 1);
+    }
+    for (int edge = 2; ordered && edge < binCount; edge++) {
+      bounds.add(0).add(edge).add(binCount - edge).add(binCount);
+    }
+    groups = bounds.build().toArray();
   }
 
   /** Takes every slot's value. Towards both ends, bins hold ever fewer samples. */
@@ -93,17 +102,6 @@ final class Feature {
       bins[slots[i]] = (char) (Bins.of((values[i] - mean) / deviation) / MERGED);
     }
     return new Feature(bins, Bins.COUNT / MERGED, true);
-  }
-
-  /** The groups that it marks: each bin, and of a measurement both tails at every edge. */
-  void forGroups(Groups groups) {
-    for (int bin = 0; bin < binCount; bin++) {
-      groups.take(bin, bin + 1);
-    }
-    for (int edge = 2; ordered && edge < binCount; edge++) {
-      groups.take(0, edge);
-      groups.take(binCount - edge, binCount);
-    }
   }
 
   /** How many of some slots lie before each bin, and at last how many there are. */

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import roost.scan.stats.RawCovariates;
@@ -125,10 +126,10 @@ public final class Features {
   }
 
   /** The same for all slots of a cell. Variants of one ancestry meet the same cells. */
-  int[][] count(List<Cells.Side> cell, int[] members) {
+  int[][] count(List<Cells.Side> cell, Supplier<int[]> members) {
     int[][] counts = kept.get(cell);
     if (counts == null) {
-      counts = count(members);
+      counts = count(members.get());
       int each = 64 + all.stream().mapToInt(feature -> feature.binCount + 8).sum();
       if (kept.size() >= KEPT_BYTES / Integer.BYTES / each) {
         kept.clear();

@@ -42,7 +42,7 @@ final class GatheredTest {
   private final CarrierPowers powers = new CarrierPowers();
   private final Weights weights = new Weights();
 
-  /** Each slot's cell while a row is tested, and otherwise 0. */
+  private final BinGrades byBin = new BinGrades();
   private byte[] cellOfSlot = {};
 
   private Grades.@Nullable BySlot fetched;
@@ -50,6 +50,7 @@ final class GatheredTest {
   /** Comes before another phenotype's rows. */
   void forget() {
     fetched = null;
+    byBin.clear();
   }
 
   /**
@@ -155,9 +156,12 @@ final class GatheredTest {
       return counts;
     }
 
-    private int[] countOf(int[] slots) {
+    private int[] countOf(Cell cell) {
+      if (cell.path().size() == 1 && called == null && bySlot.equals(fetched)) {
+        return byBin.countOf(cell.path().getFirst(), grades.features(), bySlot);
+      }
       int[] counts = new int[Grades.COUNT];
-      for (int slot : slots) {
+      for (int slot : cell.members()) {
         counts[bySlot.of(slot)] += called == null || called.get(slot) ? 1 : 0;
       }
       counts[Grades.NONE] = 0;
@@ -211,26 +215,23 @@ final class GatheredTest {
         return student;
       }
       carriers.listAll(row);
-      mark(cells);
-      try {
-        double score = centre(sizes, means);
-        double misplaced = weights.squares() / row.sums().squares() - 1;
-        if (!TailTest.mayBeCounted(-student, misplaced)) {
-          return DrawnScore.logTails(
-              row.sums(), row.samples(), slot -> cellOfSlot[slot], sizes.length, student);
-        }
-        double variance = weights.size() == 0 ? 0 : weights.meanOf(variances);
-        double deviate = variance > 0 ? score / Math.sqrt(variance * weights.squares()) : 0;
-        return Math.abs(deviate) < 1
-            ? Spread.logChance(deviate)
-            : DrawnScore.logTails(
-                weights,
-                Pools.centred(grades.values, counts, means, Math.sqrt(variance)),
-                score,
-                student);
-      } finally {
-        cells.forEach(cell -> mark(cell, 0));
+      double score = centre(cells, sizes, means);
+      double misplaced = weights.squares() / row.sums().squares() - 1;
+      if (!TailTest.mayBeCounted(-student, misplaced)) {
+        LinearRow.Samples samples = row.samples();
+        byte[] cellOf = cellsOf(samples.slots(), cells);
+        return DrawnScore.logTails(
+            row.sums(), samples, slot -> cellOf[slot], sizes.length, student);
       }
+      double variance = weights.size() == 0 ? 0 : weights.meanOf(variances);
+      double deviate = variance > 0 ? score / Math.sqrt(variance * weights.squares()) : 0;
+      return Math.abs(deviate) < 1
+          ? Spread.logChance(deviate)
+          : DrawnScore.logTails(
+              weights,
+              Pools.centred(grades.values, counts, means, Math.sqrt(variance)),
+              score,
+              student);
     }
 
     /** The first cell has all who are in no other. */
@@ -238,7 +239,7 @@ final class GatheredTest {
       int[][] counts = new int[cells.size()][];
       counts[0] = totals.clone();
       for (int i = 1; i < counts.length; i++) {
-        counts[i] = countOf(cells.get(i).members());
+        counts[i] = cells.get(i).count(this::countOf);
         for (int grade = 0; grade < Grades.COUNT; grade++) {
           counts[0][grade] -= counts[i][grade];
         }
@@ -259,27 +260,31 @@ final class GatheredTest {
           && logChance + cell.logChance() < (ofLevels ? WIDE_AND_IN_LEVELS : WIDE_AND_GATHERED);
     }
 
-    private void mark(List<Cell> cells) {
+    /** By slot, but only for these. It is valid until the next. */
+    private byte[] cellsOf(int[] slots, List<Cell> cells) {
       if (cellOfSlot.length < grades.features().slots) {
         cellOfSlot = new byte[grades.features().slots];
       }
+      mark(slots, 0);
       for (int i = 1; i < cells.size(); i++) {
-        mark(cells.get(i), i);
+        mark(cells.get(i).among(slots), i);
       }
+      return cellOfSlot;
     }
 
-    private void mark(Cell cell, int number) {
-      for (int slot : cell.members()) {
-        cellOfSlot[slot] = (byte) number;
+    private void mark(int[] slots, int cell) {
+      for (int slot : slots) {
+        cellOfSlot[slot] = (byte) cell;
       }
     }
 
     /** Sets the weights, and returns the score. */
-    private double centre(int[] sizes, double[] means) {
+    private double centre(List<Cell> cells, int[] sizes, double[] means) {
       double[] copies = new double[sizes.length];
       int[] others = sizes.clone();
+      byte[] cellOf = cellsOf(Arrays.copyOf(carriers.slots, carriers.size), cells);
       for (int i = 0; i < carriers.size; i++) {
-        int cell = cellOfSlot[carriers.slots[i]];
+        int cell = cellOf[carriers.slots[i]];
         copies[cell] += carriers.copies[i] / (double) sizes[cell];
         others[cell]--;
       }
@@ -289,7 +294,7 @@ final class GatheredTest {
       }
       double score = 0;
       for (int i = 0; i < carriers.size; i++) {
-        int cell = cellOfSlot[carriers.slots[i]];
+        int cell = cellOf[carriers.slots[i]];
         double weight = carriers.copies[i] - copies[cell];
         weights.add(cell, weight, 1, weight * weight);
         score += carriers.copies[i] * (residualOf(i) - means[cell]);

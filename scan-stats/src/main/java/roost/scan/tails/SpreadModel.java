@@ -131,7 +131,9 @@ final class SpreadModel {
       for (int at = 2; at < sums.length; at++) {
         sums[at] += sums[at - 2];
       }
-      feature.forGroups(this::judge);
+      for (int i = 0; i < feature.groups.length; i += 2) {
+        judge(feature.groups[i], feature.groups[i + 1]);
+      }
       double ofOne = Spread.logChance(farthest) + StrictMath.log(Math.max(1, groups));
       logChance = Math.min(ofOne, Spread.logChance(deviateOfAll()));
     }
