@@ -1,6 +1,9 @@
 package roost.scan.casecontrol;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import roost.scan.support.DoubleStore;
 
 /**
@@ -10,8 +13,16 @@ import roost.scan.support.DoubleStore;
 final class CoarseSpreads {
   private static final int CODES = 256;
 
+  /** The code of the largest. Another one plus the {@link #base} is the high bits of its spread. */
+  static final int LAST = CODES - 1;
+
   /** Leaves the exponent of a float, and four more bits. */
-  private static final int SHIFT = 19;
+  static final int SHIFT = 19;
+
+  final int base;
+
+  /** The bits of the largest spread. */
+  final int top;
 
   private final float[] byCode = new float[CODES];
   private final DoubleStore.StoredBytes codes;
@@ -26,7 +37,8 @@ final class CoarseSpreads {
       least = Math.min(least, (bits - 1) & Integer.MAX_VALUE);
       most = Math.max(most, bits);
     }
-    int base = least >> SHIFT;
+    base = least >> SHIFT;
+    top = most;
     for (int code = 1; code < CODES; code++) {
       byCode[code] = Float.intBitsToFloat((int) Math.min(most, (long) (base + code) << SHIFT));
     }
@@ -46,6 +58,19 @@ final class CoarseSpreads {
     byte[] some = codes.read(from, count);
     for (int i = 0; i < count; i++) {
       into[at + i] = byCode[some[i] & (CODES - 1)];
+    }
+  }
+
+  /** Copies a range of codes, four to a word and the first lowest, to places a stride apart. */
+  void readWords(int from, int count, int[] into, int at, int stride) {
+    byte[] some = codes.read(from, count);
+    int words = Math.ceilDiv(count, Integer.BYTES);
+    ByteBuffer whole =
+        ByteBuffer.wrap(
+                count % Integer.BYTES == 0 ? some : Arrays.copyOf(some, count + Integer.BYTES))
+            .order(ByteOrder.LITTLE_ENDIAN);
+    for (int i = 0; i < words; i++) {
+      into[at + i * stride] = whole.getInt(i * Integer.BYTES);
     }
   }
 }

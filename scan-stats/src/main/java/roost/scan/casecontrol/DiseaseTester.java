@@ -1,8 +1,11 @@
 package roost.scan.casecontrol;
 
+import static roost.scan.casecontrol.Floats.STRIP;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -45,10 +48,13 @@ public final class DiseaseTester {
   private final List<DoubleStore.Buffer> buffers;
   private final PanelSums panelSums;
   private final List<SpanSums> spanSums;
-  private final ListTotals ofSpans;
+
+  /** By variant and lane of a strip. Each disease's lists are fetched once for all of them. */
+  private final ListTotals[][] totals;
+
   private final Baseline baseline;
   private final DenseScores denseScores;
-  private final DenseScores.Sums denseSums;
+  private final List<DenseScores.Sums> denseSums;
   private final RowTester tester;
 
   /**
@@ -60,17 +66,26 @@ public final class DiseaseTester {
     models = diseases.models;
     this.progress = progress;
     long each = models.stream().mapToLong(model -> model.stored().bytes()).max().orElse(0) + 1;
+    each += PanelOdds.bytesEach(samples);
     width = Math.clamp(Math.min(models.size(), panelBytes * 3 / 4 / each), 1, PanelTile.WIDTH);
     drawBytes = panelBytes / width - each;
     buffers = Stream.generate(DoubleStore.Buffer::new).limit(3L * width).toList();
-    panelSums = new PanelSums(samples, width);
+    PanelOdds odds = new PanelOdds(samples, width);
+    panelSums = new PanelSums(samples, odds, width);
     spanSums =
         Stream.generate(() -> new SpanSums(ListTotals.length(samples))).limit(width).toList();
-    ofSpans = new ListTotals(samples);
+    int lanes = Math.min(STRIP, width);
+    tester = new RowTester(samples, odds, width, panelBytes, maxLog10P, progress);
+    totals = new ListTotals[tester.group.size][lanes];
+    for (ListTotals[] ofVariant : totals) {
+      Arrays.setAll(ofVariant, _ -> new ListTotals(samples));
+    }
     baseline = new Baseline(samples);
     denseScores = new DenseScores(samples);
-    denseSums = new DenseScores.Sums(samples);
-    tester = new RowTester(samples, maxLog10P, progress);
+    denseSums =
+        Stream.generate(() -> new DenseScores.Sums(samples))
+            .limit((long) totals.length * lanes)
+            .toList();
   }
 
   /** The heap that each variant of a block needs for its sums. */
@@ -132,55 +147,83 @@ public final class DiseaseTester {
       for (int from = 0; from < variants.size(); from += CallBits.VARIANTS) {
         int to = Math.min(variants.size(), from + CallBits.VARIANTS);
         tester.bits.set(variants.subList(from, to));
-        for (int place = 0; place < lanes.size(); place++) {
-          progress.run();
-          for (int variant = from; variant < to; variant++) {
-            offer(variant, place, rows);
-            if (place == lanes.size() - 1) {
-              variants.get(variant).forget();
-            }
+        for (int first = 0; first < lanes.size(); first += STRIP) {
+          List<Lane> strip = lanes.subList(first, Math.min(lanes.size(), first + STRIP));
+          tester.group.start(strip, first);
+          for (int start = from; start < to; start += totals.length) {
+            test(start, Math.min(to, start + totals.length), first, strip.size(), rows);
           }
-          lanes.get(place).trim(drawBytes);
         }
       }
       tester.bits.set(List.of());
+      tester.group.forget();
     }
 
-    private Row row(int variant, int place) {
-      return new Row(lanes.get(place), variants.get(variant), 1 << (variant % CallBits.VARIANTS));
-    }
-
-    /** Valid until the next. */
-    private RowTester.Source source(int variant, int place) {
-      Genotype genotype = variants.get(variant);
-      boolean hasScores = genotype.dense && lanes.get(place).model.takesOneStep();
-      if (hasScores) {
-        denseScores.pick(block.densePlaces()[variant], densePlaces[place], denseSums);
+    /** Takes some variants, and so many lanes from the first. */
+    private void test(int from, int to, int first, int count, Rows rows) throws IOException {
+      int[] likes = new int[to - from];
+      for (int i = 1; i < likes.length; i++) {
+        likes[i] =
+            variants.get(from + i).hasSamplesOf(variants.get(from + i - 1)) ? likes[i - 1] : i;
       }
-      return new RowTester.Source(
-          totals(variant, place), panelSums.of(variant), place, hasScores ? denseSums : null);
+      BitSet lists = block.routes().changedBy(from, to);
+      for (int lane = 0; lane < count; lane++) {
+        lanes.get(first + lane).expect(lists);
+        for (int i = 0; i < likes.length; i++) {
+          if (likes[i] == i) {
+            setTotals(from + i, first + lane, totals[i][lane]);
+          }
+        }
+      }
+      RowSource[][] sources = new RowSource[to - from][count];
+      for (int i = 0; i < sources.length; i++) {
+        for (int lane = 0; lane < count; lane++) {
+          sources[i][lane] =
+              source(
+                  from + i, first + lane, totals[likes[i]][lane], denseSums.get(i * count + lane));
+        }
+      }
+      tester.group.take(sources, likes, drawBytes);
+      for (int lane = 0; lane < count; lane++) {
+        progress.run();
+        for (int variant = from; variant < to; variant++) {
+          offer(variant, tester.group.of(variant - from), lane, rows);
+          if (first + lane == lanes.size() - 1) {
+            variants.get(variant).forget();
+          }
+        }
+        lanes.get(first + lane).trim(drawBytes);
+      }
     }
 
-    private ListTotals totals(int variant, int place) {
+    private void setTotals(int variant, int place, ListTotals into) {
       Genotype genotype = variants.get(variant);
       if (genotype.calls.spans() == null) {
-        return lanes.get(place).totals(variant, genotype.absent);
+        lanes.get(place).setTotals(variant, genotype.absent, into);
+      } else {
+        into.set(spanSums.get(place).of(variant));
       }
-      ofSpans.set(spanSums.get(place).of(variant));
-      return ofSpans;
     }
 
-    private void offer(int variant, int place, Rows rows) throws IOException {
-      Row row = row(variant, place);
-      RowTester.Source source = source(variant, place);
-      tester.count(source);
-      RowSums sums = tester.sums;
+    private RowSource source(int variant, int place, ListTotals own, DenseScores.Sums room) {
+      Genotype genotype = variants.get(variant);
+      DenseScores.Sums dense = null;
+      if (genotype.dense && lanes.get(place).model.takesOneStep()) {
+        dense = room;
+        denseScores.pick(block.densePlaces()[variant], densePlaces[place], dense);
+      }
+      Row row = new Row(lanes.get(place), genotype, 1 << (variant % CallBits.VARIANTS));
+      return new RowSource(row, own, panelSums.of(variant), place, dense);
+    }
+
+    private void offer(int variant, StripSteps steps, int lane, Rows rows) throws IOException {
+      RowSums sums = steps.first(lane).sums;
       rows.take(
           variant,
-          row.model().trait(),
+          steps.source(lane).row().model().trait(),
           sums.count,
           sums.units,
-          result -> tester.test(row, source, result));
+          result -> tester.test(steps, lane, result));
     }
   }
 

@@ -1,5 +1,6 @@
 package roost.scan.casecontrol;
 
+import static java.util.Objects.requireNonNull;
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 import static roost.scan.stats.Vectors.dot;
 
@@ -19,9 +20,12 @@ final class FirstStep {
   final Score score;
   final NullShift shift;
 
+  final RowSums sums;
+
+  /** The caller sets it to H⁻¹ times what {@link #prepare} gave. */
+  final double[] solved;
+
   private final Samples samples;
-  private final RowSums sums;
-  private final SecondStep second;
   private final CopyClasses classes = new CopyClasses();
 
   /** Σwgx, in which the uncalled have their baseline. */
@@ -41,7 +45,7 @@ final class FirstStep {
   private boolean knowsProducts;
 
   /** The lengths of g's regression, with and without its mean. */
-  private double explained;
+  double explained;
 
   private double explainedBySlopes;
 
@@ -56,35 +60,57 @@ final class FirstStep {
   /** Bounds Σwg̃²d². */
   private double squaredMoves;
 
-  FirstStep(Samples samples, RowSums sums, CallBits bits) {
+  /** For the disease in one lane of the information. */
+  FirstStep(Samples samples, StripInformation information, int lane, PlainSquares plain) {
     this.samples = samples;
-    this.sums = sums;
+    sums = new RowSums(samples);
     score = new Score(samples);
-    shift = new NullShift(samples, sums);
-    second = new SecondStep(samples, sums, bits, score, shift);
+    shift = new NullShift(samples, information, lane, plain);
     products = samples.newVector();
+    solved = samples.newVector();
     scratch = samples.newVector();
   }
 
-  /** From the sums over a variant's carriers. Returns whether the score fits the accuracy. */
-  boolean test(Row row, PanelSums.OfVariant own, int lane) {
-    Leverages leverages = row.model().leverages();
-    if (leverages == null || !shift.take(row, leverages, own.uncalled, lane)) {
-      return false;
+  /** Takes a row that has been counted, and gives the products of g that it needs solved. */
+  double[] prepare(RowSource source) {
+    PanelSums.OfVariant own = source.panel();
+    int lane = source.lane();
+    boolean isBaselined = source.row().genotype().baseline != null;
+    if (isBaselined) {
+      sums.setProducts(source.totals(), own, lane, source.row());
+    } else {
+      sums.setGradient(source.totals(), own, lane, source.row());
     }
+    if (source.dense() != null) {
+      return source.dense().drawnProducts;
+    }
+    Arrays.fill(products, 0);
+    own.carriers.addProducts(1.0 / UNITS_PER_COPY, lane, products);
+    score.weightedCopies = ofLevels(products);
+    if (isBaselined) {
+      own.uncalledBaseline.addProducts(1, lane, products);
+    }
+    return products;
+  }
+
+  /** Follows {@link NullShift#take}, and returns whether the score fits the accuracy. */
+  boolean test(RowSource source, Leverages leverages) {
+    return source.dense() == null
+        ? test(source.row(), leverages, source.panel(), source.lane())
+        : test(source.row(), leverages, source.dense());
+  }
+
+  /** From the sums over a variant's carriers. */
+  private boolean test(Row row, Leverages leverages, PanelSums.OfVariant own, int lane) {
     double perUnit = 1.0 / UNITS_PER_COPY;
     double[] baseline = row.genotype().baseline;
-    Arrays.fill(products, 0);
-    own.carriers.addProducts(perUnit, lane, products);
     score.weight = shift.calledWeight;
-    score.weightedCopies = ofLevels(products);
     score.weightedSquares = own.carriers.total(SlotSums.SQUARES, lane) * perUnit * perUnit;
     double squares = score.weightedSquares;
     if (baseline != null) {
-      own.uncalledBaseline.addProducts(1, lane, products);
       squares += own.uncalledBaseline.total(SlotSums.SQUARES, lane);
     }
-    shift.solver.solve(products, false, score.regression);
+    System.arraycopy(solved, 0, score.regression, 0, solved.length);
     setRegression(baseline);
     variance = squares - explained * explained;
     score.score = sums.gradient[samples.slopes] - dot(products, shift.step);
@@ -98,7 +124,7 @@ final class FirstStep {
             + 2 * SlotSums.ROUNDING * gross * sums.grossLength(shift.step);
     knowsProducts = true;
     follows = row.genotype().isWhole();
-    return finish(row, leverages) || second.test(row, carriersLeverage(), explained);
+    return finish(row, leverages);
   }
 
   private void setRegression(double @Nullable [] baseline) {
@@ -116,17 +142,12 @@ final class FirstStep {
   }
 
   /** The same from two products a sample, and a draw that shows a′ to be small. */
-  boolean test(Row row, PanelSums.OfVariant own, int lane, DenseScores.Sums dense) {
-    Leverages leverages = row.model().leverages();
-    double[] baseline = row.genotype().baseline;
-    if (leverages == null || baseline == null || !shift.take(row, leverages, own.uncalled, lane)) {
-      return false;
-    }
+  private boolean test(Row row, Leverages leverages, DenseScores.Sums dense) {
+    double[] baseline = requireNonNull(row.genotype().baseline);
     variance = dense.squares;
     score.score = dense.score;
-    shift.solver.solve(dense.drawnProducts, false, scratch);
     unfitted =
-        Math.sqrt(Math.max(0, dot(dense.drawnProducts, scratch)))
+        Math.sqrt(Math.max(0, dot(dense.drawnProducts, solved)))
             + DenseScores.DRAW_FIGURE * Math.sqrt(shift.inflation * variance);
     System.arraycopy(baseline, 0, score.regression, 0, baseline.length);
     sums.present.multiply(baseline, products);
@@ -146,7 +167,7 @@ final class FirstStep {
     return finish(row, leverages);
   }
 
-  private double ofLevels(double[] vector) {
+  double ofLevels(double[] vector) {
     double total = 0;
     for (int i = samples.slopes + 1; i < vector.length; i++) {
       total += vector[i];
@@ -160,9 +181,14 @@ final class FirstStep {
     score.variance = variance + change;
     System.arraycopy(shift.step, 0, score.shift, 0, shift.step.length);
     score.firstVariance = variance;
-    score.carrierMoves = null;
     BooleanSupplier fits = () -> fits(leverages, change);
-    return fits.getAsBoolean() || (shift.mayPass(fits) && shift.narrow(row) && fits.getAsBoolean());
+    // For a rare variant, the second step costs less than narrowing the bounds.
+    boolean fitsAtOnce = fits.getAsBoolean();
+    if (fitsAtOnce || row.genotype().rare) {
+      return fitsAtOnce;
+    }
+    return (shift.tighten(row) && fits.getAsBoolean())
+        || (shift.mayPass(fits) && shift.narrow(row) && fits.getAsBoolean());
   }
 
   private double changeOfVariance(Row row) {
@@ -197,7 +223,7 @@ final class FirstStep {
   }
 
   /** Bounds Σwg²xᵀH⁻¹x. */
-  private double carriersLeverage() {
+  double carriersLeverage() {
     return 2 * shift.inflation * bend;
   }
 

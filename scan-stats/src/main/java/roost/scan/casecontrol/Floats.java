@@ -101,6 +101,20 @@ final class Floats {
     }
   }
 
+  /** Gives eˣ − 1. Up to a size of 1.5 it has five right digits. */
+  static void setGains(float[] values, float[] into, int length) {
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector x = fromArray(FLOATS, values, i);
+      FloatVector square = x.mul(x);
+      x.fma(1f / 362_880, 1f / 40_320)
+          .fma(square, x.fma(1f / 5040, 1f / 720))
+          .fma(square, x.fma(1f / 120, 1f / 24))
+          .fma(square, x.fma(1f / 6, 0.5f))
+          .fma(square, x)
+          .intoArray(into, i);
+    }
+  }
+
   /** Replaces each x by ln(1 + x). */
   static void log1p(float[] values, int length) {
     for (int i = 0; i < length; i += LANES) {
@@ -150,15 +164,46 @@ final class Floats {
 
   /** Adds all columns to two arrays, each with its own factors. */
   static void combineTwice(
-      float[][] columns, double[] one, float[] ofOne, double[] other, float[] ofOther, int length) {
-    int j = 0;
-    for (; j + 4 <= columns.length; j += 4) {
-      combineFour(columns, one, j, ofOne, length);
-      combineFour(columns, other, j, ofOther, length);
-    }
-    for (; j < columns.length; j++) {
-      addScaled(ofOne, (float) one[j], columns[j], length);
-      addScaled(ofOther, (float) other[j], columns[j], length);
+      float[][] columns, float[] one, float[] ofOne, float[] other, float[] ofOther, int length) {
+    for (int i = 0; i < length; i += 4 * LANES) {
+      int last = length - LANES;
+      int second = Math.min(last, i + LANES);
+      int third = Math.min(last, i + 2 * LANES);
+      int fourth = Math.min(last, i + 3 * LANES);
+      FloatVector a0 = fromArray(FLOATS, ofOne, i);
+      FloatVector a1 = fromArray(FLOATS, ofOne, second);
+      FloatVector a2 = fromArray(FLOATS, ofOne, third);
+      FloatVector a3 = fromArray(FLOATS, ofOne, fourth);
+      FloatVector b0 = fromArray(FLOATS, ofOther, i);
+      FloatVector b1 = fromArray(FLOATS, ofOther, second);
+      FloatVector b2 = fromArray(FLOATS, ofOther, third);
+      FloatVector b3 = fromArray(FLOATS, ofOther, fourth);
+      for (int j = 0; j < columns.length; j++) {
+        float[] column = columns[j];
+        FloatVector a = broadcast(FLOATS, one[j]);
+        FloatVector b = broadcast(FLOATS, other[j]);
+        FloatVector x = fromArray(FLOATS, column, i);
+        a0 = x.fma(a, a0);
+        b0 = x.fma(b, b0);
+        x = fromArray(FLOATS, column, second);
+        a1 = x.fma(a, a1);
+        b1 = x.fma(b, b1);
+        x = fromArray(FLOATS, column, third);
+        a2 = x.fma(a, a2);
+        b2 = x.fma(b, b2);
+        x = fromArray(FLOATS, column, fourth);
+        a3 = x.fma(a, a3);
+        b3 = x.fma(b, b3);
+      }
+      FloatVector zero = FloatVector.zero(FLOATS);
+      zero.add(a0).intoArray(ofOne, i);
+      zero.add(a1).intoArray(ofOne, second);
+      zero.add(a2).intoArray(ofOne, third);
+      zero.add(a3).intoArray(ofOne, fourth);
+      zero.add(b0).intoArray(ofOther, i);
+      zero.add(b1).intoArray(ofOther, second);
+      zero.add(b2).intoArray(ofOther, third);
+      zero.add(b3).intoArray(ofOther, fourth);
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import roost.scan.casecontrol.Sides.Side;
 import roost.scan.genotype.Units;
@@ -23,7 +24,7 @@ final class Genotype {
   record Carrying(People people, float[] copies) {}
 
   /** A variant is common if one slot in so many carries it. That decides only the speed. */
-  private static final int COMMON = 32;
+  static final int COMMON = 32;
 
   /** With fewer carriers than one slot in so many, the covariates explain little of g. */
   private static final int WORTH_A_BASELINE = 512;
@@ -44,6 +45,9 @@ final class Genotype {
 
   /** Whether {@link DenseScores} sums it. */
   final boolean dense;
+
+  /** Whether its carriers are so few that {@link StripCarriers} sums them. */
+  final boolean rare;
 
   /** Its {@link Baseline}, if it needs one, and what that predicts for each of the missing. */
   final double @Nullable [] baseline;
@@ -66,6 +70,7 @@ final class Genotype {
   private int gatheredCut;
   private @Nullable BitSet called;
   private @Nullable Boolean isWhole;
+  private double missingShare = Double.NaN;
 
   Genotype(Samples samples, Calls calls, Baseline finder) {
     this.samples = samples;
@@ -83,7 +88,8 @@ final class Genotype {
             ? samples.slots - calledSlots().cardinality()
             : 0;
     dense = DenseScores.takes(samples, carriers, uncalled);
-    baseline = dense || uncalled > 0 ? finder.of(calls.carriers(), calledSlots()) : null;
+    rare = !dense && !common && carriers <= samples.usualList;
+    baseline = dense || (uncalled > 0 && !rare) ? finder.of(calls.carriers(), calledSlots()) : null;
     baselineOfMissing = baseline == null ? new float[0] : finder.predict(baseline, missing);
     called = null;
   }
@@ -96,6 +102,22 @@ final class Genotype {
       count += 1 - side.has(list.slots()[i]);
     }
     return Listed.of(Arrays.copyOf(kept, count));
+  }
+
+  /** Whether each disease has the same totals for both. */
+  boolean hasSamplesOf(Genotype other) {
+    return calls.spans() == null
+        && other.calls.spans() == null
+        && Objects.equals(absent, other.absent)
+        && calls.lists().equals(other.calls.lists());
+  }
+
+  /** See {@link PlainSquares#shareOf}. */
+  double missingShare(PlainSquares squares) {
+    if (Double.isNaN(missingShare)) {
+      missingShare = squares.shareOf(missing);
+    }
+    return missingShare;
   }
 
   /** Lets go of all that takes much heap. */

@@ -111,17 +111,6 @@ final class Information {
     }
   }
 
-  /** Multiplies a vector that has one value for all levels, and 0 for the columns. */
-  void multiplyLevels(double value, double[] into) {
-    Arrays.fill(into, 0);
-    for (int i = columns; i < size; i++) {
-      for (int j = 0; j < columns; j++) {
-        into[j] += values[i * stride + j] * value;
-      }
-      into[i] = diagonal(i) * value;
-    }
-  }
-
   /** The first column that a row holds beside its diagonal. */
   int firstBeside(int row) {
     return row < columns ? row + 1 : 0;

@@ -1,9 +1,8 @@
 package roost.scan.casecontrol;
 
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import roost.scan.casecontrol.Sides.Side;
 import roost.scan.support.DoubleStore;
@@ -17,14 +16,18 @@ final class Lane {
 
   private final Samples samples;
   private final ListRoutes routes;
-  private final IntFunction<ListTotals> totals;
+  private final ListRoutes.Totals totals;
 
   /** The same without the side that was last absent. */
-  private IntFunction<ListTotals> withoutSide;
+  private ListRoutes.Totals withoutSide;
 
   private @Nullable Side side;
+  private final float[] listSums;
   private final float[] members;
   private final List<List<Members>> added = new ArrayList<>();
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
+  private int touched;
 
   /** Takes three buffers, which are its own while it is in use. */
   Lane(Samples samples, NullModel model, ListRoutes routes, List<DoubleStore.Buffer> buffers) {
@@ -32,18 +35,22 @@ final class Lane {
     this.samples = samples;
     this.model = model;
     odds = model.stored().odds().fetch(buffers.get(0));
-    totals =
-        routes.of(
-            new ListTotals.Source(
-                model.stored().listSums().fetch(buffers.get(1)), odds, model.overall().grid));
+    listSums = model.stored().listSums().fetch(buffers.get(1));
+    totals = routes.of(new ListTotals.Source(listSums, odds, model.overall().grid));
     withoutSide = totals;
     members = model.stored().members().fetch(buffers.get(2));
   }
 
-  /** Over the samples that a variant of the block has. Valid until the next, of any disease. */
-  ListTotals totals(int variant, @Nullable Side absent) {
+  /** Brings the sums of some lists near. */
+  void expect(BitSet lists) {
+    touched += ListTotals.touch(samples, lists, listSums);
+  }
+
+  /** Over the samples that a variant of the block has. */
+  void setTotals(int variant, @Nullable Side absent, ListTotals into) {
     if (absent == null) {
-      return totals.apply(variant);
+      totals.set(variant, into);
+      return;
     }
     if (!absent.equals(side)) {
       side = absent;
@@ -53,7 +60,7 @@ final class Lane {
       }
       withoutSide = routes.of(new ListTotals(samples).sumEachList(left, model.overall().grid));
     }
-    return withoutSide.apply(variant);
+    withoutSide.set(variant, into);
   }
 
   boolean has(int slot) {
@@ -62,15 +69,6 @@ final class Lane {
 
   float typicalChance() {
     return (float) model.overall().typicalChance;
-  }
-
-  /** Gives 0 if the model has no {@link Leverages}. */
-  void copySpreads(int from, int count, float[] into, int at) {
-    if (model.leverages() == null) {
-      Arrays.fill(into, at, at + count, 0);
-    } else {
-      model.leverages().spreads().read(from, count, into, at);
-    }
   }
 
   /** The members that a draw has beyond those of the one before. */

@@ -15,6 +15,8 @@ import roost.scan.support.DoubleStore;
  * @param farthest the largest spread
  * @param quartic bounds Σw(x·v)⁴ for all v with vᵀHv = 1
  * @param pearson Σr²/w
+ * @param usualWeight few samples have much more
+ * @param overPlain see {@link PlainSquares#over}
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Leverages(
@@ -24,10 +26,15 @@ record Leverages(
     int rank,
     double farthest,
     double quartic,
-    double pearson) {
+    double pearson,
+    float usualWeight,
+    double overPlain) {
 
   /** The fit's spreads may be those of the step before its last. */
   static final double MARGIN = 1.05;
+
+  /** As a multiple of the mean. */
+  private static final double USUAL_WEIGHT = 2;
 
   /** H must have so many times what rounding can do to it, in every direction. */
   private static final double CLEARANCE = 100;
@@ -68,13 +75,24 @@ record Leverages(
     float[] spreads = new float[samples.slots];
     double farthest = 0;
     double pearson = 0;
+    double weight = 0;
     for (int slot = 0; slot < spreads.length; slot++) {
       spreads[slot] = odds[slot] == 0 ? 0 : (float) MARGIN * fit.spreads()[slot];
       farthest = spreads[slot] > farthest ? spreads[slot] : farthest;
       pearson += Math.abs(odds[slot]);
+      weight += weights[slot];
     }
     CoarseSpreads coarse = new CoarseSpreads(spreads, store);
-    return new Leverages(coarse, whole, kept, rank, farthest, quartic(weights, spreads), pearson);
+    return new Leverages(
+        coarse,
+        whole,
+        kept,
+        rank,
+        farthest,
+        quartic(weights, spreads),
+        pearson,
+        (float) (USUAL_WEIGHT * weight / overall.usable),
+        MARGIN * new PlainSquares(samples).over(whole, kept));
   }
 
   /** No (x·v)² passes its spread s, so for any cut c the sum is at most c + Σws·max(0, s − c). */

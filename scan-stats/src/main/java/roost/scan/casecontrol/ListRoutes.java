@@ -3,7 +3,6 @@ package roost.scan.casecontrol;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntFunction;
 import roost.scan.sums.Calls;
 import roost.scan.sums.Route;
 
@@ -12,37 +11,55 @@ import roost.scan.sums.Route;
  * lists that nearly all of the variants have.
  */
 final class ListRoutes {
-  private final List<Route> toStarts;
-  private final List<Route> routes;
-  private final Samples samples;
-  private final ListTotals totals;
-
-  ListRoutes(Samples samples, List<Calls> block) {
-    List<BitSet> sets = Route.starts(samples.lists, block);
-    toStarts =
-        List.of(
-            Route.from(sets.subList(0, 1), sets.get(1)),
-            Route.from(sets.subList(0, 2), sets.get(2)));
-    routes = block.stream().map(calls -> Route.from(sets, calls.lists())).toList();
-    totals = new ListTotals(samples);
-    this.samples = samples;
+  /** One disease's totals. */
+  @FunctionalInterface
+  interface Totals {
+    /** Sets those of the variant at a place of the block. */
+    void set(int variant, ListTotals into);
   }
 
-  /**
-   * Gives a disease's totals by the variant's place. Each is valid until the next, of any disease.
-   */
-  IntFunction<ListTotals> of(ListTotals.Source listSums) {
+  private record Way(int start, BitSet changed, ListTotals.Change change) {}
+
+  private final Samples samples;
+  private final List<Way> toStarts;
+  private final List<Way> ways;
+  private final ListTotals ofOneList;
+
+  ListRoutes(Samples samples, List<Calls> block) {
+    this.samples = samples;
+    ofOneList = new ListTotals(samples);
+    List<BitSet> sets = Route.starts(samples.lists, block);
+    toStarts =
+        List.of(wayTo(sets.get(1), sets.subList(0, 1)), wayTo(sets.get(2), sets.subList(0, 2)));
+    ways = block.stream().map(calls -> wayTo(calls.lists(), sets)).toList();
+  }
+
+  private Way wayTo(BitSet lists, List<BitSet> starts) {
+    Route route = Route.from(starts, lists);
+    BitSet changed = (BitSet) lists.clone();
+    changed.xor(starts.get(route.start()));
+    return new Way(route.start(), changed, new ListTotals.Change(samples, route.changed(), lists));
+  }
+
+  /** The lists whose sums a range of the variants needs. */
+  BitSet changedBy(int from, int to) {
+    BitSet any = new BitSet();
+    ways.subList(from, to).forEach(way -> any.or(way.changed()));
+    return any;
+  }
+
+  Totals of(ListTotals.Source listSums) {
     List<ListTotals> starts = new ArrayList<>(List.of(new ListTotals(samples)));
-    for (Route route : toStarts) {
-      starts.add(follow(route, starts, listSums, new ListTotals(samples)));
+    for (Way way : toStarts) {
+      starts.add(follow(way, starts, listSums, new ListTotals(samples)));
     }
-    return variant -> follow(routes.get(variant), starts, listSums, totals);
+    return (variant, into) -> follow(ways.get(variant), starts, listSums, into);
   }
 
   private ListTotals follow(
-      Route route, List<ListTotals> starts, ListTotals.Source listSums, ListTotals into) {
-    into.set(starts.get(route.start()));
-    into.change(route.changed(), route.lists(), listSums);
+      Way way, List<ListTotals> starts, ListTotals.Source listSums, ListTotals into) {
+    into.set(starts.get(way.start()));
+    into.change(way.change(), listSums, ofOneList);
     return into;
   }
 }

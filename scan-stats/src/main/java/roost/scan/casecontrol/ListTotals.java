@@ -1,7 +1,12 @@
 package roost.scan.casecontrol;
 
+import static jdk.incubator.vector.DoubleVector.fromArray;
+import static roost.scan.casecontrol.Floats.DOUBLES;
+
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
+import jdk.incubator.vector.DoubleVector;
 import org.jspecify.annotations.Nullable;
 import roost.scan.exact.Odds;
 import roost.scan.sums.Grid;
@@ -25,27 +30,50 @@ final class ListTotals {
   /** A list that would take more for each of its samples is summed whenever it is needed. */
   private static final int MOST_KEPT_EACH = 16;
 
+  /** So many sums are made at once. Arrays have room for a multiple of it. */
+  private static final int AT_ONCE = 64;
+
   /** The sums that are kept, and what the others are made from. */
   @SuppressWarnings("ArrayRecordComponent")
   record Source(float[] kept, float[] odds, Grid grid) {}
+
+  /** Some lists that are to be added if they are wanted, and else taken away. Immutable. */
+  static final class Change {
+    /** Of those whose sums are kept and lie as the totals do: where they start, and 1 or −1. */
+    private final int[] starts;
+
+    private final double[] signs;
+    private final int[] others;
+    private final BitSet wanted;
+
+    Change(Samples samples, int[] lists, BitSet wanted) {
+      int[] all = samples.listStarts;
+      IntPredicate isWhole = list -> all[list + 1] - all[list] == length(samples);
+      int[] whole = Arrays.stream(lists).filter(isWhole).toArray();
+      starts = Arrays.stream(whole).map(list -> all[list]).toArray();
+      signs = Arrays.stream(whole).mapToDouble(list -> wanted.get(list) ? 1 : -1).toArray();
+      others = Arrays.stream(lists).filter(isWhole.negate()).toArray();
+      this.wanted = wanted;
+    }
+  }
 
   private final Samples samples;
   private final int slopes;
   private final int shared;
 
+  private final int length;
   private final double[] sums;
   private final int[] starts;
 
   /** Made when a list is first summed. */
   private @Nullable SampleSquares squares;
 
-  private @Nullable ListTotals ofOneList;
-
   ListTotals(Samples samples) {
     this.samples = samples;
     slopes = samples.slopes;
     shared = length(slopes, 0);
-    sums = new double[levelAt(samples.levels)];
+    length = levelAt(samples.levels);
+    sums = new double[length + AT_ONCE];
     starts = samples.listStarts;
   }
 
@@ -61,6 +89,11 @@ final class ListTotals {
     return slopes * (slopes + 3) / 2 + levels * (slopes + BESIDE_SLOPES);
   }
 
+  /** Where a row of Σwxxᵀ would have covariate 0. Takes its place in a vector. */
+  static int originOf(int slopes, int row) {
+    return row < slopes ? row * (2 * slopes - row - 1) / 2 : length(slopes, row - slopes - 1);
+  }
+
   /** Where each list's kept sums start, and then where they end. */
   static int[] starts(SampleLists lists, int[][] cells, int slopes) {
     int[] starts = new int[cells.length + 1];
@@ -74,7 +107,7 @@ final class ListTotals {
 
   /** Makes the kept sums, on a grid that must hold all totals. */
   Source sumEachList(float[] odds, Grid grid) {
-    float[] kept = new float[starts[starts.length - 1]];
+    float[] kept = new float[starts[starts.length - 1] + AT_ONCE];
     for (int list = 0; list < samples.cells.length; list++) {
       if (starts[list + 1] > starts[list]) {
         sumList(list, odds, grid, kept, starts[list]);
@@ -116,7 +149,7 @@ final class ListTotals {
     BitSet all = new BitSet();
     all.set(0, samples.lists.size());
     ListTotals totals = new ListTotals(samples);
-    totals.change(all.stream().toArray(), all, sums);
+    totals.change(new Change(samples, all.stream().toArray(), all), sums, new ListTotals(samples));
     Information whole = new Information(samples);
     totals.copyTo(whole, samples.newVector());
     return whole;
@@ -149,7 +182,8 @@ final class ListTotals {
     }
   }
 
-  private void setProducts(Information products) {
+  /** Sets all but the counts. */
+  void setProducts(Information products) {
     for (int j = 0, at = 0; j < slopes; at += slopes - j++) {
       System.arraycopy(products.values, j * products.stride + j, sums, at, slopes - j);
       sums[shared - slopes + j] = products.values[j * products.stride + slopes];
@@ -166,29 +200,77 @@ final class ListTotals {
   }
 
   void set(double[] other) {
-    System.arraycopy(other, 0, sums, 0, sums.length);
+    System.arraycopy(other, 0, sums, 0, length);
   }
 
-  /** Adds those of some lists that are wanted, and takes away the others. */
-  void change(int[] lists, BitSet wanted, Source source) {
-    for (int list : lists) {
+  /**
+   * Reads a little of each cache line of some lists' kept sums. In order, they come from memory
+   * several times as quickly as when they are added.
+   */
+  static int touch(Samples samples, BitSet lists, float[] kept) {
+    int sum = 0;
+    for (int list = lists.nextSetBit(0); list >= 0; list = lists.nextSetBit(list + 1)) {
+      for (int i = samples.listStarts[list]; i < samples.listStarts[list + 1]; i += Floats.STRIP) {
+        sum += Float.floatToRawIntBits(kept[i]);
+      }
+    }
+    return sum;
+  }
+
+  /** Takes room for the lists that are summed anew. */
+  void change(Change change, Source source, ListTotals ofOneList) {
+    for (int at = 0; at < length && change.starts.length > 0; at += 8 * DOUBLES.length()) {
+      addWhole(change.starts, change.signs, source.kept(), at);
+    }
+    for (int list : change.others) {
       float[] values = source.kept();
       int first = starts[list];
       if (starts[list + 1] == first) {
         values = new float[levelAt(samples.cells[list].length)];
         first = 0;
-        ofOneList = ofOneList == null ? new ListTotals(samples) : ofOneList;
         ofOneList.sumList(list, source.odds(), source.grid(), values, 0);
       }
-      add(samples.cells[list], wanted.get(list) ? 1 : -1, values, first);
+      add(samples.cells[list], change.wanted.get(list) ? 1 : -1, values, first);
     }
   }
 
-  /** The sums of a list that has all levels lie as the totals do. */
+  /** Adds eight vectors of each list's sums. */
+  private void addWhole(int[] firsts, double[] signs, float[] kept, int at) {
+    int lanes = DOUBLES.length();
+    DoubleVector zero = DoubleVector.zero(DOUBLES);
+    DoubleVector s0 = zero;
+    DoubleVector s1 = zero;
+    DoubleVector s2 = zero;
+    DoubleVector s3 = zero;
+    DoubleVector s4 = zero;
+    DoubleVector s5 = zero;
+    DoubleVector s6 = zero;
+    DoubleVector s7 = zero;
+    for (int i = 0; i < firsts.length; i++) {
+      DoubleVector sign = DoubleVector.broadcast(DOUBLES, signs[i]);
+      int from = firsts[i] + at;
+      s0 = Floats.widened(kept, from).fma(sign, s0);
+      s7 = Floats.widened(kept, from + 7 * lanes).fma(sign, s7);
+      s1 = Floats.widened(kept, from + lanes).fma(sign, s1);
+      s2 = Floats.widened(kept, from + 2 * lanes).fma(sign, s2);
+      s3 = Floats.widened(kept, from + 3 * lanes).fma(sign, s3);
+      s4 = Floats.widened(kept, from + 4 * lanes).fma(sign, s4);
+      s5 = Floats.widened(kept, from + 5 * lanes).fma(sign, s5);
+      s6 = Floats.widened(kept, from + 6 * lanes).fma(sign, s6);
+    }
+    fromArray(DOUBLES, sums, at).add(s0).intoArray(sums, at);
+    fromArray(DOUBLES, sums, at + lanes).add(s1).intoArray(sums, at + lanes);
+    fromArray(DOUBLES, sums, at + 2 * lanes).add(s2).intoArray(sums, at + 2 * lanes);
+    fromArray(DOUBLES, sums, at + 3 * lanes).add(s3).intoArray(sums, at + 3 * lanes);
+    fromArray(DOUBLES, sums, at + 4 * lanes).add(s4).intoArray(sums, at + 4 * lanes);
+    fromArray(DOUBLES, sums, at + 5 * lanes).add(s5).intoArray(sums, at + 5 * lanes);
+    fromArray(DOUBLES, sums, at + 6 * lanes).add(s6).intoArray(sums, at + 6 * lanes);
+    fromArray(DOUBLES, sums, at + 7 * lanes).add(s7).intoArray(sums, at + 7 * lanes);
+  }
+
   private void add(int[] cells, double sign, float[] values, int first) {
-    boolean hasAll = cells.length == samples.levels;
-    Floats.addWidened(sums, 0, sign, values, first, hasAll ? sums.length : shared);
-    for (int cell = 0; !hasAll && cell < cells.length; cell++) {
+    Floats.addWidened(sums, 0, sign, values, first, shared);
+    for (int cell = 0; cell < cells.length; cell++) {
       Floats.addWidened(
           sums, levelAt(cells[cell]), sign, values, first + levelAt(cell), slopes + BESIDE_SLOPES);
     }
@@ -206,6 +288,54 @@ final class ListTotals {
       products.values[i * products.stride + slopes + 1] = sums[at + slopes + WEIGHT];
       gradient[i] = sums[at + slopes + RESIDUAL];
     }
+  }
+
+  /** The same for Σrx and the diagonal alone. */
+  void copyTo(double[] gradient, double[] diagonals) {
+    System.arraycopy(sums, shared - slopes, gradient, 0, slopes);
+    for (int j = 0, at = 0; j < slopes; at += slopes - j++) {
+      diagonals[j] = sums[at];
+    }
+    for (int level = 0, i = slopes + 1; level < samples.levels; level++, i++) {
+      gradient[i] = sums[levelAt(level) + slopes + RESIDUAL];
+      diagonals[i] = sums[levelAt(level) + slopes + WEIGHT];
+    }
+  }
+
+  /** Sets a lane of a {@link StripSolver}'s matrix. */
+  void copyTo(double[] matrix, int lane) {
+    for (int i = 0; i < length; i++) {
+      matrix[i * Floats.STRIP + lane] = sums[i];
+    }
+  }
+
+  /** Multiplies Σwxxᵀ with a vector that has one value for all levels, and else 0. */
+  void multiplyLevels(double value, double[] into) {
+    Arrays.fill(into, 0);
+    for (int level = 0; level < samples.levels; level++) {
+      int at = levelAt(level);
+      for (int j = 0; j < slopes; j++) {
+        into[j] += sums[at + j] * value;
+      }
+      into[slopes + 1 + level] = sums[at + slopes + WEIGHT] * value;
+    }
+  }
+
+  /** Σw. */
+  double weight() {
+    return ofAllLevels(WEIGHT);
+  }
+
+  int count() {
+    return (int) ofAllLevels(COUNT);
+  }
+
+  private double ofAllLevels(int kind) {
+    double total = 0;
+    for (int level = 0; level < samples.levels; level++) {
+      total += sums[levelAt(level) + slopes + kind];
+    }
+    return total;
   }
 
   int count(int level) {

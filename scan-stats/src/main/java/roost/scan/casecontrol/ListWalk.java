@@ -10,9 +10,8 @@ import roost.scan.sums.Listed;
 
 /** One list of a variant's slots on its way through the tiles. Its latest sums wait in floats. */
 final class ListWalk {
-  /** A slot's factor: r, or w times an amount. That is 1, its units, or its {@link Baseline}. */
+  /** A slot's factor is w times an amount. That is 1, its units, or its {@link Baseline}. */
   enum Role {
-    RESIDUALS,
     WEIGHTS,
     CARRIERS,
     BASELINE
@@ -126,7 +125,8 @@ final class ListWalk {
     return place;
   }
 
-  private static int countBefore(int end, int[] slots, int from, int most) {
+  /** How many slots from a place on come before an end, up to the most. */
+  static int countBefore(int end, int[] slots, int from, int most) {
     int count = 0;
     while (count + INTS_IN_LINE <= most && slots[from + count + INTS_IN_LINE - 1] < end) {
       count += INTS_IN_LINE;
@@ -156,12 +156,11 @@ final class ListWalk {
   private void addRun(Listed listed, int from, int count) {
     RunSummer summer = shared.summer;
     switch (role) {
-      case RESIDUALS -> {}
       case WEIGHTS -> Arrays.fill(summer.amounts, 0, count, 1);
       case CARRIERS -> Floats.convert(listed.units(), from, count, summer.amounts);
       case BASELINE -> System.arraycopy(baseline, from - listed.from(), summer.amounts, 0, count);
     }
-    summer.add(listed.slots(), from, count, role == Role.RESIDUALS, shared.recent, at);
+    summer.add(listed.slots(), from, count, shared.recent, at);
   }
 
   /** Must follow the last visit. */

@@ -90,10 +90,10 @@ final class MeasuredRow implements NullRow {
   public Products productsOf(Terms own) {
     double[] pulls = terms.sum(own.pulls);
     double[] shares = terms.sum(own.shares);
-    double pulled = shift.solver.squaredLength(pulls);
-    double shared = shift.solver.squaredLength(shares);
+    double pulled = shift.squaredLength(pulls);
+    double shared = shift.squaredLength(shares);
     Vectors.addScaled(pulls, 1, shares);
-    double mixed = (shift.solver.squaredLength(pulls) - pulled - shared) / 2;
+    double mixed = (shift.squaredLength(pulls) - pulled - shared) / 2;
     double further = 1 / Math.sqrt(1 - shift.lost) - 1;
     return new Products(
         mixed, pulled, shared, further * Math.sqrt(pulled), further * Math.sqrt(shared));

@@ -1,16 +1,15 @@
 package roost.scan.casecontrol;
 
+import static java.util.Objects.requireNonNull;
 import static jdk.incubator.vector.FloatVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static roost.scan.casecontrol.Floats.FLOATS;
 import static roost.scan.casecontrol.Floats.LANES;
-import static roost.scan.stats.Vectors.dot;
 
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorMask;
-import org.jspecify.annotations.Nullable;
 import roost.scan.stats.Exponential;
 
 /**
@@ -19,10 +18,13 @@ import roost.scan.stats.Exponential;
  * odds. The proofs are in journal/first-step.md. It is reused.
  */
 final class NullShift {
-  /** Where batches are absent, H must keep this much of its share in every direction. */
-  private static final double EVENNESS = 0.8;
-
   private static final double MOST_LOST = 0.8;
+
+  /** With more, the bounds are of little use until they are tightened. */
+  private static final double MUCH_LOST = 0.5;
+
+  /** With more uncalled samples than one slot in so many, no bound on their share is of use. */
+  private static final int MOST_UNCALLED = 6;
 
   /** The longest way that is looked for, as a multiple of that without curvature. */
   private static final double FURTHEST = 1.6;
@@ -37,10 +39,9 @@ final class NullShift {
 
   private static final double LIKELY_ALONG = 2.5;
 
-  /** H, over the samples of the variant's batches. */
-  final Solver solver;
-
+  /** The caller sets it. */
   final double[] step;
+
   double stepLength;
 
   /** Spreads under that H are at most so many times those under the disease's. */
@@ -69,79 +70,77 @@ final class NullShift {
   /** Bounds the uncalled samples' Σw, and may be twice that. */
   private double lostWeight;
 
-  private final RowSums sums;
-  private final float[] squares = new float[People.MOST];
-  private final float[] terms = new float[People.MOST];
-
-  /** The terms of those members that were drawn by chance. */
-  private final float[] chancy = new float[People.MOST];
-
-  private final float[] partial = new float[Floats.STRIP];
-
   /** Bounds for the step's direction v: Σw(x·v)⁴, and the uncalled samples' Σw(x·v)². */
   private double quartic;
 
   private double alongLost;
 
-  /** What the solver holds. Most neighbours have the same batches. */
-  private @Nullable Leverages factored;
+  /** The uncalled samples' {@link SlotSums#HEAVY_SWAY}, or NaN once {@link #tighten} has it. */
+  private double heavySway;
 
-  private @Nullable BitSet factoredLists;
+  private final PlainSquares plain;
+  private final int slots;
+  private final int ownLane;
+  private StripInformation information;
 
-  NullShift(Samples samples, RowSums sums) {
-
-    this.sums = sums;
-    solver = new Solver(samples);
+  /** For the disease in one lane of the information. */
+  NullShift(Samples samples, StripInformation information, int ownLane, PlainSquares plain) {
+    this.plain = plain;
+    slots = samples.slots;
+    this.information = information;
+    this.ownLane = ownLane;
     step = samples.newVector();
   }
 
   /** Returns false if the row may lack much of what is known in some direction. */
-  boolean take(Row row, Leverages leverages, SlotSums uncalled, int lane) {
-    if (sums.silentLevels > 0 || !factor(row, leverages)) {
-      return false;
-    }
+  boolean take(RowSource source, StripInformation factored, double squaredStep) {
+    information = factored;
+    Row row = source.row();
+    Leverages leverages = requireNonNull(row.model().leverages());
+    SlotSums uncalled = source.panel().uncalled;
+    int lane = source.lane();
+    inflation = information.inflations[ownLane];
+    weight = information.weights[ownLane];
     lost = inflation * uncalled.total(SlotSums.SWAY, lane) * (1 + SlotSums.ROUNDING);
     double cases = uncalled.total(SlotSums.CASES, lane);
     double expected = cases - uncalled.total(SlotSums.FACTORS, lane);
     lostWeight = Math.max(0, Math.min(expected, uncalled.total(SlotSums.COUNT, lane) - expected));
     calledWeight = weight - uncalled.total(SlotSums.SQUARES, lane);
-    solver.solve(sums.gradient, false, step);
-    stepLength = Math.sqrt(Math.max(0, dot(step, sums.gradient)));
+    stepLength = Math.sqrt(Math.max(0, squaredStep));
     quartic = anyQuartic(leverages);
     alongLost = lost;
+    heavySway = uncalled.total(SlotSums.HEAVY_SWAY, lane) * (1 + SlotSums.ROUNDING);
+    if (lost > MUCH_LOST) {
+      tighten(row);
+    }
     return lost <= MOST_LOST;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Each model has its own.
-  private boolean factor(Row row, Leverages leverages) {
+  /**
+   * The sum of the uncalled samples' leverages takes them all to lie in one direction. Up to the
+   * usual weight, their plain squares show how they do lie. That costs a pass over them, which
+   * serves all diseases. Returns whether the bound fell.
+   */
+  boolean tighten(Row row) {
+    Leverages leverages = requireNonNull(row.model().leverages());
     Genotype genotype = row.genotype();
-    BitSet lists =
-        genotype.calls.spans() == null && genotype.absent == null ? genotype.calls.lists() : null;
-    if (leverages != factored || lists == null || !lists.equals(factoredLists)) {
-      factored = leverages;
-      factoredLists = lists;
-      weight = weightOf(sums.present);
-      inflation = sums.presentCount == row.model().trait().usable() ? 1 : inflation(leverages);
-      solver.matrix.set(sums.present);
-      solver.factor(leverages.kept());
+    if (Double.isNaN(heavySway) || !(lost > 0) || genotype.missing.size() > slots / MOST_UNCALLED) {
+      return false;
     }
-    return inflation >= 1 && solver.keepsAll(leverages.kept(), 0);
+    double ofUsual = leverages.usualWeight() * leverages.overPlain() * genotype.missingShare(plain);
+    double bound = inflation * (ofUsual + heavySway);
+    heavySway = Double.NaN;
+    if (!(bound < lost)) {
+      return false;
+    }
+    lost = bound;
+    alongLost = Math.min(alongLost, lost);
+    return true;
   }
 
-  private double inflation(Leverages leverages) {
-    double share = EVENNESS * weight / weightOf(leverages.whole());
-    solver.matrix.set(sums.present);
-    solver.matrix.add(-share, leverages.whole());
-    solver.factor(leverages.kept());
-    return solver.keepsAll(leverages.kept(), 0) ? 1 / share : Double.NaN;
-  }
-
-  private static double weightOf(Information information) {
-    double weight = 0;
-    for (int i = information.columns; i < information.size; i++) {
-      weight += information.diagonal(i);
-    }
-    return weight;
+  /** vᵀH⁻¹v, with H over the samples of the variant's batches. */
+  double squaredLength(double[] vector) {
+    return information.squaredLength(vector, ownLane);
   }
 
   /** Bounds Σw(x·v)⁴ for all v of length 1. */
@@ -204,6 +203,10 @@ final class NullShift {
       return false;
     }
     BitSet called = row.genotype().calledSlots();
+    float[] squares = new float[People.MOST];
+    float[] terms = new float[People.MOST];
+    float[] chancy = new float[People.MOST]; // The terms of those that were drawn by chance.
+    float[] partial = new float[Floats.STRIP];
     double fourths = 0;
     double uncalled = 0;
     Doubt ofFourths = new Doubt();
@@ -212,7 +215,7 @@ final class NullShift {
       for (Members members : row.lane().addedBy(smaller)) {
         People people = members.people;
         people.predict(step, squares);
-        setTerms(members, Draws.SMALLEST << draw);
+        setTerms(members, Draws.SMALLEST << draw, squares, terms, chancy);
         fourths += Floats.dot(terms, squares, people.length, partial);
         ofUncalled.add(0, Floats.largest(chancy, Floats.ONES, people.length));
         for (int i = 0; i < people.count; i++) {
@@ -235,7 +238,8 @@ final class NullShift {
   /**
    * Turns the moves into (x·v)², and sets the members' terms of Σw(x·v)² in a draw of some size.
    */
-  private void setTerms(Members members, float size) {
+  private void setTerms(
+      Members members, float size, float[] squares, float[] terms, float[] chancy) {
     float scale = (float) (1 / stepLength);
     for (int i = 0; i < members.people.length; i += LANES) {
       FloatVector move = fromArray(FLOATS, squares, i).mul(scale);

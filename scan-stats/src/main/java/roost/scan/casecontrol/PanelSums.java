@@ -48,28 +48,37 @@ final class PanelSums {
   private final List<OfVariant> sums = new ArrayList<>();
   private final List<ListWalk> thick = new ArrayList<>();
   private final List<ListWalk> thin = new ArrayList<>();
+  private final PanelOdds odds;
+  private final UncalledSums uncalled;
   private final PanelTile tile;
   private final ListWalk.Shared shared;
 
   @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
   private int touched;
 
-  PanelSums(Samples samples, int width) {
+  PanelSums(Samples samples, PanelOdds odds, int width) {
+    this.odds = odds;
+    uncalled = new UncalledSums(samples, odds, width);
     this.samples = samples;
     this.width = width;
-    tile = new PanelTile(samples, width);
+    tile = new PanelTile(samples, odds, width);
     shared = new ListWalk.Shared(samples, tile, width);
   }
 
   long bytesPerVariant() {
-    return 4 * (new SlotSums(samples, width).bytes() + shared.bytesPerWalk());
+    return 4 * new SlotSums(samples, width).bytes()
+        + 3 * shared.bytesPerWalk()
+        + uncalled.bytesPerVariant();
   }
 
   OfVariant of(int variant) {
     return sums.get(variant);
   }
 
-  /** Sums the carriers of dense variants only if some disease has no {@link DenseScores}. */
+  /**
+   * Leaves rare variants' carriers to {@link StripCarriers}, and sums those of dense ones only if
+   * some disease has no {@link DenseScores}.
+   */
   void sum(List<Genotype> block, List<Lane> panel, Runnable progress) {
     boolean listsDense = panel.stream().anyMatch(lane -> !lane.model.takesOneStep());
     for (int i = 0; i < block.size(); i++) {
@@ -78,6 +87,8 @@ final class PanelSums {
       }
       start(block.get(i), sums.get(i), listsDense);
     }
+    odds.load(panel);
+    uncalled.add(block, sums, panel, progress);
     walk(panel, progress);
   }
 
@@ -109,14 +120,14 @@ final class PanelSums {
   private void start(Genotype genotype, OfVariant own, boolean listsDense) {
     Listed missing = genotype.missing;
     own.common = genotype.common;
-    start(genotype, missing, missing.size(), Role.RESIDUALS, own.uncalled);
+    own.uncalled.clear();
     if (own.common) {
       start(genotype, missing, missing.size(), Role.WEIGHTS, own.uncalledWeights);
     }
     if (genotype.baseline != null) {
       start(genotype, missing, missing.size(), Role.BASELINE, own.uncalledBaseline);
     }
-    int size = genotype.dense && !listsDense ? 0 : genotype.carriers;
+    int size = genotype.rare || (genotype.dense && !listsDense) ? 0 : genotype.carriers;
     start(genotype, genotype.calls.carriers(), size, Role.CARRIERS, own.carriers);
   }
 

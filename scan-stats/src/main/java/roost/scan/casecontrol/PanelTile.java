@@ -6,30 +6,26 @@ import static roost.scan.casecontrol.Floats.FLOATS;
 import static roost.scan.casecontrol.Floats.LANES;
 import static roost.scan.casecontrol.Floats.STRIP;
 
-import java.util.Arrays;
 import java.util.List;
 import jdk.incubator.vector.FloatVector;
 
 /**
  * What a tile of slots adds to the sums of a panel's diseases. For each sixteen of them, a slot has
- * a row of four strips. Its spread is s = xᵀH⁻¹x. It is reused.
+ * a row of three strips. Its spread is s = xᵀH⁻¹x. It is reused.
  */
 final class PanelTile {
   /** The most diseases of a panel. */
   static final int WIDTH = RunProducts.WIDTH;
 
-  /** ws. */
-  static final int LEVERAGES = 0;
-
   /** r, which is 0 only for a sample that lacks the phenotype. */
-  static final int RESIDUALS = STRIP;
+  static final int RESIDUALS = 0;
 
-  static final int WEIGHTS = 2 * STRIP;
+  static final int WEIGHTS = STRIP;
 
   /** w(s/2 + 2|μ − μ̄|√s). It bounds how far w strays from a line when the fit moves. */
-  static final int BENDS = 3 * STRIP;
+  static final int BENDS = 2 * STRIP;
 
-  static final int ROW = 4 * STRIP;
+  static final int ROW = 3 * STRIP;
 
   /** The most floats that the slots of a part may bring into the second cache. */
   private static final int PART_FLOATS = 120_000;
@@ -51,20 +47,18 @@ final class PanelTile {
 
   private final int room;
   private int firstSlot;
-  private final Transposer transposer = new Transposer();
-  private final float[][] odds = new float[STRIP][];
-  private final float[][] spreads;
+  private final PanelOdds odds;
   private final float[] turnedOdds = new float[TURNED * STRIP];
   private final float[] turnedSpreads = new float[turnedOdds.length];
   private final float[] typicalChances = new float[STRIP];
 
   /** Takes the most diseases of any panel. */
-  PanelTile(Samples samples, int mostLanes) {
+  PanelTile(Samples samples, PanelOdds odds, int mostLanes) {
+    this.odds = odds;
     part = Floats.roundUp(PART_FLOATS / (samples.slopes + 3 * WIDTH) + 1, TURNED);
     size = PARTS * part;
     room = Math.min(size, Floats.roundUp(samples.slots, TURNED));
     terms = new float[Math.ceilDiv(mostLanes, STRIP) * room * ROW];
-    spreads = new float[STRIP][room];
   }
 
   void load(List<Lane> panel, int from, int to) {
@@ -82,19 +76,15 @@ final class PanelTile {
 
   private void loadLanes(List<Lane> lanes, int slots, int firstLane) {
     for (int lane = 0; lane < lanes.size(); lane++) {
-      odds[lane] = lanes.get(lane).odds;
       typicalChances[lane] = lanes.get(lane).typicalChance();
-      lanes.get(lane).copySpreads(firstSlot, slots, spreads[lane], 0);
     }
     for (int done = 0; done < slots; done += TURNED) {
       int count = Math.min(TURNED, slots - done);
-      transposer.turn(odds, lanes.size(), firstSlot + done, count, turnedOdds);
-      transposer.turn(spreads, lanes.size(), done, count, turnedSpreads);
+      odds.fetch(firstLane, firstSlot + done, count, turnedOdds, turnedSpreads);
       for (int lane = 0; lane < lanes.size(); lane += LANES) {
         convert(lane, originOf(firstLane + lane) + (firstSlot + done) * ROW);
       }
     }
-    Arrays.fill(odds, null);
   }
 
   private void convert(int lane, int to) {
@@ -110,7 +100,6 @@ final class PanelTile {
       FloatVector stray =
           FloatVector.zero(FLOATS).blend(one, own.compare(GT, 0)).sub(residual).sub(typical).abs();
       int at = to + i * ROW;
-      weight.mul(spread).intoArray(terms, at + LEVERAGES);
       residual.intoArray(terms, at + RESIDUALS);
       weight.intoArray(terms, at + WEIGHTS);
       stray

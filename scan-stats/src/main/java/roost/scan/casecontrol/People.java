@@ -71,7 +71,15 @@ final class People {
   void predict(double[] one, float[] ofOne, double[] other, float[] ofOther) {
     setIntercepts(one, ofOne);
     setIntercepts(other, ofOther);
-    Floats.combineTwice(covariates, one, ofOne, other, ofOther, length);
+    Floats.combineTwice(covariates, slopesOf(one), ofOne, slopesOf(other), ofOther, length);
+  }
+
+  private float[] slopesOf(double[] vector) {
+    float[] slopes = new float[covariates.length];
+    for (int j = 0; j < slopes.length; j++) {
+      slopes[j] = (float) vector[j];
+    }
+    return slopes;
   }
 
   /**

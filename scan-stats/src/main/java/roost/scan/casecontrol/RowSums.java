@@ -51,7 +51,6 @@ final class RowSums {
   private final double[] lengths;
   private final int[] presentByLevel;
   private final int[] calledByLevel;
-  private final SampleSquares squares;
 
   private double slopeRounding;
   private double levelRounding;
@@ -63,7 +62,6 @@ final class RowSums {
     gradient = samples.newVector();
     lengths = samples.newVector();
     diagonals = samples.newVector();
-    squares = new SampleSquares(samples);
     presentByLevel = new int[samples.levels];
     calledByLevel = new int[samples.levels];
     informative = new boolean[gradient.length];
@@ -100,6 +98,7 @@ final class RowSums {
     caseUnits = (long) sums.carriers.total(SlotSums.CASE_AMOUNT, lane);
   }
 
+  /** Sets all but the counts. */
   void setProducts(ListTotals totals, PanelSums.OfVariant sums, int lane, Row row) {
     totals.copyTo(present, gradient);
     SlotSums carriers = sums.carriers;
@@ -107,25 +106,31 @@ final class RowSums {
     double perUnit = 1.0 / UNITS_PER_COPY;
     double ofGenotype = carriers.total(SlotSums.SQUARES, lane) * perUnit * perUnit;
     for (int j = 0; j < slopes; j++) {
-      gradient[j] -= sums.uncalled.product(j, lane);
       double filled = sums.common ? filler * sums.uncalledWeights.product(j, lane) : 0;
       setGenotypeProduct(j, carriers.product(j, lane) * perUnit + filled);
     }
     for (int level = 0, i = slopes + 1; level < samples.levels; level++, i++) {
-      gradient[i] -= sums.uncalled.ofLevel(SlotSums.FACTORS, level, lane);
       double filled =
           sums.common ? filler * sums.uncalledWeights.ofLevel(SlotSums.FACTORS, level, lane) : 0;
       setGenotypeProduct(i, carriers.ofLevel(SlotSums.FACTORS, level, lane) * perUnit + filled);
       ofGenotype += filler * filled;
     }
     setGenotypeProduct(slopes, ofGenotype);
-    gradient[slopes] = carriers.total(SlotSums.SCORE, lane) * perUnit;
-    for (int i = 0; i < lengths.length; i++) {
-      double byGrid = i == slopes ? 0 : row.totalsError() / SlotSums.ROUNDING;
-      diagonals[i] = present.diagonal(i);
-      lengths[i] = Math.sqrt(diagonals[i] + byGrid);
-    }
+    diagonals[slopes] = ofGenotype;
+    setGradient(totals, sums, lane, row);
+  }
 
+  /** Sets the gradient and the bounds on rounding, for vectors without a genotype. */
+  void setGradient(ListTotals totals, PanelSums.OfVariant sums, int lane, Row row) {
+    totals.copyTo(gradient, diagonals);
+    sums.uncalled.addProducts(-1, lane, gradient);
+    SlotSums carriers = sums.carriers;
+    double perUnit = 1.0 / UNITS_PER_COPY;
+    gradient[slopes] = carriers.total(SlotSums.SCORE, lane) * perUnit;
+    double byGrid = row.totalsError() / SlotSums.ROUNDING;
+    for (int i = 0; i < lengths.length; i++) {
+      lengths[i] = Math.sqrt(diagonals[i] + (i == slopes ? 0 : byGrid));
+    }
     scoreRounding =
         SlotSums.ROUNDING
             * perUnit
@@ -155,6 +160,7 @@ final class RowSums {
     for (int i = 0; i < odds.length; i++) {
       odds[i] = row.lane().odds[missing.slots()[missing.from() + i]];
     }
+    SampleSquares squares = new SampleSquares(samples);
     squares.start(present);
     for (int i = 0; i < odds.length; i++) {
       squares.add(missing.slots()[missing.from() + i], -Odds.weight(odds[i]), filler);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import roost.scan.carriers.CarrierTails.Verdict;
 import roost.scan.exact.Answer;
 import roost.scan.exact.ExactRow;
@@ -20,61 +19,50 @@ import roost.scan.sums.CarrierLister;
 
 /** Takes one row after another through the tiers, until one's error figures fit. It is reused. */
 final class RowTester {
-  /**
-   * Where a row's sums are.
-   *
-   * @param dense null unless {@link DenseScores} has summed the row
-   */
-  record Source(
-      ListTotals totals, PanelSums.OfVariant panel, int lane, DenseScores.@Nullable Sums dense) {}
-
   /** Of Σwg². */
   private static final double AMPLE_SHARE = 1e-3;
 
   /** The second tier needs it set for the row's variant. */
   final CallBits bits;
 
-  final RowSums sums;
+  /** The caller takes it to each group of variants and strip. */
+  final GroupSteps group;
 
   private final Samples samples;
   private final double maxLog10P;
-  private final FirstStep first;
   private final VariantTails tails;
   private final QuickTest quick;
+
+  /** The second tier's. */
+  private final RowSums drawnSums;
+
   private final CarrierLister lister = new CarrierLister();
 
   private final LoneCarriers lone;
 
-  RowTester(Samples samples, double maxLog10P, Runnable progress) {
+  RowTester(
+      Samples samples,
+      PanelOdds odds,
+      int mostLanes,
+      long panelBytes,
+      double maxLog10P,
+      Runnable progress) {
     this.samples = samples;
     this.maxLog10P = maxLog10P;
     bits = new CallBits(samples);
-    sums = new RowSums(samples);
-    first = new FirstStep(samples, sums, bits);
-    tails = new VariantTails(samples, first.score, first.shift, maxLog10P);
-    quick = new QuickTest(samples, bits, sums, maxLog10P, progress);
+    group = new GroupSteps(samples, odds, bits, mostLanes, panelBytes);
+    tails = new VariantTails(samples, group.of(0).first(0), maxLog10P);
+    drawnSums = new RowSums(samples);
+    quick = new QuickTest(samples, bits, drawnSums, maxLog10P, progress);
     lone = new LoneCarriers(samples);
   }
 
-  /** Goes to a row, and sets the counts of its {@link #sums}. */
-  void count(Source source) {
-    sums.setCounts(source.totals(), source.panel(), source.lane());
-    if (source.dense() != null) {
-      sums.units = source.dense().units;
-      sums.caseUnits = source.dense().caseUnits;
-    }
-  }
-
-  private boolean fitsInOneStep(Row row, Source source) {
-    sums.setProducts(source.totals(), source.panel(), source.lane(), row);
-    DenseScores.Sums dense = source.dense();
-    return dense == null
-        ? first.test(row, source.panel(), source.lane())
-        : first.test(row, source.panel(), source.lane(), dense);
-  }
-
-  /** Takes the row that was counted last. */
-  Answer test(Row row, Source source, Result result) {
+  /** Takes a lane of one of the {@link #group}'s variants. */
+  Answer test(StripSteps steps, int lane, Result result) {
+    RowSource source = steps.source(lane);
+    Row row = source.row();
+    FirstStep first = steps.first(lane);
+    RowSums sums = first.sums;
     Calls calls = row.genotype().calls;
     result.setCases(sums.cases, (double) ofAlt(calls, sums.cases, sums.caseUnits) / UNITS_PER_COPY);
     if (sums.cases == 0 || sums.cases == sums.count) {
@@ -83,15 +71,14 @@ final class RowTester {
     if (sums.count - row.model().trait().rank() < 2) {
       return exact(row, result);
     }
-    if (sums.units == 0 || otherCopies() == 0) {
+    if (sums.units == 0 || otherCopies(sums) == 0) {
       return Answer.of(Outcome.MONOMORPHIC);
     }
-    boolean fits = fitsInOneStep(row, source);
-    Verdict verdict = fits ? settle(row, first.score, result) : Verdict.DOUBTED;
+    Verdict verdict = steps.fits(lane) ? settle(row, first, result) : Verdict.DOUBTED;
     if (verdict == Verdict.HIT) {
       return hit(row, first.score, result);
     }
-    return verdict == Verdict.SETTLED || fitsOnADraw(row, source, result)
+    return verdict == Verdict.SETTLED || fitsOnADraw(source, sums, result)
         ? Answer.of(Outcome.TESTED)
         : exact(row, result);
   }
@@ -120,30 +107,33 @@ final class RowTester {
     return calls.countsRef() ? 2L * UNITS_PER_COPY * count - units : units;
   }
 
-  private double otherCopies() {
+  private static double otherCopies(RowSums sums) {
     return 2.0 * sums.count - sums.copies();
   }
 
-  private boolean fitsOnADraw(Row row, Source source, Result result) {
-    if (row.model().drawEnds().length == 0 || hasFewOthers()) {
+  private boolean fitsOnADraw(RowSource source, RowSums counted, Result result) {
+    Row row = source.row();
+    if (row.model().drawEnds().length == 0 || hasFewOthers(counted)) {
       return false;
     }
     if (source.dense() != null) {
       lone.sum(row, source.panel().carriers, source.lane());
-      count(source);
-      sums.setProducts(source.totals(), source.panel(), source.lane(), row);
     }
+    source.count(drawnSums);
+    drawnSums.setProducts(source.totals(), source.panel(), source.lane(), row);
     bits.prepare();
     return quick.test(row, result);
   }
 
   /** An exact P needs the carriers of the rarer allele, and only the counted one's are listed. */
-  private boolean hasFewOthers() {
-    return otherCopies() <= 2 * FewCarriers.MOST;
+  private static boolean hasFewOthers(RowSums sums) {
+    return otherCopies(sums) <= 2 * FewCarriers.MOST;
   }
 
   /** Takes a score that fits the accuracy. */
-  private Verdict settle(Row row, Score score, Result result) {
+  private Verdict settle(Row row, FirstStep first, Result result) {
+    Score score = first.score;
+    RowSums sums = first.sums;
     Calls calls = row.genotype().calls;
     // No weight is over a quarter, so the covariates surely leave enough of g without weights.
     if (!(score.variance
@@ -163,8 +153,8 @@ final class RowTester {
     if (Shortcuts.seemsHit(score.score, score.variance)) {
       return Verdict.HIT;
     }
-    return hasFewOthers()
+    return hasFewOthers(sums)
         ? Verdict.DOUBTED
-        : tails.finish(row, requireNonNull(row.model().leverages()), result);
+        : tails.finish(row, first, requireNonNull(row.model().leverages()), result);
   }
 }

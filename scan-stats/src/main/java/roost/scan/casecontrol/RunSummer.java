@@ -7,7 +7,6 @@ import static jdk.incubator.vector.VectorOperators.NE;
 import static roost.scan.casecontrol.Floats.FLOATS;
 import static roost.scan.casecontrol.Floats.LANES;
 import static roost.scan.casecontrol.PanelTile.BENDS;
-import static roost.scan.casecontrol.PanelTile.LEVERAGES;
 import static roost.scan.casecontrol.PanelTile.RESIDUALS;
 import static roost.scan.casecontrol.PanelTile.ROW;
 import static roost.scan.casecontrol.PanelTile.WEIGHTS;
@@ -18,7 +17,7 @@ import jdk.incubator.vector.VectorMask;
 
 /** Sums a run of a {@link PanelTile}'s slots. Each lane takes them in order. It is reused. */
 final class RunSummer {
-  /** The caller sets each slot's g, unless r is the factor. */
+  /** The caller sets each slot's g. */
   final float[] amounts = new float[SlotSums.RUN];
 
   /** How far apart the kinds lie in a walk's floats. */
@@ -39,15 +38,10 @@ final class RunSummer {
     sums = new float[(kinds + RunProducts.COLUMNS) * WIDTH];
   }
 
-  /** Adds the sums to a walk's floats. The factor is r, or else wg. */
-  void add(int[] slots, int from, int count, boolean byResidual, float[] into, int at) {
+  /** Adds the sums to a walk's floats. The factor is wg. */
+  void add(int[] slots, int from, int count, float[] into, int at) {
     for (int lane = 0; lane < tile.width; lane += LANES) {
-      int base = tile.originOf(lane);
-      if (byResidual) {
-        takeResiduals(slots, from, count, base, lane);
-      } else {
-        weigh(slots, from, count, base, lane);
-      }
+      weigh(slots, from, count, tile.originOf(lane), lane);
     }
     products.multiply(slots, from, count, tile.width, sums, SlotSums.KINDS * WIDTH);
     // In a loop of its own, many lines are fetched at once.
@@ -62,34 +56,7 @@ final class RunSummer {
     }
   }
 
-  /** Sets the factors to r, and the sums that the uncalled need beside. */
-  private void takeResiduals(int[] slots, int from, int count, int base, int lane) {
-    FloatVector zero = FloatVector.zero(FLOATS);
-    FloatVector total = zero;
-    FloatVector sway = zero;
-    FloatVector usable = zero;
-    FloatVector cases = zero;
-    FloatVector weight = zero;
-    float[] terms = tile.terms;
-    float[] factors = products.factors;
-    for (int i = 0; i < count; i++) {
-      int at = slots[from + i] * ROW + base;
-      FloatVector residual = fromArray(FLOATS, terms, at + RESIDUALS);
-      residual.intoArray(factors, i * WIDTH + lane);
-      total = total.add(residual);
-      sway = sway.add(fromArray(FLOATS, terms, at + LEVERAGES));
-      usable = usable.add(1, residual.compare(NE, 0));
-      weight = weight.add(weightOf(residual));
-      cases = cases.add(1, residual.compare(GT, 0));
-    }
-    zero.add(total).intoArray(sums, SlotSums.FACTORS * WIDTH + lane);
-    zero.add(sway).intoArray(sums, SlotSums.SWAY * WIDTH + lane);
-    zero.add(usable).intoArray(sums, SlotSums.COUNT * WIDTH + lane);
-    zero.add(weight).intoArray(sums, SlotSums.SQUARES * WIDTH + lane);
-    zero.add(cases).intoArray(sums, SlotSums.CASES * WIDTH + lane);
-  }
-
-  /** The same with wg, and all sums that need no covariates. */
+  /** Sets the factors to wg, and all sums that need no covariates. */
   private void weigh(int[] slots, int from, int count, int base, int lane) {
     FloatVector zero = FloatVector.zero(FLOATS);
     FloatVector amount = zero;
@@ -123,11 +90,5 @@ final class RunSummer {
     zero.add(sway).intoArray(sums, SlotSums.SWAY * WIDTH + lane);
     zero.add(usable).intoArray(sums, SlotSums.COUNT * WIDTH + lane);
     zero.add(total).intoArray(sums, SlotSums.FACTORS * WIDTH + lane);
-  }
-
-  /** w from r, which saves fetching it. Only its last bits differ. */
-  private static FloatVector weightOf(FloatVector residual) {
-    FloatVector size = residual.abs();
-    return size.sub(size.mul(size));
   }
 }

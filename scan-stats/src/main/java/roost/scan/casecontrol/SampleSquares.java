@@ -31,6 +31,9 @@ final class SampleSquares {
   private int waiting;
   private int level;
 
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
+  private int touched;
+
   SampleSquares(Samples samples) {
     this.samples = samples;
     into = new Information(samples);
@@ -108,6 +111,7 @@ final class SampleSquares {
   /** What follows a row's 1 is never used. */
   private void fetch() {
     int slopes = samples.slopes;
+    touched += samples.touch(slots, 0, waiting);
     for (int column = 0; column < slopes; column += LANES) {
       for (int i = 0; i < waiting; i++) {
         Floats.widened(samples.covariates, slots[i] * slopes + column)

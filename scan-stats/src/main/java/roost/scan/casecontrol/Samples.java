@@ -129,6 +129,18 @@ public final class Samples {
     return sum;
   }
 
+  /** Reads a little of some slots' covariates. In so short a loop, many are fetched at once. */
+  int touch(int[] list, int from, int count) {
+    int sum = 0;
+    for (int i = from; i < from + count; i++) {
+      int at = list[i] * slopes;
+      sum += Float.floatToRawIntBits(covariates[at]);
+      sum += Float.floatToRawIntBits(covariates[at + slopes / 2]);
+      sum += Float.floatToRawIntBits(covariates[at + slopes]);
+    }
+    return sum;
+  }
+
   void copyCovariates(int slot, double[] into) {
     for (int j = 0, at = slot * slopes; j < slopes; j++) {
       into[j] = covariates[at + j];

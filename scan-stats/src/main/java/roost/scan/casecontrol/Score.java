@@ -1,5 +1,6 @@
 package roost.scan.casecontrol;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A row's score test as the first tier finds it. It is reused. */
@@ -24,7 +25,7 @@ final class Score {
   final double[] shift;
 
   /** What that does to each carrier, if it has the {@link SecondStep} too, and may be long. */
-  float @Nullable [] carrierMoves;
+  @Nullable Supplier<float[]> carrierMoves;
 
   /** g̃ is about g − x·regression. */
   final double[] regression;
@@ -41,7 +42,11 @@ final class Score {
   }
 
   boolean fits() {
-    return excess(score, variance, scoreError, varianceError) <= 1;
+    return excess() <= 1;
+  }
+
+  double excess() {
+    return excess(score, variance, scoreError, varianceError);
   }
 
   /** The larger of the error figures of Z and SE, over its tolerance. NaN fits nothing. */

@@ -1,142 +1,225 @@
 package roost.scan.casecontrol;
 
 import static java.util.Objects.requireNonNull;
-import static roost.scan.stats.Vectors.dot;
+import static roost.scan.casecontrol.Floats.STRIP;
 
-import java.util.BitSet;
-import roost.scan.stats.Vectors;
+import roost.scan.stats.Reporting;
 
 /**
  * Mends a {@link FirstStep} that was too long, as it is where many batches lack a rare variant. A
  * small draw gives what the step left of the gradient, and a second step with the same matrix takes
- * that away. U and V are then sums over the carriers. See journal/first-step.md. It is reused.
+ * that away. U and V are then sums over the carriers. If they don't fit, a larger draw starts where
+ * that step ended. See journal/first-step.md. It is reused.
  */
 final class SecondStep {
-  /** How much longer than the second step the way left may be, beside what the uncalled do. */
+  /** What a row waits for, or how it has ended. */
+  enum State {
+    DRAW,
+    STEP,
+    CARRIERS,
+    FITS,
+    DOUBTED
+  }
+
+  /** How much longer than the last step the way left may be, beside what the uncalled do. */
   private static final double STEPS_LEFT = 1.5;
 
   /** A draw's sum of squares stands for at most so many times its size. */
   private static final double SQUARES_MARGIN = 2;
 
   /** Guesses the members that a row needs, for each unit of its step and of its need. */
-  private static final double LIKELY_MEMBERS = 50;
+  private static final double LIKELY_MEMBERS = 40;
 
-  private static final int MOST_MEMBERS = 4096;
+  private static final int MOST_MEMBERS = 16384;
 
-  private final Samples samples;
-  private final RowSums sums;
+  /** No first try has more, since the next starts nearer the end. */
+  private static final int MOST_AT_FIRST = 2048;
+
+  /** Tails need more than Z does, so a larger draw is taken beyond this share of the accuracy. */
+  private static final double SHARE_FOR_TAILS = 0.5;
+
+  /** What {@link Floats#setGains} may do to the odds, as a share for each unit of their move. */
+  private static final double SERIES_ERROR = 5e-5;
+
+  State state = State.DOUBTED;
+
+  private final int firstLevel;
+  private final FirstStep first;
   private final Score score;
   private final NullShift shift;
-  private final DrawnRemainders remainders;
-  private final MovedCarriers carriers;
-  private final double[] start;
-  private final double[] step;
-  private final double[] gradient;
+  private final int lane;
 
-  SecondStep(Samples samples, RowSums sums, CallBits bits, Score score, NullShift shift) {
-    this.samples = samples;
-    this.sums = sums;
-    this.score = score;
-    this.shift = shift;
-    remainders = new DrawnRemainders(samples, bits);
-    carriers = new MovedCarriers(samples);
-    start = samples.newVector();
-    step = samples.newVector();
-    gradient = samples.newVector();
+  /** The last draw's products, or what stands in for them, and how far they fell with it. */
+  private final double[] products;
+
+  private final double[] change;
+
+  /** The next draw, and then the one that was taken. */
+  private int draw;
+
+  /** What it gave. */
+  private double drawnMove;
+
+  private double drawnFigure;
+  private double weightErrors;
+  private double stepLength;
+
+  /** The way left, the figure of the fit along the score's regression, and in any direction. */
+  private double left;
+
+  private double along;
+  private double distance;
+
+  /** For the disease in one lane of a strip. */
+  SecondStep(Samples samples, FirstStep first, int lane) {
+    this.first = first;
+    this.lane = lane;
+    firstLevel = samples.slopes + 1;
+    score = first.score;
+    shift = first.shift;
+    products = samples.newVector();
+    change = samples.newVector();
   }
 
-  /**
-   * Follows a first step that was taken, and returns whether the score now fits the accuracy.
-   *
-   * @param leverage bounds the carriers' Σwg²xᵀH⁻¹x
-   * @param regressed the length of the score's regression, along which the draw's error is known
-   */
-  boolean test(Row row, double leverage, double regressed) {
-    if (row.genotype().common || row.genotype().carriers > samples.usualList) {
-      return false;
+  /** Follows a first step that was taken and doubted. */
+  void start(RowSource source) {
+    // Moves to either side raise a rare outcome's mean chance, and the intercepts undo that.
+    double sign = 1 - 2 * source.row().model().overall().typicalChance;
+    double fall = sign * shift.stepLength * shift.stepLength / shift.weight / 2;
+    for (int i = 0; i < products.length; i++) {
+      score.shift[i] = shift.step[i] - (i >= firstLevel ? fall : 0);
     }
-    BitSet sound = row.model().soundDraws();
-    for (int draw = sound.nextSetBit(Draws.having(likelyMembers()));
-        draw >= 0 && Draws.SMALLEST << draw <= MOST_MEMBERS;
-        draw = sound.nextSetBit(draw + 1)) {
-      if (test(row, draw, leverage, regressed)) {
-        return true;
-      }
+    source.totals().multiplyLevels(fall, products);
+    double members = likelyMembers();
+    if (members <= MOST_MEMBERS) {
+      askFor(drawFrom(source.row(), Draws.having(Math.min(members, MOST_AT_FIRST))));
     }
-    return false;
   }
 
-  private boolean test(Row row, int draw, double leverage, double regressed) {
-    double left = STEPS_LEFT * takeSteps(row, draw) / (1 - shift.lost);
-    carriers.sum(row, score.shift);
-    double move = Math.max(remainders.move, carriers.move);
-    if (!(move <= DrawnRemainders.LONGEST_MOVE)) {
-      return false;
+  private double likelyMembers() {
+    double variance = score.firstVariance;
+    double regressed = Math.sqrt(Math.max(0, score.weightedSquares - variance));
+    double need = regressed * Math.max(1 / Math.sqrt(variance) / 0.015, 1 / variance / 0.03);
+    return LIKELY_MEMBERS * shift.stepLength * need * shift.inflation;
+  }
+
+  /** The first sound draw from one on, or −1. */
+  private static int drawFrom(Row row, int least) {
+    int next = row.model().soundDraws().nextSetBit(least);
+    return next >= 0 && Draws.SMALLEST << next <= MOST_MEMBERS ? next : -1;
+  }
+
+  private void askFor(int next) {
+    draw = next;
+    state = next < 0 ? State.DOUBTED : State.DRAW;
+  }
+
+  /** Sums over its draw, where the last step ended, and puts the products in its lane. */
+  void takeDraw(Row row, DrawnRemainders remainders, double[] into) {
+    remainders.sum(row, draw, score.shift, score.regression, first.sums.hasGaps);
+    StripSolver.put(remainders.products, lane, into);
+    for (int i = 0; i < products.length; i++) {
+      change[i] = products[i] - remainders.products[i];
+      products[i] = remainders.products[i];
     }
-    double along =
-        (remainders.doubt.figure() + left * Math.sqrt(SQUARES_MARGIN * remainders.weightErrors))
-            / regressed;
-    double distance = Math.max(left, along);
-    double explained = shift.solver.squaredLength(carriers.products);
-    double exposed = shift.solver.squaredLength(carriers.exposure);
-    double growth = Math.max(1, carriers.squares / score.weightedSquares);
-    double curved = distance * distance * growth * leverage;
+    drawnMove = remainders.move;
+    drawnFigure = remainders.doubt.figure();
+    weightErrors = remainders.weightErrors;
+    state = drawnMove <= DrawnRemainders.LONGEST_MOVE ? State.STEP : State.DOUBTED;
+  }
+
+  /** Takes H⁻¹ times the products. The score's shift is the first step less that. */
+  void takeStep(Row row, double[] solved) {
+    double squared = 0;
+    for (int i = 0; i < score.shift.length; i++) {
+      double next = shift.step[i] - solved[i * STRIP + lane];
+      squared += (next - score.shift[i]) * change[i];
+      score.shift[i] = next;
+    }
+    stepLength = Math.sqrt(Math.abs(squared));
+    state = State.CARRIERS;
+    int larger = drawFrom(row, draw + 1);
+    if (larger >= 0 && !mayFit(row) && !(shift.tighten(row) && mayFit(row))) {
+      askFor(larger);
+    }
+  }
+
+  /** Guesses it from the latest U and V, which saves moving the carriers in vain. */
+  private boolean mayFit(Row row) {
+    setDistances();
+    double curved = distance * distance * first.carriersLeverage();
+    double linear = first.explained * along + curved;
+    double sign = Math.abs(1 - 2 * row.model().overall().typicalChance);
+    double ofRegression = first.explained * first.explained * shift.lost / (1 - shift.lost);
+    double excess = Score.excess(score.score, score.variance, linear, sign * linear + ofRegression);
+    return excess <= shareAllowed();
+  }
+
+  private double shareAllowed() {
+    return Reporting.isNormal(score.score / Math.sqrt(score.variance)) ? 1 : SHARE_FOR_TAILS;
+  }
+
+  private void setDistances() {
+    left = STEPS_LEFT * stepLength / (1 - shift.lost);
+    along = (drawnFigure + left * Math.sqrt(SQUARES_MARGIN * weightErrors)) / first.explained;
+    distance = Math.max(left, along);
+  }
+
+  /** Takes the sums over the carriers at the score's shift. */
+  void judge(Row row, MovedCarriers carriers) {
+    int larger = drawFrom(row, draw + 1);
+    if (!(carriers.move(lane) <= DrawnRemainders.LONGEST_MOVE)) {
+      askFor(larger);
+      return;
+    }
+    setScore(row, carriers);
+    double allowed = larger < 0 ? 1 : shareAllowed();
+    if (!(score.excess() <= allowed) && shift.tighten(row)) {
+      setScore(row, carriers);
+    }
+    if (score.excess() <= allowed) {
+      state = State.FITS;
+    } else {
+      askFor(larger);
+    }
+  }
+
+  private void setScore(Row row, MovedCarriers carriers) {
+    setDistances();
+    double move = Math.max(drawnMove, carriers.move(lane));
+    double squares = carriers.squares[lane];
+    double explained = carriers.explained[lane];
+    double growth = Math.max(1, squares / score.weightedSquares);
+    double curved = distance * distance * growth * first.carriersLeverage();
     // The matrix of the regression still has the uncalled, and the disease's weights.
     double ofRegression = explained * (shift.lost / (1 - shift.lost) + move / 2);
-    score.score = carriers.score;
-    score.variance = carriers.squares - explained;
+    score.score = carriers.scores[lane];
+    score.variance = squares - explained;
     score.scoreError =
-        errorOf(carriers.products, explained, regressed, along, distance)
+        errorOf(carriers.products, explained)
             + (row.genotype().isWhole() ? curved : distance * Math.sqrt(curved * score.rank))
-            + sums.scoreRounding
-            + sums.gradientRounding(score.regression)
-            + SlotSums.ROUNDING * move * growth * score.weightedCopies;
+            + first.sums.scoreRounding
+            + first.sums.gradientRounding(score.regression)
+            + (SlotSums.ROUNDING + SERIES_ERROR) * move * growth * score.weightedCopies;
     score.varianceError =
-        errorOf(carriers.exposure, exposed, regressed, along, distance)
+        errorOf(carriers.exposures, carriers.exposed[lane])
             + curved
             + ofRegression
-            + SlotSums.ROUNDING * carriers.squares;
+            + (SlotSums.ROUNDING + SERIES_ERROR * move) * squares;
     score.regressionError = Math.sqrt(ofRegression) + Math.sqrt(explained);
-    score.carrierMoves = carriers.moves;
     shift.mend(requireNonNull(row.model().leverages()), left, distance);
-    return score.fits();
   }
 
   /**
    * The error figure of the fit's product with a sum of covariates, which mostly lies along the
    * score's regression.
-   *
-   * @param along the figure of the fit in that direction
-   * @param distance the same in any other
    */
-  private double errorOf(
-      double[] sum, double squaredLength, double regressed, double along, double distance) {
-    double part = dot(sum, score.regression) / regressed;
-    return Math.abs(part) * along + Math.sqrt(Math.abs(squaredLength - part * part)) * distance;
-  }
-
-  private double likelyMembers() {
-    double variance = score.firstVariance;
-    double explained = Math.sqrt(Math.max(0, score.weightedSquares - variance));
-    double need = explained * Math.max(1 / Math.sqrt(variance) / 0.015, 1 / variance / 0.03);
-    double members = LIKELY_MEMBERS * shift.stepLength * need * shift.inflation;
-    return members <= MOST_MEMBERS ? members : 2 * MOST_MEMBERS;
-  }
-
-  /** Sets the score's shift to both steps, and returns the length of the second. */
-  private double takeSteps(Row row, int draw) {
-    // Moves to either side raise a rare outcome's mean chance, and the intercepts undo that.
-    double sign = 1 - 2 * row.model().overall().typicalChance;
-    double fall = sign * shift.stepLength * shift.stepLength / shift.weight / 2;
-    for (int i = 0; i < step.length; i++) {
-      start[i] = shift.step[i] - (i > samples.slopes ? fall : 0);
+  private double errorOf(double[] sums, double squaredLength) {
+    double product = 0;
+    for (int i = 0; i < score.regression.length; i++) {
+      product += sums[i * STRIP + lane] * score.regression[i];
     }
-    remainders.sum(row, draw, start, score.regression, sums.hasGaps);
-    sums.present.multiplyLevels(fall, gradient);
-    Vectors.addScaled(gradient, -1, remainders.products);
-    shift.solver.solve(gradient, false, step);
-    System.arraycopy(start, 0, score.shift, 0, start.length);
-    Vectors.addScaled(score.shift, 1, step);
-    return Math.sqrt(Math.abs(dot(step, gradient)));
+    double part = product / first.explained;
+    return Math.abs(part) * along + Math.sqrt(Math.abs(squaredLength - part * part)) * distance;
   }
 }

@@ -18,6 +18,9 @@ final class SlotSums {
   /** With r as the factor, the sum of the leverages. Otherwise that of the bends, times g². */
   static final int SWAY = 4;
 
+  /** With r as the factor, the leverages that the weights beyond the usual one have. */
+  static final int HEAVY_SWAY = SCORE;
+
   /** From here on, each level has its own: the samples, the cases, and the sum of the factors. */
   static final int COUNT = 5;
 
@@ -88,6 +91,15 @@ final class SlotSums {
     Floats.addWidened(totals, kind * lanes, 1, sums, at, lanes);
     if (isByLevel(kind)) {
       Floats.addWidened(byLevel, placeOf(kind, level), 1, sums, at, lanes);
+    }
+  }
+
+  /** The same for the strip that starts with a lane. */
+  void addStrip(int kind, int level, int first, float[] sums, int at) {
+    int count = Math.min(Floats.STRIP, lanes - first);
+    Floats.addWidened(totals, kind * lanes + first, 1, sums, at, count);
+    if (isByLevel(kind)) {
+      Floats.addWidened(byLevel, placeOf(kind, level) + first, 1, sums, at, count);
     }
   }
 

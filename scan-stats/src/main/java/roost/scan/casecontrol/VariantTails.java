@@ -47,8 +47,6 @@ final class VariantTails {
   private static final double ROUNDING = 1e-5;
 
   private final Samples samples;
-  private final Score score;
-  private final NullShift shift;
   private final double maxLog10P;
   private final CarrierLister lister = new CarrierLister();
   private final Terms terms = new Terms();
@@ -61,16 +59,23 @@ final class VariantTails {
   /** Bounds the root of each term's spread in the disease's fit. */
   private float[] reaches = {};
 
-  VariantTails(Samples samples, Score score, NullShift shift, double maxLog10P) {
+  /** Those of the row in hand. */
+  private Score score;
+
+  private NullShift shift;
+
+  VariantTails(Samples samples, FirstStep any, double maxLog10P) {
     this.samples = samples;
-    this.score = score;
-    this.shift = shift;
+    score = any.score;
+    shift = any.shift;
     this.maxLog10P = maxLog10P;
     gathered = new GatheredTerms(samples, terms, tilts);
   }
 
   /** Takes a result that has its score. */
-  Verdict finish(Row row, Leverages leverages, Result result) {
+  Verdict finish(Row row, FirstStep first, Leverages leverages, Result result) {
+    score = first.score;
+    shift = first.shift;
     double squared = result.statistic() * result.statistic();
     boolean hasMuch = score.variance >= LEAST_UNLISTED_VARIANCE * squared * squared;
     Genotype genotype = row.genotype();
@@ -196,7 +201,10 @@ final class VariantTails {
       addReaches();
       float[] logOdds = terms.logOdds;
       if (stepsEach()) {
-        float[] moves = count == genotype.carriers ? score.carrierMoves : null;
+        float[] moves =
+            count == genotype.carriers && score.carrierMoves != null
+                ? score.carrierMoves.get()
+                : null;
         for (int i = 0; i < count; i++) {
           logOdds[i] +=
               moves != null
