@@ -66,6 +66,11 @@ class Biobank:
         with (self.table / "pheno.tsv").open("rb") as plain, (self.table / TABLE[1:]).open("wb") as packed, ThreadPoolExecutor() as pool:
             packed.writelines(pool.map(partial(gzip.compress, compresslevel=4, mtime=0), iter(partial(plain.read, 16 << 20), b"")))
 
+    def change_tables_bytes(self) -> None:
+        """By an empty member of gzip. A runner would not parse the same bytes again."""
+        with (self.table / TABLE[1:]).open("ab") as packed:
+            packed.write(gzip.compress(b""))
+
     def hits(self) -> str:
         """Where the table has them."""
         return re.findall("hits=(.*)", (self.table / "cohort.properties").read_text())[0].lower()

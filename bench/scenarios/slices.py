@@ -8,7 +8,6 @@ import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from pathlib import Path
 
 from harness.cluster import Result
 from harness.images import Image
@@ -49,7 +48,7 @@ class Slice(Pinned):
         start, steps = time.monotonic(), {}
         self.erase()
         self.start(NO_DELETING)
-        with ThreadPoolExecutor() as pool:
+        with ThreadPoolExecutor(2 * len(SHARES)) as pool:
             first = pool.submit(self.put_genotypes, WARM_UP, 1)
             self.biobank.write_table()
             self.biobank.put_table()
@@ -57,9 +56,10 @@ class Slice(Pinned):
             # The fit leaves most cores idle.
             fit = pool.submit(self.timed, *self.biobank.fit(f"/{WARM_UP}")) if self.setting.model else None
             steps["table"] = round(time.monotonic() - start)
-            for size, night in [(size, 1) for size in SIZES] + [(size, 2) for size in SHARES]:
-                self.put_genotypes(size, night)
+            rest = [pool.submit(self.put_genotypes, size, night) for night, sizes in ((1, SIZES), (2, SHARES)) for size in sizes]
             self.biobank.write_table("--night=2", "--hits=crowded")
+            for put in rest:
+                put.result()
             steps["genotypes"] = round(time.monotonic() - start) - steps["table"]
             steps |= {"fit": fit.result()["seconds"]} if fit else {}
         self.stop()
@@ -69,7 +69,7 @@ class Slice(Pinned):
         return {"loaded_seconds": round(time.monotonic() - start), "steps": steps}
 
     def put_genotypes(self, size: str, night: int) -> None:
-        self.biobank.generate(self.options.dir / "genotypes", self.variants(size), f"--night={night}", "--part=1/1",
+        self.biobank.generate(self.options.dir / f"genotypes/{size}-{night}", self.variants(size), f"--night={night}", "--part=1/1",
                               f"--put=/{size}/night1" if night == 1 else f"--put=/coming/{size}")
 
     def decode(self) -> Result:
@@ -113,8 +113,8 @@ class Slice(Pinned):
         self.erase()
 
     def night(self, size: str, phenotypes: list[str], death: bool = False) -> Result:
-        """Its table is a new file, so that no night profits from the one before."""
         self.roost("rm", "--purge", TABLE)
+        self.biobank.change_tables_bytes()
         self.biobank.put_table()
         os.sync()
         command, runners = self.biobank.scan(f"/{size}", phenotypes), self.runners()
@@ -162,7 +162,9 @@ class Slice(Pinned):
     def check(self, size: str) -> Result:
         """Bytes that have been judged once are not checked again."""
         digest = self.biobank.digest()
-        verdict: Path = self.verdicts / digest
+        if not self.options.refits:
+            return {"digest": digest}
+        verdict = self.verdicts / digest
         if not verdict.exists():
             start = time.monotonic()
             with ThreadPoolExecutor() as pool:
