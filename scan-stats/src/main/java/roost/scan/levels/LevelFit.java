@@ -135,16 +135,23 @@ public final class LevelFit {
   /** Its cost goes with the values that are not 0. */
   public Score scoreOf(Genotype genotype) {
     BitSet carriers = new BitSet();
+    BitSet slots = new BitSet();
     genotype.addTo(
         (slot, value) -> {
           int sample = sampleOfSlot[slot];
           if (sample >= 0) {
             carriers.set(sample);
+            slots.set(slot);
             copies[sample] += value;
           }
         });
     double[] whitened = within.newVector();
     double[] row = within.newVector();
+    // The covariates lie in the order of the slots, and a column with its gaps may need most.
+    for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+      int i = sampleOfSlot[slot];
+      within.add(i, weights[i] * copies[i], row, whitened);
+    }
     double score = 0;
     double squares = 0;
     double ofLevels = 0;
@@ -156,7 +163,6 @@ public final class LevelFit {
         sum += weighted;
         score += residuals[i] * copies[i];
         squares += weighted * copies[i];
-        within.add(i, weighted, row, whitened);
         copies[i] = 0;
       }
       ofLevels += sum * sum / within.weightOf(level);
