@@ -14,11 +14,13 @@ The other options were weighed by reasoning, and not built.
 |---|---|---|
 | The mean | Each variant's own regression | A mean for each level misses an ancestry that components mark. One shape for the whole gene fails SKAT, since each variant has its own ancestry. Using the covariates only where they are significant halves the mean of 11 copies in half of the cohort |
 | Solving it | Conjugate gradients in a basis of the batch, which pass only over the gaps | The normal equations cost the square of the covariates for each gap. One regression across the batches must also pass over all that lack the variant wholly |
-| Few calls | A gap counts as a slight observation of the mean. Where most calls are lacking and fewer than ten are left for each term, the plain mean stands | An exact fit to the two calls of a tiny batch's singleton leaves no information |
+| Few calls | A slight ridge. Where most calls are lacking, a fit needs five for each slope and two for each level. Short of that the levels are left out, and then the slopes | An exact fit to the two calls of a tiny batch's singleton leaves no information |
 | Which patterns are levels | Those whose members together lack one sample's calls. A level takes about one sample's information, so it costs no more than its gaps have | A least size loses merged pairs. A test of each pattern has no power in pairs, or for 30 cases. No levels unless the gaps move the row: with 30 cases they often do by chance |
 | What the gaps predict | Each column's slope, less what chance gives the luckiest of them. Its variance is the larger of the model's and the observed | Leaving each sample out of her own prediction gives her residual away within a kit |
 
-**A wrong guess.** My first sweep with ancestries drew the old designs and added an ancestry. The old code passed it, since few of those clinics had both gaps and a risk. It now draws such clinics, and the old code fails.
+**Wrong guesses.** The first form fell back to the plain mean below ten calls for each term. With 250 levels and a kit of half the samples, two of 40 drawn studies then failed, and in a copy of one, SKAT reached 0.001 about 400 times too often. That design is now a test.
+
+My first sweep with ancestries drew the old designs and added an ancestry. The old code passed it, since few of those clinics had both gaps and a risk. It now draws such clinics, and the old code fails.
 
 ## What was measured
 

@@ -105,6 +105,29 @@ class DrawnStudiesTest extends ScanFixture {
             3000, clinics, 2, 5, true, true, 0, false, 0, Linkage.STRETCH, 1, 40, BOTH_KINDS));
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 6})
+  void aKitOfMostSamplesBesideHundredsOfLevels(double share) throws IOException {
+    List<Clinic> clinics =
+        List.of(new Clinic(1, 1, 0.02, 0, 1), new Clinic(share, 0.6, 0.02, 2, 1));
+    assertSound(
+        new Design(
+            3000,
+            clinics,
+            3000,
+            0,
+            false,
+            true,
+            12,
+            true,
+            0,
+            Linkage.NONE,
+            20,
+            30,
+            nCopies(3, Trait.NORMAL)),
+        new Ancestry(0.05, 1, true));
+  }
+
   private void assertSound(Design design) throws IOException {
     assertSound(design, Ancestry.NONE);
   }

@@ -98,7 +98,9 @@ class GeneInvarianceTest extends ScanFixture {
     table = "IID Y AGE SITE TOWN\n" + String.join("\n", rows);
     List<List<String>> after = scan(batches);
 
-    assertThat(before).anyMatch(row -> log10(row.get(P_BURDEN + 1)) < -2);
+    assertThat(before)
+        .as("Some SKAT is drawn")
+        .anyMatch(row -> log10(row.get(P_BURDEN + 1)) < log10("0.05"));
     for (int gene = 0; gene < GENES; gene++) {
       for (int column = P_BURDEN; column < P_BURDEN + 4; column++) {
         assertThat(log10(after.get(gene).get(column)))

@@ -13,11 +13,8 @@ import roost.scan.sums.Design;
  * mean would be far off. Thread-safe.
  */
 final class CalledMeans {
-  /**
-   * Where most calls are lacking, the covariates count from so many calls for each of their terms.
-   * A fit to fewer would mostly repeat who the carriers are, and leave no test its power.
-   */
-  private static final int CALLS_PER_TERM = 10;
+  /** A regression of a group. The table's levels are left out first. */
+  private record Choice(int group, boolean withLevels) {}
 
   private final RawCovariates covariates;
   private final Batches batches;
@@ -27,7 +24,7 @@ final class CalledMeans {
   private final int[] places;
 
   /** Made on first use, since many groups never lack a call. */
-  private final Map<Integer, GroupRegression> regressions = new ConcurrentHashMap<>();
+  private final Map<Choice, GroupRegression> regressions = new ConcurrentHashMap<>();
 
   CalledMeans(RawCovariates covariates, Batches batches) {
     this.covariates = covariates;
@@ -94,10 +91,12 @@ final class CalledMeans {
     for (int i = 0; i < calls.carrierCount; i++) {
       copies += calls.copies[i];
     }
-    if (calls.gapCount > 0 && copies > 0) {
-      GroupRegression regression = regressions.computeIfAbsent(group, this::regressionOf);
-      int terms = regression.terms();
-      if (terms > 1 && called >= Math.min(calls.gapCount, CALLS_PER_TERM * terms)) {
+    int choices =
+        calls.gapCount > 0 && copies > 0 ? Math.min(2, covariates.design().layout().levels()) : 0;
+    for (int choice = 0; choice < choices; choice++) {
+      GroupRegression regression =
+          regressions.computeIfAbsent(new Choice(group, choice == 0), this::regressionOf);
+      if (regression.isWorthFitting(called)) {
         return regression.predict(
             Arrays.copyOf(calls.gaps, calls.gapCount),
             Arrays.copyOf(calls.carriers, calls.carrierCount),
@@ -110,14 +109,14 @@ final class CalledMeans {
     return means;
   }
 
-  private GroupRegression regressionOf(int group) {
+  private GroupRegression regressionOf(Choice choice) {
     Design all = covariates.design();
-    int[] slots = slotsOfGroup[group];
-    if (slots.length == all.slots()) {
+    int[] slots = slotsOfGroup[choice.group()];
+    if (choice.withLevels() && slots.length == all.slots()) {
       return new GroupRegression(all);
     }
     char[] levels = new char[slots.length];
-    for (int i = 1; i < slots.length; i++) {
+    for (int i = 1; choice.withLevels() && i < slots.length; i++) {
       levels[i] = (char) (levels[i - 1] + (all.level(slots[i]) == all.level(slots[i - 1]) ? 0 : 1));
     }
     Basis basis = new Basis(levels);
