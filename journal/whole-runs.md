@@ -9,7 +9,16 @@
 | Fail a run that leaves any | `tee >(xz >file)` is right in a shell |
 | One more pipe that all inherit | Python's `subprocess` closes it |
 | Ask the process group | `timeout` and `setsid` leave it |
-| **Wait for `ProcessFamily`, for at most `--task-timeout`** | Chosen. It goes by session, environment and a descriptor |
+| **Wait for `ProcessFamily`, for at most `--task-timeout`** | Chosen. It goes by session, and by an inherited limit |
+
+The runner is also a subreaper, so that it learns [how an orphan ended](bugs/each-misses-orphans.md). Several tasks share it, so an orphan must show whose it is, even when it is dead.
+
+| Option | Why not |
+|---|---|
+| The launcher's bash as the subreaper | It collects unknown children and drops their status |
+| A small JVM for each task | One more JVM's start and memory for every task |
+| A variable or a descriptor, as before | Programs drop both, and a dead process shows neither |
+| **A random value of `RLIMIT_LOCKS`** | Chosen, and the only one built. Linux ignores it, and no ordinary program resets it |
 
 ## The disk
 
@@ -33,4 +42,4 @@ One small program that makes the namespaces and all mounts, in place of `unshare
 ## A program that has changed
 
 `--resume` didn't notice a new version of an installed program. A run's record now covers the bytes of every program on `PATH` that a word of the command, or of a shipped script, names.
-The first word alone would mostly be `bash`. Libraries are still not noticed: only a trace of the run would show them. `EachTest.aResumeRunsAllAgainWithANewVersionOfAProgram` shows it.
+It also covers [paths that are joined from variables](bugs/resume-misses-joined-paths.md). The first word alone would mostly be `bash`. Libraries are still not noticed: only a trace of the run would show them. `EachTest.aResumeRunsAllAgainWithANewVersionOfAProgram` shows it.

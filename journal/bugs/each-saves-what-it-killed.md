@@ -12,4 +12,4 @@
 
 **Cost.** One listing of `/proc` for each run. A script that leaves a server running now fails.
 
-**Still open.** An independent tester (a model) killed the compressor from outside while Roost waited for it (`each-saves-killed-compressor`). The job succeeded with a cut file. Roost sees only that such a process is gone, since the namespace's first process reaps it. A subreaper would learn its status, and none was tried.
+A compressor that is killed from outside meanwhile was [a further bug](each-misses-orphans.md).

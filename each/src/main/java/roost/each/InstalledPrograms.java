@@ -7,57 +7,117 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
-/** The worker's programs that a job names. A word that only looks like one does no harm. */
+/**
+ * The worker's programs that a job may name. A script can join a path from variables in any way, so
+ * every name in the job's texts is looked for in every folder in them. A word that only looks like
+ * a program does no harm.
+ */
 final class InstalledPrograms {
   private static final Pattern WORD = Pattern.compile("[\\w./+-]+");
+  private static final Pattern NAME = Pattern.compile("\\.*[^./][^/]*");
+
+  /** Other programs run these, so they need no x bit. */
+  private static final Pattern CODE =
+      Pattern.compile("(?i).*\\.(jar|py|pyz|r|pl|rb|jl|js|awk|sh|bash|sif)");
+
   private static final int MOST_SCRIPT_BYTES = 1 << 20;
+
+  private final Set<String> names = new TreeSet<>();
+  private final SortedSet<String> absolutePaths = new TreeSet<>();
 
   private InstalledPrograms() {}
 
   /**
-   * By the words that name them.
+   * Finds them.
    *
-   * @param shipped the scripts among these are searched too
+   * @param texts the command's words and the values of its variables, {@code PATH} among them
+   * @param shipped searched too, if they start with {@code #!} or a searched text names them
    */
-  static Map<String, Path> namedIn(List<String> command, Collection<Path> shipped, String path)
-      throws IOException {
-    List<String> texts = new ArrayList<>(command);
+  static SortedSet<Path> namedIn(List<String> texts, Collection<Path> shipped) throws IOException {
+    InstalledPrograms job = new InstalledPrograms();
+    texts.forEach(job::read);
+    job.readScripts(shipped);
+    return job.programs();
+  }
+
+  private void read(String text) {
+    for (String word : WORD.matcher(text).results().map(MatchResult::group).toList()) {
+      // As in ${TOOLS:-/opt/tools}.
+      String path = word.startsWith("-/") ? word.substring(1) : word;
+      List<String> parts = NAME.matcher(path).results().map(MatchResult::group).toList();
+      names.addAll(parts);
+      if (path.startsWith("/") && !parts.isEmpty()) {
+        absolutePaths.add(path);
+      }
+    }
+  }
+
+  private void readScripts(Collection<Path> shipped) throws IOException {
+    List<Path> unread = new ArrayList<>();
     for (Path file : shipped) {
-      try (InputStream in = Files.newInputStream(file)) {
-        boolean isRun = command.contains(String.valueOf(file.getFileName()));
-        String start = new String(in.readNBytes(2), ISO_8859_1);
-        if (isRun || start.equals("#!")) {
-          texts.add(start + new String(in.readNBytes(MOST_SCRIPT_BYTES), ISO_8859_1));
+      if (startOf(file, 2).equals("#!")) {
+        read(startOf(file, MOST_SCRIPT_BYTES));
+      } else {
+        unread.add(file);
+      }
+    }
+    // One script may run another.
+    for (int before = -1; before != unread.size(); ) {
+      before = unread.size();
+      for (var files = unread.iterator(); files.hasNext(); ) {
+        Path file = files.next();
+        if (names.contains(String.valueOf(file.getFileName()))) {
+          files.remove();
+          read(startOf(file, MOST_SCRIPT_BYTES));
         }
       }
     }
-    Map<String, Path> programs = new TreeMap<>();
-    texts.stream()
-        .flatMap(text -> WORD.matcher(text).results())
-        .map(MatchResult::group)
-        .distinct()
-        .forEach(
-            word ->
-                placesOf(word, path)
-                    .filter(file -> file.isAbsolute() && file.isFile())
-                    .filter(file -> file.canExecute() && file.canRead())
-                    .findFirst()
-                    .ifPresent(file -> programs.put(word, file.toPath())));
+  }
+
+  /** Up to any binary data, whose chance words would only cost look-ups. */
+  private static String startOf(Path file, int bytes) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      String start = new String(in.readNBytes(bytes), ISO_8859_1);
+      int end = start.indexOf('\0');
+      return end < 0 ? start : start.substring(0, end);
+    }
+  }
+
+  private SortedSet<Path> programs() throws IOException {
+    SortedSet<Path> programs = new TreeSet<>();
+    Set<String> entered = new HashSet<>();
+    Deque<File> found = new ArrayDeque<>(absolutePaths.stream().map(File::new).toList());
+    for (File file = found.poll(); file != null; file = found.poll()) {
+      if (file.isFile()) {
+        if ((file.canExecute() || CODE.matcher(file.getName()).matches()) && file.canRead()) {
+          programs.add(file.toPath());
+        }
+      } else if (file.isDirectory() && isWorthEntering(file.getCanonicalPath(), entered)) {
+        for (String name : names) {
+          File inside = new File(file, name);
+          if (inside.exists()) {
+            found.add(inside);
+          }
+        }
+      }
+    }
     return programs;
   }
 
-  private static Stream<File> placesOf(String word, String path) {
-    return word.contains("/")
-        ? Stream.of(new File(word))
-        : Stream.of(path.split(":", -1)).map(folder -> new File(folder, word));
+  /** What these two show differs from process to process. */
+  private static boolean isWorthEntering(String folder, Set<String> entered) {
+    return !folder.matches("/(proc|dev)(/.*)?") && entered.add(folder);
   }
 }

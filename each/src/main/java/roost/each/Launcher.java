@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import roost.api.TaskContext;
 import roost.folders.DiskWatch;
@@ -39,10 +41,13 @@ final class Launcher implements AutoCloseable {
 
   private static final long LOOK_EVERY_MILLIS = 5;
   private static final long LOOKS_PER_SECOND = 1000 / LOOK_EVERY_MILLIS;
+  private static final long LOOKS_BETWEEN_ORPHAN_CHECKS = LOOKS_PER_SECOND / 10;
+  private static final AtomicLong LAUNCHERS = new AtomicLong();
 
   /**
    * How a run ended.
    *
+   * @param status the program's, or if that is 0, that of a process that it left and a signal ended
    * @param cutShort why it had to be stopped, or empty. The launcher must then be closed
    * @param diskWasFull whether one of its writes may have failed, whatever its status
    * @param output the end of its stdout and stderr
@@ -52,6 +57,7 @@ final class Launcher implements AutoCloseable {
   private final TaskContext context;
   private final Path pipe;
   private final ProcessFamily processes;
+  private final Orphans orphans;
   private final OutputStream orders;
   private final BufferedReader answers;
   private final ExecutorService talker =
@@ -66,15 +72,14 @@ final class Launcher implements AutoCloseable {
   Launcher(TaskContext context, Path programs, Map<String, String> environment) throws IOException {
     this.context = context;
     Path folder = context.workFolder().toAbsolutePath();
-    Path marker = Files.createTempFile(folder, "launcher", "").toRealPath();
-    pipe = Path.of(marker + ".pipe");
+    pipe = folder.resolve("launcher" + LAUNCHERS.incrementAndGet() + ".pipe");
     ProcessBuilder builder =
-        Supervisors.prepare(
-            SCRIPT, List.of("roost", "" + marker, "" + pipe, "" + programs), folder);
+        Supervisors.prepare(SCRIPT, List.of("roost", "" + pipe, "" + programs), folder);
     builder.environment().remove(MountedInputs.VARIABLE);
     builder.environment().putAll(environment);
     builder.redirectError(ProcessBuilder.Redirect.DISCARD);
-    processes = new ProcessFamily(builder, marker, ProcessFamily.processIds());
+    processes = new ProcessFamily(builder, ProcessFamily.processIds());
+    orphans = new Orphans(processes);
     orders = processes.leader().getOutputStream();
     answers = processes.leader().inputReader(UTF_8);
   }
@@ -112,6 +117,13 @@ final class Launcher implements AutoCloseable {
       cutShort = String.valueOf(stuck.getMessage());
     }
     boolean full = disk.mayHaveBeenFull(() -> passingBytes(folder, stdout) - before);
+    Optional<Orphans.Killed> killed = orphans.takeKilled();
+    if (status == 0 && cutShort.isEmpty() && killed.isPresent()) {
+      String note =
+          "%nroost: that is the status of %s, which it left running"
+              .formatted(killed.get().program());
+      return new Exit(killed.get().status(), "", full, output.tail() + note);
+    }
     return new Exit(status, cutShort, full, output.tail());
   }
 
@@ -137,6 +149,9 @@ final class Launcher implements AutoCloseable {
         throw new IOException("The program could not be served: " + e.getCause(), e);
       } catch (TimeoutException running) {
         disk.look();
+      }
+      if (looks % LOOKS_BETWEEN_ORPHAN_CHECKS == 0) {
+        orphans.look();
       }
       if (looks % LOOKS_PER_SECOND != 0) {
         continue;
@@ -180,13 +195,24 @@ final class Launcher implements AutoCloseable {
   /** Those of a run that has succeeded may still be writing its files. */
   private void endLeftovers(boolean succeeded) throws InterruptedException {
     long pauseMillis = 1;
-    for (var left = processes.leftovers(); !left.isEmpty(); left = processes.leftovers()) {
+    // Whatever is left is an orphan, or descends from one.
+    while (orphans.look()) {
+      Map<ProcessHandle, String> left = processes.leftovers();
       outliving = String.join(", ", new TreeSet<>(left.values()));
       if (!succeeded || ProcessFamily.onlySleep(left)) {
-        left.keySet().forEach(ProcessHandle::destroyForcibly);
+        left.keySet().forEach(orphans::dismiss);
       }
       Thread.sleep(pauseMillis);
       pauseMillis = Math.min(2 * pauseMillis, 100);
+    }
+  }
+
+  private void collectKilled() {
+    try {
+      processes.leader().waitFor();
+      endLeftovers(false);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -202,6 +228,8 @@ final class Launcher implements AutoCloseable {
   public void close() throws IOException {
     processes.kill();
     talker.shutdownNow();
+    // One that waits for a disk may take long to die.
+    Thread.ofPlatform().daemon().name("collector").start(this::collectKilled);
     // Releases the thread if it still waits for a program to open the pipe.
     new RandomAccessFile(pipe.toFile(), "rw").close();
     Files.delete(pipe);

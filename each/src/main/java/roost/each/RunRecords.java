@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -58,9 +59,11 @@ final class RunRecords {
     for (String name : context.referenceNames()) {
       files.put(name, context.reference(name));
     }
-    String path = job.getEnvironmentOrDefault("PATH", System.getenv().getOrDefault("PATH", ""));
-    InstalledPrograms.namedIn(job.getCommandList(), files.values(), path)
-        .forEach(files::putIfAbsent);
+    List<String> texts = new ArrayList<>(job.getCommandList());
+    texts.addAll(job.getEnvironmentMap().values());
+    texts.add(job.getEnvironmentOrDefault("PATH", System.getenv().getOrDefault("PATH", "")));
+    InstalledPrograms.namedIn(texts, files.values())
+        .forEach(program -> files.put(program.toString(), program));
     for (Map.Entry<String, Path> file : files.entrySet()) {
       // Two checksums with different polynomials, since both run in hardware.
       try (var first = new CheckedInputStream(Files.newInputStream(file.getValue()), new CRC32());

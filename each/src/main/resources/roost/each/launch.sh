@@ -1,18 +1,18 @@
 # shellcheck shell=bash
 # Runs one task's programs, one after another, as the leader of a new session.
-# Arguments: a marker file; a pipe to make, which takes each program's stdout and stderr; and a
+# Arguments: a pipe to make, which takes each program's stdout and stderr; and a
 # folder with programs that come before the machine's.
 # An empty line asks for an order. That is words that end in NUL: their number, a folder, a file for stdout or nothing,
 # and the program with its arguments. They are never parsed as commands. The answer is a line with
 # the exit status. One more NUL says that the run's processes are gone.
 # Variables have a prefix because the programs inherit any that --cmdenv has exported.
 
-# Every process inherits these, so one that leaves the session can still be found.
-exec 200<"$1"
-export ROOST_COMMAND_MARKER=$1
-roost_pipe=$2
+# Every process inherits this limit, so one that leaves the session can still be found.
+ulimit -x "${roost_mark:?}" 2>/dev/null
+unset roost_mark
+roost_pipe=$1
 command -p mkfifo "$roost_pipe" "$roost_pipe.stdout" || exit
-PATH=$3:$PATH
+PATH=$2:$PATH
 
 # The kernel sends TERM when the runner dies.
 trap 'kill -KILL -- "-$roost_group"; exit 143' TERM

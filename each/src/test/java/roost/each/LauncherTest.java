@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.api.TaskContext;
 import roost.folders.DiskWatch;
@@ -21,6 +22,13 @@ import roost.folders.SpaceLedger.Gauge;
 
 @Timeout(120)
 class LauncherTest {
+  private static final String DETACHED =
+      "env -i setsid bash -c 'for fd in {3..255}; do exec {fd}<&-; done; exec \"$@\"' bash";
+
+  /** Returns when Roost has collected a new orphan, and so has seen all older ones. */
+  private static final String AWAIT_A_LOOK =
+      "(sleep 0.05 & echo $! >short); while kill -0 $(cat short); do sleep 0.01; done; ";
+
   @TempDir Path folder;
 
   @Test
@@ -39,13 +47,43 @@ class LauncherTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "setsid", "timeout 100"})
+  @ValueSource(strings = {"", "setsid", "timeout 100", DETACHED})
   void whatAProgramLeavesRunningIsWaitedFor(String starter) throws IOException {
     try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
       String script = "%s sh -c 'sleep 0.3; echo whole >late' >/dev/null 2>&1 &".formatted(starter);
       assertThat(run(launcher, "", script).cutShort()).isEmpty();
       assertThat(folder.resolve("late")).hasContent("whole");
       assertThat(run(launcher, "", "sleep 1000 >/dev/null 2>&1 &").cutShort()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KILL, false, 137", "KILL, true, 137", "TERM, false, 0", "TERM, true, 143", "PIPE, true, 0"})
+  void aSignalThatEndsAnOrphanGivesTheRunItsStatus(String signal, boolean afterTheProgram, int status) throws IOException {
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      String orphan = "(%s sh -c 'echo $$ >pid; exec cat <>fifo' &)".formatted(DETACHED);
+      String script =
+          "mkfifo fifo; %s; until grep -qx cat /proc/$(cat pid)/comm; do sleep 0.01; done; "
+              .formatted(orphan);
+      String kill = AWAIT_A_LOOK + AWAIT_A_LOOK + "kill -%s $(cat pid)".formatted(signal);
+      if (afterTheProgram) {
+        kill = "(while kill -0 $$; do sleep 0.01; done; %s) &".formatted(kill);
+      }
+      Launcher.Exit exit = run(launcher, "", script + kill);
+      assertThat(exit.status()).isEqualTo(status);
+      assertThat(exit.output().contains("status of cat")).isEqualTo(status != 0);
+      assertThat(run(launcher, "", "true").status()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kill $!", "kill -KILL $!"})
+  void aScriptMayKillItsHelperAsItExits(String kill) throws IOException {
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      for (int i = 0; i < 20; i++) {
+        Launcher.Exit exit = run(launcher, "", "yes >/dev/null & sleep 0.01; " + kill);
+        assertThat(exit.status()).as(exit.output()).isZero();
+      }
     }
   }
 

@@ -1,7 +1,6 @@
 package roost.stream;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
 import java.io.FileInputStream;
@@ -17,13 +16,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A command's process and all that it started, orphans included: those in its session, and those
- * that left it but still have the marker file that {@code supervise.sh} gave them, open or in their
- * environment.
+ * that left it but have its mark. That is a random limit on file locks, which the leader's script
+ * sets. Linux ignores this limit, every process inherits it, and a dead one still shows it.
  */
 public final class ProcessFamily {
+  private static final int PARENT_FIELD = 1;
+  private static final int GROUP_FIELD = 2;
   private static final int SESSION_FIELD = 3;
 
   /** A process's time as user and in the kernel, and that of the children it has waited for. */
@@ -31,7 +33,7 @@ public final class ProcessFamily {
 
   private static final int TIME_FIELDS = 4;
 
-  private final Path marker;
+  private final String mark = "" + ThreadLocalRandom.current().nextLong(1L << 61, 1L << 62);
   private final Set<String> examined;
   private final Process leader;
 
@@ -41,10 +43,9 @@ public final class ProcessFamily {
    * @param examined processes that are not of it, which it skips and brings up to date: looking
    *     into every process of a busy machine costs more than a short command does
    */
-  public ProcessFamily(ProcessBuilder builder, Path marker, Set<String> examined)
-      throws IOException {
-    this.marker = marker;
+  public ProcessFamily(ProcessBuilder builder, Set<String> examined) throws IOException {
     this.examined = examined;
+    builder.environment().put("roost_mark", mark);
     leader = builder.start();
   }
 
@@ -84,6 +85,30 @@ public final class ProcessFamily {
     }
     programs.remove(leader.toHandle());
     return programs;
+  }
+
+  /** The orphans that have become this process's children, dead or alive, with their programs. */
+  public synchronized Map<Long, String> adopted() {
+    String self = Long.toString(ProcessHandle.current().pid());
+    Map<Long, String> programs = new HashMap<>();
+    members()
+        .forEach(
+            (pid, status) -> {
+              if (status.field(PARENT_FIELD).equals(self)) {
+                programs.put(Long.parseLong(pid), status.program);
+              }
+            });
+    programs.remove(leader.pid());
+    return programs;
+  }
+
+  /** Whether the leader has a child with a process group of its own. */
+  public synchronized boolean leaderRunsAJob() {
+    String own = Long.toString(leader.pid());
+    return members().values().stream()
+        .anyMatch(
+            status ->
+                status.field(PARENT_FIELD).equals(own) && !status.field(GROUP_FIELD).equals(own));
   }
 
   /** A killed heartbeat loop leaves its {@code sleep}, which may hold pipes but never writes. */
@@ -135,12 +160,19 @@ public final class ProcessFamily {
       leader.toHandle().destroyForcibly();
       descendants.forEach(ProcessHandle::destroyForcibly);
     }
+    Set<String> killed = new HashSet<>();
     for (boolean found = true; found; ) {
       found = false;
       Set<String> present = processIds();
       examined.retainAll(present);
       for (String pid : present) {
-        if (examined.add(pid) && isMember(pid)) {
+        if (examined.contains(pid) || killed.contains(pid)) {
+          continue;
+        }
+        if (!isMember(pid)) {
+          examined.add(pid);
+        } else {
+          killed.add(pid);
           ProcessHandle.of(Long.parseLong(pid)).ifPresent(ProcessHandle::destroyForcibly);
           found = true;
         }
@@ -149,13 +181,11 @@ public final class ProcessFamily {
   }
 
   private boolean isMember(String pid) {
-    List<String> fields = Status.of(pid).fields;
     try {
-      return (fields.size() > SESSION_FIELD && fields.get(SESSION_FIELD).equals("" + leader.pid()))
-          || inheritedTheMarker(pid)
-          || holdsTheMarker(pid);
+      return Status.of(pid).field(SESSION_FIELD).equals("" + leader.pid())
+          || Files.readString(Path.of("/proc", pid, "limits")).contains(mark);
     } catch (IOException e) {
-      return false; // It has ended, is another user's, or has no such descriptor.
+      return false; // It is gone.
     }
   }
 
@@ -179,19 +209,13 @@ public final class ProcessFamily {
       return fields.isEmpty() ? "X" : fields.getFirst();
     }
 
+    String field(int number) {
+      return fields.size() > number ? fields.get(number) : "";
+    }
+
     boolean hasEnded() {
       return "XZ".contains(state());
     }
-  }
-
-  /** By the link's text, since a stranger's file may be on a disk that hangs. */
-  private boolean holdsTheMarker(String pid) throws IOException {
-    return Files.readSymbolicLink(Path.of("/proc", pid, "fd", "200")).equals(marker);
-  }
-
-  private boolean inheritedTheMarker(String pid) throws IOException {
-    String environment = new String(Files.readAllBytes(Path.of("/proc", pid, "environ")), UTF_8);
-    return environment.contains("ROOST_COMMAND_MARKER=" + marker + "\0");
   }
 
   public static Set<String> processIds() {

@@ -22,7 +22,6 @@ final class Shell {
   private final TaskContext context;
   private final String role;
   private final Path folder;
-  private final Path marker;
   private final Set<String> olderProcesses = ProcessFamily.processIds();
   private final String adviceOnFailure;
 
@@ -33,7 +32,6 @@ final class Shell {
     this.role = role;
     adviceOnFailure = WindowsLineEnds.check(context);
     folder = context.workFolder().toAbsolutePath();
-    marker = Files.createFile(folder.resolve(OWN_PREFIX + role)).toRealPath();
     for (String name : context.referenceNames()) {
       if (!Files.exists(folder.resolve(name), LinkOption.NOFOLLOW_LINKS)) {
         Files.createSymbolicLink(folder.resolve(name), context.reference(name).toAbsolutePath());
@@ -55,8 +53,7 @@ final class Shell {
    * @param inputPath the one file in Roost that it reads, if there is just one
    */
   ProcessBuilder prepare(List<String> stages, List<String> args, @Nullable String inputPath) {
-    List<String> line =
-        new ArrayList<>(List.of(role, marker.toString(), Integer.toString(stages.size())));
+    List<String> line = new ArrayList<>(List.of(role, Integer.toString(stages.size())));
     line.addAll(stages);
     line.addAll(args);
     ProcessBuilder process = Supervisors.prepare(SUPERVISOR, line, folder);
@@ -83,7 +80,7 @@ final class Shell {
       ProcessBuilder process, String command, String input, RunningCommand.Consumer stdout)
       throws IOException {
     String description = "The %s `%s`, reading %s,".formatted(role, command, input);
-    ProcessFamily family = new ProcessFamily(process, marker, olderProcesses);
+    ProcessFamily family = new ProcessFamily(process, olderProcesses);
     return new RunningCommand(family, description, adviceOnFailure, stdout, context);
   }
 }

@@ -15,7 +15,9 @@ import java.util.TreeMap;
 
 /** The bash scripts that start users' programs, and end them when the runner dies. */
 public final class Supervisors {
-  private static final int SIGNALLED = 128;
+  /** A shell adds this to the signal that ended a process. */
+  public static final int SIGNALLED = 128;
+
   private static final int LAST_SIGNAL = 64;
   private static final int CANNOT_START = 125;
 
@@ -62,16 +64,18 @@ public final class Supervisors {
         && !OWN_SIGNALS.contains(signal);
   }
 
+  /** The signal that a status stands for, or 0. */
+  public static int signalOf(int status) {
+    return status > SIGNALLED && status <= SIGNALLED + LAST_SIGNAL ? status - SIGNALLED : 0;
+  }
+
   /** Words to follow a program's name. */
   public static String describeExit(int status) {
     String hint =
         switch (status) {
           case 126 -> " (not executable)";
           case 127 -> " (not found: send scripts with --file)";
-          default ->
-              status > SIGNALLED && status <= SIGNALLED + LAST_SIGNAL
-                  ? " (signal " + (status - SIGNALLED) + ")"
-                  : "";
+          default -> signalOf(status) == 0 ? "" : " (signal " + signalOf(status) + ")";
         };
     return "exited with status " + status + hint;
   }

@@ -1,14 +1,14 @@
 # Runs the stages of one streamed command, as the leader of a new session.
-# Arguments: a marker file, the number of stages, the stages, then the command's own arguments.
+# Arguments: the number of stages, the stages, then the command's own arguments.
 # If a stage fails, this exits with its status. Otherwise it closes its outputs and exits with 0
 # once lines are written to its stdin, which is then a new pipe.
 # Variables have a prefix because the stages inherit any that --cmdenv has exported.
 
-# Every process of the command inherits these, so one that leaves the session can still be found.
-exec 200<"$1"
-export ROOST_COMMAND_MARKER=$1
-roost_stages=("${@:3:$2}")
-shift $(($2 + 2))
+# Every process inherits this limit, so one that leaves the session can still be found.
+ulimit -x "${roost_mark:?}" 2>/dev/null
+unset roost_mark
+roost_stages=("${@:2:$1}")
+shift $(($1 + 1))
 roost_arguments=("$@")
 
 roost_stage() {

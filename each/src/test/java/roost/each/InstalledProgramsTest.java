@@ -1,0 +1,52 @@
+package roost.each;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class InstalledProgramsTest {
+  @TempDir Path tools;
+  @TempDir Path staged;
+  private Path caller;
+
+  @BeforeEach
+  void install() throws IOException {
+    caller = Files.createFile(Files.createDirectory(tools.resolve("bin")).resolve("caller"));
+    assertThat(caller.toFile().setExecutable(true)).isTrue();
+    assertThat(Files.createFile(tools.resolve("bin/other")).toFile().setExecutable(true)).isTrue();
+    Files.createSymbolicLink(tools.resolve("bin/bin"), Path.of("."));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s/bin/caller",
+        "TOOLS=%s; \"$TOOLS/bin/caller\"",
+        "TOOLS=${TOOLS:-%s}; SUB=bin; ${TOOLS}/${SUB}/caller",
+        "export PATH=%s/bin:$PATH; caller",
+        "cd %s/bin && ./caller"
+      })
+  void aScriptWithoutAFirstLineMayJoinThePathInAnyWay(String text) throws IOException {
+    Path inner = Files.writeString(staged.resolve("lib"), text.formatted(tools));
+    Path outer = Files.writeString(staged.resolve("run.sh"), ". ./lib");
+    assertThat(InstalledPrograms.namedIn(List.of("bash", "./run.sh"), List.of(inner, outer)))
+        .containsExactly(caller);
+    assertThat(InstalledPrograms.namedIn(List.of("true"), List.of(inner, outer))).isEmpty();
+  }
+
+  @Test
+  void codeNeedsNoXBitButDataIsNoProgram() throws IOException {
+    Path jar = Files.createFile(tools.resolve("picard.jar"));
+    Path data = Files.createFile(tools.resolve("genome.fa"));
+    assertThat(InstalledPrograms.namedIn(List.of("java", "-jar", "" + jar, "R=" + data), List.of()))
+        .containsExactly(jar);
+  }
+}
