@@ -25,5 +25,11 @@
       <artifactId>roost-mount</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>roost</groupId>
+      <artifactId>roost-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -29,8 +29,9 @@ import roost.throttle.Libc;
  * Learns how a run's processes end once their parents are gone, which no script can. Linux makes
  * them children of this process. Thread-safe.
  *
- * <p>Scripts kill their own helpers, and nothing tells who sent a signal. So a signal counts only if
- * the orphan was seen before it came, and a request to stop only if the program had ended by then.
+ * <p>Scripts kill their own helpers, and nothing tells who sent a signal. So a signal counts only
+ * if the orphan was seen before it came, and a request to stop only if the program had ended by
+ * then.
  */
 final class Orphans {
   private static final int PR_SET_CHILD_SUBREAPER = 36;

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.testing.KnownBug;
 
 class InstalledProgramsTest {
   @TempDir Path tools;
@@ -40,6 +41,13 @@ class InstalledProgramsTest {
     assertThat(InstalledPrograms.namedIn(List.of("bash", "./run.sh"), List.of(inner, outer)))
         .containsExactly(caller);
     assertThat(InstalledPrograms.namedIn(List.of("true"), List.of(inner, outer))).isEmpty();
+  }
+
+  @Test
+  @KnownBug("Only a trace of the run would show a name that a script computes")
+  void evenItsName() throws IOException {
+    String script = "END=er; %s/bin/call$END".formatted(tools);
+    assertThat(InstalledPrograms.namedIn(List.of(script), List.of())).contains(caller);
   }
 
   @Test

@@ -58,8 +58,15 @@ class LauncherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"KILL, false, 137", "KILL, true, 137", "TERM, false, 0", "TERM, true, 143", "PIPE, true, 0"})
-  void aSignalThatEndsAnOrphanGivesTheRunItsStatus(String signal, boolean afterTheProgram, int status) throws IOException {
+  @CsvSource({
+    "KILL, false, 137",
+    "KILL, true, 137",
+    "TERM, false, 0",
+    "TERM, true, 143",
+    "PIPE, true, 0"
+  })
+  void aSignalThatEndsAnOrphanGivesTheRunItsStatus(
+      String signal, boolean afterTheProgram, int status) throws IOException {
     try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
       String orphan = "(%s sh -c 'echo $$ >pid; exec cat <>fifo' &)".formatted(DETACHED);
       String script =
