@@ -35,9 +35,9 @@ An independent tester (a model) found three gaps.
 
 | Gap | Cause | Outcome |
 |---|---|---|
-| `import` saved a cut file that its source named through a link | The command kept only descriptors whose real path lay below the source | It also walks the source's first 10,000 names, shallowest first. **Links beyond those are still missed.** Handing the job every open file's path would tell others unrelated names, and would fail most imports on older workers |
+| `import` saved a cut file that its source named through a link | The command kept only descriptors whose real path lay below the source | It also walks the source's first 10,000 names, shallowest first. **Links beyond those are still missed on a network file system.** Handing the job every open file's path would tell others unrelated names, and would fail most imports on older workers |
 | `put` saved one through a hard link with another name | It looked only at descriptors with the same last name | A file with several links is also sought by its inode, which Linux shows since 5.14 |
-| `put` saved a stalled `scp` upload | The server makes itself undumpable, which hides its descriptors from all but root | The command asks for a read lease, through `ReadLeases`. That serves only the file's owner and root, and only on local disks: NFS refuses a lease whenever it holds no delegation. The Java client has no native call for it |
+| `put` saved a stalled `scp` upload | The server makes itself undumpable, which hides its descriptors from all but root | The command asks for a read lease, through `HiddenWriters` (now [with fanotify](import-misses-hidden-writers.md)). That serves only the file's owner and root, and only on local disks: NFS refuses a lease whenever it holds no delegation. The Java client has no native call for it |
 
 **Tests.** `ImporterTest.theCommandFindsAWriterBehindSymbolicLinks` and `andOneBehindAHardLink`; `FileCommandsTest.aWriterWhoseDescriptorCannotBeSeenIsFoundToo`.
 

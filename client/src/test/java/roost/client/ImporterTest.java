@@ -157,6 +157,20 @@ class ImporterTest extends ClusterTestBase {
   }
 
   @Test
+  @KnownBug("Unless the source is known to be on a local disk, only its first names are walked")
+  void andOneBehindALinkAmongManyNames() throws IOException {
+    for (int i = 0; i < 10_000; i++) {
+      link("old" + i, folder.resolve("none"));
+    }
+    Files.createDirectory(source.resolve("new"));
+    link("new/file", folder.resolve("cut"));
+    try (OutputStream paused = Files.newOutputStream(folder.resolve("cut"))) {
+      paused.write(1);
+      assertThat(UnfinishedFiles.below(source, List.of())).containsExactly(Path.of("new/file"));
+    }
+  }
+
+  @Test
   void andOneBehindAHardLink() throws IOException {
     try (OutputStream paused = Files.newOutputStream(folder.resolve("cut"))) {
       paused.write(1);
@@ -246,7 +260,7 @@ class ImporterTest extends ClusterTestBase {
   private List<ImportEntry> deal(String... excluded) throws IOException {
     List<ImportEntry> entries = new ArrayList<>();
     importer()
-        .deal(1, Stream.of(excluded).map(Path::of).toList(), (_, entry) -> entries.add(entry));
+        .deal(0, 1, Stream.of(excluded).map(Path::of).toList(), (_, entry) -> entries.add(entry));
     return entries;
   }
 

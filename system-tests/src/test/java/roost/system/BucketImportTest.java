@@ -295,6 +295,34 @@ class BucketImportTest {
   }
 
   @Test
+  void aLinkThatIsSwitchedToAnOlderFileOfEqualSizeAndTimeIsSeen(@TempDir Path top)
+      throws IOException {
+    for (String version : List.of("two", "one")) {
+      Path file = Files.writeString(top.resolve(version), version);
+      Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+    }
+    Path source = Files.createDirectory(top.resolve("source"));
+    Path link = Files.createSymbolicLink(source.resolve("f"), top.resolve("one"));
+    // With a second name it is stored without a ctime, as by an earlier release.
+    Path backup = Files.createLink(top.resolve("backup"), top.resolve("one"));
+    cluster.ok("import", source, "/switched");
+    Files.delete(backup);
+    cluster.ok("import", source, "/switched");
+    cluster.ok("put", source, "/switched-put");
+    cluster.ok("put", link, "/switched-file");
+    Files.delete(link);
+    Files.createSymbolicLink(link, top.resolve("two"));
+
+    cluster.ok("import", source, "/switched", "--update");
+
+    assertThat(stored("/switched")).isEqualTo(Map.of("f", "two"));
+    assertThat(cluster.roost("put", "--resume", source, "/switched-put").err())
+        .contains("it has changed");
+    assertThat(cluster.roost("put", "--resume", link, "/switched-file").err())
+        .contains("it has changed");
+  }
+
+  @Test
   void aChangeThatKeepsSizeAndTimeIsSeenAndAChmodIsComparedOnce(@TempDir Path source)
       throws IOException {
     write(source, "rewritten", "chmod");

@@ -243,7 +243,7 @@ class ImportTest {
     ClientConfig config = ClientConfig.load(cluster.dir().resolve("client.conf"));
     try (RoostClient client = RoostClient.connect(config, "r1w1")) {
       TreeImport importer = client.importer(ImportSource.of(source), "/meddled", meddler);
-      importer.deal(1, List.of(), (_, entry) -> entries.add(entry));
+      importer.deal(0, 1, List.of(), (_, entry) -> entries.add(entry));
       importer.copy(entries.iterator(), 0, 1, 0);
 
       assertThat(problems).singleElement().asString().contains("changed during the import");
@@ -262,7 +262,7 @@ class ImportTest {
     try (RoostClient client = RoostClient.connect(config, "r1w1")) {
       TreeImport importer = client.importer(ImportSource.of(source), "/late", new Progress());
       List<ImportEntry> entries = new ArrayList<>();
-      importer.deal(1, List.of(), (_, entry) -> entries.add(entry));
+      importer.deal(0, 1, List.of(), (_, entry) -> entries.add(entry));
 
       assertThatThrownBy(() -> importer.copy(entries.iterator(), 0, 1, ended))
           .hasMessageContaining("Job " + ended + " is not running");

@@ -50,7 +50,7 @@ public final class PutCommand implements Callable<Integer> {
     if (resume && local.equals("-")) {
       throw new IllegalArgumentException("--resume needs a local file or folder, not stdin");
     }
-    UnfinishedFiles.probeWith(new ReadLeases());
+    UnfinishedFiles.probeWith(new HiddenWriters());
     try (RoostClient client = connection.open();
         TransferProgress progress = new TransferProgress()) {
       if (local.equals("-")) {

@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import roost.cli.files.ReadLeases;
+import roost.cli.files.HiddenWriters;
 import roost.cli.options.Connection;
 import roost.client.MemoryFile;
 import roost.client.RoostClient;
@@ -97,7 +97,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkSource();
-    UnfinishedFiles.probeWith(new ReadLeases());
+    UnfinishedFiles.probeWith(new HiddenWriters());
     boolean remote = Buckets.isUrl(source);
     String target = RoostPaths.normalize(path);
     Path root = remote ? Path.of("/" + source) : Path.of(source).toAbsolutePath();

@@ -1,11 +1,6 @@
 package roost.client.tree;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Instant;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Entry;
 import roost.wire.proto.FileData;
@@ -26,27 +21,8 @@ public record ImportEntry(
   static ImportEntry of(LocalFile file) {
     Source.OnDisk found = (Source.OnDisk) file.source();
     Instant modified = found.modified().toInstant();
-    return new ImportEntry(
-        file.target(),
-        file.folder(),
-        file.size(),
-        modified,
-        file.folder() ? "" : ctimeOf(found.path()));
-  }
-
-  /**
-   * Backups by hard links change the ctime of every file every night, so there it tells nothing.
-   */
-  private static String ctimeOf(Path file) {
-    try {
-      Map<String, Object> inode = Files.readAttributes(file, "unix:ctime,nlink");
-      return inode.get("ctime") instanceof FileTime time
-              && Integer.valueOf(1).equals(inode.get("nlink"))
-          ? Long.toString(stampOf(time.toInstant()))
-          : "";
-    } catch (IOException | UnsupportedOperationException goneOrNotUnix) {
-      return "";
-    }
+    String ctime = found.ctime() == 0 ? "" : Long.toString(found.ctime());
+    return new ImportEntry(file.target(), file.folder(), file.size(), modified, ctime);
   }
 
   static ImportEntry of(NamedFile file) {

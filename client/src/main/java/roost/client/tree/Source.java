@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.Map;
 import roost.wire.proto.NamedFile;
 
 /** Where a put finds one file's bytes. */
@@ -26,9 +28,27 @@ interface Source {
     return file;
   }
 
-  record OnDisk(Path path, long size, FileTime modified) implements Source {
+  /** {@code ctime} is in nanoseconds, or 0 if it is unknown or tells nothing. */
+  record OnDisk(Path path, long size, FileTime modified, long ctime) implements Source {
+    OnDisk(Path path, long size, FileTime modified) {
+      this(path, size, modified, 0);
+    }
+
     OnDisk(Path path, BasicFileAttributes found) {
-      this(path, found.size(), found.lastModifiedTime());
+      this(path, found.size(), found.lastModifiedTime(), found.isDirectory() ? 0 : ctimeOf(path));
+    }
+
+    /** Backups by hard links change the ctime of every file every night. */
+    private static long ctimeOf(Path file) {
+      try {
+        Map<String, Object> inode = Files.readAttributes(file, "unix:ctime,nlink");
+        return inode.get("ctime") instanceof FileTime time
+                && Integer.valueOf(1).equals(inode.get("nlink"))
+            ? ImportEntry.stampOf(time.toInstant())
+            : 0;
+      } catch (IOException | UnsupportedOperationException goneOrNotUnix) {
+        return 0;
+      }
     }
 
     @Override
@@ -59,7 +79,9 @@ interface Source {
 
     @Override
     public NamedFile stamp(NamedFile file) {
-      return ImportEntry.stamped(file, modified.toInstant());
+      NamedFile.Builder stamped = ImportEntry.stamped(file, modified.toInstant()).toBuilder();
+      stamped.getDataBuilder().setSourceCtimeNanos(ctime);
+      return stamped.build();
     }
   }
 

@@ -116,9 +116,11 @@ public final class TreeImport {
    * Walks the source, and deals what is new into this many shares of equal bytes. Returns the
    * targets of what is excluded, under all its names.
    *
+   * @param job in whose name stored files get the ctimes that they lack
    * @param excluded files and folders to pass over, relative to the source
    */
-  public Set<String> deal(int count, List<Path> excluded, Shares shares) throws IOException {
+  public Set<String> deal(long job, int count, List<Path> excluded, Shares shares)
+      throws IOException {
     Spread spread = Spread.ofWholeFiles(count);
     ImportTags keys = new ImportTags(origin);
     return origin.walk(
@@ -138,6 +140,7 @@ public final class TreeImport {
               open.doubts().stream().map(Unstored.Doubt::entry).toList(),
               spread,
               shares::addUndated);
+          unstored.saveComparisons(job);
         });
   }
 

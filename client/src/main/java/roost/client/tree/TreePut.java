@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.client.MemoryFile;
@@ -35,6 +34,8 @@ import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Occupants;
+import roost.wire.proto.Paths;
 import roost.wire.proto.WorkerInfo;
 
 /** One put. A tree flows in waves: walk, {@link Spread}, {@link Loader}, {@link Committer}. */
@@ -93,7 +94,12 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
         new LocalWalk(local, Exclusions.NONE, path, WALK_THREADS, skips, new Progress())) {
       Committer.Naming naming =
           (batch, files, folders) -> nameMissing(unstored, batch, files, folders);
-      putWaves(() -> nextMissing(walk, unstored), naming, skips, path, unused -> true);
+      putWaves(
+          () -> nextMissing(walk, unstored),
+          inActiveFormat(naming, path),
+          skips,
+          path,
+          unused -> true);
     }
   }
 
@@ -137,7 +143,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
 
   /** One pipeline moves a buffer at a time, which is slower than a fast disk. */
   private void putInPieces(Source.OnDisk file, int pieces, String path) throws IOException {
-    namespace.checkFree(path);
+    int format = formatIfFree(path);
     FileData[] written = new FileData[pieces];
     try (Batch batch = writer.batch()) {
       List<Lane> lanes = Stream.generate(() -> batch.lane(null)).limit(pieces).toList();
@@ -160,9 +166,40 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       } finally {
         lanes.forEach(Lane::close);
       }
-      Committer.nameAll(batch, List.of(Loader.join(file, path, written)), List.of());
+      Committer.nameAll(
+          batch, List.of(inFormat(Loader.join(file, path, written), format)), List.of());
       progress.addSaved(1);
     }
+  }
+
+  /** As {@link Namespace#checkFree}, with the cluster's format from the same call. */
+  private int formatIfFree(String path) throws IOException {
+    Occupants found = lookAt(path);
+    if (found.containsEntries(0)) {
+      throw Namespace.taken(found.getEntriesOrThrow(0).getPath());
+    }
+    return found.getFormat();
+  }
+
+  private Occupants lookAt(String path) throws IOException {
+    return namespace.occupants(Paths.newBuilder().addPaths(path).build());
+  }
+
+  private static NamedFile inFormat(NamedFile file, int format) {
+    return format >= Unstored.CTIMES_SINCE_FORMAT
+        ? file
+        : file.toBuilder().setData(file.getData().toBuilder().clearSourceCtimeNanos()).build();
+  }
+
+  private Committer.Naming inActiveFormat(Committer.Naming naming, String path) throws IOException {
+    int format;
+    try {
+      format = lookAt(path).getFormat();
+    } catch (RoostException e) {
+      throw withOutcome(e, false, path);
+    }
+    return (batch, files, folders) ->
+        naming.name(batch, files.stream().map(file -> inFormat(file, format)).toList(), folders);
   }
 
   private static RoostException unreadable(String name, Loader.Unreadable e) {
@@ -173,14 +210,18 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
   /** {@code file} is null for a stream, whose size and time say nothing. */
   private void putOne(ReadableByteChannel source, String name, @Nullable Source file, String path)
       throws IOException {
-    namespace.checkFree(path);
+    int format = formatIfFree(path);
     try (Batch batch = writer.batch();
         Lane lane = batch.lane(null).withMd5()) {
       Loader.copy(source, lane, Long.MAX_VALUE, progress);
       if (file != null) {
         Loader.checkUnchanged(file);
       }
-      batch.save(lane, path, file == null ? UnaryOperator.identity() : file::stamp, Asker.CALLER);
+      batch.save(
+          lane,
+          path,
+          named -> file == null ? named : inFormat(file.stamp(named), format),
+          Asker.CALLER);
       progress.addSaved(1);
     } catch (Loader.Unreadable e) {
       throw unreadable(name, e);
@@ -235,7 +276,12 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       } catch (RoostException e) {
         throw withOutcome(e, false, path);
       }
-      putWaves(() -> walk.nextWave(), Committer::nameAll, skips, path, unused -> true);
+      putWaves(
+          () -> walk.nextWave(),
+          inActiveFormat(Committer::nameAll, path),
+          skips,
+          path,
+          unused -> true);
     }
   }
 

@@ -37,12 +37,17 @@ public final class UnfinishedFiles {
   /** The clock that stamps files lags by less than this. */
   private static final long LAG_MILLIS = 50;
 
-  private static final int MOST_NAMES_WALKED = 10_000;
+  private static final int MOST_REMOTE_NAMES = 10_000;
 
   /** Asks the kernel, which needs a native call that the client's Java lacks. */
   public interface Probe {
     /** Whether anybody is known to have the file open for writing, or both ways. */
     boolean hasWriter(Path file) throws IOException;
+
+    /** Whether it lies on a disk of this machine, which is quick to walk. */
+    default boolean isLocal(Path file) throws IOException {
+      return false;
+    }
   }
 
   private static volatile Probe probe = file -> false;
@@ -75,7 +80,7 @@ public final class UnfinishedFiles {
     Path top = Files.exists(folder) ? folder.toRealPath() : folder;
     UnfinishedFiles now = new UnfinishedFiles();
     Set<Path> found =
-        new TreeSet<>(Files.isDirectory(top) ? now.amongFirstFiles(top, excluded) : List.of());
+        new TreeSet<>(Files.isDirectory(top) ? now.foundByWalking(top, excluded) : List.of());
     for (List<Path> named : now.descriptors.values()) {
       for (Path descriptor : named) {
         Path file = targetOf(descriptor);
@@ -87,15 +92,24 @@ public final class UnfinishedFiles {
     return List.copyOf(found);
   }
 
-  /** Only a walk finds those that links lead to. A whole one could take hours. */
-  private List<Path> amongFirstFiles(Path top, List<Path> excluded) {
+  /**
+   * Only a walk finds those that links lead to, or whose writers hide. A whole one could take hours
+   * on another machine's disks.
+   */
+  private List<Path> foundByWalking(Path top, List<Path> excluded) {
     Set<Path> passedOver = new HashSet<>(excluded);
     Set<Object> entered = new HashSet<>();
     List<Path> found = new ArrayList<>();
     Deque<Path> folders = new ArrayDeque<>(List.of(top));
-    for (int left = MOST_NAMES_WALKED; left > 0 && !folders.isEmpty(); ) {
-      for (Path entry : namesIn(folders.remove(), "*", left)) {
-        left--;
+    int remoteLeft = MOST_REMOTE_NAMES;
+    for (Path folder = folders.poll(); folder != null; folder = folders.poll()) {
+      boolean local = isLocal(folder);
+      if (!local && remoteLeft == 0) {
+        continue;
+      }
+      List<Path> names = namesIn(folder, "*", local ? Integer.MAX_VALUE : remoteLeft);
+      remoteLeft -= local ? 0 : names.size();
+      for (Path entry : names) {
         if (passedOver.contains(top.relativize(entry))) {
           continue;
         }
@@ -112,6 +126,14 @@ public final class UnfinishedFiles {
       }
     }
     return found;
+  }
+
+  private static boolean isLocal(Path folder) {
+    try {
+      return probe.isLocal(folder);
+    } catch (IOException gone) {
+      return false;
+    }
   }
 
   static void requireFinished(Path file, FileTime modified) throws IOException {

@@ -39,7 +39,7 @@ final class Unstored {
   private static final int PATH_CHARS_PER_LOOK_UP = 1 << 20;
   private static final int COMPARING_THREADS = 8;
   private static final int COMPARISONS_PER_COMMIT = 256;
-  private static final int CTIMES_SINCE_FORMAT = 8;
+  static final int CTIMES_SINCE_FORMAT = 8;
 
   /**
    * What a look-up leaves to do.
@@ -149,7 +149,7 @@ final class Unstored {
     String local = origin.nameOf(entry.target());
     try (InputStream source = origin.open(entry)) {
       if (storedBytes.match(entry.target(), source, progress)) {
-        noteEqual(doubt);
+        noteEqual(entry, doubt.savedMillis, doubt.ctime);
       } else if (doubt.ifChanged != null) {
         expectChanged(entry.target());
         return Optional.of(doubt.ifChanged);
@@ -163,13 +163,13 @@ final class Unstored {
     return Optional.empty();
   }
 
-  private void noteEqual(Doubt doubt) {
-    if (tagged && doubt.ctime != 0) {
+  private void noteEqual(ImportEntry entry, long savedMillis, long ctime) {
+    if (tagged && ctime != 0) {
       foundEqual.add(
           FoundEqual.newBuilder()
-              .setPath(doubt.entry.target())
-              .setSavedMillis(doubt.savedMillis)
-              .setSourceCtimeNanos(doubt.ctime)
+              .setPath(entry.target())
+              .setSavedMillis(savedMillis)
+              .setSourceCtimeNanos(ctime)
               .build());
     }
   }
@@ -225,6 +225,10 @@ final class Unstored {
         open.doubts.add(new Doubt(entry, occupant.getSavedMillis(), ctime, update));
       } else {
         countIfChanged(entry.target());
+        // Without its ctime, any older file could take its source's place unnoticed.
+        if (!entry.folder() && occupant.getData().getSourceCtimeNanos() == 0) {
+          noteEqual(entry, occupant.getSavedMillis(), ctimeOf(entry, found));
+        }
         if (!entry.folder() && found.containsCameSince(i)) {
           open.recent.put(entry, found.getCameSinceOrThrow(i));
         }

@@ -51,7 +51,9 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
             requireAll(importer.absentAmong(order.excluded()));
             importer.leaveForLater(order.unfinished());
             importer.countSince(attempt.id().getJob());
-            Set<String> excluded = importer.deal(order.reduces(), order.excluded(), shares(out));
+            Set<String> excluded =
+                importer.deal(
+                    attempt.id().getJob(), order.reduces(), order.excluded(), shares(out));
             if (!dealtAny) {
               importer.makeTarget(attempt.id().getJob());
             }

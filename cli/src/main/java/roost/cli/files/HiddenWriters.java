@@ -12,16 +12,18 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import roost.client.tree.UnfinishedFiles;
 import roost.throttle.Libc;
 
 /**
- * Finds writers that hide their descriptors, as the server of scp does. Linux refuses a file's
- * owner a read lease while anybody has it open for writing. Thread-safe.
+ * Finds writers that hide their descriptors, as the server of scp does. Without {@link
+ * IgnoreMarks}, it asks for a read lease, which Linux refuses a file's owner while anybody has it
+ * open for writing. A lease fails another program's non-blocking open at that instant. Thread-safe.
  */
-public final class ReadLeases implements UnfinishedFiles.Probe {
+public final class HiddenWriters implements UnfinishedFiles.Probe {
   private static final int F_SETSIG = 10;
   private static final int F_SETLEASE = 1024;
   private static final int F_RDLCK = 0;
@@ -48,10 +50,20 @@ public final class ReadLeases implements UnfinishedFiles.Probe {
 
   @Override
   public boolean hasWriter(Path file) throws IOException {
-    return isLocal(file) && refusesLease(file);
+    int descriptor = Libc.openToRead(file);
+    if (descriptor < 0) {
+      return false;
+    }
+    try {
+      Optional<Boolean> marked = IgnoreMarks.showWriter(descriptor);
+      return marked.isPresent() ? marked.get() : isLocal(file) && refusesLease(descriptor);
+    } finally {
+      Libc.close(descriptor);
+    }
   }
 
-  private boolean isLocal(Path file) throws IOException {
+  @Override
+  public boolean isLocal(Path file) throws IOException {
     Object device = Files.getAttribute(file, "unix:dev");
     Boolean local = localDevices.get(device);
     if (local == null) {
@@ -66,11 +78,7 @@ public final class ReadLeases implements UnfinishedFiles.Probe {
   }
 
   /** The close ends a lease that was granted. */
-  private static boolean refusesLease(Path file) {
-    int descriptor = Libc.openToRead(file);
-    if (descriptor < 0) {
-      return false;
-    }
+  private static boolean refusesLease(int descriptor) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
       // A writer who comes during the lease would otherwise end this process with SIGIO.
@@ -79,8 +87,6 @@ public final class ReadLeases implements UnfinishedFiles.Probe {
           && state.get(JAVA_INT, Native.ERRNO_OFFSET) == EAGAIN;
     } catch (Throwable e) {
       throw new IllegalStateException("A native call failed", e);
-    } finally {
-      Libc.close(descriptor);
     }
   }
 }
