@@ -171,9 +171,13 @@ class OvertakingTest {
   }
 
   @Test
-  void markersOfOneFolderAreNoRivals() throws IOException {
+  void onlyTheFirstMarkerOfAFolderHoldsOthersBack() throws IOException {
     ChangeObject mark =
         ChangeObject.newBuilder().setPath("/d").setMarkFolder(Empty.getDefaultInstance()).build();
+    Command rival = heldUp(Command.newBuilder().setChangeObject(mark));
+    log.run(Command.newBuilder().setChangeObject(mark));
+    assertThat(log.apply(rival).getOvertaken()).isTrue();
+
     Command slow = heldUp(Command.newBuilder().setChangeObject(mark));
     log.run(Command.newBuilder().setChangeObject(mark));
 

@@ -18,6 +18,7 @@ import roost.meta.tables.Values;
  */
 public final class Touches {
   public static final int SINCE_FORMAT = 6;
+  public static final int MARKERS_SINCE_FORMAT = 8;
 
   private static final int ROWS = 1 << 16;
 
@@ -38,6 +39,11 @@ public final class Touches {
   /** A touch of this concerns the name, and nothing below it. */
   public static FilePath nameAlone(FilePath path) {
     return path.plus(List.of("."));
+  }
+
+  /** A touch of this concerns only others who would mark the folder. */
+  public static FilePath marker(FilePath folder) {
+    return folder.plus(List.of(".."));
   }
 
   public static void note(Transaction store, FilePath path, long index) {

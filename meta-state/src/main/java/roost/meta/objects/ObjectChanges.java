@@ -72,10 +72,9 @@ public final class ObjectChanges {
     Link before = Tree.current(store).find(path);
     names.markFolder(path, this::isKeyless);
     // Only the first marker holds its rivals back, so that their conditions are checked again.
-    if (actor.format() >= Touches.SINCE_FORMAT
-        && before != null
-        && before.getKind() == FolderKind.IMPLIED) {
-      Touches.note(store, path, index);
+    if (actor.format() >= Touches.SINCE_FORMAT && before != null && isKeyless(before)) {
+      boolean apart = actor.format() >= Touches.MARKERS_SINCE_FORMAT;
+      Touches.note(store, apart ? Touches.marker(path) : path, index);
     }
   }
 

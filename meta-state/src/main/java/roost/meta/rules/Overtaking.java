@@ -36,13 +36,18 @@ public record Overtaking(Command command, Touched touched) {
       return Touches.mayHaveAnyAfter(view, since) && Touches.anyAfter(view, paths(), since);
     }
     List<FilePath> paths = paths();
-    boolean ignoresRepeatedMaking =
-        touched.way() instanceof Touched.MarksFolder
-            || (touched.way() instanceof Touched.Governs && rightsComeFirst());
-    List<FilePath> watched =
-        ignoresRepeatedMaking ? paths : paths.stream().map(Touches::nameAlone).toList();
-    return Touches.anyAfter(view, watched, since)
+    return Touches.anyAfter(view, paths.stream().map(this::watchedFor).toList(), since)
         || paths.stream().anyMatch(path -> cameAfter(since, path, view));
+  }
+
+  /** Markers and changes of rights ignore that a name was only asked for again. */
+  private FilePath watchedFor(FilePath path) {
+    return switch (touched.way()) {
+      case Touched.MarksFolder _ ->
+          command.getFormat() >= Touches.MARKERS_SINCE_FORMAT ? Touches.marker(path) : path;
+      case Touched.Governs _ when rightsComeFirst() -> path;
+      default -> Touches.nameAlone(path);
+    };
   }
 
   private boolean takesOnlyFreeNames() {
