@@ -26,6 +26,6 @@ Answering 503 to every request that is held back would narrow that, but would fa
 
 **Dates, added later.** A signature's date says when a request left. Comparing it with the object's time lost on paper: a client whose clock is five minutes slow couldn't delete its own put for that long.
 So `Successions` compares only the dates of one analyst at one address, through one endpoint. The first version refused any earlier date, and a test of six threads that count up one key with `If-Match` got a 503 at a second's boundary.
-Now the date must be two seconds earlier, or else the request must have arrived after the other was answered. Machines whose clocks differ, with one credential behind one proxy, can get 503 for a key for as long as they differ.
+Now the date must be two seconds earlier, or else the request must have arrived after the other was answered. Machines whose clocks differ, with one credential behind one tunnel, can get 503 for a key for as long as they differ. A proxy can [tell them apart](bugs/s3-proxy-joins-machines.md).
 
 Older clients send no index. The leader can't supply one, since the command may have lain in its socket while it was paused.

@@ -18,6 +18,8 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import zlib
+from http.client import IncompleteRead
+from xml.etree import ElementTree
 
 from boto3.s3.transfer import TransferConfig
 from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
@@ -186,6 +188,31 @@ def slow_copy(*workers):
                 os.kill(int(worker), signal.SIGCONT)
         assert getattr(answer.exception(), "code", 200) == 409, answer.exception()
     assert read("slow/to") == bytes(1 << 20)
+
+
+def impatient_copy(*workers):
+    """pyarrow's SDK needs bytes while it waits. Only the answer's length can then tell it of a failure."""
+    s3.put_object(**at("impatient/from"), Body=noise(1 << 20))
+    s3.put_object(**at("impatient/taken"), Body=bytes(1 << 20))
+
+    def begin(name):
+        url, method, body, headers = signed("PUT", name, headers={"x-amz-copy-source": "/roost/ann/impatient/from"})
+        request = urllib.request.Request(url, body, headers | {"User-Agent": "aws-sdk-cpp/1.11"}, method=method)
+        return urllib.request.urlopen(request, timeout=60)
+
+    try:
+        for worker in workers:
+            os.kill(int(worker), signal.SIGSTOP)
+        good, bad = begin("impatient/to"), begin("impatient/taken")
+    finally:
+        for worker in workers:
+            os.kill(int(worker), signal.SIGCONT)
+    assert ElementTree.fromstring(good.read()).tag.endswith("CopyObjectResult")
+    assert read("impatient/to") == noise(1 << 20)
+    try:
+        raise AssertionError(bad.read())
+    except (IncompleteRead, ConnectionResetError):
+        assert bad.headers["Content-Length"] and read("impatient/taken") == bytes(1 << 20)
 
 
 def folder_locks():

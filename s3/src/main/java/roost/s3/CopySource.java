@@ -46,8 +46,14 @@ record CopySource(Call call, StatReply found) {
     return found.getEntry();
   }
 
-  <T> T read(@Nullable Algorithm checksum, Turns turns, Use<T> use) throws IOException {
-    return read(range(), checksum, turns, use);
+  <T> T copy(@Nullable Algorithm checksum, Turns turns, Use<T> use) throws IOException {
+    FileRange range = range();
+    if (!SignsOfLife.areNeededBy(call)) {
+      return read(range, checksum, turns, use);
+    }
+    try (var _ = new SignsOfLife(call.response())) {
+      return read(range, checksum, turns, use);
+    }
   }
 
   <T> T read(FileRange range, @Nullable Algorithm checksum, Turns turns, Use<T> use)

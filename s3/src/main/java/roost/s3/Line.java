@@ -81,7 +81,7 @@ final class Line implements Asker {
 
   /** A client that sends ahead learns from the closed connection to send those requests again. */
   synchronized void warnOfLostRequests() {
-    if (tookNextRequest) {
+    if (tookNextRequest && !response.isCommitted()) {
       response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
     }
   }

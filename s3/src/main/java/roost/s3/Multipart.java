@@ -67,7 +67,7 @@ record Multipart(Saver saver) {
 
   Xml copyPart(Call call) throws IOException {
     Algorithm checksum = algorithmOf(parts(call, 0, 0).getUpload());
-    Entry part = CopySource.of(call).read(checksum, saver.turns(), bytes -> savePart(call, bytes));
+    Entry part = CopySource.of(call).copy(checksum, saver.turns(), bytes -> savePart(call, bytes));
     return ObjectPut.copied("CopyPartResult", part);
   }
 

@@ -38,7 +38,7 @@ record ObjectPut(Saver saver) {
       Algorithm asked = Algorithm.named(call.header(Algorithm.NAME_HEADER));
       Algorithm checksum =
           asked != null ? asked : Algorithm.among(before.getChecksumsMap().keySet());
-      copy = source.read(checksum, saver.turns(), bytes -> save(call, bytes, facts));
+      copy = source.copy(checksum, saver.turns(), bytes -> save(call, bytes, facts));
     } else if (replaces) {
       Replacement.requireMet(call, source::file);
       copy = Saver.withHeaders(call, source.file(), facts.getHeadersMap());

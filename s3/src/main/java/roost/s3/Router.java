@@ -65,7 +65,7 @@ final class Router extends Handler.Abstract {
         refusal.addTo(Xml.bare("Error")).add("RequestId", id).send(response, done);
       } else {
         // The connection breaks short of its Content-Length, which is all that the client learns.
-        if (e instanceof RoostException) {
+        if (e instanceof RoostException || e instanceof Refusal) {
           LOGGER.warn("Broke off {}: {}", request.getHttpURI().getPath(), e.getMessage());
         }
         done.failed(new Request.Handler.AbortException(e));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Successions {
   private static final int MOST_REMEMBERED = 50_000;
 
-  /** A key may be long. */
-  private record Subject(String caller, String address, String keyDigest) {}
+  /** The digest is of the address and the key, which may be long. */
+  private record Subject(String caller, String digest) {}
 
   private record Change(Instant signed, long beganNanos, long doneNanos) {}
 
@@ -63,8 +64,10 @@ final class Successions {
     }
 
     private Subject subject(String key) {
-      return new Subject(
-          caller, Request.getRemoteAddr(request), Signer.sha256(key.getBytes(UTF_8)));
+      // A caller who forges a proxy's header only loses the order of her own requests.
+      List<String> proxied = request.getHeaders().getCSV(HttpHeader.X_FORWARDED_FOR, false);
+      String address = proxied.isEmpty() ? Request.getRemoteAddr(request) : proxied.getFirst();
+      return new Subject(caller, Signer.sha256((address + "\n" + key).getBytes(UTF_8)));
     }
   }
 

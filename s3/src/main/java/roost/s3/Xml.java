@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Response;
@@ -11,8 +12,7 @@ import org.eclipse.jetty.util.Callback;
 
 /** Writes an answer. The JDK's writer leaves a carriage return bare, which changes a name. */
 final class Xml {
-  private final StringBuilder text =
-      new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
+  private final StringBuilder text = new StringBuilder();
   private final Deque<String> open = new ArrayDeque<>();
 
   private Xml(String root, String attributes) {
@@ -61,7 +61,26 @@ final class Xml {
     while (!open.isEmpty()) {
       end();
     }
+    byte[] bytes = (start(response) + text).getBytes(UTF_8);
+    response.write(
+        true, ByteBuffer.wrap(response.isCommitted() ? padded(bytes, response) : bytes), done);
+  }
+
+  /** Fills an answer that has begun to its stated length. The result is in its last bytes. */
+  private static byte[] padded(byte[] end, Response response) {
+    long stated = response.getHeaders().getLongField(HttpHeader.CONTENT_LENGTH);
+    byte[] rest = new byte[Math.toIntExact(stated - Response.getContentBytesWritten(response))];
+    Arrays.fill(rest, (byte) ' ');
+    System.arraycopy(end, 0, rest, rest.length - end.length, end.length);
+    return rest;
+  }
+
+  /** Makes a response one of XML, and returns what it must begin with, unless it has begun. */
+  static String start(Response response) {
+    if (response.isCommitted()) {
+      return "";
+    }
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/xml");
-    response.write(true, ByteBuffer.wrap(text.toString().getBytes(UTF_8)), done);
+    return "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
   }
 }

@@ -200,6 +200,14 @@ class S3WritesTest {
   }
 
   @Test
+  @Order(Integer.MAX_VALUE - 2)
+  void forPyarrowASlowCopyBeginsItsAnswerWhichOnlyASuccessCompletes() throws Exception {
+    shell.run(
+        asAnn
+            + Shell.python("writes.py", "impatient_copy " + pids("r1w1", "r1w2", "r2w1", "r2w2")));
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE)
   void writesGoOnWhileAWorkerAndTheLeaderDie() throws Exception {
     shell.run(
