@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes an open file's pages from the kernel once it may no longer be read. The kernel serves them
@@ -26,7 +27,7 @@ final class CachedPages {
   /** A file whose check hangs loses its pages too. */
   private static final long STALE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** A request of the kernel's about an open file. */
+  /** A read, for which the kernel holds pages of the file. */
   interface Use {
     void run() throws IOException;
   }
@@ -36,8 +37,8 @@ final class CachedPages {
     final List<Tree.Content> handles = new ArrayList<>();
     boolean hasPages;
     boolean checking;
-    boolean refused;
-    int requests;
+    @Nullable IOException refusal;
+    int reads;
     long usedNanos;
     long confirmedNanos;
 
@@ -69,31 +70,44 @@ final class CachedPages {
     }
   }
 
+  /** Fails unless the file may still be read. */
+  void confirm(long inode, Tree.Content content) throws IOException {
+    content.confirm();
+    noteUse(fileOf(inode));
+  }
+
   /** Runs it only if the file may still be read, since bytes that were read ahead ask nobody. */
   void confirmAnd(long inode, Tree.Content content, Use use) throws IOException {
     File file = begin(inode);
     try {
-      content.confirm();
-      noteUse(file);
+      confirm(inode, content);
       use.run();
     } finally {
       end(file);
     }
   }
 
-  private synchronized File begin(long inode) {
-    File file = open.getOrDefault(inode, new File(inode));
-    file.requests++;
+  private synchronized File fileOf(long inode) {
+    return open.getOrDefault(inode, new File(inode));
+  }
+
+  /** Reads that keep being retried must not hold off the dropping. */
+  private synchronized File begin(long inode) throws IOException {
+    File file = fileOf(inode);
+    if (file.hasPages && file.refusal != null) {
+      throw file.refusal;
+    }
+    file.reads++;
     return file;
   }
 
   private synchronized void end(File file) {
-    file.requests--;
+    file.reads--;
   }
 
   private synchronized void noteUse(File file) {
     file.hasPages = true;
-    file.refused = false;
+    file.refusal = null;
     file.usedNanos = nanos.getAsLong();
     file.confirmedNanos = file.usedNanos;
   }
@@ -119,12 +133,12 @@ final class CachedPages {
 
   private synchronized boolean keepsPages(File file, boolean mayCheck) {
     long now = nanos.getAsLong();
-    if (mayCheck && !file.checking && !file.refused && !file.handles.isEmpty()) {
+    if (mayCheck && !file.checking && file.refusal == null && !file.handles.isEmpty()) {
       Tree.Content content = file.handles.getLast();
       file.checking = true;
       checks.execute(() -> check(file, content, now));
     }
-    return mayCheck && !file.refused && now - file.confirmedNanos < STALE_NANOS;
+    return mayCheck && file.refusal == null && now - file.confirmedNanos < STALE_NANOS;
   }
 
   /**
@@ -132,21 +146,22 @@ final class CachedPages {
    * would wait for its own answer for ever.
    */
   private synchronized boolean takePages(File file) {
-    file.hasPages = file.requests > 0;
+    file.hasPages = file.reads > 0;
     return !file.hasPages;
   }
 
   private void check(File file, Tree.Content content, long askedNanos) {
     boolean holds = false;
+    IOException refusal = null;
     try {
       content.confirm();
       holds = true;
-    } catch (IOException _) {
-      // The program hears the reason at its next read.
+    } catch (IOException e) {
+      refusal = e;
     } finally {
       synchronized (this) {
         file.checking = false;
-        file.refused = !holds;
+        file.refusal = refusal;
         file.confirmedNanos = holds ? askedNanos : file.confirmedNanos;
       }
     }

@@ -156,7 +156,7 @@ final class Operations {
   private void describe(Arena arena, long request, long inode, long fileInfo) throws IOException {
     OpenFile file = fileInfo == 0 ? null : files.get(Structs.handleIn(fileInfo));
     if (file != null) {
-      pages.confirmAnd(inode, file.content, () -> {});
+      pages.confirm(inode, file.content);
     }
     Node node = file == null ? nodeOf(inode) : file.node;
     double valid = file != null || node.folder() ? VALID_SECONDS : 0;

@@ -8,6 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CachedPagesTest {
   private final List<Long> dropped = new ArrayList<>();
@@ -15,6 +17,7 @@ class CachedPagesTest {
   private long now;
   private boolean revoked;
   private boolean hanging;
+  private Runnable meanwhile = () -> {};
 
   private final Tree.Content content =
       new Tree.Content() {
@@ -23,6 +26,9 @@ class CachedPagesTest {
 
         @Override
         public void confirm() throws IOException {
+          Runnable once = meanwhile;
+          meanwhile = () -> {};
+          once.run();
           if (revoked) {
             throw new IOException("revoked");
           }
@@ -45,6 +51,25 @@ class CachedPagesTest {
 
     assertThat(dropped).containsExactly(7L);
     assertThatThrownBy(() -> pages.confirmAnd(7, content, dropped::clear)).hasMessage("revoked");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void alsoWhileARefusedRequestIsAlwaysUnderWay(boolean reads) {
+    pages.opened(7, content);
+    revoked = true;
+    for (int retry = 0; retry < 8; retry++) {
+      meanwhile = () -> sweep(1);
+      assertThatThrownBy(
+              reads
+                  ? () -> pages.confirmAnd(7, content, () -> {})
+                  : () -> pages.confirm(7, content))
+          .hasMessage("revoked");
+      // The time of a sweep passes also if the request was refused without asking.
+      meanwhile.run();
+    }
+
+    assertThat(dropped).containsExactly(7L);
   }
 
   @Test
