@@ -1,6 +1,7 @@
 package roost.folders;
 
 import java.io.IOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -31,6 +32,12 @@ public final class Presence {
     } catch (NoSuchFileException e) {
       return true;
     }
+  }
+
+  public static String mountPointOf(Path folder) throws IOException {
+    FileStore volume = Files.getFileStore(folder);
+    // Java gives the mount point only in this text. The device's name may change at a boot.
+    return volume.toString().replace(" (" + volume.name() + ")", "");
   }
 
   private static Object deviceAndInode(Path folder) throws IOException {

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -64,9 +63,7 @@ final class FolderClaim implements Closeable {
   }
 
   String mount() throws IOException {
-    FileStore volume = Files.getFileStore(root);
-    // Java gives the mount point only in this text. The device's name may change at a boot.
-    return volume.toString().replace(" (" + volume.name() + ")", "");
+    return Presence.mountPointOf(root);
   }
 
   /**

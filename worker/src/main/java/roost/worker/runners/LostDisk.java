@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import roost.folders.Presence;
 
 /**
  * A disk that the worker does without. It may still be readable, hang, or be mounted again while a
@@ -49,6 +50,10 @@ public final class LostDisk {
   }
 
   private Path lookUp() throws IOException {
+    // What a bare mount point shows now says nothing of what a mount will bring.
+    if (mount.isPresent() && !Path.of(Presence.mountPointOf(mount.get())).equals(mount.get())) {
+      return mount.get();
+    }
     Path real = folder.toFile().getCanonicalFile().toPath();
     return mount.filter(point -> real.startsWith(point) && holdsOnly(real, point)).orElse(real);
   }

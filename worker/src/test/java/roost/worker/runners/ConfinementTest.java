@@ -11,7 +11,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.folders.WorkerFolder;
@@ -90,19 +93,43 @@ class ConfinementTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aLostDiskIsHiddenAndAMissingOneStopsNoRunner(
-      boolean shared, @TempDir Path disk, @TempDir Path mount) throws Exception {
-    Path folder = Files.createDirectory(mount.resolve("roost"));
+      boolean shared, @TempDir Path disk, @TempDir(factory = InSharedMemory.class) Path top)
+      throws Exception {
+    Path folder = Files.createDirectory(top.resolve("roost"));
     Files.writeString(folder.resolve("block"), "genotypes\n");
     if (shared) {
-      Files.writeString(mount.resolve("program"), "needed\n");
+      Files.writeString(top.resolve("program"), "needed\n");
     }
-    LostDisk readable = new LostDisk(folder, Optional.of(mount.toRealPath()));
+    Path mount = (shared ? top.getParent() : top).toRealPath();
+    LostDisk readable = new LostDisk(folder, Optional.of(mount));
     LostDisk missing = new LostDisk(Path.of("/proc/no/such/disk"), Optional.empty());
-    String script = "cat '%1$s'/roost/* '%1$s'/program 2>/dev/null; echo ran".formatted(mount);
+    String script = "cat '%1$s'/roost/* '%1$s'/program 2>/dev/null; echo ran".formatted(top);
 
     assertThat(run(confined(script, disk, List.of(), readable, missing)))
         .isEqualTo(shared ? List.of("needed", "ran") : List.of("ran"));
-    assertThat(readable.cover()).isEqualTo((shared ? folder : mount).toRealPath());
+    assertThat(readable.cover()).isEqualTo(shared ? folder.toRealPath() : mount);
+  }
+
+  @Test
+  void aBareMountPointIsCoveredWhateverItHolds(@TempDir Path top) throws IOException {
+    Path mount = Files.createDirectory(top.resolve("disk")).toRealPath();
+    Files.createFile(mount.resolve("NOT_MOUNTED"));
+    Path folder = mount.resolve("roost");
+    Path link = Files.createSymbolicLink(top.resolve("link"), folder);
+
+    assertThat(new LostDisk(folder, Optional.of(mount)).cover()).isEqualTo(mount);
+    assertThat(new LostDisk(link, Optional.of(mount)).cover()).isEqualTo(mount);
+    Files.createDirectory(folder);
+    assertThat(new LostDisk(folder, Optional.of(mount)).cover()).isEqualTo(mount);
+  }
+
+  /** Its parent is a real mount point. */
+  static final class InSharedMemory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext test)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "roost");
+    }
   }
 
   private static List<String> confined(
