@@ -45,6 +45,7 @@ import roost.wire.MetaClient;
 import roost.wire.Versions;
 import roost.wire.access.Credential;
 import roost.wire.access.Receipts;
+import roost.wire.access.RevocationLists;
 import roost.wire.access.Security;
 import roost.wire.methods.AccessMethods;
 import roost.wire.methods.MetaMethods;
@@ -232,6 +233,7 @@ class MetaNodeTest {
         reportUntil(
             Revocations.newBuilder()
                 .setIndex(1)
+                .setFormat(RevocationLists.COMPARABLE_SINCE_FORMAT)
                 .addWithdrawn("bob")
                 .putSerials("ann", 5)
                 .addEnded(EndedRight.newBuilder().setIndex(1).setGroup("lab").setWho("dan")),

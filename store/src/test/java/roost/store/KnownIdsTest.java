@@ -3,6 +3,8 @@ package roost.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.wire.proto.EndedRight;
 import roost.wire.proto.Revocations;
 
@@ -40,6 +42,30 @@ class KnownIdsTest {
     known.learnRevocations(LOST);
 
     assertThat(known.beyond(told)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, 20, 1000})
+  void whatARecoveryLostBeforeTheUpgradeIsNotRepeatedAtItsFinish(long index) {
+    EndedRight repeated = EndedRight.newBuilder().setIndex(9).setFolder(3).setWho("dan").build();
+    Revocations told = list(index).addEnded(repeated).build();
+    known.learnRevocations(list(20).clearFormat().addAllEnded(LOST.getEndedList()).build());
+    known.learnRevocations(told.toBuilder().clearFormat().build());
+    assertThat(known.beyond(told)).isEmpty();
+
+    known.learnRevocations(told);
+
+    assertThat(known.beyond(told)).isEmpty();
+    assertThat(known.revocations().getEndedList()).containsExactly(repeated);
+  }
+
+  @Test
+  void butABackupFromBeforeTheFinishStillLacksALaterRevocation() {
+    Revocations restored = list(1000).clearFormat().build();
+    known.learnRevocations(LOST);
+    known.learnRevocations(restored);
+
+    assertThat(known.beyond(restored).orElseThrow().getEndedList()).isEqualTo(LOST.getEndedList());
   }
 
   private static Revocations.Builder list(long index) {

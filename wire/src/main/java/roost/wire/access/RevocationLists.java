@@ -39,7 +39,7 @@ public final class RevocationLists {
   public static Revocations lost(Revocations remembered, Revocations logged) {
     Revocations.Builder lost =
         Revocations.newBuilder()
-            .addAllEnded(lost(remembered.getEndedList(), logged.getEndedList()));
+            .addAllEnded(lost(endedBeside(remembered, logged), logged.getEndedList()));
     boolean turnedBack = remembered.getFormat() > logged.getFormat();
     if (turnedBack) {
       lost.setFormat(remembered.getFormat());
@@ -68,6 +68,16 @@ public final class RevocationLists {
         .toList();
   }
 
+  /**
+   * What a recovery lost in an earlier format was the admin's to repeat, and may have been given
+   * again since. So a list's entries count only until that upgrade is finished.
+   */
+  private static List<EndedRight> endedBeside(Revocations list, Revocations other) {
+    boolean outdated =
+        list.getFormat() < COMPARABLE_SINCE_FORMAT && other.getFormat() >= COMPARABLE_SINCE_FORMAT;
+    return outdated ? List.of() : list.getEndedList();
+  }
+
   /** The latest index at which she may have been readmitted. */
   private static long lastReadmission(String analyst, Revocations list) {
     return list.getReadmittedOrDefault(
@@ -77,11 +87,12 @@ public final class RevocationLists {
   /** The later list, with what it lacks of the earlier one. */
   public static Revocations union(Revocations one, Revocations other) {
     Revocations later = other.getIndex() > one.getIndex() ? other : one;
-    Revocations lost = lost(other.getIndex() > one.getIndex() ? one : other, later);
+    Revocations earlier = other.getIndex() > one.getIndex() ? one : other;
+    List<EndedRight> ended = endedBeside(later, earlier);
     return later.toBuilder()
-        .mergeFrom(lost)
+        .mergeFrom(lost(earlier, later))
         .clearEnded()
-        .addAllEnded(latest(later.getEndedList(), lost.getEndedList()))
+        .addAllEnded(latest(ended, lost(endedBeside(earlier, later), ended)))
         .build();
   }
 
