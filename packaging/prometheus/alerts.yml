@@ -80,7 +80,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The last job labelled {{ $labels.label }} failed, and no other is running."
-      # A night's labels succeed in the order import, night, news. This needs no word from its script.
+      # A night's labels succeed in the order night-start, import, night, news. A script that dies need say nothing.
       - alert: RoostNightStopped
         expr: >-
           (
@@ -88,6 +88,8 @@ groups:
               < max by (owner) (roost_label_success_age_seconds{label=~"night|news"})
             or min by (owner) (roost_label_success_age_seconds{label="import",owner="night"})
               unless on (owner) roost_label_success_age_seconds{label="night"}
+            or min by (owner) (roost_label_success_age_seconds{label="night-start"})
+              unless on (owner) roost_label_running{label="news"}
           ) unless on (owner) roost_label_running{label=~"import|night"} > 0
         for: 10m
         labels: { severity: page }

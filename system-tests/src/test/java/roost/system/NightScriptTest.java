@@ -98,6 +98,18 @@ class NightScriptTest {
   }
 
   @Test
+  void aFirstNightThatDiesAfterItsScanRaisesAnAlert() throws Exception {
+    Path killer = Files.createDirectory(scratch.resolve("tools")).resolve("mv");
+    Files.writeString(killer, "#!/bin/sh\nkill -KILL $PPID\n");
+    assertThat(killer.toFile().setExecutable(true)).isTrue();
+    settings.put("PATH", killer.getParent() + ":" + settings.get("PATH"));
+    run("2030-01-01", 137);
+
+    assertThat(jobs("night")).hasSize(1);
+    assertAlerts("RoostNightStopped");
+  }
+
+  @Test
   void everyStepThatFailsRaisesAnAlertFromTheFirstNightOn() throws Exception {
     settings.put("SOURCE", "ftp://refused");
     run("2030-01-01", 1);
