@@ -1,67 +1,80 @@
 package roost.scan.casecontrol;
 
-import static roost.scan.casecontrol.SlotSums.RUN;
+import static jdk.incubator.vector.FloatVector.fromArray;
+import static jdk.incubator.vector.VectorOperators.GT;
+import static roost.scan.casecontrol.Floats.FLOATS;
+import static roost.scan.casecontrol.Floats.LANES;
 
 import java.util.Arrays;
-import roost.scan.exact.Odds;
-import roost.scan.sums.CarrierLister;
-import roost.scan.sums.Listed;
+import jdk.incubator.vector.FloatVector;
+import roost.scan.exact.Strips;
+import roost.scan.exact.Tiles;
+import roost.scan.sums.Carriers;
 
-/** The sums over the carriers of a dense row that needs the second tier after all. It is reused. */
+/**
+ * The sums over the carriers of a dense row that needs the second tier after all. It takes all
+ * slots, since the covariates come from memory far sooner in order. It is reused.
+ */
 final class LoneCarriers {
+  private static final int TILE = Tiles.TILE;
+
   private final Samples samples;
-  private final CarrierLister lister = new CarrierLister();
-  private final ListProducts products;
-  private final float[] odds = new float[RUN];
-  private final float[] factors = new float[RUN];
+  private final char[] units = new char[TILE + Carriers.OVERRUN];
+  private final float[] amounts = new float[TILE];
+  private final float[] odds = new float[TILE];
+
+  /** Each slot's gr and wg², and 1 for a usable carrier. */
+  private final float[] scores = new float[TILE];
+
+  private final float[] squares = new float[TILE];
+  private final float[] carrying = new float[TILE];
+  private final float[] partial = new float[Floats.STRIP];
 
   LoneCarriers(Samples samples) {
     this.samples = samples;
-    products = new ListProducts(samples);
   }
 
-  /** Sets all of a lane's sums but those of the first tier's figures. */
+  /** Sets a lane's sums, but for the amounts and those of the first tier's figures. */
   void sum(Row row, SlotSums into, int lane) {
     into.clear(lane);
-    Listed list = lister.of(row.genotype().calls.carriers());
-    double[] vector = samples.newVector();
-    for (int from = list.from(), count; from < list.to(); from += count) {
-      count = products.runLength(list.slots(), from, list.to() - from);
-      for (int i = 0; i < count; i++) {
-        odds[i] = row.lane().odds[list.slots()[from + i]];
-      }
-      int level = samples.design.level(list.slots()[from]);
-      addRun(list.units(), from, count, level, into, lane);
-      Arrays.fill(vector, 0);
-      products.add(list.slots(), from, count, factors, 0, vector);
-      into.add(SlotSums.FACTORS, level, lane, vector[samples.slopes + 1 + level]);
-      for (int j = 0; j < samples.slopes; j++) {
-        into.add(SlotSums.KINDS + j, level, lane, vector[j]);
-      }
+    double[] products =
+        samples.tiles.sum((first, count, factors) -> add(row, first, count, factors, into, lane));
+    for (int j = 0; j < samples.slopes; j++) {
+      into.add(SlotSums.KINDS + j, 0, lane, products[j]);
+    }
+    for (int level = 0; level < samples.levels; level++) {
+      into.add(SlotSums.FACTORS, level, lane, products[samples.slopes + level]);
     }
   }
 
-  /** It also sets the factors. */
-  private void addRun(char[] units, int from, int count, int level, SlotSums into, int lane) {
-    int usable = 0;
-    int amount = 0;
-    int caseAmount = 0;
-    double score = 0;
-    double squares = 0;
-    for (int i = 0; i < count; i++) {
-      int g = units[from + i];
-      usable += odds[i] != 0 ? 1 : 0;
-      amount += odds[i] != 0 ? g : 0;
-      caseAmount += odds[i] > 0 ? g : 0;
-      double weighted = g * Odds.weight(odds[i]);
-      score += g * Odds.residual(odds[i]);
-      squares += g * weighted;
-      factors[i] = (float) weighted;
+  private void add(Row row, int first, int count, float[] factors, SlotSums into, int lane) {
+    row.genotype().calls.carriers().copyUnits(first, count, units, 0);
+    Floats.convert(units, 0, count, amounts);
+    System.arraycopy(row.lane().odds, first, odds, 0, count);
+    Arrays.fill(odds, count, TILE, 0);
+    setTerms(factors);
+    into.add(SlotSums.SCORE, 0, lane, Strips.sum(scores, 0, TILE, partial));
+    into.add(SlotSums.SQUARES, 0, lane, Strips.sum(squares, 0, TILE, partial));
+    for (int from = first, to; from < first + count; from = to) {
+      to = Math.min(first + count, samples.design.endOfLevel(from));
+      double carriers = Strips.sum(carrying, from - first, to - first, partial);
+      into.add(SlotSums.COUNT, samples.design.level(from), lane, carriers);
     }
-    into.add(SlotSums.COUNT, level, lane, usable);
-    into.add(SlotSums.AMOUNT, level, lane, amount);
-    into.add(SlotSums.CASE_AMOUNT, level, lane, caseAmount);
-    into.add(SlotSums.SCORE, level, lane, score);
-    into.add(SlotSums.SQUARES, level, lane, squares);
+  }
+
+  /** The factors are wg. */
+  private void setTerms(float[] factors) {
+    FloatVector one = FloatVector.broadcast(FLOATS, 1f);
+    for (int i = 0; i < TILE; i += LANES) {
+      FloatVector signed = fromArray(FLOATS, odds, i);
+      FloatVector g = fromArray(FLOATS, amounts, i);
+      FloatVector inverse = one.div(signed.abs().add(one));
+      FloatVector score = signed.mul(inverse).mul(g);
+      FloatVector weighted = score.abs().mul(inverse);
+      score.intoArray(scores, i);
+      weighted.intoArray(factors, i);
+      weighted.mul(g).intoArray(squares, i);
+      FloatVector.zero(FLOATS).blend(one, score.abs().compare(GT, 0)).intoArray(carrying, i);
+    }
   }
 }

@@ -25,7 +25,10 @@ import roost.scan.sums.Listed;
  */
 final class VariantTails {
   /** The most carriers of each try. */
-  private static final int[] MOST_LISTED = {256, 4096, 20_000, 100_000};
+  private static final int[] MOST_LISTED = {256, 4096, 20_000};
+
+  /** The second tier is quicker than measuring more, unless it must first sum a dense variant. */
+  private static final int MOST_MEASURED = 8192;
 
   /** With less V for each unit of Z⁴, the moments alone seldom do. That only saves tries. */
   private static final double LEAST_UNLISTED_VARIANCE = 2;
@@ -118,7 +121,8 @@ final class VariantTails {
   /** Each term's covariates are a miss in the caches, and their lengths mostly say enough. */
   private Verdict tryWith(Listing listing, Result result) {
     Verdict verdict = new CarrierTails(listing, terms, tilts).finish(maxLog10P, result);
-    if (verdict == Verdict.DOUBTED && listing.listsMost()) {
+    boolean isWorthMeasuring = listing.count <= MOST_MEASURED || listing.genotype.dense;
+    if (verdict == Verdict.DOUBTED && listing.listsMost() && isWorthMeasuring) {
       verdict = new CarrierTails(listing.measure(), terms, tilts).finish(maxLog10P, result);
       gathered.clear();
     }

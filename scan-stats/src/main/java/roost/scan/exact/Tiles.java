@@ -10,8 +10,17 @@ import roost.scan.sums.Design;
  * A study's covariates as floats, tile after tile and within one column after column. Immutable.
  */
 public final class Tiles {
+  /** Gives a value for each slot of a tile. */
+  @FunctionalInterface
+  public interface Factors {
+    void set(int firstSlot, int slots, float[] into);
+  }
+
   /** The slots of a tile. Its covariates stay in the first cache. */
-  static final int TILE = 256;
+  public static final int TILE = 256;
+
+  /** Partial sums move to doubles after so many. */
+  private static final int TILES_IN_FLOATS = 16;
 
   /** A fit's partial sums go with the square of this, so larger designs are fitted in doubles. */
   private static final int MOST_SLOPES = 128;
@@ -63,21 +72,29 @@ public final class Tiles {
 
   /** Σvx for the slopes and then the levels, with a v for each slot. */
   public double[] sum(float[] factors) {
+    return sum((first, slots, into) -> System.arraycopy(factors, first, into, 0, slots));
+  }
+
+  /** The same, with the factors of one tile at a time. */
+  public double[] sum(Factors factors) {
     double[] sums = newVector();
-    float[] rows = new float[Patches.ROWS * TILE];
-    float[] patch = new float[Patches.SIZE];
+    float[] row = new float[TILE];
+    float[] strips = new float[slopes * Strips.STRIP];
+    float[] room = new float[Strips.STRIP];
     for (int tile = 0; tile < count; tile++) {
-      Arrays.fill(rows, end(tile) - tile * TILE, TILE, 0);
-      System.arraycopy(factors, tile * TILE, rows, 0, end(tile) - tile * TILE);
-      for (int from = tile * TILE; from < end(tile); from = endOfRun(from)) {
-        sums[slopes + design.level(from)] += Strips.sum(factors, from, endOfRun(from), patch);
+      int first = tile * TILE;
+      factors.set(first, end(tile) - first, row);
+      Arrays.fill(row, end(tile) - first, TILE, 0);
+      for (int from = first; from < end(tile); from = endOfRun(from)) {
+        sums[slopes + design.level(from)] +=
+            Strips.sum(row, from - first, endOfRun(from) - first, room);
       }
-      for (int column = 0; column < slopes; column += Patches.COLUMNS) {
-        Arrays.fill(patch, 0, Patches.COLUMNS * Strips.STRIP, 0);
-        Patches.multiply(rows, values, start(tile), column, slopes, patch, 0);
-        for (int j = column; j < Math.min(slopes, column + Patches.COLUMNS); j++) {
-          sums[j] += Strips.total(patch, (j - column) * Strips.STRIP);
+      Patches.multiplyInOrder(row, values, start(tile), slopes, strips);
+      if (tile % TILES_IN_FLOATS == TILES_IN_FLOATS - 1 || tile == count - 1) {
+        for (int j = 0; j < slopes; j++) {
+          sums[j] += Strips.total(strips, j * Strips.STRIP);
         }
+        Arrays.fill(strips, 0);
       }
     }
     return sums;

@@ -31,6 +31,9 @@ public final class Lattice {
 
   private boolean hasSure;
 
+  /** All later ones are empty. */
+  private int bins;
+
   public void add(double copies, double weight, boolean isSure) {
     int bin = (int) Math.rint(copies * BINS_PER_COPY);
     if (bin >= weights.length) { // A sum over a gene may pass two copies.
@@ -38,6 +41,7 @@ public final class Lattice {
       sureWeights = Arrays.copyOf(sureWeights, 2 * bin);
     }
     weights[bin] += weight;
+    bins = Math.max(bins, bin + 1);
     if (isSure) {
       sureWeights[bin] += weight;
       hasSure = true;
@@ -64,8 +68,9 @@ public final class Lattice {
     int first = (int) Math.ceil(1 / (LONGEST * reach * spacing));
     double[] tried = new double[(int) (1 / (SHORTEST * reach * spacing)) - first + 2];
     Arrays.setAll(tried, i -> 2 * Math.PI * (first + i) * spacing);
-    double[] blurs = blurs(weights, tried);
-    double[] sureBlurs = hasSure ? blurs(sureWeights, tried) : new double[tried.length];
+    double[] twiceCosines = twiceCosines(tried);
+    double[] blurs = blurs(weights, twiceCosines);
+    double[] sureBlurs = hasSure ? blurs(sureWeights, twiceCosines) : new double[tried.length];
     double size = 0;
     double least = 0;
     double most = 0;
@@ -79,10 +84,11 @@ public final class Lattice {
       double drawn = doubt.applyAsDouble(blur, radians) > 0 ? blur - sureBlurs[i] : 0;
       double figure = doubt.applyAsDouble(Math.max(0, drawn), radians);
       double whole = Math.min(length, stride);
-      size = Math.max(size, whole * left(blur));
-      least = Math.max(least, whole * left(blur + figure));
+      double left = left(blur);
+      size = Math.max(size, whole * left);
+      least = Math.max(least, whole * (figure == 0 ? left : left(blur + figure)));
       // More samples never lessen a blur.
-      most = Math.max(most, whole * left(blur - Math.min(drawn, figure)));
+      most = Math.max(most, whole * (figure == 0 ? left : left(blur - Math.min(drawn, figure))));
     }
   }
 
@@ -92,14 +98,17 @@ public final class Lattice {
 
   /** How far from the median those genotypes lie that matter to the tails. */
   private double reach() {
-    double half = Arrays.stream(weights).sum() / 2;
+    double half = 0;
+    for (int bin = 0; bin < bins; bin++) {
+      half += weights[bin] / 2;
+    }
     int median = 0;
     for (double below = weights[0]; below < half; ) {
       below += weights[++median];
     }
     double cubes = 0;
     double fourths = 0;
-    for (int bin = 0; bin < weights.length; bin++) {
+    for (int bin = 0; bin < bins; bin++) {
       double away = Math.abs(bin - median);
       cubes += weights[bin] * away * away * away;
       fourths += weights[bin] * away * away * away * away;
@@ -107,22 +116,41 @@ public final class Lattice {
     return fourths / cubes / BINS_PER_COPY;
   }
 
+  /** Twice the cosine of each angle, for one bin. The angles are evenly spaced. */
+  private static double[] twiceCosines(double[] radians) {
+    double[] values = new double[radians.length];
+    double apart = 2 * StrictMath.cos((radians[1] - radians[0]) / BINS_PER_COPY);
+    for (int i = 0; i < values.length; i++) {
+      values[i] =
+          i < 2
+              ? 2 * StrictMath.cos(radians[i] / BINS_PER_COPY)
+              : apart * values[i - 1] - values[i - 2];
+    }
+    return values;
+  }
+
   /**
-   * Each Σw − |Σw exp(i · radians · g)|, by Goertzel's recurrence. The inner loop is vectorised.
+   * Each Σw − |Σw exp(i · radians · g)|, by Goertzel's recurrence. The inner loop is vectorised,
+   * and takes four bins for each time that it stores.
    */
-  private static double[] blurs(double[] weights, double[] radians) {
-    double[] twiceCosines = new double[radians.length];
-    Arrays.setAll(twiceCosines, i -> 2 * StrictMath.cos(radians[i] / BINS_PER_COPY));
+  private double[] blurs(double[] byBin, double[] twiceCosines) {
+    double[] padded = Arrays.copyOf(byBin, bins + 3);
     double total = 0;
-    double[] last = new double[radians.length];
-    double[] before = new double[radians.length];
-    for (double weight : weights) {
+    double[] last = new double[twiceCosines.length];
+    double[] before = new double[twiceCosines.length];
+    for (int bin = 0; bin < bins; bin += 4) {
+      double first = padded[bin];
+      double second = padded[bin + 1];
+      double third = padded[bin + 2];
+      double fourth = padded[bin + 3];
       for (int i = 0; i < last.length; i++) {
-        double next = weight - before[i] + twiceCosines[i] * last[i];
-        before[i] = last[i];
-        last[i] = next;
+        double odd = first - before[i] + twiceCosines[i] * last[i];
+        double even = second - last[i] + twiceCosines[i] * odd;
+        odd = third - odd + twiceCosines[i] * even;
+        before[i] = odd;
+        last[i] = fourth - even + twiceCosines[i] * odd;
       }
-      total += weight;
+      total += first + second + third + fourth;
     }
     for (int i = 0; i < last.length; i++) {
       double squared = last[i] * last[i] + before[i] * (before[i] - twiceCosines[i] * last[i]);
