@@ -49,7 +49,9 @@ At first a row moved only towards 0, and kept its BETA. [That lost true hits](bu
 
 A row gains by at most a × b of the heritable covariates, with a less what chance gives. So other rows stay as they were. BETA moves within the same bounds, towards the plain BETA.
 
-**A disease's bound was too small.** Its weights favour middling risks, among which BMI varies less. After the move, BMI's loci kept a bias of 0.7 in Z: 7.7 and −4.7, for a plain 6.7 and −5.1. So b is multiplied by the ratio of the unweighted variance to the weighted, which gives 6.7 and −5.2. That bias had also been left in null rows.
+**A disease's bound was too small.** Its weights favour middling risks, among which BMI varies less. After the move, BMI's loci kept a bias of 0.7 in Z: 7.7 and −4.7, for a plain 6.7 and −5.1. So b is multiplied by the ratio of the unweighted variance to the weighted, which gives 6.7 and −5.2. By the same reasoning, null rows had kept that bias.
+
+**A sweep** of 12 new seeds with 30,000 people gave no false hit. At BMI's loci one study failed, with a BETA that was 1.501 standard errors from the plain one, where the test allows 1.5. The tester's script now gives the plain scan's eight P values to within 0.1 in log₁₀.
 
 ## Cost
 
@@ -62,7 +64,7 @@ At 500,000 samples and 20 covariates, in processor time on a crowded machine. A 
 | The same with 100,000 carriers | 5 ms, and 15 before it used the vector kernels |
 | The same if half of the samples have no call | 11 to 16 ms |
 
-With a heritable covariate, a smaller row may be a hidden hit, so it takes one product with the offsets. That is 1 µs with 500 carriers, 7 with 5,000 and 210 with 100,000. Where half of the calls are missing at random it is 1,750. Rare rows took 37 to 99 µs until a bound spared them the uncalled. A row that would reach 1.95 without the model then costs as above. Added ancestry alone pays nothing for this.
+With a heritable covariate, a smaller row may be a hidden hit, so it takes one product with the offsets. That is 1 µs with 500 carriers, 7 with 5,000 and 210 with 100,000. Where half of the calls are missing at random it is 1,750. Rare rows took 37 to 99 µs until a bound spared them the uncalled. A row that would reach 1.95 without the model then costs as above. Added ancestry alone pays nothing for this. `--max-p` then spares no disease's row its Firth fit, since any row may move under the limit.
 
 One null row in 20 is such a row, and an ordinary one takes 0.05 to 0.2 ms. So by arithmetic these phenotypes' rows take about two or three times as long, and about ten times where half of the calls are absent. A leak holds eight bytes a sample, which spill to disk.
 
@@ -70,6 +72,5 @@ One null row in 20 is such a row, and an ordinary one takes 0.05 to 0.2 ms. So b
 
 - In large families the plain scan is inflated itself, so a row that moves towards it keeps some inflation. The prototype had 2 to 3 times the level in sibships of eight.
 - Beside added ancestry that explains more of the predictions, BMI doesn't count as heritable, and a true effect that its leak hides stays hidden. Telling them apart needs the two halves' regression on all covariates together.
-- With `--max-p`, a disease's row that only the move takes under the limit has U / V for its BETA, and not Firth's.
 - The factor on BETA allows for the offset's share, but not for the smaller residual deviation. With sibships of eight and added ancestry, BETA was 3% to 6% above the plain scan's.
 - Variants of `--condition` are not tested as covariates, since no other locus can cause a genotype. Nor are the batches that gene tests add.

@@ -8,4 +8,4 @@
 
 **Fix.** T and BETA [move both ways at a heritable covariate's loci](../added-covariates.md#true-hits-at-the-covariates-own-loci). That entry has the cost.
 
-**Test.** `ModelSweepTest.bmisOwnLociKeepTheirHitsAndTheirEffects`, seen failing in all four studies. `addedAncestryGivesNoFalseHitInLargeFamilies` failed with the fix's first form.
+**Test.** `ModelSweepTest.bmisOwnLociKeepTheirHitsAndTheirEffects`, seen failing in all four studies. Another test holds the inflation in large families, which the fix's first form raised.

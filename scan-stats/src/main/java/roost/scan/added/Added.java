@@ -17,6 +17,10 @@ public record Added(Places all, Places heritable) {
    * @param levels whether the design's levels are among them
    */
   public record Places(BitSet columns, boolean levels) {
+    public boolean isEmpty() {
+      return columns.isEmpty() && !levels;
+    }
+
     private void write(DataOutput out) throws IOException {
       byte[] bytes = columns.toByteArray();
       out.writeInt(bytes.length);
@@ -32,7 +36,7 @@ public record Added(Places all, Places heritable) {
   }
 
   public boolean isEmpty() {
-    return all.columns.isEmpty() && !all.levels;
+    return all.isEmpty();
   }
 
   void write(DataOutput out) throws IOException {

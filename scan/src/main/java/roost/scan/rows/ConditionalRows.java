@@ -128,7 +128,7 @@ final class ConditionalRows {
       return Outcome.MONOMORPHIC;
     }
     int rank = result.rank();
-    fit.test(genotype, score, task.filters().maxLog10P(), result);
+    fit.test(genotype, score, study.effectsUpTo(task.filters()), result);
     result.setRank(rank);
     result.setTier(Result.Tier.FULL);
     return Outcome.TESTED;

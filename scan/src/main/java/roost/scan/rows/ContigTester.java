@@ -25,7 +25,8 @@ final class ContigTester {
     diseases =
         fitted == null
             ? null
-            : new DiseaseTester(fitted, study.budget().panel(), filters.maxLog10P(), progress);
+            : new DiseaseTester(
+                fitted, study.budget().panel(), study.effectsUpTo(filters), progress);
   }
 
   /** What the sums of one pass leave room for. */

@@ -179,6 +179,11 @@ public final class Study {
     return conditional;
   }
 
+  /** The largest log₁₀ P that may be written. A leak's mending can take any row under a limit. */
+  double effectsUpTo(RowFilters filters) {
+    return added.stream().allMatch(own -> own.heritable().isEmpty()) ? filters.maxLog10P() : 0;
+  }
+
   Added added(int index) {
     return added.get(index);
   }
