@@ -19,7 +19,7 @@ Now the early answer states a length of 350 kB, and only a success fills it. So 
 | The error in a complete 200 | It rests on each version of each client looking for it, and can't cover the endpoint's death |
 | `102 Processing` | curl's limit counts the body's bytes |
 
-pyarrow learns no reason for a failure after the first second, and copies again before it gives up. The spaces last for six hours.
+After a late failure pyarrow tries again, and learns the reason only if that try fails within a second. The spaces last for six hours.
 
 Listing a key for every folder would also have made clients delete them, but would have changed every listing.
 

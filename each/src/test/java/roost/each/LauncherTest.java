@@ -27,7 +27,8 @@ class LauncherTest {
 
   /** Returns when Roost has collected a new orphan, and so has seen all older ones. */
   private static final String AWAIT_A_LOOK =
-      "(sleep 0.05 & echo $! >short); while kill -0 $(cat short); do sleep 0.01; done; ";
+      "sh -c '(while kill -0 $$; do sleep 0.01; done) & echo $! >short'; "
+          + "while kill -0 $(cat short); do sleep 0.01; done; ";
 
   @TempDir Path folder;
 
