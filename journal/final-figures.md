@@ -41,7 +41,7 @@ bench/run tiny-files --dir DIR --source /dev/shm/tiny --seed 315
 
 - **The first version's first night takes half as long as today's.** It keeps nothing, and checks less. This was not profiled.
 - **The leader's death costs 6.4 to 7.1 s, where the release's cost 2.3 to 3.3.** That repeats [an earlier run](asking-early.md#against-the-release). But the faults strike about 5 to 6.6 s into the night, which is now nearly its end. In all three runs, every reduce was done about 3 s before the job was.
-  The release took 13.8 and 13.9 s in the void series below, with the same wait after its last reduce. So the moment of the death may be the cause, and not the version. I did not find what the job waits for.
+  The release took 13.8 and 13.9 s in the void series below, with the same wait after its last reduce. So the moment of the death may be the cause, and not the version. [The finisher waited for the dead leader](slower-short-jobs.md).
 - **The one-file job has lost more than its tenth,** and I have no profile of that. [Its last profile](held-speeds.md#the-one-file-job) was mostly runners' first uses of their code. The command's start alone takes about 0.4 s.
 - **A load onto throttled disks may be slower.** The 2.2 GB took 12.8 s against 9.8 before the void series, and 17.0 against 10.0 before this one, where Spark's load ran beside them.
 - **Closes miss their 4,000.** One takes 25 ms and would need 16; [asking-early.md](asking-early.md#against-the-release) says what it waits for.
