@@ -24,10 +24,31 @@ My first sweep with ancestries drew the old designs and added an ancestry. The o
 
 ## What was measured
 
-The testers' scripts pass.
+The testers' scripts pass, and `DrawnStudiesTest` held the level and found every true gene in these studies of 3,000 samples. Each cell is the largest share of null rows under 0.01 and under 0.001 among the four kinds of phenotype, as multiples of those.
+
+| Studies | Rows of each kind | Burden | SKAT | ACAT-V |
+|---|---|---|---|---|
+| 60 with two ancestries, from seed 100 | 1,800 | 1.1, 0.6 | 0.7, 0.6 | 0.6, 0 |
+| 52 of the earlier designs, from seed 100 | 4,600 | 1.0, 0.6 | 0.8, 1.5 | 0.7, 0.9 |
+| 42 more, from seed 200 | 3,700 | 1.0, 1.1 | 1.0, 1.1 | 0.9, 1.1 |
+
+The last two runs left out unmerged batches of up to 30 beside levels of up to 12, which are too slow. `GeneInvarianceTest` passed 40 seeds from 100.
+
+**Cost.** CPU with 500,000 samples, 20 covariates, and genes of 330 variants that lack 0.2% of their calls at random. The old code ran once and the new one twice, on a busy machine, with four genes, or two for kits.
+
+| | Before | Now |
+|---|---|---|
+| Random gaps: once for each gene | 0.08 s | 0.21 to 0.28 s |
+| Random gaps: each phenotype, warm | 9 to 16 ms | 6 to 20 ms |
+| Two merged kits: once for each gene | 0.6 s | 3.1 to 3.5 s |
+| Two merged kits: each linear phenotype, warm | 1.6 s | 2.0 to 2.6 s |
+| Two merged kits: each disease | 2.6 to 3.8 s | 2.7 to 4.8 s |
+
+The first of those two runs came before the last change of the ridge. A column with its gaps touches most samples, so `LevelFit` now reads their covariates in the order of the slots. That alone took the linear pair from 3.3 to 2.0 s. With several batches that lack calls, their bases take as much memory again as the covariates. A kit's columns no longer share one list of gaps, unless there are no covariates.
 
 ## What is left
 
 - **A batch that lacks a variant wholly has no gaps,** and only gets an intercept. If the variant belongs to one ancestry, whose phenotype differs between the batches more than the others', null genes are still hits. A regression within each batch would cure it, but would move the rows of all sound batches off the stated formula. `DrawnStudiesTest` has it as a known bug.
 - A file that was merged from tiny batches of unlike sizes, which is a known bug there too. A set of one variant doesn't show who was called together. The gaps of the whole file would, which takes another pass in the first stage. Not built.
+- Where too few calls are left for the levels, an ancestry that only those levels mark gets the batch's mean.
 - The mean is linear in the covariates, so an ancestry that only lies amid two others is filled in less well.
