@@ -260,6 +260,7 @@ final class Cells {
       int all = carriers[own.binCount];
       double samples = sizes[own.binCount];
       int[] groups = own.groups;
+      Cut densest = null;
       for (int i = 0; i < groups.length; i += 2) {
         int from = groups[i];
         int to = groups[i + 1];
@@ -269,14 +270,72 @@ final class Cells {
         // A group whose χ² is under this can't have so small a chance.
         if (excess * Math.abs(excess) > (tries - least) * all * size * (samples - size)
             && Math.min(size, samples - size) >= Feature.LEAST_SAMPLES) {
-          double logChance = tries + logTail(count, all, size / samples);
-          if (logChance < least) {
-            least = logChance;
-            best = new Cut(new Side(feature, from, to, true), logChance);
+          Cut cut =
+              new Cut(
+                  new Side(feature, from, to, true), tries + logTail(count, all, size / samples));
+          if (cut.logChance < least) {
+            take(cut);
+          }
+          if (to - from == 1
+              && count > 1
+              && (densest == null || cut.logChance < densest.logChance)) {
+            densest = cut;
           }
         }
       }
+      if (own.ordered && densest != null) {
+        // There are so many more ranges than bins.
+        double more = StrictMath.log(own.binCount / 2.0);
+        Side range = widened(densest.side, carriers, sizes);
+        double logChance =
+            Math.min(densest.logChance, tries + more + logTail(range, carriers, sizes));
+        if (logChance <= least) {
+          take(new Cut(range, logChance));
+        }
+      }
     }
+
+    private void take(Cut cut) {
+      best = cut;
+      least = cut.logChance;
+    }
+  }
+
+  /**
+   * Adds the next bins with carriers while that makes the gathering clearer. A cluster amid others
+   * spans several, and a lone carrier at its edge would be left among everyone else.
+   */
+  private static Side widened(Side start, int[] carriers, int[] sizes) {
+    Side range = start;
+    while (true) {
+      int from = range.from;
+      while (from > 0 && carriers[from] == carriers[range.from]) {
+        from--;
+      }
+      int to = range.to;
+      while (to < carriers.length - 1 && carriers[to] == carriers[range.to]) {
+        to++;
+      }
+      Side lower = new Side(range.feature, from, range.to, true);
+      Side higher = new Side(range.feature, range.from, to, true);
+      double ofLower = logTail(lower, carriers, sizes);
+      double ofHigher = logTail(higher, carriers, sizes);
+      if (!(Math.min(ofLower, ofHigher) < logTail(range, carriers, sizes))) {
+        return range;
+      }
+      range = ofLower < ofHigher ? lower : higher;
+    }
+  }
+
+  /** 0 unless it has more than its share of the carriers, and leaves a group outside. */
+  private static double logTail(Side range, int[] carriers, int[] sizes) {
+    int all = carriers[carriers.length - 1];
+    double samples = sizes[sizes.length - 1];
+    int count = carriers[range.to] - carriers[range.from];
+    int size = sizes[range.to] - sizes[range.from];
+    return count * samples > (double) all * size && samples - size >= Feature.LEAST_SAMPLES
+        ? logTail(count, all, size / samples)
+        : 0;
   }
 
   /** A close bound on a binomial tail beyond the mean, whose terms fall at least geometrically. */

@@ -82,7 +82,10 @@ class CalibrationSweepTest {
       int[] own = group.members();
       study.addWildPhenotype(group);
       kinds.add(new Kind("few of " + group, () -> study.pick(own, study.random.nextInt(2, 4))));
-      kinds.add(new Kind("half of " + group, () -> study.pick(own, own.length / 2)));
+      // Chance gives any other group a mean of its own, which all of its halves share.
+      if (group.mark() == DrawnStudy.Mark.TERM) {
+        kinds.add(new Kind("half of " + group, () -> study.pick(own, own.length / 2)));
+      }
     }
     assertThat(excesses(study, kinds)).isEmpty();
   }

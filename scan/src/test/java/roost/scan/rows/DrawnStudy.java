@@ -16,9 +16,20 @@ import roost.scan.cells.Row;
 
 /** A study that nobody chose: its size, groups, spreads and wild values all come from a seed. */
 final class DrawnStudy {
+  /** How the covariates mark a group. Only a term of its own fits its mean. */
+  enum Mark {
+    TERM,
+    RANGE,
+    TWO_COVARIATES
+  }
+
   /** Some people whom one covariate marks, or two together. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Group(String name, int[] members, boolean takesTwo) {
+  record Group(String name, int[] members, Mark mark) {
+    boolean takesTwo() {
+      return mark == Mark.TWO_COVARIATES;
+    }
+
     @Override
     public String toString() {
       return "%s (%d)".formatted(name, members.length);
@@ -52,14 +63,14 @@ final class DrawnStudy {
     number("PC2", i -> random.nextGaussian() + (amid[i] ? 0 : random.nextInt(3) == 0 ? -12 : 12));
     number("PC3", _ -> random.nextGaussian());
     mean = each(i -> (age[i] - 55) / 20 + sex[i] / 2 + Math.sin(site[i]) / 4);
-    group("the first row's laboratory", false, i -> lab[i] == lab[0]);
-    group("a site", false, i -> site[i] == site[1]);
-    group("the marked", false, i -> marked[i]);
-    group("a far cluster", false, i -> far[i]);
-    group("a cluster amid others", false, i -> amid[i]);
-    group("the oldest", false, i -> age[i] >= 68);
-    group("a laboratory's men", true, i -> lab[i] == lab[2] && sex[i] == 1);
-    group("a laboratory's young", true, i -> lab[i] == lab[3] && age[i] < 48);
+    group("the first row's laboratory", Mark.TERM, i -> lab[i] == lab[0]);
+    group("a site", Mark.TERM, i -> site[i] == site[1]);
+    group("the marked", Mark.TERM, i -> marked[i]);
+    group("a far cluster", Mark.TERM, i -> far[i]);
+    group("a cluster amid others", Mark.RANGE, i -> amid[i]);
+    group("the oldest", Mark.RANGE, i -> age[i] >= 68);
+    group("a laboratory's men", Mark.TWO_COVARIATES, i -> lab[i] == lab[2] && sex[i] == 1);
+    group("a laboratory's young", Mark.TWO_COVARIATES, i -> lab[i] == lab[3] && age[i] < 48);
   }
 
   double logUniform(double low, double high) {
@@ -94,10 +105,10 @@ final class DrawnStudy {
     return random.ints(0, among.length).distinct().limit(count).map(i -> among[i]).toArray();
   }
 
-  private void group(String name, boolean takesTwo, IntPredicate member) {
+  private void group(String name, Mark mark, IntPredicate member) {
     int[] members = IntStream.range(0, people).filter(member).toArray();
     if (members.length >= 30) {
-      groups.add(new Group(name, members, takesTwo));
+      groups.add(new Group(name, members, mark));
     }
   }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.testing.KnownBug;
 
 /** Null variants that are private to an ancestry, in which a few values are wild. */
@@ -29,6 +30,11 @@ class WildGroupsTest {
     IntStream.rangeClosed(2, 12)
         .forEach(k -> cohort.covariate("PC" + k, _ -> cohort.random.nextGaussian()));
     cohort.phenotype("Y", values);
+    return scan(GROUP, carriers, variants);
+  }
+
+  /** Each variant has so many carriers among the first samples. */
+  private List<Double> scan(int first, int carriers, int variants) throws IOException {
     List<Double> found = new ArrayList<>();
     new StreamedScan(cohort, folder)
         .run(
@@ -36,7 +42,7 @@ class WildGroupsTest {
             genotypes ->
                 cohort
                     .random
-                    .ints(0, GROUP)
+                    .ints(0, first)
                     .distinct()
                     .limit(carriers)
                     .forEach(i -> genotypes.setCopies(i, 1)),
@@ -51,6 +57,19 @@ class WildGroupsTest {
             Levels.excess(
                 log10Ps(i -> i < wild ? value : cohort.random.nextGaussian(), carriers, variants)))
         .isEmpty();
+  }
+
+  /** The component's bins cut the cluster in several, and the outermost holds only a few. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 32})
+  void soDoThoseOfAClusterAmidOthersWhoseWildValueIsAtItsEdge(int carriers) throws IOException {
+    int cluster = 200;
+    cohort.covariate(
+        "PC",
+        i ->
+            i == 0 ? -3 : cohort.random.nextGaussian() + (i < cluster ? 0 : i % 3 == 0 ? -12 : 12));
+    cohort.phenotype("Y", i -> i == 0 ? 60 : cohort.random.nextGaussian());
+    assertThat(Levels.excess(scan(cluster, carriers, 1000))).isEmpty();
   }
 
   @Test
