@@ -4,6 +4,7 @@ import java.time.Duration;
 import roost.api.ReduceCost;
 import roost.scan.rows.Budget;
 import roost.scan.rows.Limits;
+import roost.scan.rows.RowFilters;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Table;
 
@@ -34,15 +35,24 @@ final class ScanCost {
   /** With more, a follow-up would leave cores idle. */
   private static final double MOST_START_NANOS = 80_000_000;
 
+  /**
+   * Where rare variants are left out, the same bytes give about this share of the rows: most of a
+   * genome's variants are rare, and those of arrays and imputation take more bytes.
+   */
+  private static final double TESTED_SHARE = 0.25;
+
+  private static final double RARE_COPIES = 5;
+
   private ScanCost() {}
 
   static ReduceCost of(Table table, ScanOptions options, Budget budget) {
     int samples = table.rows();
     int phenotypes = table.phenotypes().size();
     double nanos = NANOS_PER_VARIANT.at(samples);
+    double tested = testedShare(options);
     for (Phenotype phenotype : table.phenotypes()) {
       boolean linear = phenotype.kind() == Phenotype.Kind.LINEAR;
-      nanos += (linear ? NANOS_PER_LINEAR_ROW : NANOS_PER_CASE_CONTROL_ROW).at(samples);
+      nanos += tested * (linear ? NANOS_PER_LINEAR_ROW : NANOS_PER_CASE_CONTROL_ROW).at(samples);
     }
     return new ReduceCost(
         Duration.ofNanos(
@@ -52,5 +62,12 @@ final class ScanCost {
         nanos / BYTES_PER_VARIANT.at(samples),
         options.filesPerPart(phenotypes),
         !Limits.holdsAllContigs(table, budget));
+  }
+
+  /** Someone waits for a follow-up, so it may as well have too many pieces. */
+  private static double testedShare(ScanOptions options) {
+    RowFilters filters = options.filters();
+    boolean leavesOutRare = filters.minMac() >= RARE_COPIES || filters.minMaf() > 0;
+    return leavesOutRare && options.regions().isEmpty() ? TESTED_SHARE : 1;
   }
 }

@@ -3,9 +3,11 @@ package roost.scan.casecontrol;
 import static roost.scan.casecontrol.Floats.STRIP;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -46,6 +48,7 @@ public final class DiseaseTester {
   private final int width;
   private final long drawBytes;
   private final List<DoubleStore.Buffer> buffers;
+  private final Deque<Members> spareMembers = new ArrayDeque<>();
   private final PanelSums panelSums;
   private final List<SpanSums> spanSums;
 
@@ -90,7 +93,12 @@ public final class DiseaseTester {
 
   /** The heap that each variant of a block needs for its sums. */
   public long bytesPerVariant() {
-    return panelSums.bytesPerVariant() + denseScores.bytesPerVariant(DENSE_PANELS * width);
+    return panelSums.bytesPerVariant();
+  }
+
+  /** What one needs beyond that unless it {@link Diseases#isRare is rare}. */
+  public long bytesUnlessRare() {
+    return panelSums.bytesUnlessRare() + denseScores.bytesPerVariant(DENSE_PANELS * width);
   }
 
   /** What one with spans needs beyond that. */
@@ -136,7 +144,9 @@ public final class DiseaseTester {
       densePlaces = placesAmong(range, NullModel::takesOneStep, first);
       for (int i = 0; i < Math.min(width, range.size() - first); i++) {
         NullModel model = range.get(first + i);
-        lanes.add(new Lane(samples, model, block.routes(), buffers.subList(3 * i, 3 * i + 3)));
+        lanes.add(
+            new Lane(
+                samples, model, block.routes(), buffers.subList(3 * i, 3 * i + 3), spareMembers));
         progress.run();
         spanSums.get(i).sum(block.stops(), ListTotals.running(samples, lanes.get(i).odds));
       }
@@ -157,6 +167,7 @@ public final class DiseaseTester {
       }
       tester.bits.set(List.of());
       tester.group.forget();
+      lanes.forEach(lane -> lane.trim(-1));
     }
 
     /** Takes some variants, and so many lanes from the first. */

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import roost.scan.exact.DiseaseFit;
 import roost.scan.stats.Trait;
+import roost.scan.sums.Calls;
 import roost.scan.support.DoubleStore;
 
 /** The null models of a study's case/control phenotypes, which a machine's reducers share. */
@@ -32,6 +33,11 @@ public final class Diseases {
   /** One of them, by its place in {@link #traits}. Valid until the buffer's next use. */
   public DiseaseFit fetch(int place, DoubleStore.Buffer buffer) {
     return models.get(place).fetch(buffer);
+  }
+
+  /** Whether its sums take no more than {@link DiseaseTester#bytesPerVariant}. */
+  public boolean isRare(Calls calls) {
+    return Genotype.isSurelyRare(samples, calls.carriers().size());
   }
 
   public List<Trait> traits() {

@@ -94,6 +94,12 @@ final class Genotype {
     called = null;
   }
 
+  /** Whether so many carriers make a variant {@link #rare}, whatever its missing calls. */
+  static boolean isSurelyRare(Samples samples, int carriers) {
+    return carriers <= Math.min(samples.usualList, samples.slots / COMMON)
+        && !DenseScores.takes(samples, carriers, 0);
+  }
+
   private static Listed outside(Side side, Listed list) {
     int[] kept = new int[list.size()];
     int count = 0;

@@ -2,6 +2,7 @@ package roost.scan.casecontrol;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.scan.casecontrol.Sides.Side;
@@ -25,12 +26,24 @@ final class Lane {
   private final float[] listSums;
   private final float[] members;
   private final List<List<Members>> added = new ArrayList<>();
+  private final Deque<Members> spare;
 
   @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
   private int touched;
 
-  /** Takes three buffers, which are its own while it is in use. */
-  Lane(Samples samples, NullModel model, ListRoutes routes, List<DoubleStore.Buffer> buffers) {
+  /**
+   * Takes three buffers, which are its own while it is in use.
+   *
+   * @param spare full-sized members that no lane has. New ones would live just long enough for the
+   *     collector to copy them
+   */
+  Lane(
+      Samples samples,
+      NullModel model,
+      ListRoutes routes,
+      List<DoubleStore.Buffer> buffers,
+      Deque<Members> spare) {
+    this.spare = spare;
     this.routes = routes;
     this.samples = samples;
     this.model = model;
@@ -84,9 +97,12 @@ final class Lane {
     List<Members> all = new ArrayList<>();
     for (int from = start, count; from < end; from += count) {
       count = Math.min(People.MOST, end - from);
-      People people = new People(samples, count);
+      Members some =
+          count == People.MOST && !spare.isEmpty()
+              ? spare.pop()
+              : new Members(new People(samples, count));
+      People people = some.people;
       copyMembers(from, count, people.slots);
-      Members some = new Members(people);
       for (int i = 0; i < count; i++) {
         some.drawChance[i] = drawChance(from + i);
       }
@@ -112,7 +128,9 @@ final class Lane {
   void trim(long bytes) {
     while (!added.isEmpty()
         && model.drawEnds()[added.size() - 1] * Members.bytesEach(samples) > bytes) {
-      added.removeLast();
+      added.removeLast().stream()
+          .filter(some -> some.people.count == People.MOST)
+          .forEach(spare::push);
     }
   }
 }

@@ -28,24 +28,30 @@ final class PanelSums {
     final SlotSums carriers;
 
     /** By weight, and only for a common variant. */
-    final SlotSums uncalledWeights;
+    SlotSums uncalledWeights;
 
     /** By weight and baseline, and only for a variant that has one. */
-    final SlotSums uncalledBaseline;
+    SlotSums uncalledBaseline;
 
     boolean common;
 
-    private OfVariant(Samples samples, int lanes) {
+    private OfVariant(Samples samples, int lanes, SlotSums none) {
       uncalled = new SlotSums(samples, lanes);
       carriers = new SlotSums(samples, lanes);
-      uncalledWeights = new SlotSums(samples, lanes);
-      uncalledBaseline = new SlotSums(samples, lanes);
+      uncalledWeights = none;
+      uncalledBaseline = none;
     }
   }
 
   private final Samples samples;
   private final int width;
   private final List<OfVariant> sums = new ArrayList<>();
+  private final SlotSums none;
+
+  /** For the sums that rare variants lack, and how many of them the block has taken. */
+  private final List<SlotSums> lent = new ArrayList<>();
+
+  private int taken;
   private final List<ListWalk> thick = new ArrayList<>();
   private final List<ListWalk> thin = new ArrayList<>();
   private final PanelOdds odds;
@@ -61,14 +67,17 @@ final class PanelSums {
     uncalled = new UncalledSums(samples, odds, width);
     this.samples = samples;
     this.width = width;
+    none = new SlotSums(samples, width);
     tile = new PanelTile(samples, odds, width);
     shared = new ListWalk.Shared(samples, tile, width);
   }
 
   long bytesPerVariant() {
-    return 4 * new SlotSums(samples, width).bytes()
-        + 3 * shared.bytesPerWalk()
-        + uncalled.bytesPerVariant();
+    return 2 * none.bytes() + uncalled.bytesPerVariant();
+  }
+
+  long bytesUnlessRare() {
+    return 2 * none.bytes() + 3 * shared.bytesPerWalk();
   }
 
   OfVariant of(int variant) {
@@ -81,9 +90,10 @@ final class PanelSums {
    */
   void sum(List<Genotype> block, List<Lane> panel, Runnable progress) {
     boolean listsDense = panel.stream().anyMatch(lane -> !lane.model.takesOneStep());
+    taken = 0;
     for (int i = 0; i < block.size(); i++) {
       if (i == sums.size()) {
-        sums.add(new OfVariant(samples, width));
+        sums.add(new OfVariant(samples, width, none));
       }
       start(block.get(i), sums.get(i), listsDense);
     }
@@ -121,6 +131,8 @@ final class PanelSums {
     Listed missing = genotype.missing;
     own.common = genotype.common;
     own.uncalled.clear();
+    own.uncalledWeights = own.common ? lend() : none;
+    own.uncalledBaseline = genotype.baseline != null ? lend() : none;
     if (own.common) {
       start(genotype, missing, missing.size(), Role.WEIGHTS, own.uncalledWeights);
     }
@@ -129,6 +141,13 @@ final class PanelSums {
     }
     int size = genotype.rare || (genotype.dense && !listsDense) ? 0 : genotype.carriers;
     start(genotype, genotype.calls.carriers(), size, Role.CARRIERS, own.carriers);
+  }
+
+  private SlotSums lend() {
+    if (taken == lent.size()) {
+      lent.add(new SlotSums(samples, width));
+    }
+    return lent.get(taken++);
   }
 
   private void start(Genotype genotype, Carriers list, int size, Role role, SlotSums into) {

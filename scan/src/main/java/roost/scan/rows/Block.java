@@ -20,13 +20,16 @@ final class Block implements Passes.Load<Block> {
   /** The heap that a row takes until it is written. */
   private static final int ROW_BYTES = 96;
 
+  private static final int MOST_IN_A_PASS = 4096;
+
   /**
-   * What one pass can hold.
+   * The heap of one pass.
    *
-   * @param spanned the variants that have spans
-   * @param copiedBytes of their lists
+   * @param bytes for its sums, for those of its spans, and for the copies of its lists: for each
+   * @param each what a variant's sums take
+   * @param unlessRare what they may take beyond that
    */
-  record Room(long variants, long spanned, long copiedBytes) {}
+  record Room(long bytes, long each, long unlessRare, long ofSpans) {}
 
   /** One variant. */
   final class Entry {
@@ -72,18 +75,22 @@ final class Block implements Passes.Load<Block> {
   private final RowFilters filters;
   private final List<Part> parts;
   private final Room room;
+  private final int inAPass;
   private final long mostRows;
   private final List<Entry> entries = new ArrayList<>();
   private final PathCosts costs = new PathCosts();
-  private int spanned;
+  private long sumsBytes;
+  private long spansBytes;
   private long copiedBytes;
   private volatile boolean closed;
 
-  Block(Models models, RowFilters filters, List<Part> parts, Room room, long rowBytes) {
+  /** Takes how many such blocks one pass is to hold. */
+  Block(Models models, RowFilters filters, List<Part> parts, int inAPass, long rowBytes) {
     this.models = models;
     this.filters = filters;
     this.parts = parts;
-    this.room = room;
+    this.inAPass = inAPass;
+    room = models.room();
     mostRows = rowBytes / ROW_BYTES;
   }
 
@@ -99,7 +106,8 @@ final class Block implements Passes.Load<Block> {
 
   void add(Variant variant) {
     entries.add(new Entry(variant));
-    spanned += variant.calls().spans() == null ? 0 : 1;
+    sumsBytes += room.each() + (models.isRare(variant.calls()) ? 0 : room.unlessRare());
+    spansBytes += variant.calls().spans() == null ? 0 : room.ofSpans();
     copiedBytes += BlockSums.copiedBytes(variant.calls());
   }
 
@@ -108,15 +116,17 @@ final class Block implements Passes.Load<Block> {
     return entries.size();
   }
 
+  /** Whether one more variant like its others would be too many. */
   boolean isFull() {
-    return weight() >= 1 || (long) (size() + 1) * parts.size() > mostRows;
+    return weight() * inAPass * (size() + 1) > size()
+        || (long) (size() + 1) * parts.size() > mostRows;
   }
 
   @Override
   public double weight() {
     return Math.max(
-        (double) size() / room.variants(),
-        Math.max((double) spanned / room.spanned(), (double) copiedBytes / room.copiedBytes()));
+        (double) size() / MOST_IN_A_PASS,
+        (double) Math.max(sumsBytes, Math.max(spansBytes, copiedBytes)) / room.bytes());
   }
 
   @Override

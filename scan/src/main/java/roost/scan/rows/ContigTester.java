@@ -10,8 +10,6 @@ import roost.scan.sums.BlockSums;
 
 /** Tests variants against one contig's diseases, and knows how many fit. Not thread-safe. */
 final class ContigTester {
-  private static final int MOST_VARIANTS = 4096;
-
   private final Study study;
   private final Models models;
   private final RowFilters filters;
@@ -31,11 +29,11 @@ final class ContigTester {
 
   /** What the sums of one pass leave room for. */
   Block.Room room() {
-    Budget budget = study.budget();
     return new Block.Room(
-        Math.clamp(budget.sums() / bytesPerVariant(), 1, MOST_VARIANTS),
-        Math.max(1, budget.sums() / bytesForSpans()),
-        Math.max(1, budget.sums()));
+        Math.max(1, study.budget().sums()),
+        bytesPerVariant(),
+        diseases == null ? 0 : diseases.bytesUnlessRare(),
+        bytesForSpans());
   }
 
   /** The heap that the sums of each variant take. */

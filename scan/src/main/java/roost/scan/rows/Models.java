@@ -22,6 +22,7 @@ import roost.scan.levels.SmallLevels;
 import roost.scan.results.InOrder;
 import roost.scan.stats.Trait;
 import roost.scan.sums.BlockSums;
+import roost.scan.sums.Calls;
 import roost.scan.sums.Design;
 import roost.scan.sums.ListSums;
 import roost.scan.sums.Panel;
@@ -54,6 +55,7 @@ final class Models implements Residents.Sized {
   private final AtomicLong listSumsRoom;
   private final long listBytesEach;
   private final long bytes;
+  private Block.@Nullable Room room;
 
   /**
    * Fits them, on all cores.
@@ -200,6 +202,18 @@ final class Models implements Residents.Sized {
     }
     double[] bySlot = Indexes.pick(leaks.offsets(index, context), study.rowOfSlot());
     return slot -> bySlot[slot];
+  }
+
+  /** Found on first use, which takes a tester's heap. */
+  synchronized Block.Room room() {
+    if (room == null) {
+      room = new ContigTester(study, this, RowFilters.NONE, () -> {}).room();
+    }
+    return room;
+  }
+
+  boolean isRare(Calls calls) {
+    return diseases == null || diseases.isRare(calls);
   }
 
   Leaks leaks() {

@@ -114,6 +114,14 @@ final class Passes<B extends Passes.Load<B>, T> {
     return cores;
   }
 
+  /**
+   * How many of some reducers' blocks are to fill a pass. If each block filled one, every piece's
+   * last block would make a short pass of its own.
+   */
+  int blocksInEach(int reducers) {
+    return Math.clamp(Math.ceilDiv(reducers, 2), 1, halfOfCores);
+  }
+
   /** A place after all that were given before, for one thread to use. */
   long newTurn() {
     return turns.getAndIncrement();

@@ -65,6 +65,13 @@ final class Residents<M extends Residents.Sized> {
       return models;
     }
 
+    /** The reducers that are on its contig now. */
+    int holders() {
+      synchronized (Residents.this) {
+        return resident.leases;
+      }
+    }
+
     /** Call it once. */
     @Override
     public void close() {

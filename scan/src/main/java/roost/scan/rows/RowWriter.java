@@ -66,7 +66,6 @@ public final class RowWriter implements VariantSink {
   private Site.Ref ref = Site.Ref.GUESSED;
   private int line;
   private Residents<Models>.@Nullable Lease lease;
-  private Block.Room room = new Block.Room(1, 1, 1);
 
   /** Null while no variant waits. */
   private @Nullable Block block;
@@ -227,12 +226,12 @@ public final class RowWriter implements VariantSink {
         info);
   }
 
-  private Models models() throws IOException {
+  private Block newBlock() throws IOException {
     if (lease == null) {
       lease = context.settingUp(() -> study.models(line, context));
-      room = new ContigTester(study, lease.models(), filters, () -> {}).room();
     }
-    return lease.models();
+    int inAPass = study.passes().blocksInEach(lease.holders());
+    return new Block(lease.models(), filters, parts, inAPass, study.budget().rows());
   }
 
   /** Leaves its contig. */
@@ -246,8 +245,7 @@ public final class RowWriter implements VariantSink {
 
   private void hold(Variant variant) throws IOException {
     if (block == null) {
-      Models fitted = models();
-      block = new Block(fitted, filters, parts, room, study.budget().rows());
+      block = newBlock();
     }
     block.add(variant);
     blockBytes += variant.bytes();
