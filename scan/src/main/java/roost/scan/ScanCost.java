@@ -37,7 +37,9 @@ final class ScanCost {
 
   /**
    * Where rare variants are left out, the same bytes give about this share of the rows: most of a
-   * genome's variants are rare, and those of arrays and imputation take more bytes.
+   * genome's variants are rare, and those of arrays and imputation take more bytes. The start is
+   * raised for that, so that pieces are long enough. Lowering the rest would have the first pieces
+   * divided while they wait for their passes.
    */
   private static final double TESTED_SHARE = 0.25;
 
@@ -49,16 +51,15 @@ final class ScanCost {
     int samples = table.rows();
     int phenotypes = table.phenotypes().size();
     double nanos = NANOS_PER_VARIANT.at(samples);
-    double tested = testedShare(options);
     for (Phenotype phenotype : table.phenotypes()) {
       boolean linear = phenotype.kind() == Phenotype.Kind.LINEAR;
-      nanos += tested * (linear ? NANOS_PER_LINEAR_ROW : NANOS_PER_CASE_CONTROL_ROW).at(samples);
+      nanos += (linear ? NANOS_PER_LINEAR_ROW : NANOS_PER_CASE_CONTROL_ROW).at(samples);
     }
     return new ReduceCost(
         Duration.ofNanos(
             (long)
                 (Math.min(START_NANOS.at(samples), MOST_START_NANOS)
-                    + phenotypes * START_NANOS_PER_PHENOTYPE.at(samples))),
+                    + phenotypes * START_NANOS_PER_PHENOTYPE.at(samples) / testedShare(options))),
         nanos / BYTES_PER_VARIANT.at(samples),
         options.filesPerPart(phenotypes),
         !Limits.holdsAllContigs(table, budget));

@@ -107,13 +107,14 @@ public final class DiseaseTester {
   }
 
   public void test(List<Calls> block, Rows rows) throws IOException {
-    test(block, 0, models.size(), rows);
+    test(block.stream().map(VariantFacts::new).toList(), 0, models.size(), rows);
   }
 
   /** Tests only the diseases in this range of {@link Diseases#traits}. */
-  public void test(List<Calls> calls, int from, int to, Rows rows) throws IOException {
+  public void test(List<VariantFacts> shared, int from, int to, Rows rows) throws IOException {
+    List<Calls> calls = shared.stream().map(own -> own.calls).toList();
     List<Genotype> variants =
-        calls.stream().map(own -> new Genotype(samples, own, baseline)).toList();
+        shared.stream().map(own -> new Genotype(samples, own, baseline)).toList();
     List<Genotype> dense = variants.stream().filter(variant -> variant.dense).toList();
     int[] places = placesAmong(variants, variant -> variant.dense, 0);
     Block block =

@@ -58,6 +58,7 @@ final class Genotype {
   final int spanRoundings;
 
   private final Samples samples;
+  private final VariantFacts facts;
 
   /** How many carriers have at least 1, 2, 4 and so on units, or −1 until that is asked. */
   private final int[] atLeast = new int[Character.SIZE + 1];
@@ -69,12 +70,11 @@ final class Genotype {
   private List<Carrying> gathered = List.of();
   private int gatheredCut;
   private @Nullable BitSet called;
-  private @Nullable Boolean isWhole;
-  private double missingShare = Double.NaN;
 
-  Genotype(Samples samples, Calls calls, Baseline finder) {
+  Genotype(Samples samples, VariantFacts facts, Baseline finder) {
     this.samples = samples;
-    this.calls = calls;
+    this.facts = facts;
+    calls = facts.calls;
     absent = samples.sides.uncalledAt(calls);
     missing = absent == null ? calls.missing() : outside(absent, calls.missing());
     carriers = calls.carriers().size();
@@ -89,7 +89,10 @@ final class Genotype {
             : 0;
     dense = DenseScores.takes(samples, carriers, uncalled);
     rare = !dense && !common && carriers <= samples.usualList;
-    baseline = dense || (uncalled > 0 && !rare) ? finder.of(calls.carriers(), calledSlots()) : null;
+    if (facts.baseline == null && (dense || (uncalled > 0 && !rare))) {
+      facts.baseline = finder.of(calls.carriers(), calledSlots());
+    }
+    baseline = facts.baseline;
     baselineOfMissing = baseline == null ? new float[0] : finder.predict(baseline, missing);
     called = null;
   }
@@ -120,10 +123,10 @@ final class Genotype {
 
   /** See {@link PlainSquares#shareOf}. */
   double missingShare(PlainSquares squares) {
-    if (Double.isNaN(missingShare)) {
-      missingShare = squares.shareOf(missing);
+    if (Double.isNaN(facts.missingShare)) {
+      facts.missingShare = squares.shareOf(missing);
     }
-    return missingShare;
+    return facts.missingShare;
   }
 
   /** Lets go of all that takes much heap. */
@@ -152,6 +155,7 @@ final class Genotype {
 
   /** Whether it has no dosage but 0, 1 and 2. */
   boolean isWhole() {
+    Boolean isWhole = facts.isWhole;
     if (isWhole == null) {
       isWhole =
           switch (calls.carriers()) {
@@ -159,6 +163,7 @@ final class Genotype {
             case CarrierBits _ -> true;
             case Dosages(char[] units, _) -> areWhole(units, 0, units.length);
           };
+      facts.isWhole = isWhole;
     }
     return isWhole;
   }

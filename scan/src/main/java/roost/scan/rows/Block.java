@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.scan.added.Leak;
+import roost.scan.casecontrol.VariantFacts;
 import roost.scan.cells.Row;
 import roost.scan.output.RowOutput;
 import roost.scan.stats.Result;
@@ -34,10 +35,12 @@ final class Block implements Passes.Load<Block> {
   /** One variant. */
   final class Entry {
     final Variant variant;
+    final VariantFacts facts;
     private final @Nullable Row[] rows = new Row[parts.size()];
 
     private Entry(Variant variant) {
       this.variant = variant;
+      facts = new VariantFacts(variant.calls());
     }
 
     Block block() {

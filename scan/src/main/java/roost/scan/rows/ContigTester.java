@@ -3,9 +3,11 @@ package roost.scan.rows;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.scan.casecontrol.DiseaseTester;
 import roost.scan.casecontrol.Diseases;
+import roost.scan.casecontrol.VariantFacts;
 import roost.scan.sums.BlockSums;
 
 /** Tests variants against one contig's diseases, and knows how many fit. Not thread-safe. */
@@ -63,7 +65,8 @@ final class ContigTester {
   /** Hands each row to its block. */
   void test(Core.Task task, Share share, Core core) throws IOException {
     DiseaseRows rows = new DiseaseRows(study, core, task);
-    requireNonNull(diseases).test(task.calls(), share.from(), share.to(), rows);
+    List<VariantFacts> variants = task.entries().stream().map(entry -> entry.facts).toList();
+    requireNonNull(diseases).test(variants, share.from(), share.to(), rows);
     rows.finish();
   }
 }

@@ -256,6 +256,32 @@ class PassesTest {
     }
   }
 
+  /** The blocks are so short that each reducer has several, and they differ with its neighbours. */
+  @Test
+  void blocksThatAreCutToSharePassesGiveTheSameRows(@TempDir Path folder) throws IOException {
+    Cohort cohort = new Cohort(3000, 1);
+    cohort.batches(1000, 3000);
+    cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
+    for (int disease = 0; disease < 3; disease++) {
+      cohort.phenotype("CASE" + disease, _ -> cohort.isCase(-2));
+    }
+    for (int variant = 0; variant < 1600; variant++) {
+      double frequency = cohort.logUniform(0.002, 0.4);
+      cohort.variant(_ -> cohort.sometimesMissing(0.02, cohort.call(frequency)));
+    }
+    Reduction alone = new Reduction(cohort, folder).run();
+    Reduction shared = new Reduction(cohort, folder);
+    shared.memory = 2 << 20;
+    shared.slots = 8;
+    shared.reducers = 8;
+    shared.sideBySide = true;
+    shared.run();
+
+    for (String name : cohort.phenotypes) {
+      assertThat(shared.rows(name)).isEqualTo(alone.rows(name));
+    }
+  }
+
   @Test
   void sharesCoverEachPhenotypeOnceAndFillTheCoresEvenly() {
     assertThat(Share.of(7, 800, 8))

@@ -78,6 +78,7 @@ final class Reduction {
   List<String> phenotypes;
   RowFilters filters = RowFilters.NONE;
   long memory = 1L << 30;
+  int slots = 2;
   int reducers = 1;
   long seed;
   boolean halved;
@@ -110,7 +111,7 @@ final class Reduction {
     lists = new ArrayList<>(cohort.batchesOf.stream().flatMap(List::stream).distinct().toList());
     Collections.shuffle(lists, random);
     task = new MemoryTask(folder, progress);
-    Budget budget = new Budget(memory, 2 * memory);
+    Budget budget = new Budget(memory, slots * memory);
     table = cohort.table(folder, phenotypes, new TableRoom(1 << 30, budget.machine()));
     Limits.check(table, budget);
     study =
