@@ -43,6 +43,15 @@ All rows with the same peers share a needless cut, and `roost verify` can't fore
 
 **Over 1,024.** White's variance is valid beside any wild value, but adds noise, so it stood only if it was clearly larger. Now one that is not clear, but would change P by 1.4 times, calls for the search after all. The smaller of its P and White's stands, since both are valid.
 
+**Cost,** with [the widened ranges](bugs/wild-value-at-a-clusters-edge.md). `RowBench real 0 12 rare:2000 uncommon:1000 common:400`, and `plain` with log-normal traits, in µs of processor time a row. Each is the range of three passes after two, with the three rules off and on side by side, on a shared machine. Rows with |T| under 1.95 run the same code as before.
+
+| | Rare | Up to 1% | Common |
+|---|---|---|---|
+| Realistic, without | 77–85 | 94–112 | 233–271 |
+| Realistic, with | 80–96 | 107–142 | 246–265 |
+| Log-normal, without | 63–74 | 86–97 | 269–300 |
+| Log-normal, with | 64–76 | 90–104 | 279–325 |
+
 ## A small group that spreads a little more
 
 A group of 30 among 3,000 has a level of its own. These are its private variants' shares at 0.001 as multiples of that level, over 300 traits with 400 variants each. In brackets is the share of rows that change if the trait is normal.
