@@ -9,3 +9,5 @@
 **Fix.** A covariate's clearest bin is widened, a bin with carriers at a time, while that makes the gathering clearer (`Cells.widened`). A range pays for there being more ranges than bins. Trying all ranges would have cost every row about seven times the search, by arithmetic.
 
 **Test.** `WildGroupsTest.soDoThoseOfAClusterAmidOthersWhoseWildValueIsAtItsEdge`, seen failing. **Cost.** [With the other changes to the cells](../pools-by-genotype.md#very-few-and-very-many-carriers).
+
+Seeds 700 to 703 then passed, and so did five new ones with up to 50,000 people.
