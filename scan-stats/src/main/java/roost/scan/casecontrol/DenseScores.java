@@ -72,10 +72,12 @@ final class DenseScores {
     private final float[][] drawn = new float[diseases][drawnRows() * VARIANTS];
 
     private final float[] negated = new float[samples.newVector().length * VARIANTS];
+    private final List<Genotype> variants;
     private final int[][] uncalled;
     private final int[] passed;
 
     OfStrip(List<Genotype> own) {
+      variants = own;
       uncalled = own.stream().map(Genotype::uncalledSlots).toArray(int[][]::new);
       passed = new int[own.size()];
       for (int lane = 0; lane < own.size(); lane++) {
@@ -224,6 +226,14 @@ final class DenseScores {
         Floats.add(own.drawn[disease], levelAt, row, VARIANTS);
       }
     }
+  }
+
+  /** Whether a row's tails are likely to need more than the draw shows. Takes places, as below. */
+  boolean needsProducts(int variant, int disease) {
+    OfStrip own = strips.get(variant / VARIANTS);
+    int at = disease * VARIANTS + variant % VARIANTS;
+    return VariantTails.needsProducts(
+        own.variants.get(variant % VARIANTS), own.scores[at], own.squares[at]);
   }
 
   /** Takes places in the lists that were summed. */

@@ -155,6 +155,7 @@ public final class DiseaseTester {
 
     void test(Rows rows) throws IOException {
       panelSums.sum(variants, lanes, progress);
+      sumDenseTails();
       for (int from = 0; from < variants.size(); from += CallBits.VARIANTS) {
         int to = Math.min(variants.size(), from + CallBits.VARIANTS);
         tester.bits.set(variants.subList(from, to));
@@ -169,6 +170,34 @@ public final class DiseaseTester {
       tester.bits.set(List.of());
       tester.group.forget();
       lanes.forEach(lane -> lane.trim(-1));
+    }
+
+    /** Those dense rows that will need their exact products then go as if they had lists. */
+    private void sumDenseTails() {
+      List<LoneCarriers.Request> requests = new ArrayList<>();
+      DenseScores.Sums room = denseSums.getFirst();
+      for (int place = 0; place < lanes.size(); place++) {
+        for (int variant = 0; variant < variants.size(); variant++) {
+          if (hasDenseScores(variant, place) && needsProducts(variant, place)) {
+            denseScores.pick(block.densePlaces()[variant], densePlaces[place], room);
+            requests.add(
+                new LoneCarriers.Request(row(variant, place), panelSums.of(variant), place, room));
+          }
+        }
+      }
+      tester.lone.sum(requests, progress);
+    }
+
+    private boolean hasDenseScores(int variant, int place) {
+      return variants.get(variant).dense && lanes.get(place).model.takesOneStep();
+    }
+
+    private boolean needsProducts(int variant, int place) {
+      return denseScores.needsProducts(block.densePlaces()[variant], densePlaces[place]);
+    }
+
+    private Row row(int variant, int place) {
+      return new Row(lanes.get(place), variants.get(variant), 1 << (variant % CallBits.VARIANTS));
     }
 
     /** Takes some variants, and so many lanes from the first. */
@@ -218,14 +247,12 @@ public final class DiseaseTester {
     }
 
     private RowSource source(int variant, int place, ListTotals own, DenseScores.Sums room) {
-      Genotype genotype = variants.get(variant);
       DenseScores.Sums dense = null;
-      if (genotype.dense && lanes.get(place).model.takesOneStep()) {
+      if (hasDenseScores(variant, place) && !needsProducts(variant, place)) {
         dense = room;
         denseScores.pick(block.densePlaces()[variant], densePlaces[place], dense);
       }
-      Row row = new Row(lanes.get(place), genotype, 1 << (variant % CallBits.VARIANTS));
-      return new RowSource(row, own, panelSums.of(variant), place, dense);
+      return new RowSource(row(variant, place), own, panelSums.of(variant), place, dense);
     }
 
     private void offer(int variant, StripSteps steps, int lane, Rows rows) throws IOException {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.Arrays;
+import java.util.List;
 import roost.scan.carriers.CarrierTails.Verdict;
 import roost.scan.exact.Answer;
 import roost.scan.exact.ExactRow;
@@ -28,6 +29,8 @@ final class RowTester {
   /** The caller takes it to each group of variants and strip. */
   final GroupSteps group;
 
+  final LoneCarriers lone;
+
   private final Samples samples;
   private final double maxLog10P;
   private final VariantTails tails;
@@ -38,7 +41,6 @@ final class RowTester {
 
   private final CarrierLister lister = new CarrierLister();
 
-  private final LoneCarriers lone;
 
   RowTester(
       Samples samples,
@@ -116,8 +118,9 @@ final class RowTester {
     if (row.model().drawEnds().length == 0 || hasFewOthers(counted)) {
       return false;
     }
-    if (source.dense() != null) {
-      lone.sum(row, source.panel().carriers, source.lane());
+    DenseScores.Sums dense = source.dense();
+    if (dense != null) {
+      lone.sum(List.of(new LoneCarriers.Request(row, source.panel(), source.lane(), dense)), () -> {});
     }
     source.count(drawnSums);
     drawnSums.setProducts(source.totals(), source.panel(), source.lane(), row);

@@ -12,7 +12,9 @@ import roost.scan.carriers.Terms;
 import roost.scan.exact.Strips;
 import roost.scan.exact.Tilts;
 import roost.scan.stats.Lattice;
+import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
+import roost.scan.stats.Shortcuts;
 import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Dosages;
 import roost.scan.sums.Listed;
@@ -32,6 +34,11 @@ final class VariantTails {
 
   /** With less V for each unit of Z⁴, the moments alone seldom do. That only saves tries. */
   private static final double LEAST_UNLISTED_VARIANCE = 2;
+
+  /** With less, a dense row's tails often need its exact products: with terms, and without. */
+  private static final double DOUBTED_LISTED = 0.6;
+
+  private static final double DOUBTED_UNLISTED = 40;
 
   /** Up to so many, each carrier's log odds take the row's step. Otherwise all move alike. */
   private static final int MOST_STEPPED = 32;
@@ -73,6 +80,16 @@ final class VariantTails {
     shift = any.shift;
     this.maxLog10P = maxLog10P;
     gathered = new GatheredTerms(samples, terms, tilts);
+  }
+
+  /** Whether a dense row with about this U and V is in the tails, and likely to be doubted there. */
+  static boolean needsProducts(Genotype genotype, double score, double variance) {
+    double squared = score * score / variance;
+    if (!(variance > 0) || Reporting.isNormal(Math.sqrt(squared)) || Shortcuts.seemsHit(score, variance)) {
+      return false;
+    }
+    boolean isListed = genotype.count(CLEAR_UNITS) <= MOST_LISTED[2];
+    return variance < (isListed ? DOUBTED_LISTED : DOUBTED_UNLISTED) * squared * squared;
   }
 
   /** Takes a result that has its score. */

@@ -133,16 +133,11 @@ final class Patches {
     fromArray(FLOATS, sums, at + 11 * STRIP).add(c3).intoArray(sums, at + 11 * STRIP);
   }
 
-  /** Adds a row's products with each column to its strip. It reads x as it lies in memory. */
-  static void multiplyInOrder(float[] row, float[] x, int start, int slopes, float[] strips) {
-    for (int j = 0; j < slopes; j++) {
-      for (int lane = 0; lane < STRIP; lane += LANES) {
-        FloatVector sum = FloatVector.zero(FLOATS);
-        for (int i = lane; i < TILE; i += STRIP) {
-          sum = fromArray(FLOATS, x, start + j * TILE + i).fma(fromArray(FLOATS, row, i), sum);
-        }
-        fromArray(FLOATS, strips, j * STRIP + lane).add(sum).intoArray(strips, j * STRIP + lane);
-      }
+  /** Adds one row of the patches that start at a place to some doubles. */
+  static void addRow(float[] patches, int at, int row, int columns, double[] into, int to) {
+    int start = at + row * COLUMNS * STRIP;
+    for (int j = 0; j < columns; j++) {
+      into[to + j] += Strips.total(patches, start + j / COLUMNS * SIZE + j % COLUMNS * STRIP);
     }
   }
 

@@ -8,6 +8,7 @@ import static roost.scan.exact.Patches.ROWS;
 import static roost.scan.exact.Strips.FLOATS;
 import static roost.scan.exact.Strips.LANES;
 import static roost.scan.exact.Strips.STRIP;
+import static roost.scan.exact.Tiles.STRETCH;
 import static roost.scan.exact.Tiles.TILE;
 
 import java.util.Arrays;
@@ -23,12 +24,6 @@ import roost.scan.sums.Layout;
 /** Makes passes over the samples. Not thread-safe. */
 @SuppressWarnings("EnumOrdinal") // As in Pass.
 final class Sweeper {
-  /**
-   * So many tiles stay in the second cache while each pass of a batch has its turn. Then the
-   * partial sums move to doubles, after 16 additions and 16 more.
-   */
-  private static final int STRETCH = 16;
-
   private static final float SLIGHT_LEVERAGE = 0.05f;
 
   private static final int SUMS = Sum.values().length;
@@ -301,24 +296,16 @@ final class Sweeper {
   }
 
   private void multiplyRows(int tile, int patchRow, int columns) {
-    int at = patchRow * patchesInRow * Patches.SIZE;
-    for (int column = 0; column < columns; column += COLUMNS, at += Patches.SIZE) {
-      Patches.multiply(rows, tiles.values, tiles.start(tile), column, slopes, patches, at);
-    }
+    tiles.multiply(rows, tile, columns, patches, patchRow * patchesInRow * Patches.SIZE);
   }
 
   private void addLevelSums(Pass pass, int tile) {
-    for (int slot = tile * TILE; slot < tiles.end(tile); slot = tiles.endOfRun(slot)) {
-      int level = design.level(slot);
-      int from = slot % TILE;
-      int to = tiles.endOfRun(slot) - tile * TILE;
-      for (int row = 0; row < ROWS; row++) {
-        pass.products[row][slopes + level] +=
-            Strips.sum(rows, row * TILE + from, row * TILE + to, room);
-      }
-      if (pass.sumsMatrix) {
-        pass.matrix[design.layout().weights(level)] += Strips.sum(weights, from, to, room);
-      }
+    for (int row = 0; row < ROWS; row++) {
+      tiles.addByLevel(tile, rows, row * TILE, room, pass.products[row]);
+    }
+    for (int slot = tile * TILE; pass.sumsMatrix && slot < tiles.end(tile); slot = tiles.endOfRun(slot)) {
+      pass.matrix[design.layout().weights(design.level(slot))] +=
+          Strips.sum(weights, slot % TILE, tiles.endOfRun(slot) - tile * TILE, room);
     }
   }
 
@@ -366,10 +353,6 @@ final class Sweeper {
   }
 
   private void flushRow(int row, int columns, double[] into, int to) {
-    int start = row / ROWS * patchesInRow * Patches.SIZE + row % ROWS * COLUMNS * STRIP;
-    for (int j = 0; j < columns; j++) {
-      into[to + j] +=
-          Strips.total(patches, start + j / COLUMNS * Patches.SIZE + j % COLUMNS * STRIP);
-    }
+    Patches.addRow(patches, row / ROWS * patchesInRow * Patches.SIZE, row % ROWS, columns, into, to);
   }
 }

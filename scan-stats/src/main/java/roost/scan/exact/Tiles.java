@@ -1,5 +1,8 @@
 package roost.scan.exact;
 
+import static roost.scan.exact.Patches.COLUMNS;
+import static roost.scan.exact.Patches.ROWS;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,17 +13,20 @@ import roost.scan.sums.Design;
  * A study's covariates as floats, tile after tile and within one column after column. Immutable.
  */
 public final class Tiles {
-  /** Gives a value for each slot of a tile. */
+  /** Gives a value for each slot of a tile, from a place on. There is room for a whole tile. */
   @FunctionalInterface
   public interface Factors {
-    void set(int firstSlot, int slots, float[] into);
+    void set(int firstSlot, int slots, float[] into, int at);
   }
 
   /** The slots of a tile. Its covariates stay in the first cache. */
   public static final int TILE = 256;
 
-  /** Partial sums move to doubles after so many. */
-  private static final int TILES_IN_FLOATS = 16;
+  /**
+   * So many tiles stay in the second cache while each sum of a batch has its turn. Then the partial
+   * sums move to doubles, after 16 additions and 16 more.
+   */
+  static final int STRETCH = 16;
 
   /** A fit's partial sums go with the square of this, so larger designs are fitted in doubles. */
   private static final int MOST_SLOPES = 128;
@@ -72,32 +78,56 @@ public final class Tiles {
 
   /** Σvx for the slopes and then the levels, with a v for each slot. */
   public double[] sum(float[] factors) {
-    return sum((first, slots, into) -> System.arraycopy(factors, first, into, 0, slots));
+    Factors copied = (first, slots, into, at) -> System.arraycopy(factors, first, into, at, slots);
+    return sum(List.of(copied), () -> {})[0];
   }
 
-  /** The same, with the factors of one tile at a time. */
-  public double[] sum(Factors factors) {
-    double[] sums = newVector();
-    float[] row = new float[TILE];
-    float[] strips = new float[slopes * Strips.STRIP];
+  /** The same for several v, for which the covariates come from memory once. */
+  public double[][] sum(List<Factors> factors, Runnable progress) {
+    double[][] sums = new double[factors.size()][slopes + levels];
+    float[] rows = new float[ROWS * TILE];
+    float[] patches = new float[(slopes / COLUMNS + 1) * Patches.SIZE];
     float[] room = new float[Strips.STRIP];
-    for (int tile = 0; tile < count; tile++) {
-      int first = tile * TILE;
-      factors.set(first, end(tile) - first, row);
-      Arrays.fill(row, end(tile) - first, TILE, 0);
-      for (int from = first; from < end(tile); from = endOfRun(from)) {
-        sums[slopes + design.level(from)] +=
-            Strips.sum(row, from - first, endOfRun(from) - first, room);
-      }
-      Patches.multiplyInOrder(row, values, start(tile), slopes, strips);
-      if (tile % TILES_IN_FLOATS == TILES_IN_FLOATS - 1 || tile == count - 1) {
-        for (int j = 0; j < slopes; j++) {
-          sums[j] += Strips.total(strips, j * Strips.STRIP);
+    for (int first = 0; first < count; first += STRETCH) {
+      progress.run();
+      for (int from = 0; from < sums.length; from += ROWS) {
+        int used = Math.min(ROWS, sums.length - from);
+        Arrays.fill(patches, 0);
+        for (int tile = first; tile < Math.min(count, first + STRETCH); tile++) {
+          for (int row = 0; row < used; row++) {
+            setRow(factors.get(from + row), tile, rows, row * TILE);
+            addByLevel(tile, rows, row * TILE, room, sums[from + row]);
+          }
+          multiply(rows, tile, slopes, patches, 0);
         }
-        Arrays.fill(strips, 0);
+        for (int row = 0; row < used; row++) {
+          Patches.addRow(patches, 0, row, slopes, sums[from + row], 0);
+        }
       }
     }
     return sums;
+  }
+
+  private void setRow(Factors factors, int tile, float[] rows, int at) {
+    int slots = end(tile) - tile * TILE;
+    factors.set(tile * TILE, slots, rows, at);
+    Arrays.fill(rows, at + slots, at + TILE, 0);
+  }
+
+  /** Adds a tile's values, from a place on, to their levels in a vector. Takes a strip of room. */
+  void addByLevel(int tile, float[] values, int at, float[] room, double[] vector) {
+    int origin = at - tile * TILE;
+    for (int from = tile * TILE; from < end(tile); from = endOfRun(from)) {
+      vector[slopes + design.level(from)] +=
+          Strips.sum(values, origin + from, origin + endOfRun(from), room);
+    }
+  }
+
+  /** Adds the products of three rows with a tile's first columns to patches, from a place on. */
+  void multiply(float[] rows, int tile, int columns, float[] patches, int at) {
+    for (int column = 0; column < columns; column += COLUMNS, at += Patches.SIZE) {
+      Patches.multiply(rows, values, start(tile), column, slopes, patches, at);
+    }
   }
 
   int start(int tile) {

@@ -77,6 +77,25 @@ class CarrierTailsTest {
     assertThat(check.tails.getOrDefault(Tier.STEP, 0)).isGreaterThanOrEqualTo(24);
   }
 
+  /** A draw leaves their V in doubt by 2%, which is too much where an effect takes most of it. */
+  @Test
+  void denseDosagesOfARareAlleleGetTheirExactProducts() throws IOException {
+    Cohort cohort = new Cohort(20_000, 1);
+    double[] age = cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
+    double[] y = cohort.phenotype("CASE", i -> cohort.isCase(0.5 * age[i] - 3.2));
+    cohort.batches(cohort.samples);
+    for (int variant = 0; variant < 16; variant++) {
+      cohort.variant(
+          i ->
+              cohort.random.nextDouble() < (y[i] == 1 ? 0.001 : 0.011)
+                  ? 0.9
+                  : cohort.random.nextInt(5) == 0 ? 0.01 : 0);
+    }
+    TierCheck check = TiersTest.check(cohort, folder);
+    assertThat(check.differing).isEmpty();
+    assertThat(check.tails.getOrDefault(Tier.STEP, 0)).isGreaterThanOrEqualTo(3);
+  }
+
   /**
    * With so many cases, the uncalled samples' Σμ is far from their Σw. They come in matched pairs,
    * so the first step is short enough.
