@@ -41,7 +41,6 @@ final class RowTester {
 
   private final CarrierLister lister = new CarrierLister();
 
-
   RowTester(
       Samples samples,
       PanelOdds odds,
@@ -120,7 +119,8 @@ final class RowTester {
     }
     DenseScores.Sums dense = source.dense();
     if (dense != null) {
-      lone.sum(List.of(new LoneCarriers.Request(row, source.panel(), source.lane(), dense)), () -> {});
+      lone.sum(
+          List.of(new LoneCarriers.Request(row, source.panel(), source.lane(), dense)), () -> {});
     }
     source.count(drawnSums);
     drawnSums.setProducts(source.totals(), source.panel(), source.lane(), row);

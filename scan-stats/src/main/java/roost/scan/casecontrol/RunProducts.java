@@ -22,8 +22,8 @@ final class RunProducts {
   /** Up to so many lanes are quicker one by one, which gives the same bits. */
   static final int NARROW = 3;
 
-  /** Processors with narrower vectors also have too few registers for two of them. */
-  private static final boolean TAKES_TWO = LANES == Floats.STRIP;
+  /** With two vectors, only so many fit in the registers. Narrower vectors come with fewer. */
+  private static final int PAIRED_COLUMNS = LANES == Floats.STRIP ? COLUMNS : COLUMNS / 2;
 
   /** The caller sets a row for each slot. */
   final float[] factors = new float[RUN * WIDTH];
@@ -53,14 +53,14 @@ final class RunProducts {
     for (int i = 0; i < count; i++) {
       starts[i] = slots[from + i] * slopes;
     }
-    for (int column = 0; column < slopes; column += COLUMNS) {
-      if (TAKES_TWO && width > LANES) {
-        multiplyTwo(column, count, into, at + column * WIDTH);
-      } else {
-        for (int lane = 0; lane < width; lane += LANES) {
-          multiplyOne(lane, column, count, into, at + column * WIDTH + lane);
-        }
+    int lane = 0;
+    for (; lane + LANES < width; lane += 2 * LANES) {
+      for (int column = 0; column < slopes; column += PAIRED_COLUMNS) {
+        multiplyTwo(lane, column, count, into, at + column * WIDTH + lane);
       }
+    }
+    for (int column = 0; lane < width && column < slopes; column += COLUMNS) {
+      multiplyOne(lane, column, count, into, at + column * WIDTH + lane);
     }
   }
 
@@ -105,7 +105,7 @@ final class RunProducts {
     zero.add(s9).intoArray(into, to + 9 * WIDTH);
   }
 
-  private void multiplyTwo(int column, int count, float[] into, int to) {
+  private void multiplyTwo(int lane, int column, int count, float[] into, int to) {
     FloatVector zero = FloatVector.zero(FLOATS);
     FloatVector low0 = zero;
     FloatVector high0 = zero;
@@ -125,20 +125,20 @@ final class RunProducts {
     FloatVector high7 = zero;
     FloatVector low8 = zero;
     FloatVector high8 = zero;
-    FloatVector low9 = zero;
-    FloatVector high9 = zero;
+    FloatVector lowLast = zero;
+    FloatVector highLast = zero;
     float[] covariates = this.covariates;
     float[] factors = this.factors;
     for (int i = 0; i < count; i++) {
-      FloatVector low = fromArray(FLOATS, factors, i * WIDTH);
-      FloatVector high = fromArray(FLOATS, factors, i * WIDTH + LANES);
+      FloatVector low = fromArray(FLOATS, factors, i * WIDTH + lane);
+      FloatVector high = fromArray(FLOATS, factors, i * WIDTH + lane + LANES);
       int at = starts[i] + column;
       FloatVector x = broadcast(FLOATS, covariates[at]);
       low0 = low.fma(x, low0);
       high0 = high.fma(x, high0);
-      x = broadcast(FLOATS, covariates[at + 9]);
-      low9 = low.fma(x, low9);
-      high9 = high.fma(x, high9);
+      x = broadcast(FLOATS, covariates[at + PAIRED_COLUMNS - 1]);
+      lowLast = low.fma(x, lowLast);
+      highLast = high.fma(x, highLast);
       x = broadcast(FLOATS, covariates[at + 1]);
       low1 = low.fma(x, low1);
       high1 = high.fma(x, high1);
@@ -148,21 +148,23 @@ final class RunProducts {
       x = broadcast(FLOATS, covariates[at + 3]);
       low3 = low.fma(x, low3);
       high3 = high.fma(x, high3);
-      x = broadcast(FLOATS, covariates[at + 4]);
-      low4 = low.fma(x, low4);
-      high4 = high.fma(x, high4);
-      x = broadcast(FLOATS, covariates[at + 5]);
-      low5 = low.fma(x, low5);
-      high5 = high.fma(x, high5);
-      x = broadcast(FLOATS, covariates[at + 6]);
-      low6 = low.fma(x, low6);
-      high6 = high.fma(x, high6);
-      x = broadcast(FLOATS, covariates[at + 7]);
-      low7 = low.fma(x, low7);
-      high7 = high.fma(x, high7);
-      x = broadcast(FLOATS, covariates[at + 8]);
-      low8 = low.fma(x, low8);
-      high8 = high.fma(x, high8);
+      if (PAIRED_COLUMNS == COLUMNS) {
+        x = broadcast(FLOATS, covariates[at + 4]);
+        low4 = low.fma(x, low4);
+        high4 = high.fma(x, high4);
+        x = broadcast(FLOATS, covariates[at + 5]);
+        low5 = low.fma(x, low5);
+        high5 = high.fma(x, high5);
+        x = broadcast(FLOATS, covariates[at + 6]);
+        low6 = low.fma(x, low6);
+        high6 = high.fma(x, high6);
+        x = broadcast(FLOATS, covariates[at + 7]);
+        low7 = low.fma(x, low7);
+        high7 = high.fma(x, high7);
+        x = broadcast(FLOATS, covariates[at + 8]);
+        low8 = low.fma(x, low8);
+        high8 = high.fma(x, high8);
+      }
     }
     zero.add(low0).intoArray(into, to);
     zero.add(high0).intoArray(into, to + LANES);
@@ -172,17 +174,19 @@ final class RunProducts {
     zero.add(high2).intoArray(into, to + 2 * WIDTH + LANES);
     zero.add(low3).intoArray(into, to + 3 * WIDTH);
     zero.add(high3).intoArray(into, to + 3 * WIDTH + LANES);
-    zero.add(low4).intoArray(into, to + 4 * WIDTH);
-    zero.add(high4).intoArray(into, to + 4 * WIDTH + LANES);
-    zero.add(low5).intoArray(into, to + 5 * WIDTH);
-    zero.add(high5).intoArray(into, to + 5 * WIDTH + LANES);
-    zero.add(low6).intoArray(into, to + 6 * WIDTH);
-    zero.add(high6).intoArray(into, to + 6 * WIDTH + LANES);
-    zero.add(low7).intoArray(into, to + 7 * WIDTH);
-    zero.add(high7).intoArray(into, to + 7 * WIDTH + LANES);
-    zero.add(low8).intoArray(into, to + 8 * WIDTH);
-    zero.add(high8).intoArray(into, to + 8 * WIDTH + LANES);
-    zero.add(low9).intoArray(into, to + 9 * WIDTH);
-    zero.add(high9).intoArray(into, to + 9 * WIDTH + LANES);
+    if (PAIRED_COLUMNS == COLUMNS) {
+      zero.add(low4).intoArray(into, to + 4 * WIDTH);
+      zero.add(high4).intoArray(into, to + 4 * WIDTH + LANES);
+      zero.add(low5).intoArray(into, to + 5 * WIDTH);
+      zero.add(high5).intoArray(into, to + 5 * WIDTH + LANES);
+      zero.add(low6).intoArray(into, to + 6 * WIDTH);
+      zero.add(high6).intoArray(into, to + 6 * WIDTH + LANES);
+      zero.add(low7).intoArray(into, to + 7 * WIDTH);
+      zero.add(high7).intoArray(into, to + 7 * WIDTH + LANES);
+      zero.add(low8).intoArray(into, to + 8 * WIDTH);
+      zero.add(high8).intoArray(into, to + 8 * WIDTH + LANES);
+    }
+    zero.add(lowLast).intoArray(into, to + (PAIRED_COLUMNS - 1) * WIDTH);
+    zero.add(highLast).intoArray(into, to + (PAIRED_COLUMNS - 1) * WIDTH + LANES);
   }
 }

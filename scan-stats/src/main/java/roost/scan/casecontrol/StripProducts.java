@@ -17,8 +17,8 @@ final class StripProducts {
   /** How far apart diseases' values of a tile lie. It keeps them on different sets of the cache. */
   static final int ROOM = TILE + Floats.STRIP;
 
-  /** So many diseases are multiplied at once. Their sums fit in AVX2's registers. */
-  static final int DISEASES = 6;
+  /** So many diseases are multiplied at once. With more, AVX2's registers would spill. */
+  static final int DISEASES = LANES == Floats.STRIP ? 6 : 4;
 
   /** A float holds the sum of so many slots' units exactly. */
   static final int EXACT_RUN = 256;
@@ -65,12 +65,14 @@ final class StripProducts {
       factor = broadcast(FLOATS, factors[first + i + 3 * ROOM]);
       low3 = low.fma(factor, low3);
       high3 = high.fma(factor, high3);
-      factor = broadcast(FLOATS, factors[first + i + 4 * ROOM]);
-      low4 = low.fma(factor, low4);
-      high4 = high.fma(factor, high4);
-      factor = broadcast(FLOATS, factors[first + i + 5 * ROOM]);
-      low5 = low.fma(factor, low5);
-      high5 = high.fma(factor, high5);
+      if (DISEASES == 6) {
+        factor = broadcast(FLOATS, factors[first + i + 4 * ROOM]);
+        low4 = low.fma(factor, low4);
+        high4 = high.fma(factor, high4);
+        factor = broadcast(FLOATS, factors[first + i + 5 * ROOM]);
+        low5 = low.fma(factor, low5);
+        high5 = high.fma(factor, high5);
+      }
     }
     fromArray(FLOATS, sums, at).add(low0).intoArray(sums, at);
     fromArray(FLOATS, sums, at + LANES).add(high0).intoArray(sums, at + LANES);
@@ -86,14 +88,16 @@ final class StripProducts {
     fromArray(FLOATS, sums, at + 3 * VARIANTS + LANES)
         .add(high3)
         .intoArray(sums, at + 3 * VARIANTS + LANES);
-    fromArray(FLOATS, sums, at + 4 * VARIANTS).add(low4).intoArray(sums, at + 4 * VARIANTS);
-    fromArray(FLOATS, sums, at + 4 * VARIANTS + LANES)
-        .add(high4)
-        .intoArray(sums, at + 4 * VARIANTS + LANES);
-    fromArray(FLOATS, sums, at + 5 * VARIANTS).add(low5).intoArray(sums, at + 5 * VARIANTS);
-    fromArray(FLOATS, sums, at + 5 * VARIANTS + LANES)
-        .add(high5)
-        .intoArray(sums, at + 5 * VARIANTS + LANES);
+    if (DISEASES == 6) {
+      fromArray(FLOATS, sums, at + 4 * VARIANTS).add(low4).intoArray(sums, at + 4 * VARIANTS);
+      fromArray(FLOATS, sums, at + 4 * VARIANTS + LANES)
+          .add(high4)
+          .intoArray(sums, at + 4 * VARIANTS + LANES);
+      fromArray(FLOATS, sums, at + 5 * VARIANTS).add(low5).intoArray(sums, at + 5 * VARIANTS);
+      fromArray(FLOATS, sums, at + 5 * VARIANTS + LANES)
+          .add(high5)
+          .intoArray(sums, at + 5 * VARIANTS + LANES);
+    }
   }
 
   /** Sets a row to the sum of some slots' values. */

@@ -82,10 +82,14 @@ final class VariantTails {
     gathered = new GatheredTerms(samples, terms, tilts);
   }
 
-  /** Whether a dense row with about this U and V is in the tails, and likely to be doubted there. */
+  /**
+   * Whether a dense row with about this U and V is in the tails, and likely to be doubted there.
+   */
   static boolean needsProducts(Genotype genotype, double score, double variance) {
     double squared = score * score / variance;
-    if (!(variance > 0) || Reporting.isNormal(Math.sqrt(squared)) || Shortcuts.seemsHit(score, variance)) {
+    if (!(variance > 0)
+        || Reporting.isNormal(Math.sqrt(squared))
+        || Shortcuts.seemsHit(score, variance)) {
       return false;
     }
     boolean isListed = genotype.count(CLEAR_UNITS) <= MOST_LISTED[2];

@@ -303,7 +303,9 @@ final class Sweeper {
     for (int row = 0; row < ROWS; row++) {
       tiles.addByLevel(tile, rows, row * TILE, room, pass.products[row]);
     }
-    for (int slot = tile * TILE; pass.sumsMatrix && slot < tiles.end(tile); slot = tiles.endOfRun(slot)) {
+    for (int slot = tile * TILE;
+        pass.sumsMatrix && slot < tiles.end(tile);
+        slot = tiles.endOfRun(slot)) {
       pass.matrix[design.layout().weights(design.level(slot))] +=
           Strips.sum(weights, slot % TILE, tiles.endOfRun(slot) - tile * TILE, room);
     }
@@ -353,6 +355,7 @@ final class Sweeper {
   }
 
   private void flushRow(int row, int columns, double[] into, int to) {
-    Patches.addRow(patches, row / ROWS * patchesInRow * Patches.SIZE, row % ROWS, columns, into, to);
+    Patches.addRow(
+        patches, row / ROWS * patchesInRow * Patches.SIZE, row % ROWS, columns, into, to);
   }
 }

@@ -29,7 +29,7 @@ public final class Tiles {
   static final int STRETCH = 16;
 
   /** A fit's partial sums go with the square of this, so larger designs are fitted in doubles. */
-  private static final int MOST_SLOPES = 128;
+  static final int MOST_SLOPES = 128;
 
   /** With fewer slots, doubles are quick enough. */
   private static final int LEAST_SLOTS = 1024;
@@ -39,7 +39,10 @@ public final class Tiles {
   final int slopes;
   final int levels;
   final int count;
+
+  /** With room for a patch to reach past the last column. */
   final float[] values;
+
   final List<Factor> factors;
 
   /** No slot's covariates are longer. */
@@ -51,7 +54,7 @@ public final class Tiles {
     slopes = design.layout().slopes();
     levels = design.layout().levels();
     count = Math.ceilDiv(design.slots(), TILE);
-    values = new float[Math.multiplyExact(count * TILE, slopes)];
+    values = new float[Math.multiplyExact(count * slopes + COLUMNS, TILE)];
     factors = areUsable() ? Factor.of(raw) : List.of();
     radius = Math.sqrt(IntStream.range(0, count).mapToDouble(this::fill).max().orElse(0));
   }
@@ -126,7 +129,7 @@ public final class Tiles {
   /** Adds the products of three rows with a tile's first columns to patches, from a place on. */
   void multiply(float[] rows, int tile, int columns, float[] patches, int at) {
     for (int column = 0; column < columns; column += COLUMNS, at += Patches.SIZE) {
-      Patches.multiply(rows, values, start(tile), column, slopes, patches, at);
+      Patches.multiply(rows, values, start(tile) + column * TILE, patches, at);
     }
   }
 

@@ -6,7 +6,7 @@ import roost.scan.stats.Equations;
 final class Whitener {
   final Equations equations;
 
-  /** Row after row, and then rows of zeros up to a whole patch. */
+  /** Row after row, and then a row of zeros. */
   final float[] rows;
 
   /** The trace of the slopes' H⁻¹. */
@@ -15,7 +15,7 @@ final class Whitener {
   Whitener(Tiles tiles, Equations equations) {
     this.equations = equations;
     int slopes = tiles.slopes;
-    rows = new float[(slopes + Patches.ROWS) * slopes];
+    rows = new float[(slopes + 1) * slopes];
     double squares = 0;
     for (int j = 0; j < slopes; j++) {
       double[] column = tiles.newVector();
