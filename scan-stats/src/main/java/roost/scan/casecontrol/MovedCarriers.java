@@ -40,11 +40,10 @@ final class MovedCarriers {
   private final StripCarriers carriers;
   private final RunProducts multiplier;
 
-  /** How far each carrier of a run has moved, and the bits of the longest of all moves. */
-  private final float[] moves = new float[(RUN + TOGETHER) * STRIP];
+  /** How far each carrier has moved, and the bits of the longest of those. */
+  private final float[] moves;
 
   private final int[] longest = new int[STRIP];
-  private final float[] ofOneLane;
   private final float[] coefficients;
   private final float[] units = new float[RUN];
 
@@ -68,7 +67,7 @@ final class MovedCarriers {
     multiplier = new RunProducts(samples);
     products = StripSolver.newVector(samples);
     exposures = StripSolver.newVector(samples);
-    ofOneLane = new float[carriers.odds.length / STRIP];
+    moves = new float[carriers.odds.length + TOGETHER * STRIP];
     coefficients = new float[products.length];
     ofCovariates = new float[(samples.slopes + RunProducts.COLUMNS) * WIDTH];
   }
@@ -85,18 +84,13 @@ final class MovedCarriers {
     return Float.intBitsToFloat(longest[lane]);
   }
 
-  /** How far one shift moves each carrier. Valid until the next. */
-  float[] movesOf(Genotype genotype, double[] shift) {
-    Listed list = carriers.list(genotype);
-    setShift(shift, 0);
-    for (int done = 0, count; done < list.size(); done += count) {
-      count = carriers.runLength(done);
-      predict(list.slots(), list.from() + done, count, 0);
-      for (int i = 0; i < count; i++) {
-        ofOneLane[done + i] = moves[i * STRIP];
-      }
+  /** How far each carrier has moved. */
+  float[] movesOf(int lane) {
+    float[] own = new float[carriers.list.size()];
+    for (int i = 0; i < own.length; i++) {
+      own[i] = moves[i * STRIP + lane];
     }
-    return ofOneLane;
+    return own;
   }
 
   void sum(Genotype genotype, StripSolver solver) {
@@ -116,10 +110,13 @@ final class MovedCarriers {
 
   private void addRun(Listed list, int done, int count) {
     int from = list.from() + done;
+    int level = (samples.slopes + 1 + samples.design.level(list.slots()[from])) * STRIP;
     touched += samples.touch(list.slots(), from, count);
     Floats.convert(list.units(), from, count, units);
     for (int lane = 0; lane < carriers.lanes; lane += LANES) {
-      predict(list.slots(), from, count, lane);
+      for (int i = 0; i < count; i += TOGETHER) {
+        predict(list.slots(), from + i, from + count - 1, level, (done + i) * STRIP, lane);
+      }
       turnMoves(done, count, lane);
     }
     Floats.setGains(turned, gains, count * STRIP);
@@ -130,7 +127,7 @@ final class MovedCarriers {
     for (int j = 0; j < samples.slopes; j++) {
       add(ofCovariates, j * WIDTH, products, exposures, j * STRIP);
     }
-    add(ofLevel, 0, products, exposures, placeOfLevel(list.slots()[from]));
+    add(ofLevel, 0, products, exposures, level);
     add(ofGenotype, 0, scores, squares, 0);
   }
 
@@ -139,19 +136,8 @@ final class MovedCarriers {
     Floats.addWidened(second, to, 1, row, at + STRIP, STRIP);
   }
 
-  private int placeOfLevel(int slot) {
-    return (samples.slopes + 1 + samples.design.level(slot)) * STRIP;
-  }
-
-  private void predict(int[] slots, int from, int count, int lane) {
-    int level = placeOfLevel(slots[from]);
-    for (int i = 0; i < count; i += TOGETHER) {
-      predictFour(slots, from + i, from + count - 1, level, i * STRIP, lane);
-    }
-  }
-
   /** Beyond the last carrier it takes that one again. */
-  private void predictFour(int[] slots, int from, int last, int level, int to, int lane) {
+  private void predict(int[] slots, int from, int last, int level, int to, int lane) {
     float[] x = samples.covariates;
     float[] coefficients = this.coefficients;
     int slopes = samples.slopes;
@@ -183,7 +169,7 @@ final class MovedCarriers {
     IntVector most = IntVector.zero(INTS);
     for (int i = 0; i < count; i++) {
       int at = (done + i) * STRIP + lane;
-      FloatVector move = fromArray(FLOATS, moves, i * STRIP + lane);
+      FloatVector move = fromArray(FLOATS, moves, at);
       most = most.max(move.reinterpretAsInts().and(Integer.MAX_VALUE));
       move.blend(move.neg(), fromArray(FLOATS, odds, at).compare(GT, 0))
           .intoArray(turned, i * STRIP + lane);

@@ -1,6 +1,5 @@
 package roost.scan.casecontrol;
 
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A row's score test as the first tier finds it. It is reused. */
@@ -25,7 +24,7 @@ final class Score {
   final double[] shift;
 
   /** What that does to each carrier, if it has the {@link SecondStep} too, and may be long. */
-  @Nullable Supplier<float[]> carrierMoves;
+  float @Nullable [] carrierMoves;
 
   /** g̃ is about g − x·regression. */
   final double[] regression;

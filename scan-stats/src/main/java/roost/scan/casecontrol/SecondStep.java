@@ -41,6 +41,11 @@ final class SecondStep {
   /** What {@link Floats#setGains} may do to the odds, as a share for each unit of their move. */
   private static final double SERIES_ERROR = 5e-5;
 
+  /** From so many members on, or such a share of V, {@link NullShift#tighten} is worth its pass. */
+  private static final int TIGHTENING_MEMBERS = 4096;
+
+  private static final double MUCH_REGRESSED = 0.005;
+
   State state = State.DOUBTED;
 
   private final int firstLevel;
@@ -139,9 +144,16 @@ final class SecondStep {
     stepLength = Math.sqrt(Math.abs(squared));
     state = State.CARRIERS;
     int larger = drawFrom(row, draw + 1);
-    if (larger >= 0 && !mayFit(row) && !(shift.tighten(row) && mayFit(row))) {
+    if (larger >= 0 && !mayFit(row) && !(tightens(row) && mayFit(row))) {
       askFor(larger);
     }
+  }
+
+  /** A larger draw costs less at first, but does nothing for the error of the regression. */
+  private boolean tightens(Row row) {
+    boolean isRegressed =
+        first.explained * first.explained * shift.lost > MUCH_REGRESSED * score.variance;
+    return (isRegressed || Draws.SMALLEST << draw >= TIGHTENING_MEMBERS) && shift.tighten(row);
   }
 
   /** Guesses it from the latest U and V, which saves moving the carriers in vain. */
@@ -156,7 +168,11 @@ final class SecondStep {
   }
 
   private double shareAllowed() {
-    return Reporting.isNormal(score.score / Math.sqrt(score.variance)) ? 1 : SHARE_FOR_TAILS;
+    return isNormal() ? 1 : SHARE_FOR_TAILS;
+  }
+
+  private boolean isNormal() {
+    return Reporting.isNormal(score.score / Math.sqrt(score.variance));
   }
 
   private void setDistances() {
@@ -174,11 +190,12 @@ final class SecondStep {
     }
     setScore(row, carriers);
     double allowed = larger < 0 ? 1 : shareAllowed();
-    if (!(score.excess() <= allowed) && shift.tighten(row)) {
+    if (!(score.excess() <= allowed) && (larger < 0 ? shift.tighten(row) : tightens(row))) {
       setScore(row, carriers);
     }
     if (score.excess() <= allowed) {
       state = State.FITS;
+      score.carrierMoves = isNormal() ? null : carriers.movesOf(lane);
     } else {
       askFor(larger);
     }

@@ -72,14 +72,8 @@ final class StripCarriers {
   }
 
   /** Goes to a variant. */
-  Listed list(Genotype genotype) {
-    list = lister.of(genotype.calls.carriers());
-    return list;
-  }
-
-  /** The same, with the odds. */
   void fetch(Genotype genotype) {
-    list(genotype);
+    list = lister.of(genotype.calls.carriers());
     panel.fetchOdds(firstLane, list.slots(), list.from(), list.size(), odds, 0);
   }
 

@@ -153,8 +153,6 @@ final class StripSteps {
     for (int lane = 0; lane < sources.length; lane++) {
       if (seconds[lane].state == State.CARRIERS) {
         seconds[lane].judge(sources[lane].row(), moved);
-        Score score = firsts[lane].score;
-        score.carrierMoves = () -> moved.movesOf(genotype(), score.shift);
       }
     }
   }

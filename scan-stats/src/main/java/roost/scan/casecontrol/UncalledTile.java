@@ -50,6 +50,9 @@ final class UncalledTile {
   /** A slot has a row of r, and one with the high halves of its leverage and its heavy part. */
   private final float[] terms;
 
+  /** How long those rows are. A vector may reach into the next, in lanes that aren't in use. */
+  private final int length;
+
   private final Samples samples;
   private final PanelOdds panel;
   private final RunProducts products;
@@ -70,7 +73,8 @@ final class UncalledTile {
     size = Floats.roundUp(FLOATS_IN_CACHE / (samples.slopes + 2 * WIDTH) + 1, Transposer.LENGTH);
     stride = Floats.roundUp(mostLanes, STRIP);
     rows = KINDS.length + samples.slopes;
-    terms = new float[Math.min(size, samples.slots) * 2 * stride];
+    length = mostLanes <= RunProducts.NARROW ? mostLanes : stride;
+    terms = new float[Math.min(size, samples.slots) * 2 * length + STRIP];
     products = new RunProducts(samples);
     sums = new float[(rows + RunProducts.COLUMNS) * WIDTH];
   }
@@ -93,7 +97,7 @@ final class UncalledTile {
         if (lane % STRIP == 0) {
           panel.fetch(lane, slot, count, odds, spreads);
         }
-        convert(count, (slot - from) * 2 * stride + lane, lane);
+        convert(count, (slot - from) * 2 * length + lane, lane);
       }
     }
   }
@@ -108,13 +112,13 @@ final class UncalledTile {
       FloatVector residual = own.mul(inverse);
       FloatVector weight = residual.abs().mul(inverse);
       FloatVector heavy = weight.sub(usual).blend(0, weight.lt(usual)).mul(spread);
-      int at = to + i * 2 * stride;
+      int at = to + i * 2 * length;
       residual.intoArray(terms, at);
       // They are bounds, so both are rounded up.
       IntVector high = weight.mul(spread).reinterpretAsInts().add(LOW_HALF).and(~LOW_HALF);
       high.or(heavy.reinterpretAsInts().add(LOW_HALF).lanewise(LSHR, HALF))
           .reinterpretAsFloats()
-          .intoArray(terms, at + stride);
+          .intoArray(terms, at + length);
     }
   }
 
@@ -149,11 +153,11 @@ final class UncalledTile {
     FloatVector heavy = zero;
     float[] terms = this.terms;
     float[] factors = products.factors;
-    int stride = this.stride;
+    int length = this.length;
     for (int i = 0; i < count; i++) {
-      int at = (slots[from + i] - firstSlot) * 2 * stride + lane;
+      int at = (slots[from + i] - firstSlot) * 2 * length + lane;
       FloatVector residual = fromArray(FLOATS, terms, at);
-      FloatVector both = fromArray(FLOATS, terms, at + stride);
+      FloatVector both = fromArray(FLOATS, terms, at + length);
       residual.intoArray(factors, i * WIDTH + lane);
       usable = usable.add(1, residual.compare(NE, zero));
       cases = cases.add(1, residual.compare(GT, zero));

@@ -226,10 +226,7 @@ final class VariantTails {
       addReaches();
       float[] logOdds = terms.logOdds;
       if (stepsEach()) {
-        float[] moves =
-            count == genotype.carriers && score.carrierMoves != null
-                ? score.carrierMoves.get()
-                : null;
+        float[] moves = count == genotype.carriers ? score.carrierMoves : null;
         for (int i = 0; i < count; i++) {
           logOdds[i] +=
               moves != null
