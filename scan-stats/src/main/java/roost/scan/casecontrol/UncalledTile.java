@@ -73,7 +73,7 @@ final class UncalledTile {
     size = Floats.roundUp(FLOATS_IN_CACHE / (samples.slopes + 2 * WIDTH) + 1, Transposer.LENGTH);
     stride = Floats.roundUp(mostLanes, STRIP);
     rows = KINDS.length + samples.slopes;
-    length = mostLanes <= RunProducts.NARROW ? mostLanes : stride;
+    length = mostLanes <= Math.min(LANES, RunProducts.NARROW) ? mostLanes : stride;
     terms = new float[Math.min(size, samples.slots) * 2 * length + STRIP];
     products = new RunProducts(samples);
     sums = new float[(rows + RunProducts.COLUMNS) * WIDTH];

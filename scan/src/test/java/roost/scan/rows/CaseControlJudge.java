@@ -3,6 +3,7 @@ package roost.scan.rows;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.math3.analysis.solvers.BrentSolver;
+import roost.scan.levels.SmallLevels;
 import roost.scan.rows.Reduction.Row;
 
 /** Holds rows to the tolerances of docs/statistics.md, against fits on their called samples. */
@@ -13,7 +14,7 @@ public record CaseControlJudge(Cohort cohort, String phenotype) {
   static final double NO_INFORMATION = 1e3;
 
   /** A level that takes more of V may make a row conditional. */
-  private static final double SMALL_LEVEL = 0.01;
+  private static final double SMALL_LEVEL = SmallLevels.SLIGHT;
 
   /** The same for rows that may be conditional, which {@link SmallLevelsTest} holds to account. */
   List<String> missesBesideSmallLevels(List<Row> rows) {

@@ -79,6 +79,17 @@ class FirstStepTest {
     assertThat(check.worstStep).isLessThanOrEqualTo(1);
   }
 
+  /** The sum of the uncalled samples' leverages is near 1 here, and many a first draw misses. */
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("seeds")
+  void allelesOfFarAncestriesWithCallsMissingByStatus(long seed) throws IOException {
+    TierCheck check =
+        TiersTest.check(new ClusteredDesign(seed, SAMPLES, 1, VARIANTS).cohort, folder);
+    report(seed, check);
+    assertThat(check.tiers.get(Tier.STEP)).isGreaterThanOrEqualTo(VARIANTS / 2);
+    assertThat(check.worstStep).isLessThanOrEqualTo(1);
+  }
+
   private static void report(long seed, TierCheck check) {
     if (Long.getLong("designs") != null) {
       System.out.printf(

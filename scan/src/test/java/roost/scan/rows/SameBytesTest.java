@@ -118,6 +118,22 @@ class SameBytesTest {
     assertThat(alone.text("D3")).isEqualTo(all.text("D3"));
   }
 
+  /** A lane's neighbours take other draws, and more or fewer of them. */
+  @Test
+  void secondStepsInAnyLaneOfAnyStrip() throws IOException {
+    Cohort cohort = new ClusteredDesign(1, 12_000, 37, 40).cohort;
+    Reduction all = reduction(cohort, folder).run();
+    List<String> reversed = cohort.phenotypes.reversed();
+    for (List<String> chosen :
+        List.of(List.of("D17"), List.of("D36", "D3", "D15"), reversed.subList(2, 21))) {
+      Reduction some = reduction(cohort, folder);
+      some.phenotypes = chosen;
+      some.reducers = 1 + chosen.size() % 3;
+      some.run();
+      chosen.forEach(name -> assertThat(some.text(name)).isEqualTo(all.text(name)));
+    }
+  }
+
   /** Variants with every call or nearly, and samples enough for the dense products. */
   private static Cohort imputed() {
     Cohort cohort = new Cohort(17_000, 1);
@@ -218,7 +234,10 @@ class SameBytesTest {
   private static String rowsFor(int bytes, Path folder) throws IOException {
     return everything(reduction(cohort(200), folder).run())
         + (bytes < 16 ? "" : everything(reduction(hitsAndTails(), folder).run()))
-        + (bytes < 32 ? "" : everything(reduction(imputed(), folder).run()));
+        + (bytes < 32 ? "" : everything(reduction(imputed(), folder).run()))
+        + (bytes < 32
+            ? ""
+            : everything(reduction(new ClusteredDesign(2, 12_000, 11, 10).cohort, folder).run()));
   }
 
   /** The effects grow from variant to variant. */
