@@ -11,8 +11,11 @@ import java.util.List;
  * is reused.
  */
 final class GroupSteps {
-  /** For the matrices of all its rows. A design with many levels has fewer variants in a group. */
-  private static final int MATRIX_BYTES = 1 << 21;
+  /**
+   * Its factors take so small a part of a panel's heap, and its rows three times that. A design
+   * with many levels then has fewer variants in a group.
+   */
+  private static final int PART = 32;
 
   /** The most variants. */
   final int size;
@@ -24,7 +27,7 @@ final class GroupSteps {
 
   GroupSteps(Samples samples, PanelOdds odds, CallBits bits, int lanes, long panelBytes) {
     long each = (long) Double.BYTES * StripSolver.newMatrix(samples).length;
-    size = Math.clamp(Math.min(MATRIX_BYTES, panelBytes / 64) / each, 1, CallBits.VARIANTS);
+    size = Math.clamp(panelBytes / PART / each, 1, CallBits.VARIANTS);
     factorer = new StripFactorer(samples);
     carriers = new StripCarriers(samples, odds);
     StripSteps.Tools tools =

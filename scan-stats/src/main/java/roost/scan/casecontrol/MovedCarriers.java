@@ -31,11 +31,13 @@ final class MovedCarriers {
 
   final double[] exposures;
 
-  /** Their squared lengths. */
+  /** Their squared lengths, and that of their sum. */
   final double[] explained = new double[STRIP];
 
   final double[] exposed = new double[STRIP];
+  final double[] together = new double[STRIP];
 
+  private final double[] both;
   private final Samples samples;
   private final StripCarriers carriers;
   private final RunProducts multiplier;
@@ -68,6 +70,7 @@ final class MovedCarriers {
     products = StripSolver.newVector(samples);
     exposures = StripSolver.newVector(samples);
     moves = new float[carriers.odds.length + TOGETHER * STRIP];
+    both = StripSolver.newVector(samples);
     coefficients = new float[products.length];
     ofCovariates = new float[(samples.slopes + RunProducts.COLUMNS) * WIDTH];
   }
@@ -106,6 +109,10 @@ final class MovedCarriers {
     }
     solver.measure(products, explained);
     solver.measure(exposures, exposed);
+    for (int i = 0; i < both.length; i++) {
+      both[i] = products[i] + exposures[i];
+    }
+    solver.measure(both, together);
   }
 
   private void addRun(Listed list, int done, int count) {

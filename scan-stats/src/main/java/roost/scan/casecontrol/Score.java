@@ -41,19 +41,21 @@ final class Score {
   }
 
   boolean fits() {
-    return excess() <= 1;
-  }
-
-  double excess() {
-    return excess(score, variance, scoreError, varianceError);
+    return excess(score, variance, scoreError, varianceError) <= 1;
   }
 
   /** The larger of the error figures of Z and SE, over its tolerance. NaN fits nothing. */
   static double excess(double score, double variance, double scoreError, double varianceError) {
+    return excess(score, variance, scoreError, varianceError, 0);
+  }
+
+  /** The same where so much of what the two errors could do to Z is known to cancel. */
+  static double excess(
+      double score, double variance, double scoreError, double varianceError, double cancelled) {
     double share = varianceError / variance;
     double widening = share < 0.5 ? 1 / Math.sqrt(1 - share) : 1 + share;
     double z = Math.abs(score) / Math.sqrt(variance);
-    double error = z * (widening - 1) + widening * scoreError / Math.sqrt(variance);
+    double error = z * (widening - 1) + widening * scoreError / Math.sqrt(variance) - cancelled;
     return Math.max(1.01 * error / (0.02 + 0.01 * z), (widening - 1) / 0.05);
   }
 }

@@ -28,7 +28,7 @@ final class SecondStep {
   private static final double SQUARES_MARGIN = 2;
 
   /** Guesses the members that a row needs, for each unit of its step and of its need. */
-  private static final double LIKELY_MEMBERS = 40;
+  private static final double LIKELY_MEMBERS = 65;
 
   private static final int MOST_MEMBERS = 16384;
 
@@ -95,17 +95,16 @@ final class SecondStep {
       score.shift[i] = shift.step[i] - (i >= firstLevel ? fall : 0);
     }
     source.totals().multiplyLevels(fall, products);
-    double members = likelyMembers();
+    double members = LIKELY_MEMBERS * shift.stepLength * shift.inflation * need(source.row());
     if (members <= MOST_MEMBERS) {
       askFor(drawFrom(source.row(), Draws.having(Math.min(members, MOST_AT_FIRST))));
     }
   }
 
-  private double likelyMembers() {
-    double variance = score.firstVariance;
-    double regressed = Math.sqrt(Math.max(0, score.weightedSquares - variance));
-    double need = regressed * Math.max(1 / Math.sqrt(variance) / 0.015, 1 / variance / 0.03);
-    return LIKELY_MEMBERS * shift.stepLength * need * shift.inflation;
+  /** The excess that each unit of the fit's error would make. */
+  private double need(Row row) {
+    double little = 1e-3;
+    return guessExcess(row, little, 0, 0) / little;
   }
 
   /** The first sound draw from one on, or −1. */
@@ -160,11 +159,43 @@ final class SecondStep {
   private boolean mayFit(Row row) {
     setDistances();
     double curved = distance * distance * first.carriersLeverage();
-    double linear = first.explained * along + curved;
-    double sign = Math.abs(1 - 2 * row.model().overall().typicalChance);
     double ofRegression = first.explained * first.explained * shift.lost / (1 - shift.lost);
-    double excess = Score.excess(score.score, score.variance, linear, sign * linear + ofRegression);
-    return excess <= shareAllowed();
+    return guessExcess(row, along, curved, ofRegression) <= 1;
+  }
+
+  /** It takes Σwg² to change along the regression alone, and as it would at the typical chance. */
+  private double guessExcess(Row row, double error, double curved, double ofRegression) {
+    double ofScore = first.explained * error;
+    double ofVariance =
+        (1 - 2 * row.model().overall().typicalChance)
+            * ofScore
+            * score.weightedSquares
+            / score.weightedCopies;
+    double cancelled =
+        cancelled(ofScore, Math.abs(ofVariance), Math.abs(ofScore + pull() * ofVariance));
+    return Score.excess(
+            score.score,
+            score.variance,
+            ofScore + curved,
+            Math.abs(ofVariance) + curved + ofRegression,
+            cancelled)
+        / shareAllowed();
+  }
+
+  /** A rise of V by 1 does to Z what a fall of U by this does. */
+  private double pull() {
+    return score.score / score.variance / 2;
+  }
+
+  /**
+   * Higher odds lower U and raise V, so where U is negative their errors work against each other in
+   * Z. Tails need U and V themselves.
+   *
+   * @param ofBoth the figure of U's error plus the {@link #pull} times V's
+   */
+  private double cancelled(double ofScore, double ofVariance, double ofBoth) {
+    double apart = ofScore + Math.abs(pull()) * ofVariance;
+    return isNormal() ? Math.max(0, apart - ofBoth) / Math.sqrt(score.variance) : 0;
   }
 
   private double shareAllowed() {
@@ -188,12 +219,12 @@ final class SecondStep {
       askFor(larger);
       return;
     }
-    setScore(row, carriers);
+    double excess = setScore(row, carriers);
     double allowed = larger < 0 ? 1 : shareAllowed();
-    if (!(score.excess() <= allowed) && (larger < 0 ? shift.tighten(row) : tightens(row))) {
-      setScore(row, carriers);
+    if (!(excess <= allowed) && (larger < 0 ? shift.tighten(row) : tightens(row))) {
+      excess = setScore(row, carriers);
     }
-    if (score.excess() <= allowed) {
+    if (excess <= allowed) {
       state = State.FITS;
       score.carrierMoves = isNormal() ? null : carriers.movesOf(lane);
     } else {
@@ -201,7 +232,8 @@ final class SecondStep {
     }
   }
 
-  private void setScore(Row row, MovedCarriers carriers) {
+  /** Returns its {@link Score#excess}. */
+  private double setScore(Row row, MovedCarriers carriers) {
     setDistances();
     double move = Math.max(drawnMove, carriers.move(lane));
     double squares = carriers.squares[lane];
@@ -212,31 +244,43 @@ final class SecondStep {
     double ofRegression = explained * (shift.lost / (1 - shift.lost) + move / 2);
     score.score = carriers.scores[lane];
     score.variance = squares - explained;
+    double product = partOf(carriers.products);
+    double exposure = partOf(carriers.exposures);
+    double exposed = carriers.exposed[lane];
+    double ofScore = errorOf(product, explained);
+    double ofVariance = errorOf(exposure, exposed);
     score.scoreError =
-        errorOf(carriers.products, explained)
+        ofScore
             + (row.genotype().isWhole() ? curved : distance * Math.sqrt(curved * score.rank))
             + first.sums.scoreRounding
             + first.sums.gradientRounding(score.regression)
             + (SlotSums.ROUNDING + SERIES_ERROR) * move * growth * score.weightedCopies;
     score.varianceError =
-        errorOf(carriers.exposures, carriers.exposed[lane])
-            + curved
-            + ofRegression
-            + (SlotSums.ROUNDING + SERIES_ERROR * move) * squares;
+        ofVariance + curved + ofRegression + (SlotSums.ROUNDING + SERIES_ERROR * move) * squares;
     score.regressionError = Math.sqrt(ofRegression) + Math.sqrt(explained);
     shift.mend(requireNonNull(row.model().leverages()), left, distance);
+    double pull = pull();
+    double mixed = carriers.together[lane] - explained - exposed;
+    double ofBoth = errorOf(product + pull * exposure, explained + pull * (mixed + pull * exposed));
+    return Score.excess(
+        score.score,
+        score.variance,
+        score.scoreError,
+        score.varianceError,
+        cancelled(ofScore, ofVariance, ofBoth));
   }
 
-  /**
-   * The error figure of the fit's product with a sum of covariates, which mostly lies along the
-   * score's regression.
-   */
-  private double errorOf(double[] sums, double squaredLength) {
+  /** How far a sum of covariates goes along the score's regression. */
+  private double partOf(double[] sums) {
     double product = 0;
     for (int i = 0; i < score.regression.length; i++) {
       product += sums[i * STRIP + lane] * score.regression[i];
     }
-    double part = product / first.explained;
+    return product / first.explained;
+  }
+
+  /** The error figure of the fit's product with such a sum, which mostly lies that way. */
+  private double errorOf(double part, double squaredLength) {
     return Math.abs(part) * along + Math.sqrt(Math.abs(squaredLength - part * part)) * distance;
   }
 }
