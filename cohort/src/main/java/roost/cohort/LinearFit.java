@@ -24,7 +24,7 @@ record LinearFit(
   /** With a model, whose predictions are rounded. */
   static final double PREDICTED_TOLERANCE = 5e-4;
 
-  static Reference of(Called called, double tolerance) {
+  static Reference of(Called called, double tolerance, boolean oneSpread) {
     int samples = called.size();
     int variant = called.width();
     int trait = variant + 1;
@@ -55,7 +55,11 @@ record LinearFit(
     double beta = betas.getEntry(variant);
     double error = Math.sqrt(residual / freedom * inverse.getEntry(variant, variant));
     return new LinearFit(
-        beta, error, log10P(beta / error, freedom), tolerance, () -> SkewedRange.of(called));
+        beta,
+        error,
+        log10P(beta / error, freedom),
+        tolerance,
+        () -> oneSpread ? SkewedRange.of(called) : SkewedRange.ANY);
   }
 
   /** The standard deviation that the covariates leave. */

@@ -148,11 +148,14 @@ public record People(long seed) {
    * whole, so that its spread grows with its mean.
    */
   public static double measured(int phenotype, double mean, double noise) {
-    return switch (phenotype % 6) {
-      case 2 -> mean + StrictMath.exp(0.8 * noise) / 1.3;
-      case 5 -> 3 * StrictMath.exp((mean + noise) / 3);
-      default -> mean + noise;
-    };
+    if (spreadGrows(phenotype)) {
+      return 3 * StrictMath.exp((mean + noise) / 3);
+    }
+    return mean + (phenotype % 6 == 2 ? StrictMath.exp(0.8 * noise) / 1.3 : noise);
+  }
+
+  static boolean spreadGrows(int phenotype) {
+    return phenotype % 6 == 5;
   }
 
   private static int farAncestry(SplittableRandom random) {

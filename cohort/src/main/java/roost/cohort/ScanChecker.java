@@ -82,7 +82,7 @@ public final class ScanChecker {
         Path own = result.resolve(some.get(i));
         Path folder = names.size() == 1 && !Files.exists(own) ? result : own;
         Subject subject =
-            Subject.of(some.get(i), table, i, night, model == null ? null : predictions.get(i));
+            Subject.of(some.get(i), table, i, recipe, model == null ? null : predictions.get(i));
         checked = checked.plus(check(folder, subject));
       }
     }

@@ -9,11 +9,13 @@ import org.apache.commons.math3.linear.MatrixUtils;
 import org.apache.commons.math3.linear.RealMatrix;
 
 /**
- * Where the log₁₀ P of a SKEWED row may lie. No covariate has a say in a generated phenotype's
- * spread, so it is that of a draw from all residuals, unless chance has given the row a narrower
- * pool.
+ * Where the log₁₀ P of a SKEWED row may lie. Where no covariate has a say in a phenotype's spread,
+ * it is that of a draw from all residuals, unless chance has given the row a narrower pool.
  */
 record SkewedRange(double least, double greatest) {
+  /** For other phenotypes, whose P depends on the strata that the scan has found. */
+  static final SkewedRange ANY = new SkewedRange(Double.NEGATIVE_INFINITY, 0);
+
   /** Twice the stated accuracy, since chance can give a phenotype strata. */
   private static final double ERROR = 0.3;
 

@@ -14,18 +14,23 @@ record Subject(
     double[][] design,
     double[] values,
     @Nullable Predictions predictions,
-    double spread) {
+    double spread,
+    boolean hasOneSpread) {
   static Subject of(
-      String name, Table table, int column, Night night, @Nullable Predictions predictions) {
+      String name, Table table, int column, Recipe recipe, @Nullable Predictions predictions) {
     double[] values = table.phenotypes()[column];
+    boolean oneSpread = recipe.shape().traits().hasOneSpread(name);
     if (predictions == null || Traits.isCaseControl(name)) {
-      return new Subject(name, table.design(), values, predictions, 1);
+      return new Subject(name, table.design(), values, predictions, 1, oneSpread);
     }
     double[] present = new double[values.length];
     Arrays.fill(present, Double.NaN);
-    night.present().forEach(batch -> Arrays.fill(present, batch.firstSample(), batch.end(), 0));
+    recipe
+        .batches()
+        .present()
+        .forEach(batch -> Arrays.fill(present, batch.firstSample(), batch.end(), 0));
     double spread = LinearFit.spread(Called.of(table.design(), values, present, present));
-    return new Subject(name, table.design(), values, predictions, spread);
+    return new Subject(name, table.design(), values, predictions, spread, oneSpread);
   }
 
   boolean isCaseControl() {
@@ -45,6 +50,8 @@ record Subject(
 
   Reference fit(Called called) {
     double tolerance = predictions == null ? LinearFit.TOLERANCE : LinearFit.PREDICTED_TOLERANCE;
-    return isCaseControl() ? CaseControlFit.of(called) : LinearFit.of(called, tolerance);
+    return isCaseControl()
+        ? CaseControlFit.of(called)
+        : LinearFit.of(called, tolerance, hasOneSpread);
   }
 }

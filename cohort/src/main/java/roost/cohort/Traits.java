@@ -57,6 +57,11 @@ public record Traits(
     return phenome && disease % 10 == 9;
   }
 
+  /** Whether covariates have no say in a phenotype's spread. */
+  boolean hasOneSpread(String name) {
+    return !(diverse && People.spreadGrows(names().indexOf(name)));
+  }
+
   static boolean isCaseControl(String name) {
     return name.startsWith(CASE);
   }

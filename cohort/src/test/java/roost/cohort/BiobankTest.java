@@ -113,6 +113,28 @@ class BiobankTest {
     assertThat(new Skewness().evaluate(table.phenotypes()[2])).isGreaterThan(0.3);
   }
 
+  @Test
+  void theCheckKnowsNoLimitToTheRaisedPOfAPhenotypeWhoseSpreadGrows() throws IOException {
+    Traits traits = new Traits(6, 0, 0, 0.02, false, Hits.NONE, true);
+    Recipe recipe =
+        Recipe.of(Shape.of("imputed", 1_000_000L, null, 2_000, traits), 5, 1).withVariants(200);
+    CohortWriter.writeTable(recipe, dir);
+    int common =
+        IntStream.range(0, 200)
+            .filter(variant -> recipe.genome().site(variant).frequency() >= 0.1)
+            .findFirst()
+            .orElseThrow();
+    double[] dosages = recipe.genome().values(common, recipe.batches());
+
+    for (String name : List.of("PHENO3", "PHENO6")) {
+      Subject subject = Subject.of(name, Table.read(dir, recipe, List.of(name)), 0, recipe, null);
+      LinearFit fit = (LinearFit) subject.fit(subject.at(1, dosages));
+      assertThat(fit.skewed().get().equals(SkewedRange.ANY))
+          .as(name)
+          .isEqualTo(name.equals("PHENO6"));
+    }
+  }
+
   private static boolean isCrowded(int block) {
     return block == Linkage.CROWDED || block == Linkage.CROWDED + 1;
   }

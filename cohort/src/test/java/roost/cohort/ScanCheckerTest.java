@@ -210,7 +210,7 @@ class ScanCheckerTest {
           Called.of(table.design(), table.phenotypes()[0], new double[calls.length], calls);
       Genome.Site site = recipe.genome().site(variant);
       String statistics =
-          LinearFit.of(called, 0)
+          LinearFit.of(called, 0, true)
                   instanceof LinearFit(double beta, double error, double log10P, _, _)
               ? beta + "\t" + error + "\t" + beta / error + "\t" + Math.pow(10, log10P)
               : "NA\tNA\tNA\tNA";
