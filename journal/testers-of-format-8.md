@@ -1,7 +1,7 @@
 # What the testers of the first fixes left open
 
 Three testers, all models, tried `82908b40` and found 13 new bugs, which are fixed. Six more then read the fixes and tried them on real processes, and found 30. So a fix's first form was seldom whole, and several broke something.
-The machine was very crowded, and most causes were only read. This lists what is still open, with the likely cause. [Changed tests](changed-tests.md#with-format-8) has their verdicts on the tests.
+The machine was very crowded, and most causes were only read. This lists what is still open. [Changed tests](changed-tests.md#with-format-8) has their verdicts on the tests.
 
 ## Wrong answers
 

@@ -113,6 +113,10 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Strata missed groups, and needless ones lost hits](strata-missed-groups.md)
 - [`--max-p` dropped rows at its limit](max-p-dropped-rows.md)
 - [`roost verify` passed nearly any P of a SKEWED row](verify-passed-any-skewed-p.md)
+- [A conditional tail of 1e-5730](conditional-tail-of-sure-samples.md)
+- [Recessive rows on X ignored the sexes' spreads](recessive-on-x-ignored-the-spread.md)
+- [Variants of a group with wild values were too bold with very few or very many carriers](wild-groups-with-few-or-many-carriers.md)
+- [A wild value at a cluster's edge escaped its pool](wild-value-at-a-clusters-edge.md)
 
 ## Gene tests
 
@@ -134,6 +138,9 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Small gaps made gene hits](small-gaps-make-gene-hits.md)
 - [SKAT was too bold for rare diseases and skewed traits](skat-too-bold.md)
 - [A flipped bit changed a long gene's row](gene-columns-unchecked.md)
+- [Gaps in one ancestry made gene hits](gaps-in-one-ancestry-make-gene-hits.md)
+- [Random gaps lost true genes](random-gaps-lose-true-genes.md)
+- [The table's order changed SKAT](table-order-changes-skat.md)
 
 ## Models
 
@@ -157,6 +164,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [The check of a model's table erred both ways](changed-table-misjudged.md)
 - [A covariate that was added to a model's gave false hits](added-covariate-gave-false-hits.md)
 - [Ancestry passed for kinship](ancestry-passed-for-kinship.md)
+- [An added covariate lost true hits at its own loci](added-covariate-lost-true-hits.md)
 
 ## Running a scan, and its results
 
@@ -362,6 +370,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [`import --delete` removed files that it should keep, and kept vanished ones](delete-misjudges-files.md)
 - [`import` and `put --resume` missed a change that kept size and time](change-keeps-size-and-time.md)
 - [An index from S3 looked older than its file](s3-index-older-than-its-file.md)
+- [`import` saved a stalled `scp`, and looking for one failed other writers](import-misses-hidden-writers.md)
+- [An older file of equal size and time could take a source's place unnoticed](swapped-file-is-missed.md)
 
 ## S3 and Hadoop
 
@@ -384,6 +394,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Spark's appends doubled or lost rows](spark-jobs-share-pending-files.md)
 - [`distcp -update` kept a changed file that ends with its own CRC32C](distcp-trusts-a-crc.md)
 - [A large Hadoop write to a taken name failed with Roost's own exception](hadoop-write-error-untyped.md)
+- [Two machines behind one proxy refused each other's S3 writes](s3-proxy-joins-machines.md)
 
 ## Repair and draining
 
@@ -621,6 +632,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A disk that a worker had given up was open to every job](lost-disk-open-to-jobs.md)
 - [The mount served a file to `sendfile` after a revocation](mount-sendfile-outlasts-revocation.md)
 - [A stalled worker failed a scan that fits its quota twice over](fragments-fail-a-job-for-quota.md)
+- [A job read a lost disk that was mounted while it ran](lost-disk-opens-when-mounted.md)
+- [A reader that kept retrying kept a revoked file's pages](retrying-reader-keeps-pages.md)
 
 ## The audit trail
 
@@ -653,6 +666,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Workers of an earlier release dropped a job's options](old-workers-drop-options.md)
 - [`maintain` let three metadata nodes stop](maintain-ignores-metadata-nodes.md)
 - [On shared machines, a roll ended another's maintenance, and could not go back](roll-on-shared-machines.md)
+- [`upgrade finish` took away a share](finish-revokes-a-later-share.md)
+- [A first night that died raised no alert](first-night-dies-without-alert.md)
 
 ## Analysts' tools
 
@@ -671,3 +686,6 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [`roost genotypes` wrote withdrawn people, and doubled or merged others](genotypes-mistakes-people.md)
 - [`roost genotypes` changed men's ploidy](genotypes-changes-ploidy.md)
 - [PLINK crashed on the VCF of `roost genotypes`](plink-crashes-on-written-vcf.md)
+- [`each` saved the file of a process that was killed, or had detached itself](each-misses-orphans.md)
+- [`each --resume` kept the runs of a program's old version](resume-misses-joined-paths.md)
+- [A killed `roost mount` sometimes left a dead mount](killed-mount-stays.md)
