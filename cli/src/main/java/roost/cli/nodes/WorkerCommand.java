@@ -36,7 +36,6 @@ public final class WorkerCommand implements Callable<Integer> {
       List.of(
           "-XX:-UseSerialGC",
           "-XX:+UseParallelGC",
-          "-XX:GCTimeRatio=19",
           "-XX:MinHeapDeltaBytes=128m", // Else its threads touch new memory one after another.
           "-XX:+UseTransparentHugePages");
 
