@@ -89,13 +89,18 @@ final class GroupSums {
     return sumsOf(column, DoubleUnaryOperator.identity());
   }
 
-  /** Of some function of the values. */
+  /** Of some function of the values. The fetches come first, so that many are under way. */
   private double[] sumsOf(double[] column, DoubleUnaryOperator term) {
-    double[] totals = new double[sums.length];
     int[] drawn = members(column.length);
+    double[] values = new double[drawn.length];
     for (int i = 0; i < drawn.length; i++) {
-      double value = term.applyAsDouble(column[drawn[i] < 0 ? ~drawn[i] : drawn[i]]);
-      totals[i % totals.length] += Double.isNaN(value) ? 0 : drawn[i] < 0 ? -value : value;
+      values[i] = column[drawn[i] ^ (drawn[i] >> 31)];
+    }
+    double[] totals = new double[sums.length];
+    for (int i = 0, group = 0; i < drawn.length; i++) {
+      double value = term.applyAsDouble(values[i]);
+      totals[group] += Double.isNaN(value) ? 0 : value * (drawn[i] >> 31 | 1);
+      group = group + 1 == totals.length ? 0 : group + 1;
     }
     return totals;
   }

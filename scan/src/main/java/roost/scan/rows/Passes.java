@@ -20,8 +20,8 @@ import roost.scan.support.Lookups;
 
 /**
  * Tests the blocks of a machine's reducers on its cores. A pass goes through all models, however
- * few its variants are, so it takes as many waiting blocks as fit. The oldest reducers go first, so
- * that long pieces end one after another and a death loses few. See journal/shared-passes.md.
+ * few its variants are, so it takes several waiting blocks, the oldest reducers' first. See
+ * journal/shared-passes.md and journal/around-the-kernels.md.
  *
  * @param <B> a block
  * @param <T> what a core keeps from one use to the next
