@@ -1,6 +1,7 @@
 package roost.scan.stats;
 
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 import roost.scan.sums.Carriers;
 
 /** A genotype that was tested against a linear phenotype, in the unit of that one's residuals. */
@@ -34,6 +35,11 @@ public interface LinearRow {
   BitSet calledSlots();
 
   void addCarriers(Counter counter);
+
+  /** Its carriers, if other phenotypes' rows have the same ones and the same covariates. */
+  default @Nullable Carriers ofVariant() {
+    return null;
+  }
 
   /** This takes a pass over their covariates, so it is the last resort. */
   Samples samples();

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import roost.scan.sums.CarrierLister;
+import roost.scan.sums.Carriers;
 import roost.scan.sums.Design;
 
 /**
@@ -25,7 +26,12 @@ record VariantRow(
 
   @Override
   public void addCarriers(Counter counter) {
-    counter.add(subject.calls().carriers());
+    counter.add(ofVariant());
+  }
+
+  @Override
+  public Carriers ofVariant() {
+    return subject.calls().carriers();
   }
 
   @Override

@@ -3,6 +3,7 @@ package roost.scan.tails;
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 import roost.scan.stats.LinearRow;
 import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Carriers;
@@ -29,21 +30,21 @@ final class CarrierList implements LinearRow.Counter {
     this.allSlots = allSlots;
   }
 
-  void listAll(LinearRow row) {
-    list(row, 0, Integer.MAX_VALUE);
+  void listAll(Consumer<LinearRow.Counter> source) {
+    list(source, 0, Integer.MAX_VALUE);
   }
 
   /** Those whose dosage has a say in the score, or only some more than so many of them. */
-  int[] leading(LinearRow row, Powers powers, int enough) {
-    list(row, Math.min(1, powers.g3 / powers.g2 / 2), enough);
+  int[] leading(Consumer<LinearRow.Counter> source, Powers powers, int enough) {
+    list(source, Math.min(1, powers.g3 / powers.g2 / 2), enough);
     return Arrays.copyOf(slots, size);
   }
 
-  private void list(LinearRow row, double least, int most) {
+  private void list(Consumer<LinearRow.Counter> source, double least, int most) {
     this.least = least;
     this.most = most;
     size = 0;
-    row.addCarriers(this);
+    source.accept(this);
   }
 
   @Override

@@ -43,9 +43,9 @@ final class CarrierPowers implements LinearRow.Counter {
 
   private boolean hasResiduals;
 
-  /** Goes to a phenotype's residuals. */
-  void take(Grades own, Grades.BySlot bySlot, int slots) {
-    values = own.values;
+  /** Goes to a phenotype. Takes the residual of each grade. */
+  void take(double[] values, Grades.BySlot bySlot, int slots) {
+    this.values = values;
     grades = bySlot;
     this.slots = slots;
     hasResiduals = false;

@@ -1,10 +1,14 @@
 package roost.scan.tails;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +28,9 @@ final class Cells {
   private static final int FEWEST_PEERS = 4;
 
   private static final int DEEPEST = 4;
+
+  /** About what a cut takes of the heap, beside its lists. */
+  private static final int CUT_BYTES = 400;
 
   /** A phenotype that so many of the slots have is cut as if all had it. */
   private static final double NEARLY_ALL = 0.9;
@@ -125,20 +132,28 @@ final class Cells {
     }
   }
 
-  private record Cut(Side side, double logChance) {}
+  /**
+   * @param shownBy that side, or the bin of it whose carriers are the evidence
+   * @param share of the cell's samples that are there
+   * @param tries the logarithm of how many groups were tried
+   */
+  private record Cut(Side side, Side shownBy, double share, double tries, double logChance) {}
 
   private final Features features;
-  private final Grades.BySlot grades;
-  private final boolean ofEveryone;
+
+  /** Null if the phenotype is cut as if all had it. */
+  private final Grades.@Nullable BySlot grades;
+
   private final List<Cell> found = new ArrayList<>();
   private final double chance;
-  private int cuts;
 
-  private Cells(Features features, Grades.BySlot grades, boolean ofEveryone, double chance) {
+  /** Each by its smaller part. */
+  private final Map<Cell, Cut> cuts = new LinkedHashMap<>();
+
+  private Cells(Features features, Grades.@Nullable BySlot grades, double chance) {
     this.chance = chance;
     this.features = features;
     this.grades = grades;
-    this.ofEveryone = ofEveryone;
   }
 
   /** Takes the slots of carriers who have the phenotype. The rest comes first, and may be all. */
@@ -158,34 +173,80 @@ final class Cells {
   private static List<Cell> of(
       int[] carriers, Grades phenotype, Grades.BySlot grades, double chance) {
     Features features = phenotype.features();
-    Cells cells =
-        new Cells(features, grades, phenotype.samples >= NEARLY_ALL * features.slots, chance);
-    cells.split(
-        cells.new Cell(carriers),
-        cells.ofEveryone ? features.ofEveryone : phenotype.ownCounts(grades));
-    cells.found.sort(Comparator.comparing(cell -> !cell.isRest()));
-    return cells.found;
+    return isOfEveryone(phenotype)
+        ? new Cells(features, null, chance).cut(carriers, features.ofEveryone).found
+        : new Cells(features, grades, chance).cut(carriers, phenotype.ownCounts(grades)).found;
+  }
+
+  static boolean isOfEveryone(Grades phenotype) {
+    return phenotype.samples >= NEARLY_ALL * phenotype.features().slots;
+  }
+
+  /** Of all of a variant's carriers, for any phenotype that {@link #isOfEveryone}. */
+  static Cells shared(int[] carriers, Features features) {
+    return new Cells(features, null, CHANCE).cut(carriers, features.ofEveryone);
+  }
+
+  private Cells cut(int[] carriers, int[][] sizes) {
+    split(new Cell(carriers), sizes);
+    found.sort(Comparator.comparing(cell -> !cell.isRest()));
+    return this;
+  }
+
+  /** The rest comes first, and may be all. */
+  List<Cell> found() {
+    return found;
+  }
+
+  /** Whether some of the carriers would show each cut by themselves. */
+  boolean areShownBy(int[] carriers) {
+    for (Map.Entry<Cell, Cut> each : cuts.entrySet()) {
+      Cut cut = each.getValue();
+      int[] all = requireNonNull(each.getKey().parent).among(carriers);
+      int count = on(cut.shownBy, all).length;
+      if (!(count > cut.share * all.length
+          && cut.tries + logTail(count, all.length, cut.share) < StrictMath.log(chance))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Lets go of listed members, but for those of inner cells as far as so many bytes go. Returns
+   * about what it then takes.
+   */
+  long shrinkTo(long room) {
+    long bytes = 0;
+    for (Cell cell : cuts.keySet()) {
+      long listed = cell.members == null ? 0 : (long) Integer.BYTES * cell.members.length;
+      boolean keeps = cell.path.size() > 1 && bytes + listed <= room;
+      cell.members = keeps ? cell.members : null;
+      bytes += keeps ? listed : 0;
+      bytes += CUT_BYTES + (long) Integer.BYTES * requireNonNull(cell.parent).carriers.length;
+    }
+    return bytes;
   }
 
   private void split(Cell cell, int[][] sizes) {
-    Cut cut = cuts + 1 < Strata.MOST ? bestCut(cell.carriers, sizes) : null;
+    Cut cut = cuts.size() + 1 < Strata.MOST ? bestCut(cell.carriers, sizes) : null;
     if (cut == null) {
       found.add(cell);
       return;
     }
-    cuts++;
     Side side = cut.side;
     int[] before = sizes[side.feature];
     boolean fewerInside = 2 * (before[side.to] - before[side.from]) <= before[before.length - 1];
     Side fewer = fewerInside ? side : side.other();
     Cell smaller = new Cell(cell, fewer, null, cut);
     Cell larger = new Cell(cell, fewer.other(), smaller, cut);
+    cuts.put(smaller, cut);
     if (smaller.path.size() == DEEPEST) {
       found.addAll(List.of(smaller, larger));
       return;
     }
     int[][] own =
-        ofEveryone
+        grades == null
             ? features.count(smaller.path, smaller::members)
             : features.count(smaller.members());
     int[][] left = new int[own.length][];
@@ -212,9 +273,10 @@ final class Cells {
     for (Side side : path) {
       members = side.equals(narrowest) ? members : on(side, members);
     }
-    return ofEveryone
+    Grades.BySlot own = grades;
+    return own == null
         ? members
-        : Arrays.stream(members).filter(slot -> grades.of(slot) != Grades.NONE).toArray();
+        : Arrays.stream(members).filter(slot -> own.of(slot) != Grades.NONE).toArray();
   }
 
   private int sizeOf(Side side) {
@@ -270,9 +332,9 @@ final class Cells {
         // A group whose χ² is under this can't have so small a chance.
         if (excess * Math.abs(excess) > (tries - least) * all * size * (samples - size)
             && Math.min(size, samples - size) >= Feature.LEAST_SAMPLES) {
-          Cut cut =
-              new Cut(
-                  new Side(feature, from, to, true), tries + logTail(count, all, size / samples));
+          Side side = new Side(feature, from, to, true);
+          double logChance = tries + logTail(count, all, size / samples);
+          Cut cut = new Cut(side, side, size / samples, tries, logChance);
           if (cut.logChance < least) {
             take(cut);
           }
@@ -287,10 +349,14 @@ final class Cells {
         // There are so many more ranges than bins.
         double more = StrictMath.log(own.binCount / 2.0);
         Side range = widened(densest.side, carriers, sizes);
-        double logChance =
-            Math.min(densest.logChance, tries + more + logTail(range, carriers, sizes));
-        if (logChance <= least) {
-          take(new Cut(range, logChance));
+        double logChance = tries + more + logTail(range, carriers, sizes);
+        double share = (sizes[range.to] - sizes[range.from]) / samples;
+        Cut cut =
+            logChance < densest.logChance
+                ? new Cut(range, range, share, tries + more, logChance)
+                : new Cut(range, densest.side, densest.share, tries, densest.logChance);
+        if (cut.logChance <= least) {
+          take(cut);
         }
       }
     }

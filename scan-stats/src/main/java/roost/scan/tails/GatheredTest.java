@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.scan.stats.LinearRow;
 import roost.scan.stats.PValues;
+import roost.scan.sums.Carriers;
 import roost.scan.support.DoubleStore;
 import roost.scan.tails.Cells.Cell;
 
@@ -42,10 +43,15 @@ final class GatheredTest {
   private final CarrierPowers powers = new CarrierPowers();
   private final Weights weights = new Weights();
 
+  private final SharedCells shared = new SharedCells();
   private final BinGrades byBin = new BinGrades();
   private byte[] cellOfSlot = {};
 
   private Grades.@Nullable BySlot fetched;
+
+  void startBlock(long bytes) {
+    shared.startBlock(bytes);
+  }
 
   /** Comes before another phenotype's rows. */
   void forget() {
@@ -66,10 +72,25 @@ final class GatheredTest {
     if (fetched == null) {
       fetched = shape.grades.bySlot(buffer);
       carriers.take(fetched, shape.grades.features().slots);
-      powers.take(shape.grades, fetched, shape.grades.features().slots);
+      powers.take(shape.grades.values, fetched, shape.grades.features().slots);
+    }
+    Carriers genotypes = row.ofVariant();
+    if (genotypes != null
+        && row.sums().squares() <= Cells.MOST_CARRIERS
+        && Cells.isOfEveryone(shape.grades)) {
+      SharedCells.Variant variant = shared.take(genotypes, shape.grades.features());
+      try {
+        int[] own = variant.leadingWith(fetched);
+        Cells cells = variant.cellsFor(own);
+        if (cells != null) {
+          return ofFew(own, cells.found(), shape, fetched, row, student);
+        }
+      } finally {
+        shared.keep(genotypes, variant);
+      }
     }
     Powers sums = powers.of(row::addCarriers);
-    int[] leading = carriers.leading(row, sums, Cells.MOST_CARRIERS);
+    int[] leading = carriers.leading(row::addCarriers, sums, Cells.MOST_CARRIERS);
     if (leading.length > Cells.MOST_CARRIERS) {
       Row many = rowOf(shape, fetched, row, student);
       OwnSpread.Ratio ratio =
@@ -82,16 +103,26 @@ final class GatheredTest {
         return student;
       }
       // Chance may have given the carriers their wild values, unless they gather among those.
-      int[] all = carriers.leading(row, sums, Integer.MAX_VALUE);
+      int[] all = carriers.leading(row::addCarriers, sums, Integer.MAX_VALUE);
       List<Cell> cells = Cells.of(all, shape.grades, fetched);
       return cells.size() == 1 ? student : Math.min(own, many.among(cells, student));
     }
-    double logP = among(Cells.of(leading, shape.grades, fetched), shape, fetched, row, student);
+    return ofFew(leading, Cells.of(leading, shape.grades, fetched), shape, fetched, row, student);
+  }
+
+  private double ofFew(
+      int[] leading,
+      List<Cell> cells,
+      Shape shape,
+      Grades.BySlot bySlot,
+      LinearRow row,
+      double student) {
+    double logP = among(cells, shape, bySlot, row, student);
     if (leading.length <= FEW && !shape.isNormal()) {
-      int[] withPeers = shape.grades.withPeers(leading, fetched);
+      int[] withPeers = shape.grades.withPeers(leading, bySlot);
       if (withPeers.length > leading.length) {
-        List<Cell> cells = Cells.ofPeers(withPeers, shape.grades, fetched);
-        return Math.max(logP, among(cells, shape, fetched, row, student));
+        List<Cell> ofPeers = Cells.ofPeers(withPeers, shape.grades, bySlot);
+        return Math.max(logP, among(ofPeers, shape, bySlot, row, student));
       }
     }
     return logP;
@@ -182,7 +213,7 @@ final class GatheredTest {
 
     Powers powers() {
       CarrierPowers own = new CarrierPowers();
-      own.take(grades, bySlot, grades.features().slots);
+      own.take(grades.values, bySlot, grades.features().slots);
       return own.of(row::addCarriers);
     }
 
@@ -214,7 +245,7 @@ final class GatheredTest {
               .noneMatch(i -> isWide(cells.get(i), variances[i], sizes[i]))) {
         return student;
       }
-      carriers.listAll(row);
+      carriers.listAll(row::addCarriers);
       double score = centre(cells, sizes, means);
       double misplaced = weights.squares() / row.sums().squares() - 1;
       if (!TailTest.mayBeCounted(-student, misplaced)) {

@@ -33,6 +33,13 @@ final class Grades {
   /** Each slot's grade, eight to a word. */
   @SuppressWarnings("ArrayRecordComponent")
   record BySlot(long[] words) {
+    /** As if all slots had one grade. */
+    static BySlot ofEveryone(int slots) {
+      long[] words = new long[Math.ceilDiv(slots, Long.BYTES)];
+      Arrays.fill(words, 0x0101010101010101L);
+      return new BySlot(words);
+    }
+
     int of(int slot) {
       return (int) (words[slot >>> 3] >>> (slot << 3)) & 0xff;
     }

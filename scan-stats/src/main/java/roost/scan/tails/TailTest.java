@@ -34,6 +34,11 @@ public final class TailTest {
   private @Nullable Strata strata;
   private boolean sharesSamples;
 
+  /** Goes to a block of variants. It may keep so many bytes of what their phenotypes share. */
+  public void startBlock(long bytes) {
+    gathered.startBlock(bytes);
+  }
+
   /** Goes to a phenotype. Without a shape, Student's P stands. */
   public void take(@Nullable Shape shape) {
     this.shape = shape;

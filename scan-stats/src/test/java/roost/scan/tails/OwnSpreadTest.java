@@ -43,7 +43,7 @@ class OwnSpreadTest {
     double[] r = Arrays.stream(usable).mapToDouble(i -> grades.values[bySlot.of(i)]).toArray();
 
     CarrierPowers powers = new CarrierPowers();
-    powers.take(grades, bySlot, SLOTS);
+    powers.take(grades.values, bySlot, SLOTS);
     int size = (int) IntStream.range(0, SLOTS).filter(slot -> units[slot] > 0).count();
     Powers sums = powers.of(counter -> counter.add(new Dosages(units, size)));
     double mean = grades.moment(grades.totals, 0, 1);

@@ -67,6 +67,7 @@ final class BlockTester {
     SpanSums.Stops stops = new SpanSums.Stops(calls);
     ListSums.Routes routes = new ListSums.Routes(study.lists(), calls);
     sums.take(calls);
+    tails.startBlock(study.budget().cells());
     int atOnce = sums.panelsFitting(groups.getFirst().width(), study.budget().sums());
     for (int first = 0; first < groups.size(); first += atOnce) {
       List<TraitGroup> some = groups.subList(first, Math.min(groups.size(), first + atOnce));
@@ -76,6 +77,7 @@ final class BlockTester {
       }
     }
     sums.take(List.of()); // This tester may outlive the block's reducer.
+    tails.startBlock(0);
   }
 
   private DenseSums.Source sourceOf(TraitGroup group) {

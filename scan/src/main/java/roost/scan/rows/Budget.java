@@ -51,6 +51,11 @@ public record Budget(long task, long machine) {
     return task / 16;
   }
 
+  /** For the cells in which a pass's carriers gather. */
+  long cells() {
+    return task / 64;
+  }
+
   /** For the rows that wait for their block's end. */
   long rows() {
     return task / 12;
