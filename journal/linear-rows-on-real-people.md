@@ -37,7 +37,7 @@ Floats need no packing, since twenty sums in registers pay for a sample's checks
 With 200 phenotypes, ten rows of a variant search nearly the same carriers. Now a variant is cut once, for all of its carriers. A phenotype takes those cells if nine tenths of the samples and four fifths of the carriers have it,
 and if its own carriers show each cut. Otherwise it searches by itself. The rule is the same for a lone phenotype, so no row depends on the others.
 
-- Without the four fifths, carriers who lack the phenotype can hide a group: P was 0.001 for 0.03 in `SharedCellsTest`.
+- Without the four fifths, carriers who lack the phenotype can hide a group: P was about 0.001 for 0.02 in `SharedCellsTest`.
 - The check of each cut keeps `roost verify` right, which knows only the row's own carriers.
 
 It changed the number of `SKEWED` rows from 1,163 to 1,162 of 192,000.
