@@ -8,7 +8,14 @@ The release's rows cost 1.6 times as much there as in earlier entries.
 
 ## Results
 
-RESULTS
+`RowBench real 0 96`, with Parquet. Each range is of three passes after a first. The last column is from before the shared cells.
+
+| | Variants | `82908b40` | With the fixes | After |
+|---|---|---|---|---|
+| The night's calls | 2,000 | 41 to 44 | 74 to 80 | 45 to 51 |
+| The imputed night's mix | 500 | 60 to 63 | 122 to 147 | 91 to 93 |
+| Common calls | 256 | 113 to 118 | 130 to 136 | 116 to 119 |
+| Dense dosages | 128 | 134 to 173 | 243 to 279 | 163 to 193 |
 
 ## What each change gained
 
