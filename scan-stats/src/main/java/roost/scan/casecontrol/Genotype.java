@@ -60,9 +60,6 @@ final class Genotype {
   private final Samples samples;
   private final VariantFacts facts;
 
-  /** How many carriers have at least 1, 2, 4 and so on units, or −1 until that is asked. */
-  private final int[] atLeast = new int[Character.SIZE + 1];
-
   /** For a list of carriers: a word of their bits, and then the place of its first, and so on. */
   private long[] index = {};
 
@@ -81,8 +78,6 @@ final class Genotype {
     common = carriers > samples.slots / COMMON;
     Spans spans = calls.spans();
     spanRoundings = spans == null ? 0 : spans.size() + spans.bounds().length;
-    atLeast[0] = carriers;
-    Arrays.fill(atLeast, 1, Character.SIZE, -1);
     int uncalled =
         carriers > samples.slots / WORTH_A_BASELINE
             ? samples.slots - calledSlots().cardinality()
@@ -180,8 +175,9 @@ final class Genotype {
   /** The carriers that reach a cut, which is a power of two in units. */
   int count(int cut) {
     int power = Integer.numberOfTrailingZeros(cut);
-    if (atLeast[power] < 0) {
-      atLeast[power] =
+    int count = facts.atLeast.get(power);
+    if (count < 0) {
+      count =
           switch (calls.carriers()) {
             case Listed list ->
                 Units.countReaching(list.units(), list.from(), list.to(), (char) cut);
@@ -189,8 +185,9 @@ final class Genotype {
                 Units.countReaching(units, 0, units.length, (char) cut);
             case CarrierBits bits -> cut <= UNITS_PER_COPY ? carriers : bits.twos().size();
           };
+      facts.atLeast.set(power, count);
     }
-    return atLeast[power];
+    return count;
   }
 
   /** The least cut that at most so many carriers reach. */
