@@ -1,5 +1,6 @@
 package roost.scan.casecontrol;
 
+import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
 import roost.scan.exact.DiseaseFit;
 import roost.scan.exact.Odds;
@@ -35,6 +36,13 @@ record FetchedModel(NullModel model, float[] odds) implements DiseaseFit {
   @Override
   public IntToDoubleFunction offsets() {
     return model.offsets().given(odds);
+  }
+
+  @Override
+  public Optional<RoughSpreads> roughSpreads() {
+    return Optional.ofNullable(model.leverages())
+        .map(Leverages::spreads)
+        .map(stored -> (from, count, into) -> stored.read(from, count, into, 0));
   }
 
   @Override

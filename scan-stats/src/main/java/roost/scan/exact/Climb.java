@@ -197,6 +197,7 @@ abstract sealed class Climb permits DiseaseClimb, NullClimb, PenalisedClimb {
     effect += pass.effectStep;
     staleness += moved;
     pass.evenSpread = passes == 1 ? pass.evenSpread : 0;
+    pass.roughSpreads = null;
     if (moved > 0) {
       lastStep = pass.step.clone();
       lastEffectStep = pass.effectStep;

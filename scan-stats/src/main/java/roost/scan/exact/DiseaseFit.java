@@ -1,9 +1,21 @@
 package roost.scan.exact;
 
+import java.util.Optional;
 import roost.scan.stats.FittedDisease;
 
 /** A disease's fit on all of its samples, from which its exact rows start. */
 public interface DiseaseFit extends FittedDisease {
+  /** About each slot's xᵀH⁻¹x. */
+  @FunctionalInterface
+  interface RoughSpreads {
+    void read(int from, int count, float[] into);
+  }
+
+  /** They give Firth's fit a better first step than their mean does. */
+  default Optional<RoughSpreads> roughSpreads() {
+    return Optional.empty();
+  }
+
   /** By slot, as {@link Odds} has them. */
   float[] odds();
 

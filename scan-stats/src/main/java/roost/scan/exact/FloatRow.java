@@ -220,6 +220,7 @@ final class FloatRow {
         firth.useLeverages();
       } else {
         firth.pass.evenSpread = spread;
+        firth.pass.roughSpreads = disease.roughSpreads().orElse(null);
       }
     }
     climb = firth;

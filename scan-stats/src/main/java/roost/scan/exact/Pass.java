@@ -72,6 +72,9 @@ final class Pass {
 
   double evenSpread;
 
+  /** They take the place of the even one. */
+  DiseaseFit.@Nullable RoughSpreads roughSpreads;
+
   /** Whether it leaves the spreads in place of the adjusted genotypes. */
   boolean keepsSpreads;
 

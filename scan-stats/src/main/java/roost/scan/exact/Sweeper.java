@@ -55,6 +55,9 @@ final class Sweeper {
   private final float[] rows = new float[ROWS * TILE];
   private final float[] centred;
 
+  /** A stretch's. */
+  private final float[] rough = new float[STRETCH * TILE];
+
   /** Partial sums, in strips. The first row of patches is for the vectors. */
   private final float[] patches;
 
@@ -87,6 +90,10 @@ final class Sweeper {
           regression[j] = (float) pass.regression[j];
           hasSlopes |= step[j] != 0 || regression[j] != 0;
         }
+        if (pass.roughSpreads != null) {
+          int from = first * TILE;
+          pass.roughSpreads.read(from, Math.min(rough.length, design.slots() - from), rough);
+        }
         for (int tile = first; tile < Math.min(tiles.count, first + STRETCH); tile++) {
           visit(pass, tile);
         }
@@ -109,10 +116,12 @@ final class Sweeper {
     }
     move(samples, first);
     Strips.exp(odds, TILE, 0);
-    if (pass.whitener == null) {
-      Arrays.fill(spreads, (float) pass.evenSpread);
-    } else {
+    if (pass.whitener != null) {
       setSpreads(tile, pass.whitener);
+    } else if (pass.roughSpreads != null) {
+      System.arraycopy(rough, tile % STRETCH * TILE, spreads, 0, TILE);
+    } else {
+      Arrays.fill(spreads, (float) pass.evenSpread);
     }
     if (pass.keepsSpreads) {
       System.arraycopy(spreads, 0, samples.adjusted, first, TILE);

@@ -77,6 +77,25 @@ class ExactFitsTest {
     assertThat(fits.passes()).isLessThanOrEqualTo(5 * fits.rows());
   }
 
+  /** Firth's penalty moves them far more than others, which the first pass must know. */
+  @Test
+  void farAncestriesCostAHitNoFurtherPass() throws IOException {
+    Cohort cohort = new Cohort(30_000, 1);
+    for (int group = 0; group < 6; group++) {
+      int own = group;
+      cohort.covariate(
+          "PC" + own, i -> (i % 100 == own ? 1 : 0) + cohort.random.nextGaussian() / 30);
+    }
+    double[] y = cohort.phenotype("CASE", _ -> cohort.isCase(-3.5));
+    cohort.batches(cohort.samples);
+    for (int variant = 0; variant < 8; variant++) {
+      cohort.variant(i -> cohort.call(y[i] == 1 ? 0.37 : 0.3));
+    }
+    Fits fits = fit(cohort, 1, folder);
+    assertThat(fits.differences()).hasSize(8).allMatch(difference -> difference < 0.005);
+    assertThat(fits.passes()).isLessThanOrEqualTo(4 * fits.rows());
+  }
+
   /** Their effect is about −10 and flat, which takes the doubles hundreds of rounds. */
   @Test
   void tinyDosagesOfTheCasesStayInFloats() throws IOException {
