@@ -33,6 +33,11 @@ public final class DoubleStore {
     void read(int from, int count, float[] into, int at);
 
     float[] fetch(Buffer buffer);
+
+    /** What that takes of the buffer. */
+    default long fetchedBytes() {
+      return 0;
+    }
   }
 
   /** An array of longs, which is only fetched whole. */
@@ -94,6 +99,11 @@ public final class DoubleStore {
       }
       read(0, length, buffer.floats, 0);
       return buffer.floats;
+    }
+
+    @Override
+    public long fetchedBytes() {
+      return (long) Float.BYTES * length;
     }
   }
 

@@ -68,7 +68,8 @@ public final class DiseaseTester {
     samples = diseases.samples;
     models = diseases.models;
     this.progress = progress;
-    long each = models.stream().mapToLong(model -> model.stored().bytes()).max().orElse(0) + 1;
+    long each =
+        models.stream().mapToLong(model -> model.stored().fetchedBytes()).max().orElse(0) + 1;
     each += PanelOdds.bytesEach(samples);
     width = Math.clamp(Math.min(models.size(), panelBytes * 3 / 4 / each), 1, PanelTile.WIDTH);
     drawBytes = panelBytes / width - each;

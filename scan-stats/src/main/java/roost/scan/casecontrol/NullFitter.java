@@ -75,7 +75,6 @@ final class NullFitter {
 
   private NullModel.Stored store(float[] odds, float[] listSums, float[] members)
       throws IOException {
-    long bytes = Float.BYTES * ((long) odds.length + listSums.length + members.length);
-    return new NullModel.Stored(store.add(odds), store.add(listSums), store.add(members), bytes);
+    return new NullModel.Stored(store.add(odds), store.add(listSums), store.add(members));
   }
 }

@@ -35,7 +35,11 @@ record NullModel(
   /**
    * Each slot's {@link Odds}, the sums of {@link ListTotals}, and the members of the {@link Draws}.
    */
-  record Stored(StoredFloats odds, StoredFloats listSums, StoredFloats members, long bytes) {}
+  record Stored(StoredFloats odds, StoredFloats listSums, StoredFloats members) {
+    long fetchedBytes() {
+      return odds.fetchedBytes() + listSums.fetchedBytes() + members.fetchedBytes();
+    }
+  }
 
   FetchedModel fetch(DoubleStore.Buffer buffer) {
     return new FetchedModel(this, stored.odds().fetch(buffer));
