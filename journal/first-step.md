@@ -35,7 +35,7 @@ From one carrier in 512 on, the baseline is about the plain regression, and the 
 Where every other batch lists only its own sites, a rare variant lacks up to 45% of the samples, and |δ| is 4 and not 0.56. No bound passed: 17 rows in 48,000.
 So a draw of 256 to 4,096 gives what the step left of the gradient, and a second step with the same matrix takes it away. U and V are then sums over the carriers at that fit.
 They depend on the fit only along Σwgx, so the figure is the draw's in that one direction, and the matrix's error over the way left. That way is taken to be 1.5/(1 − λ) times the second step.
-It now has [a kernel of its own](disease-rows.md). The second tier does the same with five or more factorisations, since it can't count on λ.
+It now has [a kernel of its own](disease-rows.md), and [goes on to larger draws, with a tighter λ](disease-lanes.md). The second tier does the same with five or more factorisations, since it can't count on λ.
 
 ## What each change gained
 

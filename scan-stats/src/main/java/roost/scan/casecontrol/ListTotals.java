@@ -6,6 +6,7 @@ import static roost.scan.casecontrol.Floats.DOUBLES;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
 import org.jspecify.annotations.Nullable;
 import roost.scan.exact.Odds;
@@ -39,19 +40,24 @@ final class ListTotals {
 
   /** Some lists that are to be added if they are wanted, and else taken away. Immutable. */
   static final class Change {
-    /** Of those whose sums are kept and lie as the totals do: where they start, and 1 or −1. */
+    /**
+     * Of those whose sums are kept and lie as the totals do: where they start, and how many of the
+     * first are added.
+     */
     private final int[] starts;
 
-    private final double[] signs;
+    private final int added;
     private final int[] others;
     private final BitSet wanted;
 
     Change(Samples samples, int[] lists, BitSet wanted) {
       int[] all = samples.listStarts;
       IntPredicate isWhole = list -> all[list + 1] - all[list] == length(samples);
-      int[] whole = Arrays.stream(lists).filter(isWhole).toArray();
-      starts = Arrays.stream(whole).map(list -> all[list]).toArray();
-      signs = Arrays.stream(whole).mapToDouble(list -> wanted.get(list) ? 1 : -1).toArray();
+      IntPredicate isWanted = wanted::get;
+      int[] more = Arrays.stream(lists).filter(isWhole.and(isWanted)).toArray();
+      IntStream fewer = Arrays.stream(lists).filter(isWhole.and(isWanted.negate()));
+      starts = IntStream.concat(Arrays.stream(more), fewer).map(list -> all[list]).toArray();
+      added = more.length;
       others = Arrays.stream(lists).filter(isWhole.negate()).toArray();
       this.wanted = wanted;
     }
@@ -220,7 +226,7 @@ final class ListTotals {
   /** Takes room for the lists that are summed anew. */
   void change(Change change, Source source, ListTotals ofOneList) {
     for (int at = 0; at < length && change.starts.length > 0; at += 8 * DOUBLES.length()) {
-      addWhole(change.starts, change.signs, source.kept(), at);
+      addWhole(change.starts, change.added, source.kept(), at);
     }
     for (int list : change.others) {
       float[] values = source.kept();
@@ -235,7 +241,7 @@ final class ListTotals {
   }
 
   /** Adds eight vectors of each list's sums. */
-  private void addWhole(int[] firsts, double[] signs, float[] kept, int at) {
+  private void addWhole(int[] firsts, int added, float[] kept, int at) {
     int lanes = DOUBLES.length();
     DoubleVector zero = DoubleVector.zero(DOUBLES);
     DoubleVector s0 = zero;
@@ -247,7 +253,7 @@ final class ListTotals {
     DoubleVector s6 = zero;
     DoubleVector s7 = zero;
     for (int i = 0; i < firsts.length; i++) {
-      DoubleVector sign = DoubleVector.broadcast(DOUBLES, signs[i]);
+      DoubleVector sign = DoubleVector.broadcast(DOUBLES, i < added ? 1.0 : -1.0);
       int from = firsts[i] + at;
       s0 = Floats.widened(kept, from).fma(sign, s0);
       s7 = Floats.widened(kept, from + 7 * lanes).fma(sign, s7);

@@ -56,7 +56,7 @@ final class PanelOdds {
   }
 
   /** The lanes in use of the strip that starts with one. */
-  int lanesFrom(int first) {
+  private int lanesFrom(int first) {
     return Math.min(STRIP, width - first);
   }
 

@@ -129,17 +129,6 @@ final class Solver {
     return score;
   }
 
-  /** vᵀH⁻¹v, without the genotype. */
-  double squaredLength(double[] vector) {
-    substitute(vector);
-    double sum = 0;
-    for (int i = 0; i < matrix.size; i++) {
-      double own = i < genotype ? forward[i] : i > genotype ? vector[i] : 0;
-      sum += own * own * inverses[i];
-    }
-    return sum;
-  }
-
   /** Gives each column what the levels and the earlier columns leave of a vector's entry. */
   private void substitute(double[] vector) {
     double[] values = matrix.values;

@@ -6,7 +6,8 @@
  *
  * <ol>
  *   <li>{@code FirstStep}: a Newton step or two from the sums of {@code PanelSums}, or of {@code
- *       DenseScores} for dense dosages. See journal/first-step.md and journal/matrix-products.md.
+ *       DenseScores} for dense dosages. {@code GroupSteps} takes them for sixteen diseases at once.
+ *       See journal/first-step.md, journal/disease-lanes.md and journal/matrix-products.md.
  *   <li>{@code QuickTest}: a fit whose quadratic part is summed exactly. The remainder is exact for
  *       the listed carriers, and estimated from ever larger draws of the other samples. See
  *       journal/case-control-tiers.md.

@@ -34,5 +34,13 @@ class CoarseSpreadsTest {
     float[] read = new float[10_000];
     spreads.read(5_001, read.length, read, 0);
     assertThat(read).isEqualTo(Arrays.copyOfRange(rounded, 5_001, 15_001));
+    int[] words = new int[3 * 3];
+    spreads.readWords(0, 11, words, 1, 3);
+    for (int slot = 1; slot < 11; slot++) {
+      int code = words[1 + slot / 4 * 3] >>> (slot % 4 * Byte.SIZE) & CoarseSpreads.LAST;
+      int bits =
+          code == CoarseSpreads.LAST ? spreads.top : (spreads.base + code) << CoarseSpreads.SHIFT;
+      assertThat(code == 0 ? 0 : Float.intBitsToFloat(bits)).isEqualTo(rounded[slot]);
+    }
   }
 }
