@@ -20,9 +20,6 @@ import roost.scan.stats.Exponential;
 final class NullShift {
   private static final double MOST_LOST = 0.8;
 
-  /** With more, the bounds are of little use until they are tightened. */
-  private static final double MUCH_LOST = 0.5;
-
   /** With more uncalled samples than one slot in so many, no bound on their share is of use. */
   private static final int MOST_UNCALLED = 6;
 
@@ -110,10 +107,7 @@ final class NullShift {
     quartic = anyQuartic(leverages);
     alongLost = lost;
     heavySway = uncalled.total(SlotSums.HEAVY_SWAY, lane) * (1 + SlotSums.ROUNDING);
-    if (lost > MUCH_LOST) {
-      tighten(row);
-    }
-    return lost <= MOST_LOST;
+    return lost <= MOST_LOST || (tighten(row) && lost <= MOST_LOST);
   }
 
   /**

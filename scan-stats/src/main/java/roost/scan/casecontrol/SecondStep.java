@@ -41,9 +41,13 @@ final class SecondStep {
   /** What {@link Floats#setGains} may do to the odds, as a share for each unit of their move. */
   private static final double SERIES_ERROR = 5e-5;
 
-  /** From so many members on, or such a share of V, {@link NullShift#tighten} is worth its pass. */
+  /**
+   * From so many members on, such a λ, or such a share of V, {@link NullShift#tighten} is worth its
+   * pass.
+   */
   private static final int TIGHTENING_MEMBERS = 4096;
 
+  private static final double MUCH_LOST = 0.6;
   private static final double MUCH_REGRESSED = 0.005;
 
   State state = State.DOUBTED;
@@ -152,7 +156,8 @@ final class SecondStep {
   private boolean tightens(Row row) {
     boolean isRegressed =
         first.explained * first.explained * shift.lost > MUCH_REGRESSED * score.variance;
-    return (isRegressed || Draws.SMALLEST << draw >= TIGHTENING_MEMBERS) && shift.tighten(row);
+    return (isRegressed || shift.lost > MUCH_LOST || Draws.SMALLEST << draw >= TIGHTENING_MEMBERS)
+        && shift.tighten(row);
   }
 
   /** Guesses it from the latest U and V, which saves moving the carriers in vain. */
