@@ -83,17 +83,17 @@ final class VariantTails {
   }
 
   /**
-   * Whether a dense row with about this U and V is in the tails, and likely to be doubted there.
+   * Whether a dense row with about this U and V is likely to be doubted in the tails. A hit needs
+   * them too, since they spare its fit a pass.
    */
   static boolean needsProducts(Genotype genotype, double score, double variance) {
     double squared = score * score / variance;
-    if (!(variance > 0)
-        || Reporting.isNormal(Math.sqrt(squared))
-        || Shortcuts.seemsHit(score, variance)) {
+    if (!(variance > 0) || Reporting.isNormal(Math.sqrt(squared))) {
       return false;
     }
     boolean isListed = genotype.count(CLEAR_UNITS) <= MOST_LISTED[2];
-    return variance < (isListed ? DOUBTED_LISTED : DOUBTED_UNLISTED) * squared * squared;
+    return Shortcuts.seemsHit(score, variance)
+        || variance < (isListed ? DOUBTED_LISTED : DOUBTED_UNLISTED) * squared * squared;
   }
 
   /** Takes a result that has its score. */
