@@ -48,6 +48,10 @@ No slice shows this, so it is arithmetic. A job has 100,000 pieces at most, so a
 A slice's pieces had 250 tested variants, as the scan's stated cost took no account of `--min-mac`. They now have about 800.
 I first lowered the stated pace by four. But until a piece has ended, the scheduler calls those overdue that take twice that pace, and a piece waits for its pass. So the stated start is raised instead.
 
+## Dosages
+
+The imputed slice ran once, with 2 million rows. Decoding its kept runs took 1.8 µs a row, or 1.5%. On four workers, each share's counting of a variant's carriers had been 5% of all CPU. The shares now count once, and that was not timed again.
+
 ## Counting the paths
 
 The report's `row_paths` travel as counters, and the command takes them out of `counters`, which must be the same in every run. Counters only add, so each task counts one under the name of its dearest row's time.
@@ -62,7 +66,7 @@ The clock is read once for a usual disease's row, and never for a usual linear o
 | The predictions, for each of 1,000 phenotypes | 0.03 | About a third each: the added covariates, the check of its values, and reading and predicting |
 | A contig's null models | 22 | 125 ms for a disease and 160 for a linear phenotype, and 4 s of page faults in the collector |
 
-A disease's fit reads the 40 MB of covariates seven times. Fitting four together would save about a fifth, or 2.5 s a contig, for four times the heap. It was not built.
+A disease's fit reads the 40 MB of covariates seven times. Fitting four together would save about a fifth, or 2.5 s a contig, by arithmetic. But the collector would have four times as much to copy meanwhile, which may cost as much. It was not built.
 
 **The scheduler takes an idle slot for an idle core.** A scan's pass uses all cores, however few slots it has. So the last pieces of a short night are still divided on workers that are full, and their fragments do the work again.
 A worker would have to report its runners' own load. The machine's load won't do, since on a local cluster that is everyone's.

@@ -3,12 +3,14 @@ package roost.scan.casecontrol;
 import static roost.scan.casecontrol.Floats.STRIP;
 
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import roost.scan.exact.Answer;
@@ -40,7 +42,11 @@ public final class DiseaseTester {
   /** A block's variants, and what all panels share of them. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Block(
-      List<Genotype> variants, ListRoutes routes, SpanSums.Stops stops, int[] densePlaces) {}
+      List<Genotype> variants,
+      ListRoutes routes,
+      SpanSums.Stops stops,
+      int[] densePlaces,
+      Deque<Members> spare) {}
 
   private final Samples samples;
   private final List<NullModel> models;
@@ -48,7 +54,6 @@ public final class DiseaseTester {
   private final int width;
   private final long drawBytes;
   private final List<DoubleStore.Buffer> buffers;
-  private final Deque<Members> spareMembers = new ArrayDeque<>();
   private final PanelSums panelSums;
   private final List<SpanSums> spanSums;
 
@@ -59,6 +64,9 @@ public final class DiseaseTester {
   private final DenseScores denseScores;
   private final List<DenseScores.Sums> denseSums;
   private final RowTester tester;
+
+  /** Between blocks they give way to the core's other work. */
+  private SoftReference<Deque<Members>> spareMembers = new SoftReference<>(null);
 
   /**
    * @param panelBytes the heap for one panel's models and draws. No result depends on it
@@ -118,8 +126,11 @@ public final class DiseaseTester {
         shared.stream().map(own -> new Genotype(samples, own, baseline)).toList();
     List<Genotype> dense = variants.stream().filter(variant -> variant.dense).toList();
     int[] places = placesAmong(variants, variant -> variant.dense, 0);
+    Deque<Members> spare = Objects.requireNonNullElseGet(spareMembers.get(), ArrayDeque::new);
+    spareMembers = new SoftReference<>(spare);
     Block block =
-        new Block(variants, new ListRoutes(samples, calls), new SpanSums.Stops(calls), places);
+        new Block(
+            variants, new ListRoutes(samples, calls), new SpanSums.Stops(calls), places, spare);
     for (int start = from; start < to; start += DENSE_PANELS * width) {
       List<NullModel> some = models.subList(start, Math.min(to, start + DENSE_PANELS * width));
       denseScores.sum(dense, some.stream().filter(NullModel::takesOneStep).toList(), progress);
@@ -148,7 +159,7 @@ public final class DiseaseTester {
         NullModel model = range.get(first + i);
         lanes.add(
             new Lane(
-                samples, model, block.routes(), buffers.subList(3 * i, 3 * i + 3), spareMembers));
+                samples, model, block.routes(), buffers.subList(3 * i, 3 * i + 3), block.spare()));
         progress.run();
         spanSums.get(i).sum(block.stops(), ListTotals.running(samples, lanes.get(i).odds));
       }
