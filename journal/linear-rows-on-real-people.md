@@ -1,10 +1,10 @@
 # Linear rows on real people
 
 **Problem.** The fixes for skewed phenotypes had been timed only on normal covariates, where no carriers gather. With `RowBench real`, whose covariates cluster,
-a linear row of the night's calls cost 1.8 times the release's, and an imputed one twice. One row in 20 has a \|T\| of 1.95, and each of those took 0.8 to 1.6 ms.
+a linear row of the night's calls cost 1.8 times the release's, and an imputed one twice. One row in 20 has a \|T\| of 1.95, and each of those took about 1 ms.
 
 All times are CPU µs a row at 500,000 samples, on an AMD EPYC VM with AVX-512, under a load of 50 to 200 on 32 cores. Versions ran side by side, and passes of one version differ by a tenth or more.
-The release's rows cost 1.6 times as much there as in earlier entries.
+The release's rows cost more there than in earlier entries.
 
 ## Results
 
@@ -17,6 +17,11 @@ The release's rows cost 1.6 times as much there as in earlier entries.
 | Common calls | 256 | 113 to 118 | 130 to 136 | 116 to 119 |
 | Dense dosages | 128 | 134 to 173 | 243 to 279 | 163 to 193 |
 
+In a later pair of runs, the shared cells took the night's calls from 48 to 56 down to 43 to 52, and the imputed mix from 90 to 98 down to 85 to 90.
+With them and `-XX:UseAVX=2`, the calls took 51 to 56 against the release's 54 to 62, and the imputed mix 87 to 102 against 68 to 75.
+
+**So the calls cost about what they did in the release, and dosages a third more. Every target is missed.** The sums gained what the fixes still cost.
+
 ## What each change gained
 
 Shares are from profiles of 64 or 96 phenotypes. "By itself" is a loop over made-up lists, with 32 phenotypes and 1,500 variants.
@@ -25,7 +30,7 @@ Shares are from profiles of 64 or 96 phenotypes. "By itself" is a loop over made
 |---|---|---|
 | A common variant's own spread comes from nine sums of powers, made in one pass. It had taken a list of the carriers and four passes. With it, a sample's bins lie side by side, and the tail's waves go 16 at a time with no call for a sine | 93; imputed 142 | 87; 118 |
 | A cell outside a range of bins was listed through a stream | 14% of a row | 4% |
-| Σrx over the uncalled [in floats](#runs-of-floats), by itself | 17 to 20 | 11 to 12 |
+| Σrx over the uncalled [in floats](#runs-of-floats), by itself | 17 to 20; with AVX2 19 to 22 | 11 to 12; 14 to 15 |
 | The minority's tiles are a third as long, by itself | 9 to 10 | 8 to 8.5 |
 | The triangle's last five rows in one pass: 26 products a sample for 32, by itself | 8 to 8.5 | 7.3 |
 | Cells of one cut take their grades from counts by bin, and members are listed only on demand. Same bytes | 27% of a row in the search and its cells | 22% |
@@ -62,6 +67,8 @@ It changed the number of `SKEWED` rows from 1,163 to 1,162 of 192,000.
 
 **A trap.** A method that stores twenty sums was inlined for the first few only, and the others were boxed in the loop: 42 µs for 11. Sums that start from an array of zeros and are stored directly were boxed too.
 
+In a real runner, a profile of allocations showed no boxed vector.
+
 **My wrong guess** was that the lists of first cuts were the cells' cost, as they hold 89% of the members. Sparing them gained little: the inner cells' few members are found in arrays that no cache holds.
 
 ## Rows that still cost milliseconds
@@ -69,7 +76,7 @@ It changed the number of `SKEWED` rows from 1,163 to 1,162 of 192,000.
 | Row | Cost | Why it stays |
 |---|---|---|
 | A skewed phenotype's row that is worked out from all of its samples | 3% of the night's linear time, and 7% of the imputed one's | Its counts by stratum are too unlike its genotype |
-| A disease with 400 levels of five samples | 14 ms, and 12 in the release | Nearly all is the plain fit in doubles, for levels without a case. The conditional fit is under a seventh |
+| A disease with 400 levels of five samples | 14 ms, and 12 in the release; one pass each | Nearly all is the plain fit in doubles, for levels without a case. The conditional fit is under a seventh |
 | A recessive or dominant row on X, without a covariate for the sex | Not timed again | The sexes are known only variant by variant, so each row fits all its samples. Sums by sex would spare 19 linear rows in 20, but neither their tails nor any disease. The cure is a second design for X, with the sex as a column |
 
 With 400 levels and 500,000 samples, the check for small levels did not show in the profile.
@@ -81,6 +88,6 @@ With 400 levels and 500,000 samples, the check for small levels did not show in 
 | Σrx over the uncalled | 25% | The products run at half their peak, and a third of the time goes to fetching rows and sums |
 | The minority's Σxxᵀ | 20% | Two fifths is the wait for each slot's covariates and lists, which lie anywhere in memory |
 | Tails | 17% | A few thousand scattered reads for each |
-| What all phenotypes share | 12% | It halves with 200 |
+| The rest of the lists' sums, which all phenotypes share in part | 12% | |
 | Common variants' products | 9% | |
 | Factoring and the error figure | 8% | Scalar. Lanes across variants would need a second copy of `Equations` |

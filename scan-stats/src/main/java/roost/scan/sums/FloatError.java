@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * Bounds what floats have done to one row's sums over its uncalled samples. It is reused. The proof
- * is in journal/linear-rows.md.
+ * is in journal/linear-rows.md, and for runs in journal/linear-rows-on-real-people.md.
  */
 public final class FloatError {
   /** Of one rounding, with room for the products of those that {@link #SMALL} allows. */
