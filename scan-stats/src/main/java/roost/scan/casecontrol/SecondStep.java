@@ -100,8 +100,10 @@ final class SecondStep {
     }
     source.totals().multiplyLevels(fall, products);
     double members = LIKELY_MEMBERS * shift.stepLength * shift.inflation * need(source.row());
-    if (members <= MOST_MEMBERS) {
-      askFor(drawFrom(source.row(), Draws.having(Math.min(members, MOST_AT_FIRST))));
+    int least = drawFrom(source.row(), Draws.having(Math.min(members, MOST_AT_FIRST)));
+    // With hundreds of levels no small draw is sound, and the large ones seldom settle a row.
+    if (members <= MOST_MEMBERS && least <= Draws.having(2 * MOST_AT_FIRST)) {
+      askFor(least);
     }
   }
 
