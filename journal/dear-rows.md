@@ -39,9 +39,11 @@ Figures are from `RowBench` with 96 diseases, on a Zen 4 under a load of 40 to 1
 | **A second try measures** each term's adjusted genotype, log odds and spread, and applies the terms' part of Firth's penalty. Imputed rows that fall, of 38,400 with clusters | 193 | 76 |
 | The search for a dosage's steps skips empty bins, and takes its cosines from a recurrence. In µs | 21.8 | 7.8 |
 | **A panel sums the exact products of its dense tails together,** if their V is small, and those of its hits. One row by itself waits for 40 MB of covariates. In ms a row | 5.5 to 7 | 1.4 |
-| Those rows then have no doubt of V or of their regression. Rows that fall, of 57,600 without clusters; of 38,400 with them | 67; 137 | 18; 96 |
+| Those rows then have no doubt of V or of their regression. Rows that fall, of 57,600 without clusters; of 38,400 with them | 67; 137 | 15; 93 |
 
 The last row starts from more falls than the third, because the tries with up to 100,000 terms went in between. They cost 13 ms, which is more than the second tier.
+
+The rows are chosen by V, Z and what the baseline explains, before any try. One bound on V/Z⁴ for all variants chose 209 of 12,288 dense rows where 96 were enough, and made them a tenth slower than before.
 
 The penalty's part was the wide figure. Its bound gave every carrier the largest spread of any, and a far ancestry's is ten times the mean.
 The measured one takes the disease's spreads for the row's. Its figure allows for the uncalled, for absent batches, for the effect, and for each term's own move. That last is an estimate, and no proof.
@@ -69,6 +71,17 @@ The kernels kept twelve sums, "which is what AVX2's registers hold". But the com
 
 The dense products take four diseases for six, which ended their spills too.
 
+## Results
+
+CPU µs a row, with decoding and Parquet, for `875ab16b` and for the hub with this work and the [lanes](disease-lanes.md). They ran side by side, once, and each figure is the last of five or six passes. The dense dosages' choice of rows was mended afterwards.
+
+| | AVX-512: before | After | AVX2: before | After | Target |
+|---|---|---|---|---|---|
+| The imputed night | 96 | 84 | 133 | 97 | About 45: **missed** |
+| The same with clusters | 141 | 97 | 202 | 114 | |
+| Dense dosages | 199 | 221 | 252 | 274 | 50: **missed** |
+| A lone disease's common hit with its whole row, with clusters, in ms | 52 | 39 | 75 | 46 | 20 for the fit: **missed** |
+
 ## What failed
 
 | Tried | Result |
@@ -84,7 +97,7 @@ The dense products take four diseases for six, which ended their spills too.
 ## What stands in the way
 
 - **Common calls** spend half of their time in the lists, whose products run near the peak. A guard by a draw needs as many products, as [before](matrix-products.md#common-calls-stay-on-lists). Nothing was gained there with AVX-512.
-- **Common dosages of rare diseases** still fall where ancestries cluster: one dense tail in seven, at 4.5 ms each. Their third cumulant depends on Σwg²x, which nothing sums.
+- **Common dosages of rare diseases** still fall where ancestries cluster: one dense tail in six, at 4.5 ms each. Their third cumulant depends on Σwg²x, which nothing sums.
 - **The dense products** take about 66 µs a row: 20 for U and V, 22 for the guard, and the rest for tiles and counts.
 - **Rare dosages** sum the covariates of 10,000 slight dosages, for 10 µs of the imputed night's row. Those that hold 0.3% of Σg² could be left to a bound, which by arithmetic saves 6.
   But a disease that lacks the clear carriers' ancestry would then need a second walk.

@@ -229,11 +229,11 @@ final class DenseScores {
   }
 
   /** Whether a row's tails are likely to need more than the draw shows. Takes places, as below. */
-  boolean needsProducts(int variant, int disease) {
+  boolean needsProducts(int variant, int disease, double weight) {
     OfStrip own = strips.get(variant / VARIANTS);
     int at = disease * VARIANTS + variant % VARIANTS;
     return VariantTails.needsProducts(
-        own.variants.get(variant % VARIANTS), own.scores[at], own.squares[at]);
+        own.variants.get(variant % VARIANTS), own.scores[at], own.squares[at], weight);
   }
 
   /** Takes places in the lists that were summed. */

@@ -205,7 +205,10 @@ public final class DiseaseTester {
     }
 
     private boolean needsProducts(int variant, int place) {
-      return denseScores.needsProducts(block.densePlaces()[variant], densePlaces[place]);
+      return denseScores.needsProducts(
+          block.densePlaces()[variant],
+          densePlaces[place],
+          lanes.get(place).model.overall().weight);
     }
 
     private Row row(int variant, int place) {

@@ -24,7 +24,7 @@ final class GatheredTerms {
    *
    * @param pull Σwap
    * @param gross Σ|wap|
-   * @param moved the same, each times how far the row's step has moved its log odds
+   * @param moved the same, each times the share by which the row's step may have changed its weight
    * @param adjusted Σwa
    * @param reweighed Σ|Δw|s, which bounds what the effect does to H, as a share
    */
@@ -154,6 +154,7 @@ final class GatheredTerms {
       reweighed += Floats.sum(third, length, partial);
       setSizes(at, length);
       gross += Floats.sum(first, length, partial);
+      Floats.expm1(second, third, length);
       moved += Floats.dot(first, second, length, partial);
     }
     return new Pulls(pull, gross, moved, adjusted, reweighed);

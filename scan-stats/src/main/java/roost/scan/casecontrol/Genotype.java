@@ -124,6 +124,15 @@ final class Genotype {
     return facts.missingShare;
   }
 
+  /** The mean square of what the baseline's slopes predict. */
+  double baselineSquares() {
+    double squares = 0;
+    for (int j = 0; baseline != null && j < samples.slopes; j++) {
+      squares += baseline[j] * baseline[j];
+    }
+    return squares;
+  }
+
   /** Lets go of all that takes much heap. */
   void forget() {
     index = new long[0];

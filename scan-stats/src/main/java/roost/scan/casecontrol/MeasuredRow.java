@@ -14,9 +14,6 @@ import roost.scan.stats.Vectors;
  * bounds are far too wide. See journal/dear-rows.md.
  */
 final class MeasuredRow implements NullRow {
-  /** The others' weights change by at most so many times their first order. */
-  private static final double GROWTH = 2;
-
   private final NullRow plain;
   private final GatheredTerms terms;
   private final Score score;
@@ -62,9 +59,12 @@ final class MeasuredRow implements NullRow {
   @Override
   public Errors errors() {
     Errors rough = plain.errors();
+    // No weight changes by more than so many times its first order.
+    double growth =
+        shift.longestMove > 0 ? StrictMath.expm1(shift.longestMove) / shift.longestMove : 1;
     double ofWeights =
         Math.min(
-            GROWTH * shift.length * Math.sqrt(others.fourths()),
+            growth * shift.length * Math.sqrt(others.fourths()),
             score.varianceError + Math.abs(variance - score.variance));
     return new Errors(
         rough.score(),

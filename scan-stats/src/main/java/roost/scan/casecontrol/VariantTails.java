@@ -38,7 +38,12 @@ final class VariantTails {
   /** With less, a dense row's tails often need its exact products: with terms, and without. */
   private static final double DOUBTED_LISTED = 0.6;
 
-  private static final double DOUBTED_UNLISTED = 40;
+  private static final double DOUBTED_UNLISTED = 2000;
+
+  /**
+   * What the draw of {@link DenseScores} leaves in doubt of the regression, for each unit of √V.
+   */
+  private static final double USUAL_DOUBT = 0.16;
 
   /** Up to so many, each carrier's log odds take the row's step. Otherwise all move alike. */
   private static final int MOST_STEPPED = 32;
@@ -84,16 +89,20 @@ final class VariantTails {
 
   /**
    * Whether a dense row with about this U and V is likely to be doubted in the tails. A hit needs
-   * them too, since they spare its fit a pass.
+   * them too, since they spare its fit a pass. It takes the disease's Σw, and only saves time.
    */
-  static boolean needsProducts(Genotype genotype, double score, double variance) {
+  static boolean needsProducts(Genotype genotype, double score, double variance, double weight) {
     double squared = score * score / variance;
     if (!(variance > 0) || Reporting.isNormal(Math.sqrt(squared))) {
       return false;
     }
-    boolean isListed = genotype.count(CLEAR_UNITS) <= MOST_LISTED[2];
-    return Shortcuts.seemsHit(score, variance)
-        || variance < (isListed ? DOUBTED_LISTED : DOUBTED_UNLISTED) * squared * squared;
+    // A try without terms must bound the regression, to which the baseline's slopes add.
+    double regression = USUAL_DOUBT + Math.sqrt(genotype.baselineSquares() * weight / variance);
+    double least =
+        genotype.count(CLEAR_UNITS) <= MOST_LISTED[2]
+            ? DOUBTED_LISTED
+            : DOUBTED_UNLISTED * regression * regression * regression;
+    return Shortcuts.seemsHit(score, variance) || variance < least * squared * squared;
   }
 
   /** Takes a result that has its score. */
