@@ -15,3 +15,5 @@ I first looked for a way to hold the lease for no time, or to ask only when a hi
 
 **Cost and limits.** A probe took 13 µs from Python, and closing the group, as each command does at its exit, 0.2 to 13 ms in four tries on a busy machine. An import of a local folder walks it once more before it starts. Another user's file that is open both ways is now left out too.
 Before Linux 5.13 the lease remains. On a network file system the walk still ends after 10,000 names, which `ImporterTest` shows as a known bug.
+
+**A later tester** had a stalled file saved under its folder's second name, as with a link `latest`. The walk entered each folder once, and the import takes it under every name. Now only a loop ends the walk. The test is `andOneUnderEachNameOfItsFolder`.

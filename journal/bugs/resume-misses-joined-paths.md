@@ -11,3 +11,6 @@
 **Test.** `InstalledProgramsTest`.
 
 **Cost and limits.** One `stat` for each pair of a name and a folder, once for each job and runner. A name that is computed, as `plink$VERSION`, is still missed. So is a folder that only the worker's environment names, other than in `PATH`.
+
+**The fix broke two things,** which a later tester showed. A folder on `PATH` with an `@` or a space in its name was no longer searched, since `PATH` was cut into words like a script. And a shipped list of 20,000 samples, beside a folder for each, made 20,000² look-ups.
+A folder is now listed where that is cheaper. By reading, data files with an x bit would also have been read whole as programs, so a file with a suffix must now start like one. `InstalledProgramsTest` has the first and the last.

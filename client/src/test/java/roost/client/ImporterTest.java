@@ -171,6 +171,18 @@ class ImporterTest extends ClusterTestBase {
   }
 
   @Test
+  void andOneUnderEachNameOfItsFolder() throws IOException {
+    Path batch = Files.createDirectory(source.resolve("batch"));
+    link("latest", batch);
+    link("batch/up", source);
+    try (OutputStream paused = Files.newOutputStream(batch.resolve("cut"))) {
+      paused.write(1);
+      assertThat(UnfinishedFiles.below(source, List.of()))
+          .containsExactly(Path.of("batch/cut"), Path.of("latest/cut"));
+    }
+  }
+
+  @Test
   void andOneBehindAHardLink() throws IOException {
     try (OutputStream paused = Files.newOutputStream(folder.resolve("cut"))) {
       paused.write(1);

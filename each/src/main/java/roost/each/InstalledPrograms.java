@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -18,6 +19,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The worker's programs that a job may name. A script can join a path from variables in any way, so
@@ -31,6 +33,8 @@ final class InstalledPrograms {
   /** Other programs run these, so they need no x bit. */
   private static final Pattern CODE =
       Pattern.compile("(?i).*\\.(jar|py|pyz|r|pl|rb|jl|js|awk|sh|bash|sif)");
+
+  private static final Pattern PROGRAMS_START = Pattern.compile("#!|\\x7fELF");
 
   private static final int MOST_SCRIPT_BYTES = 1 << 20;
 
@@ -47,7 +51,13 @@ final class InstalledPrograms {
    */
   static SortedSet<Path> namedIn(List<String> texts, Collection<Path> shipped) throws IOException {
     InstalledPrograms job = new InstalledPrograms();
-    texts.forEach(job::read);
+    for (String text : texts) {
+      job.read(text);
+      // Unlike a script's, these texts need no guess at where a path ends.
+      Stream.of(text.split(":", -1))
+          .filter(path -> path.length() > 1 && path.startsWith("/"))
+          .forEach(job.absolutePaths::add);
+    }
     job.readScripts(shipped);
     return job.programs();
   }
@@ -101,19 +111,39 @@ final class InstalledPrograms {
     Deque<File> found = new ArrayDeque<>(absolutePaths.stream().map(File::new).toList());
     for (File file = found.poll(); file != null; file = found.poll()) {
       if (file.isFile()) {
-        if ((file.canExecute() || CODE.matcher(file.getName()).matches()) && file.canRead()) {
+        if (file.canRead() && isProgram(file)) {
           programs.add(file.toPath());
         }
       } else if (file.isDirectory() && isWorthEntering(file.getCanonicalPath(), entered)) {
-        for (String name : names) {
-          File inside = new File(file, name);
-          if (inside.exists()) {
-            found.add(inside);
-          }
-        }
+        found.addAll(namedEntriesOf(file));
       }
     }
     return programs;
+  }
+
+  /** Some disks give every file an x bit. */
+  private static boolean isProgram(File file) throws IOException {
+    return CODE.matcher(file.getName()).matches()
+        || (file.canExecute()
+            && (!file.getName().contains(".")
+                || PROGRAMS_START.matcher(startOf(file.toPath(), 4)).lookingAt()));
+  }
+
+  /** Goes through the folder or the names, whichever are fewer. A list of samples has many. */
+  private List<File> namedEntriesOf(File folder) {
+    Collection<String> candidates;
+    try (Stream<Path> entries = Files.list(folder.toPath())) {
+      List<String> listed =
+          entries.limit(names.size()).map(entry -> String.valueOf(entry.getFileName())).toList();
+      candidates = listed.size() < names.size() ? new TreeSet<>(listed) : names;
+    } catch (IOException | UncheckedIOException mayOnlyBeEntered) {
+      candidates = names;
+    }
+    return candidates.stream()
+        .filter(names::contains)
+        .map(name -> new File(folder, name))
+        .filter(File::exists)
+        .toList();
   }
 
   /** What these two show differs from process to process. */

@@ -51,6 +51,22 @@ class InstalledProgramsTest {
   }
 
   @Test
+  void aFolderOnThePathMayHaveAnyName() throws IOException {
+    Path odd = Files.move(tools.resolve("bin"), tools.resolve("ann@lab.org 2"));
+    assertThat(InstalledPrograms.namedIn(List.of("caller", "/nowhere:" + odd), List.of()))
+        .containsExactly(odd.resolve("caller"));
+  }
+
+  @Test
+  void dataIsNoProgramOnADiskThatGivesEveryFileAnXBit() throws IOException {
+    Path data = Files.writeString(tools.resolve("calls.vcf"), "##fileformat");
+    Path program = Files.writeString(tools.resolve("plink1.9"), "\177ELF");
+    assertThat(List.of(data, program)).allMatch(file -> file.toFile().setExecutable(true));
+    assertThat(InstalledPrograms.namedIn(List.of("" + program, "" + data), List.of()))
+        .containsExactly(program);
+  }
+
+  @Test
   void codeNeedsNoXBitButDataIsNoProgram() throws IOException {
     Path jar = Files.createFile(tools.resolve("picard.jar"));
     Path data = Files.createFile(tools.resolve("genome.fa"));

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -47,6 +48,13 @@ public final class UnfinishedFiles {
     /** Whether it lies on a disk of this machine, which is quick to walk. */
     default boolean isLocal(Path file) throws IOException {
       return false;
+    }
+  }
+
+  /** An import takes a folder under each of its names, so only a loop ends the walk. */
+  private record Folder(Path path, @Nullable Object key, @Nullable Folder parent) {
+    boolean liesIn(@Nullable Object other) {
+      return Objects.equals(key, other) || (parent != null && parent.liesIn(other));
     }
   }
 
@@ -96,18 +104,18 @@ public final class UnfinishedFiles {
    * Only a walk finds those that links lead to, or whose writers hide. A whole one could take hours
    * on another machine's disks.
    */
-  private List<Path> foundByWalking(Path top, List<Path> excluded) {
+  private List<Path> foundByWalking(Path top, List<Path> excluded) throws IOException {
     Set<Path> passedOver = new HashSet<>(excluded);
-    Set<Object> entered = new HashSet<>();
     List<Path> found = new ArrayList<>();
-    Deque<Path> folders = new ArrayDeque<>(List.of(top));
+    Deque<Folder> folders = new ArrayDeque<>();
+    folders.add(new Folder(top, LocalWalk.attributes(top).fileKey(), null));
     int remoteLeft = MOST_REMOTE_NAMES;
-    for (Path folder = folders.poll(); folder != null; folder = folders.poll()) {
-      boolean local = isLocal(folder);
+    for (Folder folder = folders.poll(); folder != null; folder = folders.poll()) {
+      boolean local = isLocal(folder.path);
       if (!local && remoteLeft == 0) {
         continue;
       }
-      List<Path> names = namesIn(folder, "*", local ? Integer.MAX_VALUE : remoteLeft);
+      List<Path> names = namesIn(folder.path, "*", local ? Integer.MAX_VALUE : remoteLeft);
       remoteLeft -= local ? 0 : names.size();
       for (Path entry : names) {
         if (passedOver.contains(top.relativize(entry))) {
@@ -115,8 +123,8 @@ public final class UnfinishedFiles {
         }
         try {
           BasicFileAttributes attributes = LocalWalk.attributes(entry);
-          if (attributes.isDirectory() && entered.add(attributes.fileKey())) {
-            folders.add(entry);
+          if (attributes.isDirectory() && !folder.liesIn(attributes.fileKey())) {
+            folders.add(new Folder(entry, attributes.fileKey(), folder));
           } else if (attributes.isRegularFile() && has(entry)) {
             found.add(top.relativize(entry));
           }
