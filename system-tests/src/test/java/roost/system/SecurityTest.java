@@ -381,7 +381,7 @@ class SecurityTest {
           mkdir /tmp/hsperfdata_lock; ls /tmp | grep _lock
           chmod 500 /var/tmp; find /var/tmp -maxdepth 0 -perm 500
           ipcmk --semaphore 1 >/dev/null; tail -n +2 /proc/sysvipc/sem
-          env -i setsid --fork sleep 987 <&- >&- 2>&- 200<&- && sleep 1; grep -s '98[7]' /proc/*/cmdline
+          (ulimit -x 1 && env -i setsid --fork sleep 987 <&- >&- 2>&-) && sleep 1; grep -s '98[7]' /proc/*/cmdline
           """)
   void noLaterJobMeetsWhatATaskLeaves(String leave, String look) throws InterruptedException {
     Path runnersFolder = Path.of(job(leave + "; cd ../../..; pwd").strip());

@@ -63,6 +63,10 @@ public final class FloatError {
    * @param carriers those sums, in the usual layout
    */
   static int runFor(Layout layout, double[] carriers, int uncalled, int called) {
+    if (uncalled < LONGEST_RUN) {
+      // So few take no time worth a digit.
+      return 0;
+    }
     double size = Math.abs(carriers[Layout.COPIES]);
     for (int j = 1; j < layout.columns(); j++) {
       double product = 0;
