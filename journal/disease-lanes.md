@@ -19,10 +19,10 @@ Old and new ran side by side, and runs differ by a sixth. Counts of rows and mem
 | Rare calls that every batch lists, plain | 27 | 20 | 1.0%; 0.03% |
 | 41 covariates with 29 batches, 16 diseases | 240 | 190 | 97%; 14% |
 | 400 levels, 4 diseases | 3,320 | 3,540 | All |
-| A lone disease, real. Its passes differ by a third | 570 | 600 | 6.8%; 1.1% |
-| 10,000 samples, plain: 32 diseases; one. From an earlier commit | 84; 85 | 73; 100 | 39% and 37%; 33% |
+| A lone disease, real, in three pairs | 570, 500, 590 | 600, 590, 620 | 6.8%; 1.1% |
+| 10,000 samples, plain: 32 diseases, from an earlier commit; one | 84; 99 | 73; 101 | 39% and 37%; 33% |
 
-So a lone disease and hundreds of levels are a little slower. They pay for lanes that they don't fill, and for G.
+So **a lone disease is 5 to 18% slower,** since it pays for G alone: 60 µs a row. Hundreds of levels are 7% slower.
 
 ## The design
 
@@ -75,6 +75,7 @@ The figure of Z is now that of one vector, a + b·U/2V. SE keeps its own, and th
 | Adding the batches' sums in registers, by itself | Nothing. Few fetches are under way while so many registers wait |
 | Half as large a first draw | As many members in all, and more passes over the carriers |
 | A first draw of up to 4,096 | A fifth more members |
+| For a lone disease, G only where its likely bound would pass, and the baseline's covariates fetched ahead | 590 µs, beside 480 for the old code. Taken out |
 | Rows offered variant by variant | A conditional fit and a leak are kept for one disease at a time, so each row would have made its own |
 
 These were not built. A prototype with no draw took 10 µs on plain covariates, but doubted 44% of rows on clustered ones.
