@@ -62,10 +62,12 @@ final class Orphans {
     static Sighting of(long pid) {
       try {
         List<String> status = Files.readAllLines(Path.of("/proc/" + pid + "/status"), ISO_8859_1);
-        return field(status, "State:").startsWith("Z")
+        return ProcessFamily.isExiting(pid)
             ? DISMISSED
             : new Sighting(
-                System.nanoTime(), signals(status, "ShdPnd:"), signals(status, "SigCgt:"));
+                System.nanoTime(),
+                signals(status, "ShdPnd:") | signals(status, "SigPnd:"),
+                signals(status, "SigCgt:"));
       } catch (IOException gone) {
         return DISMISSED;
       }

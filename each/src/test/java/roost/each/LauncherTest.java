@@ -95,6 +95,21 @@ class LauncherTest {
     }
   }
 
+  /** As xz does after a {@code kill}. No signal shows while the kernel frees its memory. */
+  @Test
+  void evenOneThatIsAlreadyDying() throws IOException {
+    String script =
+        """
+        python3 -c 'import signal; held = b"x" * (1 << 29); signal.raise_signal(15)' &
+        while read -r _ _ _ _ _ _ _ _ flags _ </proc/$!/stat && [ $((flags & 4)) = 0 ]; do :; done
+        exit 0
+        """;
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      Launcher.Exit exit = run(launcher, "", script);
+      assertThat(exit.status()).as(exit.output()).isZero();
+    }
+  }
+
   @Test
   void aLeftoverThatNeverEndsFailsTheRun() throws IOException {
     try (Launcher launcher = new Launcher(context(), folder, Map.of())) {

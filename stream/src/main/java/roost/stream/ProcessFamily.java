@@ -27,6 +27,8 @@ public final class ProcessFamily {
   private static final int PARENT_FIELD = 1;
   private static final int GROUP_FIELD = 2;
   private static final int SESSION_FIELD = 3;
+  private static final int FLAGS_FIELD = 6;
+  private static final int PF_EXITING = 4;
 
   /** A process's time as user and in the kernel, and that of the children it has waited for. */
   private static final int FIRST_TIME_FIELD = 11;
@@ -109,6 +111,12 @@ public final class ProcessFamily {
         .anyMatch(
             status ->
                 status.field(PARENT_FIELD).equals(own) && !status.field(GROUP_FIELD).equals(own));
+  }
+
+  /** Whether it is dead or dying. A large process takes long to die, and shows no signal then. */
+  public static boolean isExiting(long pid) {
+    String flags = Status.of(Long.toString(pid)).field(FLAGS_FIELD);
+    return flags.isEmpty() || (Long.parseLong(flags) & PF_EXITING) != 0;
   }
 
   /** A killed heartbeat loop leaves its {@code sleep}, which may hold pipes but never writes. */

@@ -59,7 +59,7 @@ public final class LostDisk {
   }
 
   /** Otherwise jobs may need what else is there. */
-  private static boolean holdsOnly(Path inner, Path outer) {
+  static boolean holdsOnly(Path inner, Path outer) {
     Path reached = outer;
     for (int depth = outer.getNameCount(); depth < inner.getNameCount(); depth++) {
       File[] beside = reached.toFile().listFiles();

@@ -111,6 +111,15 @@ class ConfinementTest {
   }
 
   @Test
+  void aMountedDiskIsCoveredWholeUntilItHoldsMoreThanRoost(@TempDir Path mount) throws IOException {
+    Path folder = Files.createDirectories(mount.resolve("data/roost"));
+    Files.createDirectory(mount.resolve("lost+found"));
+    assertThat(LostDisk.holdsOnly(folder, mount)).isTrue();
+    Files.createFile(mount.resolve("data/program"));
+    assertThat(LostDisk.holdsOnly(folder, mount)).isFalse();
+  }
+
+  @Test
   void aBareMountPointIsCoveredWhateverItHolds(@TempDir Path top) throws IOException {
     Path mount = Files.createDirectory(top.resolve("disk")).toRealPath();
     Files.createFile(mount.resolve("NOT_MOUNTED"));
