@@ -100,7 +100,10 @@ class LauncherTest {
   void evenOneThatIsAlreadyDying() throws IOException {
     String script =
         """
-        python3 -c 'import signal; held = b"x" * (1 << 29); signal.raise_signal(15)' &
+        python3 -c 'if True:
+          import mmap, signal
+          held = mmap.mmap(-1, 1 << 29, mmap.MAP_SHARED | mmap.MAP_POPULATE)
+          signal.raise_signal(15)' &
         while read -r _ _ _ _ _ _ _ _ flags _ </proc/$!/stat && [ $((flags & 4)) = 0 ]; do :; done
         exit 0
         """;
