@@ -73,7 +73,8 @@ The dense products take four diseases for six, which ended their spills too.
 
 ## Results
 
-CPU µs a row, with decoding and Parquet, for `875ab16b` and for the hub with this work and the [lanes](disease-lanes.md). They ran side by side, once, and each figure is the last of five or six passes. The dense dosages' choice of rows was mended afterwards.
+CPU µs a row, with decoding and Parquet, for `875ab16b` and for the hub with this work and the [lanes](disease-lanes.md). They ran side by side, once, and each figure is the last of five or six passes.
+With the final choice of rows, dense dosages took 178 µs beside 166 with AVX-512, so **they are still 7% slower.** About 8 µs of that turn the panel's odds for the lanes, which a block of only dense variants hardly uses.
 
 | | AVX-512: before | After | AVX2: before | After | Target |
 |---|---|---|---|---|---|
@@ -105,5 +106,5 @@ CPU µs a row, with decoding and Parquet, for `875ab16b` and for the hub with th
 
 ## Checks
 
-About 20,000 tails that the first tier settled, on two seeds of `RowBench`'s design `real` with 50,000 and 100,000 samples, were held to the exact fits. They had calls and dosages, absent batches, and calls missing by status.
+About 30,000 tails that the first tier settled, on three seeds of `RowBench`'s design `real` with 50,000 and 100,000 samples, were held to the exact fits. They had calls and dosages, absent batches, and calls missing by status.
 The worst used 0.25 of BETA's accuracy, 0.20 of SE's and 0.13 of P's.
