@@ -41,7 +41,8 @@ class ModuleStructureTest {
           Map.entry("s3", Set.of("wire", "client")),
           Map.entry("mount", Set.of("wire", "client")),
           Map.entry(
-              "each", Set.of("wire", "folders", "client", "api", "runner", "stream", "mount")),
+              "each",
+              Set.of("wire", "folders", "throttle", "client", "api", "runner", "stream", "mount")),
           Map.entry("consensus", Set.of("wire", "folders")),
           Map.entry("scheduler", Set.of("wire")),
           Map.entry("meta", Set.of("wire", "consensus", "scheduler")),
