@@ -51,6 +51,10 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [An exact hit in floats](exact-hits.md) | An exact gradient in each pass, and a matrix only when it is stale | Stands |
 | [Tails from the carriers' odds](carrier-tails.md) | One shortcut for variants and genes, with no draw | Stands |
 | [The diseases' rows of the real night](disease-rows.md) | One pass for the second step, tails that sum their covariates, and indicators as levels | Stands |
+| [Sixteen diseases at once](disease-lanes.md) | Lanes for the first tier, a bound on the uncalled from their plain squares, and second steps that go on | Stands |
+| [The diseases' dear rows](dear-rows.md) | Flat fits stay in floats, and tails share their exact products | Stands |
+| [Linear rows on real people](linear-rows-on-real-people.md) | Runs of floats whose length the variant decides, and one search of its carriers for all phenotypes | Stands |
+| [Around the kernels](around-the-kernels.md) | Longer passes, even shares, and Parquet's pages filled directly | Stands |
 | [Cold runners](cold-runners.md) | Their cost is vector code that runs before it is compiled | Stands |
 | [Results as Parquet](parquet.md) | One table, by variant and then phenotype | Stands |
 | [Small levels](small-levels.md) | A conditional fit for the rows whose carriers lie in them | Stands |
@@ -72,6 +76,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Genes and batches](genes-and-batches.md) | An intercept for each batch and kit | Stands for batches. [Gaps make levels](gaps-make-levels.md) replaces the rest |
 | [From three workers to twelve](fit-and-genes-scaling.md) | Which phases of the fit and gene tests don't scale | A record |
 | [Gaps make levels](gaps-make-levels.md) | A row whose gaps move its P gets a fit of its own | Stands |
+| [Gaps, given the covariates](gaps-given-covariates.md) | A gap counts as what the covariates predict, and makes a level only if that is worth its cost | Stands |
 | [SKAT's tail](skat-tails.md) | Drawn by splitting, with one term for each group of carriers | Stands |
 | [Added covariates](added-covariates.md) | A row moves towards the scan without a model, by as much as they can have passed to it | Stands |
 | [Ancestry is no kinship](ancestry-is-no-kinship.md) | The probes lose the axes of populations | Stands |
@@ -282,6 +287,9 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Reaching 600 workers](full-shape.md) | What broke on the way | A record |
 | [Six hundred workers](six-hundred-workers.md) | Three runs on 200 machines | A record |
 | [Where the time goes](where-the-time-goes.md) | Each phase of the nights on 600 and 2,000 workers, and of the real night, beside its limit | A record |
+| [The real night with cheaper rows](real-night-with-lanes.md) | The release and this version on eight machines, also with a death | A record |
+| [Three short jobs that got slower](slower-short-jobs.md) | The leader's death, the one-file job and the first night of small files | A record |
+| [The targets, at release `82908b40`](targets.md) | Each code, with its figure and verdict | A record |
 | [The last ones on 600 workers](nights-on-600-workers.md) | A storm of trials, false verdicts, and pieces behind full links | Stands |
 | [Slices of the real night](real-slices.md) | Fixed blocks of linked variants, with hits that grow with the cohort | Stands |
 | [The phenome night](phenome-night.md) | 1,000 phenotypes, scaled down | A record |

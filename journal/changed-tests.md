@@ -592,6 +592,7 @@ Each reader was a model that had written none of these, and read them without ru
 | `ConfinementTest.aLostDiskIsHidden…` | Its shared disk is a real mount | Weaker: no case had a mounted disk that holds only Roost. A test of `holdsOnly` has been added since |
 | `BucketImportTest.aLinkThatIsSwitched…` | New | Its half for `import` passes without the fix, so **the stored ctime of an earlier release's files has no test** |
 | `AccuracySweepTest` | It passes over rows only from a shortfall of 2% again, the scan's own limit | Not read. It takes the largest shortfall where the scan takes the mean |
+| `ExactFitsTest.fit` | Floats now settle rows whose Firth's likelihood may have several peaks. A BETA that is not the doubles' must be a peak of the oracle, to the same accuracy | Not read |
 | `SecurityTest.noLaterJobMeets…` | Its process no longer escaped, since a run's processes are now known by a limit. It drops that limit too, with the same assertions | Not read |
 | `ModuleStructureTest` | `each` may use `throttle`, which has the calls of the C library, and lies below the client that it uses | Not read |
 | `PassesTest`, `MemoryJob`, `OwnSpreadTest`, `ListedSamplesTest` | They follow the new shares of a pass, the counters of time, and two signatures | Not read |
