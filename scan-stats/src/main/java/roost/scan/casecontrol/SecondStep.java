@@ -3,6 +3,7 @@ package roost.scan.casecontrol;
 import static java.util.Objects.requireNonNull;
 import static roost.scan.casecontrol.Floats.STRIP;
 
+import roost.scan.stats.Exponential;
 import roost.scan.stats.Reporting;
 
 /**
@@ -166,8 +167,16 @@ final class SecondStep {
   private boolean mayFit(Row row) {
     setDistances();
     double curved = distance * distance * first.carriersLeverage();
-    double ofRegression = first.explained * first.explained * shift.lost / (1 - shift.lost);
+    double ofRegression = errorOfRegression(first.explained * first.explained, drawnMove);
     return guessExcess(row, along, curved, ofRegression) <= 1;
+  }
+
+  /**
+   * The matrix of the regression still has the uncalled, and the disease's weights. No weight
+   * changes by more than the factor eᵈ, and a whole ancestry's may do so together.
+   */
+  private double errorOfRegression(double explained, double move) {
+    return explained * (Exponential.of(move) / (1 - shift.lost) - 1);
   }
 
   /** It takes Σwg² to change along the regression alone, and as it would at the typical chance. */
@@ -247,8 +256,7 @@ final class SecondStep {
     double explained = carriers.explained[lane];
     double growth = Math.max(1, squares / score.weightedSquares);
     double curved = distance * distance * growth * first.carriersLeverage();
-    // The matrix of the regression still has the uncalled, and the disease's weights.
-    double ofRegression = explained * (shift.lost / (1 - shift.lost) + move / 2);
+    double ofRegression = errorOfRegression(explained, move);
     score.score = carriers.scores[lane];
     score.variance = squares - explained;
     double product = partOf(carriers.products);

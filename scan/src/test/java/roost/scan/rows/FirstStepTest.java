@@ -96,6 +96,30 @@ class FirstStepTest {
     assertThat(check.tiers.get(Tier.STEP)).isGreaterThanOrEqualTo(48);
   }
 
+  /** That ancestry's odds all fall together, and the covariates explain much of each variant. */
+  @Test
+  void commonAllelesOfASmallAncestryWithAFewCasesUncalled() throws IOException {
+    Cohort cohort = new Cohort(64_000, 4);
+    double[] far = cohort.draw(i -> i % 40 == 0 ? 1 : 0);
+    double[] age = cohort.covariate("AGE", _ -> cohort.random.nextDouble(-1.5, 1.5));
+    cohort.covariate("PC", i -> cohort.random.nextGaussian() + 40 * far[i]);
+    double[] y = cohort.phenotype("CASE", i -> cohort.isCase(0.3 * age[i] - 3.9));
+    cohort.batches(cohort.samples);
+    int[] cases = IntStream.range(0, cohort.samples).filter(i -> far[i] * y[i] == 1).toArray();
+    for (int variant = 0; variant < 60; variant++) {
+      int lastUncalled = cases[variant % 4];
+      double frequency = cohort.random.nextDouble(0.1, 0.9);
+      cohort.variant(
+          i ->
+              far[i] * y[i] == 1 && i <= lastUncalled
+                  ? Double.NaN
+                  : cohort.call(frequency * far[i]));
+    }
+    TierCheck check = TiersTest.check(cohort, folder);
+    assertThat(check.tiers).containsKey(Tier.STEP);
+    assertThat(check.worstStep).isLessThanOrEqualTo(1);
+  }
+
   private static void report(long seed, TierCheck check) {
     if (Long.getLong("designs") != null) {
       System.out.printf(
