@@ -117,6 +117,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Recessive rows on X ignored the sexes' spreads](recessive-on-x-ignored-the-spread.md)
 - [Variants of a group with wild values were too bold with very few or very many carriers](wild-groups-with-few-or-many-carriers.md)
 - [A wild value at a cluster's edge escaped its pool](wild-value-at-a-clusters-edge.md)
+- [A small ancestry's own variants got a wrong Z and SE](private-variant-wrong-z.md)
 
 ## Gene tests
 
