@@ -591,11 +591,11 @@ Each reader was a model that had written none of these, and read them without ru
 | `MetaNodeTest.aLaterRevocationHidesNothing…` | Its made-up list has format 8, as a real worker's has | As strict |
 | `ConfinementTest.aLostDiskIsHidden…` | Its shared disk is a real mount | Weaker: no case had a mounted disk that holds only Roost. A test of `holdsOnly` has been added since |
 | `BucketImportTest.aLinkThatIsSwitched…` | New | Its half for `import` passes without the fix, so **the stored ctime of an earlier release's files has no test** |
-| `AccuracySweepTest` | It passes over rows only from a shortfall of 2% again, the scan's own limit | Not read. It takes the largest shortfall where the scan takes the mean |
-| `ExactFitsTest.fit` | Floats now settle rows whose Firth's likelihood may have several peaks. A BETA that is not the doubles' must be a peak of the oracle, to the same accuracy | Not read |
-| `SecurityTest.noLaterJobMeets…` | Its process no longer escaped, since a run's processes are now known by a limit. It drops that limit too, with the same assertions | Not read |
-| `ModuleStructureTest` | `each` may use `throttle`, which has the calls of the C library, and lies below the client that it uses | Not read |
-| `PassesTest`, `MemoryJob`, `OwnSpreadTest`, `ListedSamplesTest` | They follow the new shares of a pass, the counters of time, and two signatures | Not read |
+| `AccuracySweepTest` | It passes over rows only from a shortfall of 2% again, the scan's own limit | Stricter. It takes the largest shortfall where the scan takes the mean |
+| `ExactFitsTest.fit` | Floats now settle rows whose Firth's likelihood may have several peaks. A BETA that is not the doubles' must be a peak of the oracle, to the same accuracy | **Looser,** but the old one was wrong: the manual allows any peak |
+| `SecurityTest.noLaterJobMeets…` | Its process no longer escaped, since a run's processes are now known by a limit. It drops that limit too, with the same assertions | As strict |
+| `ModuleStructureTest` | `each` may use `throttle`, which has the calls of the C library, and lies below the client that it uses | Looser by that one edge |
+| `PassesTest`, `MemoryJob`, `ListedSamplesTest` | They follow the new shares of a pass, the counters of time, and a signature | As strict |
 | `CalibrationSweepTest`, `ModelSweepTest`, `GeneInvarianceTest` | **New cases were changed after they had failed.** The first no longer takes a group whose mean no term fits. The second holds inflation in sibships of 25 to a third of the plain scan's. The third's precondition went from 0.01 to 0.05 | Not read |
 
 `StoredClusterTest` and `CohortSpellingsTest` failed when linear rows' sums moved to floats, by the sixth digit. They are unchanged: short lists went back to doubles.

@@ -73,7 +73,7 @@ The dense products take four diseases for six, which ended their spills too.
 
 ## Results
 
-CPU µs a row, with decoding and Parquet, for `875ab16b` and for the hub with this work and the [lanes](disease-lanes.md). They ran side by side, once, and each figure is the last of five or six passes.
+CPU µs a row, with decoding and Parquet, for `875ab16b` and for a build with this work and the [lanes](disease-lanes.md). They ran side by side, once, and each figure is the last of five or six passes.
 With the final choice of rows, dense dosages took 178 µs beside 166 with AVX-512, so **they are still 7% slower.** About 8 µs of that turn the panel's odds for the lanes, which a block of only dense variants hardly uses.
 
 | | AVX-512: before | After | AVX2: before | After | Target |

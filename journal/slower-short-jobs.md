@@ -22,13 +22,13 @@ A worker now tells a runner with each task which node launched it. The finisher 
 | The rest of the job | 290 to 500 | 320 to 580 |
 
 Each job's one partition has another home, so the first jobs all meet a cold reducer. Three fifths of its tests are `DosageStrip.turn`, which is vector code that is not yet compiled.
-After twenty jobs on four workers, the job took 173 to 223 ms in `b78623a4`, and 150 to 245 in today's code. So the loss is 0.3 s, once in a runner's life, and the kernel that causes it makes common variants quick. It stays.
+After twenty jobs on four workers, the job took 173 to 223 ms in `b78623a4`, and 150 to 245 in `f771b166`. So the loss is 0.3 s, once in a runner's life, and the kernel that causes it makes common variants quick. It stays.
 
 ## The first night of small files
 
 1 GB in 5,000 files, with one phenotype, on four workers.
 
-| | The first version | Today |
+| | The first version | `f771b166` |
 |---|---|---|
 | The first scan on a new cluster: seconds; the runners' CPU | 2.8; 10.6 | 8.4; 37 |
 | The fourth to sixth | 0.8 to 0.9; 3.3 | 1.4 to 1.6; 4.4 to 5.1 |

@@ -1,6 +1,6 @@
 # A killed `roost mount` sometimes left a dead mount
 
-**Found by** CI, where `MountTest` failed once and so refused a whole submission. With the command on one core, 2 of 40 kills left the mount.
+**Found by** CI, where `MountTest` failed once. With the command on one core, 2 of 40 kills left the mount.
 
 **Cause.** libfuse's `auto_unmount` wakes when a socket of the killed process closes, opens the folder, and unmounts it only for ENOTCONN. The kernel can close the socket before the device.
 The open then waits for an answer, and ends with ECONNABORTED. My first guess was the new thread that drops cached pages, which plays no part.

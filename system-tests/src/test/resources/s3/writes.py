@@ -203,7 +203,8 @@ def impatient_copy(*workers):
     try:
         for worker in workers:
             os.kill(int(worker), signal.SIGSTOP)
-        good, bad = begin("impatient/to"), begin("impatient/taken")
+        with concurrent.futures.ThreadPoolExecutor(2) as pool:
+            good, bad = pool.map(begin, ("impatient/to", "impatient/taken"))
     finally:
         for worker in workers:
             os.kill(int(worker), signal.SIGCONT)

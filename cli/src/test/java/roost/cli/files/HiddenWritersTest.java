@@ -55,6 +55,7 @@ class HiddenWritersTest {
       try (FileChannel file = FileChannel.open(cut, CREATE, READ, WRITE)) {
         file.map(FileChannel.MapMode.READ_WRITE, 0, 1, writer);
       }
+      assumeThat(probe.hasWriter(cut)).as("On overlayfs it holds only the file beneath").isTrue();
       assertThat(UnfinishedFiles.below(folder, List.of())).containsExactly(Path.of("new/cut"));
     }
   }
