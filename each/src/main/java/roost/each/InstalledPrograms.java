@@ -14,8 +14,8 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -39,7 +39,7 @@ final class InstalledPrograms {
   private static final int MOST_SCRIPT_BYTES = 1 << 20;
 
   private final Set<String> names = new TreeSet<>();
-  private final SortedSet<String> absolutePaths = new TreeSet<>();
+  private final NavigableSet<String> absolutePaths = new TreeSet<>();
 
   private InstalledPrograms() {}
 
@@ -49,7 +49,8 @@ final class InstalledPrograms {
    * @param texts the command's words and the values of its variables, {@code PATH} among them
    * @param shipped searched too, if they start with {@code #!} or a searched text names them
    */
-  static SortedSet<Path> namedIn(List<String> texts, Collection<Path> shipped) throws IOException {
+  static NavigableSet<Path> namedIn(List<String> texts, Collection<Path> shipped)
+      throws IOException {
     InstalledPrograms job = new InstalledPrograms();
     for (String text : texts) {
       job.read(text);
@@ -105,8 +106,8 @@ final class InstalledPrograms {
     }
   }
 
-  private SortedSet<Path> programs() throws IOException {
-    SortedSet<Path> programs = new TreeSet<>();
+  private NavigableSet<Path> programs() throws IOException {
+    NavigableSet<Path> programs = new TreeSet<>();
     Set<String> entered = new HashSet<>();
     Deque<File> found = new ArrayDeque<>(absolutePaths.stream().map(File::new).toList());
     for (File file = found.poll(); file != null; file = found.poll()) {
