@@ -188,6 +188,24 @@ class WhoIsWhoTest extends ScanFixture {
     assertThat(written()).hasSize(2 * PEOPLE - 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"Plate_01, Plate_02", "plate1, run_2_B"})
+  void norIfThePlatesHaveUnderscores(String one, String other) throws IOException {
+    batch("a", 100, named(one + "_P#"));
+    batch("b", 100, numbered(i -> other + (i == 3 ? "_P" : "_Q") + i));
+    remove(one + " P3");
+    assertRefused("'" + one + "_P3'", "'" + other + "_P3'", "list both");
+  }
+
+  @Test
+  void aKeepMayPartTwoClinicsPeopleWhoShareANumber() throws IOException {
+    batch("a", 100, named("OSL_1000#"));
+    batch("b", 100, numbered(i -> (i == 3 ? "BER_1000" : "BER_2000") + i));
+    Files.writeString(folder.resolve("consents"), "OSL_10003\nBER_20004\n");
+    flags += " --keep consents";
+    assertThat(written()).containsExactly("OSL_10003", "BER_20004");
+  }
+
   @Test
   @KnownBug("Clinics that number people alike have the same names as a batch that was run twice")
   void aWithdrawalFindsSomeoneWhoseWholePlateWasRunAgain() throws IOException {

@@ -50,6 +50,7 @@ public final class Table {
   private final List<ListedSamples> lists = new ArrayList<>();
   private final Doubts doubts;
   private final BitSet chosen;
+  private final BitSet removed;
   private final long heapLeft;
   private final Covariates covariates;
   private final List<Phenotype> phenotypes = new ArrayList<>();
@@ -124,7 +125,10 @@ public final class Table {
     notes.addAll(choice.notes());
     counts.put("Rows in the table", (long) ids.size());
 
-    chosen = choose(stored);
+    chosen = kept(stored);
+    String remove = options.samples().remove();
+    removed = remove == null ? new BitSet() : listedIn(stored.apply(remove), /* keeps= */ false);
+    chosen.andNot(removed);
 
     checkNamesOfCodes();
     checkAll(
@@ -170,6 +174,7 @@ public final class Table {
 
   private Table(Table whole) {
     chosen = whole.chosen;
+    removed = whole.removed;
     options = whole.options;
     room = whole.room;
     file = whole.file;
@@ -216,7 +221,7 @@ public final class Table {
     }
   }
 
-  private BitSet choose(Function<String, TableFile> stored) throws IOException {
+  private BitSet kept(Function<String, TableFile> stored) throws IOException {
     BitSet rows = new BitSet();
     rows.set(0, ids.size());
     String keep = options.samples().keep();
@@ -229,10 +234,6 @@ public final class Table {
                 "it lists no sample of %s, whose first is '%s'. Give each on a line, as IID or as FID and IID"
                     .formatted(file.name(), ids.shown(0)));
       }
-    }
-    String remove = options.samples().remove();
-    if (remove != null) {
-      rows.andNot(listedIn(stored.apply(remove), /* keeps= */ false));
     }
     return rows;
   }
@@ -276,6 +277,7 @@ public final class Table {
   private Table(Table whole, BitSet tested, Map<String, double[]> more, ValueStore store)
       throws BadInputException {
     chosen = whole.chosen;
+    removed = whole.removed;
     options = whole.options;
     room = whole.room;
     file = whole.file;
@@ -518,6 +520,11 @@ public final class Table {
   /** The rows that --keep and --remove leave. Not to be changed. */
   public BitSet chosen() {
     return chosen;
+  }
+
+  /** The rows that --remove lists. Not to be changed. */
+  public BitSet removed() {
+    return removed;
   }
 
   /** See {@link TableOptions#studentP}. */

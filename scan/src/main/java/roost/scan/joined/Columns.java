@@ -22,6 +22,7 @@ public final class Columns {
 
   // By row.
   private final BitSet chosen;
+  private final BitSet removed;
   private final BitSet men = new BitSet();
   private final BitSet women = new BitSet();
 
@@ -31,6 +32,7 @@ public final class Columns {
   public Columns(People people, Table table, List<int[]> lists, CohortSexes sexes) {
     this.people = people;
     chosen = table.chosen();
+    removed = table.removed();
     meetings = new Meetings(people, chosen);
     slots = new Slots(table, lists);
     int[] rowOfSlot = slots.rows();
@@ -52,7 +54,7 @@ public final class Columns {
   }
 
   public void refuseUnclearPeople(Contents counted) throws BadInputException {
-    people.refuseUnsure(chosen);
+    people.refuseUnsure(chosen, removed);
     meetings.refuseUnsettled(counted.settled);
   }
 

@@ -42,7 +42,7 @@ public final class People {
   private final Map<String, Integer> rowsByKey = new HashMap<>();
   private final List<Doubt> doubts = new ArrayList<>();
 
-  /** They are written as two people, but no list may part them. */
+  /** They are written as two people, but --remove may not part them. */
   private final List<Doubt> repeats;
 
   public People(List<Listed> lists) throws BadInputException {
@@ -160,14 +160,17 @@ public final class People {
    * Refuses namesakes who were taken for one person with no sign that they are. Refuses lists that
    * part P1 from F1_P1: a variant with both may show a repeated sample.
    */
-  void refuseUnsure(BitSet chosen) throws BadInputException {
+  void refuseUnsure(BitSet chosen, BitSet removed) throws BadInputException {
     for (Map.Entry<String, Families.Namesakes> unsure : families.unsure().entrySet()) {
       Integer row = rowsByKey.get(unsure.getKey());
       if (row != null && chosen.get(row)) {
         throw unclear(unsure.getValue().one(), unsure.getValue().other(), "");
       }
     }
-    for (Doubt doubt : Stream.concat(doubts.stream(), repeats.stream()).toList()) {
+    // OSL_42 and BER_42 look like repeats too, and --keep names the very sample that is written.
+    Stream<Doubt> withdrawn =
+        repeats.stream().filter(own -> removed.get(own.row()) || removed.get(own.other()));
+    for (Doubt doubt : Stream.concat(doubts.stream(), withdrawn).toList()) {
       boolean joined = !iid(doubt.row()).equals(iid(doubt.other()));
       if (joined && chosen.get(doubt.row()) != chosen.get(doubt.other())) {
         throw new BadInputException(

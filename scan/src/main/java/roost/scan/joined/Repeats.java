@@ -21,12 +21,25 @@ final class Repeats {
 
   /** Takes each row's name, and the first list that has it. */
   static List<Doubt> among(List<SampleName> names, List<Integer> lists) {
+    // Both a FID and an IID may have underscores, so each length of an ending may be the IID.
+    List<Doubt> found = new ArrayList<>();
+    for (int parts = 1; ; parts++) {
+      int length = parts;
+      List<String> iids = names.stream().map(name -> endingOf(name, length)).toList();
+      if (iids.stream().allMatch(String::isEmpty)) {
+        return found;
+      }
+      found.addAll(withIids(iids, lists));
+    }
+  }
+
+  private static List<Doubt> withIids(List<String> iids, List<Integer> lists) {
     Map<String, Integer> firstByIid = new HashMap<>();
     Set<String> ofMembers = new HashSet<>();
     Map<Integer, Integer> joined = new HashMap<>();
     Map<Pair, List<Doubt>> found = new LinkedHashMap<>();
-    for (int row = 0; row < names.size(); row++) {
-      String iid = iidIn(names.get(row));
+    for (int row = 0; row < iids.size(); row++) {
+      String iid = iids.get(row);
       if (iid.isEmpty()) {
         continue;
       }
@@ -51,13 +64,16 @@ final class Repeats {
                         joined.getOrDefault(own.getKey().other(), 0))));
     return found.values().stream()
         .flatMap(List::stream)
-        .filter(doubt -> !ofMembers.contains(iidIn(names.get(doubt.row()))))
+        .filter(doubt -> !ofMembers.contains(iids.get(doubt.row())))
         .toList();
   }
 
-  /** Empty unless it may be a FID_IID. */
-  private static String iidIn(SampleName name) {
-    int at = name.id().indexOf('_');
+  /** Its last parts between underscores. Empty unless it may be a FID_IID with such an IID. */
+  private static String endingOf(SampleName name, int parts) {
+    int at = name.id().length();
+    for (int part = 0; part < parts; part++) {
+      at = name.id().lastIndexOf('_', at - 1);
+    }
     return at >= 0 && SampleName.isFiller(name.family(), name.id())
         ? name.id().substring(at + 1)
         : "";
