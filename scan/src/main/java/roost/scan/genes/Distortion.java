@@ -25,11 +25,16 @@ final class Distortion {
   private final GapSums gaps;
   private final double residualVariance;
 
+  /** Of the samples that the set covers. */
+  private final double usableShare;
+
   Distortion(Subject subject, List<Score> scores, GapSums gaps) {
     this.subject = subject;
     this.scores = scores;
     this.gaps = gaps;
     residualVariance = subject.model().linear ? subject.variance() : 1;
+    int covered = subject.values().length - subject.gene().uncovered().cardinality();
+    usableShare = (double) subject.fit().samples / covered;
   }
 
   boolean matters(Gene.Row row) {
@@ -60,8 +65,23 @@ final class Distortion {
 
   /** In deviations of the score. */
   private double bias(int place) {
-    return gaps.scoreOf(subject.gene().columns().get(place))
-        / Math.sqrt(scores.get(place).variance() * residualVariance);
+    double moved = gaps.scoreOf(subject.gene().columns().get(place));
+    return moved == 0
+        ? 0
+        : moved * enrichment(place) / Math.sqrt(scores.get(place).variance() * residualVariance);
+  }
+
+  /**
+   * How many times as common a column's carriers are among those who have the phenotype, and at
+   * least 1. The gaps' means are of all samples, and no covariate need mark a substudy.
+   */
+  private double enrichment(int place) {
+    Gene gene = subject.gene();
+    int carriers = 0;
+    for (Sparse.Cursor entry = gene.columns().get(place).byGroup().cursor(); entry.next(); ) {
+      carriers += gene.groupEnds()[entry.place] - gene.groupStart(entry.place);
+    }
+    return Math.max(1, scores.get(place).carriers() / (carriers * usableShare));
   }
 
   /** As a share of V. */

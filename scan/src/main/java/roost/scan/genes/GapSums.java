@@ -22,7 +22,7 @@ final class GapSums {
   private final List<Lack.Sums> sums;
 
   /** Takes the values of a {@link Room}. A disease has no excesses, since its mean gives those. */
-  GapSums(List<Lack> lacks, float[] residuals, float[] excesses) {
+  private GapSums(List<Lack> lacks, float[] residuals, float[] excesses) {
     sums = lacks.stream().map(lack -> lack.sums(residuals, excesses)).toList();
   }
 

@@ -1,6 +1,7 @@
 package roost.scan.genes;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
@@ -9,7 +10,6 @@ import roost.scan.levels.ConditionalFit;
 import roost.scan.levels.LevelFit;
 import roost.scan.levels.LevelFit.Genotype;
 import roost.scan.levels.LevelFit.Score;
-import roost.scan.levels.Levels;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Vectors;
@@ -35,14 +35,15 @@ final class OwnFit implements Columns {
   /** Σr², or for a disease Σw. */
   private final double spread;
 
-  private final GapSums gaps;
+  /** Null for a disease. */
+  private final @Nullable CalledSpread called;
 
-  /** Takes the sums of the shared model, and the room in which they were made. */
+  /** Takes the design of the shared model, and its residuals by the study's slots. */
   OwnFit(
       Subject subject,
       IntUnaryOperator batchOf,
-      GapSums shared,
-      GapSums.Room room,
+      Design shared,
+      float[] residuals,
       LinearColumns linear,
       Runnable progress) {
     this.subject = subject;
@@ -50,14 +51,14 @@ final class OwnFit implements Columns {
     this.progress = progress;
     gene = subject.gene();
     frame = subject.model().frame;
-    GapLevels chosen = new GapLevels(subject, batchOf, room.residuals);
+    GapLevels chosen = new GapLevels(subject, batchOf, residuals);
     Design design = frame.covariates.design();
     float[] values = subject.values();
     if (subject.model().linear) {
       disease = null;
       fit = LevelFit.linear(design, chosen.covariates, chosen.levels, slot -> values[slot]);
       spread = Vectors.dot(fit.residuals(), fit.residuals());
-      gaps = gapSums(room);
+      called = new CalledSpread(subject, shared, fit);
     } else {
       disease =
           new ConditionalFit(
@@ -69,7 +70,7 @@ final class OwnFit implements Columns {
               progress);
       fit = disease.fit();
       spread = fit.weight();
-      gaps = shared;
+      called = null;
     }
   }
 
@@ -80,19 +81,6 @@ final class OwnFit implements Columns {
 
   private int freedom() {
     return fit.levels().samples() - fit.rank();
-  }
-
-  private GapSums gapSums(GapSums.Room room) {
-    Arrays.fill(room.excesses, 0);
-    Levels levels = fit.levels();
-    double variance = spread / (levels.samples() - levels.count());
-    for (int i = 0; variance > 0 && i < levels.samples(); i++) {
-      double residual = fit.residuals()[i];
-      double expected = 1 - 1.0 / levels.size(levels.levelOf(i));
-      room.excesses[frame.studySlotOf(levels.slotOf(i))] =
-          (float) (residual * residual / variance - expected);
-    }
-    return new GapSums(gene.kits().lacks(), room.residuals, room.excesses);
   }
 
   private Genotype genotype(int place) {
@@ -134,7 +122,7 @@ final class OwnFit implements Columns {
               score.score(),
               score.variance(),
               score.squares(),
-              1 + gaps.varianceOf(column) / score.variance(),
+              1 + requireNonNull(called).varianceOf(column) / score.variance(),
               spread,
               fit.levels().samples(),
               fit.rank()),

@@ -117,14 +117,13 @@ final class SetTester {
     if (subject.whyUntestable() != null) {
       return new Rows(rows.stream().map(usual::resultOf).toList(), false);
     }
-    GapSums gaps = GapSums.of(subject, room);
-    Distortion distortion = new Distortion(subject, scores, gaps);
+    Distortion distortion = new Distortion(subject, scores, GapSums.of(subject, room));
     if (rows.stream().noneMatch(distortion::matters)) {
       return new Rows(rows.stream().map(usual::resultOf).toList(), false);
     }
     boolean isBound = study.traits().get(subject.model().index).boundToBatch();
     IntUnaryOperator batchOf = isBound ? _ -> 0 : study.batches()::tinyBatchOf;
-    OwnFit fit = new OwnFit(subject, batchOf, gaps, room, linearColumns, progress);
+    OwnFit fit = new OwnFit(subject, batchOf, design, room.residuals, linearColumns, progress);
     if (fit.whyUntestable() == Outcome.UNEVEN_CALLS) {
       return new Rows(untested(subject, Outcome.UNEVEN_CALLS), false);
     }
