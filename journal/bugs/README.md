@@ -141,6 +141,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A flipped bit changed a long gene's row](gene-columns-unchecked.md)
 - [Gaps in one ancestry made gene hits](gaps-in-one-ancestry-make-gene-hits.md)
 - [Random gaps lost true genes](random-gaps-lose-true-genes.md)
+- [A kit of another ancestry lost true genes](kit-of-another-ancestry-loses-genes.md)
+- [Gaps in a substudy made gene hits](gaps-in-a-substudy-make-gene-hits.md)
 - [The table's order changed SKAT](table-order-changes-skat.md)
 
 ## Models

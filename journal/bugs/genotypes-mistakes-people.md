@@ -35,3 +35,13 @@ Two more were known issues, and reading found two beside them. All four are now 
 **Cost.** A consortium's list with `OSL_42` is refused by `roost genotypes --remove` beside a sample `BER_42`, until the line is taken out.
 
 **Left.** Two cases have the very names of a sound input. A whole plate that was run again under another FID looks like a second clinic (`aWithdrawalFindsSomeoneWhoseWholePlateWasRunAgain` is a known bug). And a `--keep` with only `B P1` looks like a `.fam` of the files' own `P1`, if those have no FIDs.
+
+## Two faults in the rule for plates
+
+An independent tester (a model) found both. The tests are in `WhoIsWhoTest`.
+
+**`genotypes-writes-withdrawn-of-second-plate`.** `Plate_01 P3` was removed and `Plate_02_P3` written, since only the first underscore could end a FID. `Repeats` now tries each length of an ending. Test: `norIfThePlatesHaveUnderscores`.
+
+**`genotypes-refuses-lists-of-two-clinics`.** A `--keep` of exact ids was refused, since `OSL_91148` and `BER_91148` look like one person on two plates. The rule now holds only for `--remove`: a `--keep` names the very sample that is written. Test: `aKeepMayPartTwoClinicsPeopleWhoShareANumber`.
+
+**Cost.** No name tells the two cases apart. So a `--remove` of one such stranger is still refused, and a `--keep` that has someone's second plate writes her, as it did in the last release.

@@ -175,6 +175,25 @@ class ModelSweepTest {
     assertLociKept(fitWithLociThatActTwice(new Random(1), 2), "AGE,BMI,ORIGIN");
   }
 
+  @Test
+  @KnownBug("A covariate that goes with only one half of the genome doesn't count as heritable")
+  void soDoTheMinorLociOfACovariateWithAMajorOne() throws IOException {
+    Random random = new Random(1);
+    cohort = new ModelledCohort(random, PEOPLE, VARIANTS, 1, 2, 0, folder);
+    int[] loci = random.ints(0, VARIANTS).distinct().limit(65).toArray();
+    direct = Arrays.copyOf(loci, 4);
+    double[] minor = cohort.score(direct);
+    double[] major = cohort.score(Arrays.copyOfRange(loci, 4, 5));
+    double[] own = cohort.score(Arrays.copyOfRange(loci, 5, 65));
+    cohort.column("AGE", _ -> random.nextGaussian());
+    double[] marker =
+        cohort.column("LPA", i -> 0.6 * major[i] + 0.2 * minor[i] + 0.77 * random.nextGaussian());
+    double[] mean = cohort.each(i -> 1.4 * marker[i] + own[i] - 0.25 * minor[i]);
+    cohort.column("Y", i -> mean[i] + random.nextGaussian());
+    cohort.column("CASE", i -> random.nextDouble() < 1 / (1 + Math.exp(-mean[i])) ? 1 : 0);
+    assertLociKept(cohort.fit(PHENOTYPES, "AGE"), "AGE,LPA");
+  }
+
   private void assertLociKept(PredictionList model, String covariates) throws IOException {
     MemoryJob plain = cohort.scan(PHENOTYPES, covariates, null);
     MemoryJob modelled = cohort.scan(PHENOTYPES, covariates, model);

@@ -73,6 +73,14 @@ class WildGroupsTest {
   }
 
   @Test
+  @KnownBug("The largest of wild values that have very unlike sizes have too few peers")
+  void soDoThoseOfAGroupWhoseWildValuesAreUnlike() throws IOException {
+    double[] wild = {6, 10, 16, 26, 42};
+    IntToDoubleFunction values = i -> i < wild.length ? wild[i] : cohort.random.nextGaussian();
+    assertThat(Levels.excess(log10Ps(values, 2, 24_000))).isEmpty();
+  }
+
+  @Test
   @KnownBug("Two carriers and two wild values are too few to show their group")
   void soDoTwoCarriersBesideTwoWildValues() throws IOException {
     // Such a variant is one in 600, so its P must be at least half of that.
