@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +40,18 @@ class AncestryAndKinshipTest {
     assertThat(meanBeta(modelled, loci) / meanBeta(cohort.scan(Y, covariates, null), loci))
         .isCloseTo(1, within(siblings > 1 ? 0.07 : 0.05));
     assertThat(modelled.summary().contains("multiply BETA and SE")).isEqualTo(siblings > 1);
+  }
+
+  @Test
+  void norDoesLinkageInAModelOfFewVariants() throws IOException {
+    Random random = new Random(Long.getLong("seed", 1));
+    ModelledCohort cohort = new ModelledCohort(random, 10_000, 180, 1, 1, 0, 5, folder);
+    double[] inherited = cohort.score(IntStream.range(0, 36).map(i -> 5 * i).toArray());
+    cohort.column("AGE", _ -> random.nextGaussian());
+    cohort.column("Y", i -> inherited[i] + random.nextGaussian() / 2);
+
+    assertThat(cohort.scan(Y, "AGE", cohort.fit(Y, "AGE")).summary())
+        .doesNotContain("multiply BETA and SE");
   }
 
   private static double meanBeta(MemoryJob job, int[] loci) {

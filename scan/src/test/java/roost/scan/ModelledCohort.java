@@ -43,6 +43,19 @@ final class ModelledCohort {
       int ancestries,
       double apart,
       Path folder) {
+    this(random, people, count, siblings, ancestries, apart, 1, folder);
+  }
+
+  /** Also takes how many adjoining variants are linked. */
+  ModelledCohort(
+      Random random,
+      int people,
+      int count,
+      int siblings,
+      int ancestries,
+      double apart,
+      int linked,
+      Path folder) {
     this.random = random;
     this.people = people;
     this.folder = folder;
@@ -53,6 +66,11 @@ final class ModelledCohort {
       variants.add(
           inherited(
               siblings, random.doubles(ancestries).map(u -> usual + apart * (u - 0.5)).toArray()));
+      for (int i = 0; variant % linked > 0 && i < people; i++) {
+        if (random.nextInt(5) > 0) {
+          variants.getLast()[i] = variants.get(variant - variant % linked)[i];
+        }
+      }
       StringBuilder calls = new StringBuilder();
       Arrays.stream(variants.getLast())
           .forEach(g -> calls.append(random.nextInt(100) == 0 ? 3 : (int) g));

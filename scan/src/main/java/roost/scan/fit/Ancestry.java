@@ -67,13 +67,38 @@ final class Ancestry {
       }
     }
     List<double[]> loadings = loadingsOf(products, places.samples(), progress);
-    for (double[] axis : calls.sums(loadings)) {
+    for (double[] loading : loadings) {
+      progress.run();
       List<double[]> before = new ArrayList<>(fit.cohort().columns());
       before.addAll(axes);
-      if (orthogonalise(axis, before, places.samples()) > 0) {
+      double[][] halves = calls.sums(halvesOf(loading));
+      for (double[] half : halves) {
+        takeOut(before, half, places.samples());
+      }
+      double shared = 4 * Vectors.dot(halves[0], halves[1]);
+      double[] axis = halves[0];
+      Vectors.addScaled(axis, 1, halves[1]);
+      // Both halves of the genome show a population. An axis of linkage, or of the noise that the
+      // covariates leave, would put one contig's variants into another's probes.
+      double excess = Vectors.dot(axis, axis) - 1;
+      if (shared > Math.max(excess / 2, NO_FAMILY * count / places.samples())
+          && orthogonalise(axis, before, places.samples()) > 0) {
         axes.add(axis);
       }
     }
+  }
+
+  private static List<double[]> halvesOf(double[] loading) {
+    double[] first = loading.clone();
+    double[] second = loading.clone();
+    Arrays.fill(first, loading.length / 2, loading.length, 0);
+    Arrays.fill(second, 0, loading.length / 2, 0);
+    return List.of(first, second);
+  }
+
+  private static void takeOut(List<double[]> others, double[] vector, double squares) {
+    others.forEach(
+        other -> Vectors.addScaled(vector, -Vectors.dot(other, vector) / squares, other));
   }
 
   /** By orthogonal iteration on the variants' correlations. It takes the products over. */
@@ -121,8 +146,7 @@ final class Ancestry {
    */
   private static double orthogonalise(double[] vector, List<double[]> others, double squares) {
     double before = Vectors.dot(vector, vector);
-    others.forEach(
-        other -> Vectors.addScaled(vector, -Vectors.dot(other, vector) / squares, other));
+    takeOut(others, vector, squares);
     double after = Vectors.dot(vector, vector);
     double size = after > NOTHING_LEFT * before ? Math.sqrt(after / squares) : 0;
     Arrays.setAll(vector, i -> size > 0 ? vector[i] / size : 0);
