@@ -10,6 +10,8 @@
 | Those twice as large as the last one found | Built first. 25 families of 16 among strangers stood out, and their factor fell from over 1.35 to 1.17 |
 | **Those 20 times a stranger's variance beyond chance** | Chosen. Sixteen siblings have 8.5, and a population's axis grows with the cohort |
 
+Both halves of the genome must show an axis, or [linkage passes for one](bugs/linkage-passed-for-kinship.md).
+
 An axis that is missed adds at most about 20 / n to the measured share, which matters only in cohorts of a thousand or so. The axes come from the variants' products, which are counts of bits, so the calls are read once and not five times.
 
 **Results.** 4,000 people, a fit with age alone, and BETA over that of the scan without a model. The old figures are of one seed, and the new ones of four.

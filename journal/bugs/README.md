@@ -167,6 +167,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [The check of a model's table erred both ways](changed-table-misjudged.md)
 - [A covariate that was added to a model's gave false hits](added-covariate-gave-false-hits.md)
 - [Ancestry passed for kinship](ancestry-passed-for-kinship.md)
+- [A model of few variants multiplied strangers' BETA](linkage-passed-for-kinship.md)
 - [An added covariate lost true hits at its own loci](added-covariate-lost-true-hits.md)
 
 ## Running a scan, and its results
