@@ -89,7 +89,7 @@ The death ran between the second and third turns, and lost eight attempts. **Tha
 
 ### Imputed
 
-**It has still not run at full size, or in turns with the release.** Its time on the idle machine went to [a series that had to be repeated](final-figures.md#a-void-series). A slice of 100 phenotypes took [306 µs a row](shared-passes.md) on an earlier build, against a target of 100. A dense dosage's floor is about 10.
+[It has since run at full size](where-the-time-goes.md#imputed). In this series its time on the idle machine went to [a series that had to be repeated](final-figures.md#a-void-series). A slice of 100 phenotypes took [306 µs a row](shared-passes.md) on an earlier build, against a target of 100. A dense dosage's floor is about 10.
 
 ### Earlier builds
 

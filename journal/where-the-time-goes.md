@@ -170,3 +170,42 @@ A first night reads its input in 47 s and its runs in 2. A later one reads the r
 - **The planned death of a machine missed its night.** The benchmark finds the moment by `job list`, which did not return for 149 s. It asked for more until a page was empty, and a new job came each second. The leader now marks the last page. That fix has a test, but has not run at this size.
 - **A sick machine held two jobs for minutes.** After a restart of all nodes, one machine had 50 runnable threads on its three cores, and 15% of its time stolen. A scan of 1.2 GB waited for its last part there for over a minute, with "Map output is still arriving". A home that is slow to take in its records is not spared, so **D3 is missed here.**
   I destroyed the machine. Both jobs succeeded within 10 s, and the next night needed no map. Nobody checked those two jobs' rows.
+
+## The slices, with diverse people
+
+Each series ran on a fresh, idle AMD EPYC machine of 32 cores, as four workers of eight. **They had AVX2 and no AVX-512,** which we couldn't choose, and the aims are for AVX-512. No run was thrown away. [The records](../bench/results/slices-1-machine.jsonl) have every one.
+
+```sh
+bench/slice calls --real --seed 401 --dir DIR --release RELEASE/bin/roost --repeats 3 --death
+bench/slice imputed --real --seed 403 --dir DIR --release RELEASE/bin/roost --death
+```
+
+The turns were taken one call at a time, by `--only`, with the release `82908b40` first. Three things differ from [the earlier slices](real-slices.md#at-full-size), so their figures don't compare:
+
+- **The people.** Four in five share an ancestry, and the others have four far ones or are admixed. A third of the rare alleles belong to a far ancestry, a third of the linear phenotypes are skewed, and at a tenth of the sites, patients' calls fail. All those shares are my guesses at a real biobank.
+- **The runners are warm,** and the same for both sizes. No scan started a new one.
+- **Both versions share one load and one model,** which the release made. Preparing takes about 320 s, of which that fit takes 195.
+
+### Imputed
+
+This is its first run at full size. There was time for **one turn, not three,** and on `c661587f`, which lacks the last changes to hits, dense tails and linear rows, and the mended bound of the second step.
+
+| | 10 million rows: seconds; CPU | 50 million | µs a row | By the clock | Fixed seconds |
+|---|---|---|---|---|---|
+| The release, whose rows were not checked | 156.9; 3,935 | 410.6; 11,845 | 198 | 203 | 94 |
+| `c661587f` | 121.3; 2,871 | 328.1; 9,601 | **168** | 165 | 70 |
+| The same, and the busiest worker goes silent at 186 s | | 347.1; 9,029, with the same bytes | | | |
+| `be67c4db`, on another machine and seed, under a profiler | 164.3; 4,429 | 338.5; 9,954 | 138 | 139 | 121 |
+
+**The aim of 80 µs is missed by twice.** The larger size has 57,551 hits, 18,379 of them of diseases. Its limit is about 35 s: 15 µs a row on 32 cores with AVX-512, and 11 s for the table and the models.
+
+| `c661587f`, 50 million rows | From | Half | Last | Cores | Disk | Waiting | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Check the table | 0 | | 10 | 49% | 1% | 50% | One task, while the others parse it too |
+| New samples | 10 | 13 | 14 | 53 to 60% | 0% | 40 to 47% | |
+| Predictions | 14 | 22 | 22 | 77% | 0% | 23% | |
+| Tests | 23 | 312 | 326 | 94% | 0% | 6% | 36 pieces of up to 297 s, where 235 is usual |
+| Finish | 326 | | 327 | 9% | 0% | 91% | One task |
+
+**The last row of the first table shows how little a difference of two sizes can be trusted.** The earlier build took longer for both sizes, and yet has the cheaper row. Its smaller size was divided near its end, and the work of the fragments that were stopped counted as fixed.
+In `c661587f` only the larger size was divided, and 43 of its 70 fragments were stopped. So there the same waste counts for the rows: 20 µs of the 168 lie on no path of a committed attempt.
