@@ -176,19 +176,47 @@ A first night reads its input in 47 s and its runs in 2. A later one reads the r
 Each series ran on a fresh, idle AMD EPYC machine of 32 cores, as four workers of eight. **They had AVX2 and no AVX-512,** which we couldn't choose, and the aims are for AVX-512. No run was thrown away. [The records](../bench/results/slices-1-machine.jsonl) have every one.
 
 ```sh
-bench/slice calls --real --seed 401 --dir DIR --release RELEASE/bin/roost --repeats 3 --death
+bench/slice calls --real --seed 401 --dir DIR --release RELEASE/bin/roost --death
 bench/slice imputed --real --seed 403 --dir DIR --release RELEASE/bin/roost --death
 ```
 
-The turns were taken one call at a time, by `--only`, with the release `82908b40` first. Three things differ from [the earlier slices](real-slices.md#at-full-size), so their figures don't compare:
+The turns were taken one call at a time, by `--only`, with the release `82908b40` first. **Three turns were planned, and did not fit the time:** one pair takes a quarter of an hour. Three things differ from [the earlier slices](real-slices.md#at-full-size), so their figures don't compare:
 
 - **The people.** Four in five share an ancestry, and the others have four far ones or are admixed. A third of the rare alleles belong to a far ancestry, a third of the linear phenotypes are skewed, and at a tenth of the sites, patients' calls fail. All those shares are my guesses at a real biobank.
 - **The runners are warm,** and the same for both sizes. No scan started a new one.
-- **Both versions share one load and one model,** which the release made. Preparing takes about 320 s, of which that fit takes 195.
+- **Both versions share one load and one model,** which the release made. Preparing takes 320 to 360 s, of which that fit takes 200.
+
+### Calls
+
+| | 10.0 million rows: seconds; CPU | 50.3 million | µs a row | By the clock | Fixed seconds |
+|---|---|---|---|---|---|
+| The release, whose rows were not checked | 134.3; 3,631 | 282.8; 8,056 | 110 | 118 | 97 |
+| `7a6cc3d7` | 106.4; 2,521 | 277.9; 7,860 | **133** | 136 | 64 |
+| The release again, with the same bytes | | 302.2; 8,656 | | | |
+| `7a6cc3d7`, and the busiest worker goes silent at 125 s | | 255.8; 6,352, with the same bytes | | | |
+| On another machine: the release, which passed the check | 151.1; 3,816 | 262.6; 7,635 | 95 | 89 | 123 |
+| Beside it `db581ad5`, with the fixes but no speed work, under a profiler | 188.0; 4,937 | 339.0; 9,762 | 120 | 120 | 150 |
+
+**The aim of 35 µs is missed by nearly four times, and a row is no cheaper than in the release.** The fixed time meets its 90 s. By arithmetic the real night takes 107 minutes with AVX2, and the release's 89.
+The fixes for wrong rows had made the larger size 29% longer than the release's, and the speed work won that back: it now takes 2 and 8% less, which is within the release's own range. It has 25,959 hits, 8,194 of them of diseases.
+In the last two lines the larger size found its table parsed, which makes a row about 3 µs cheaper. The benchmark now prevents that.
+
+The limit is about 24 s: 8 µs a row on 32 cores with AVX-512, by counting its products, and 11 s for the table and the models.
+
+| `7a6cc3d7`, 50.3 million rows | From | Half | Last | Cores | Disk | Waiting | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Check the table | 0 | | 10 | 52% | 1% | 47% | One task, while the others parse it too |
+| New samples | 10 | 13 | 14 | 30 to 65% | 0% | 35 to 70% | |
+| Predictions | 14 | 21 | 21 | 77% | 0% | 23% | |
+| Tests | 22 | 235 | 276 | 91% | 0% | 9% | 48 pieces of up to 194 s, where 105 is usual. 97 fragments helped, and 20 were stopped |
+| Finish | 276 | | 277 | 15% | 0% | 85% | One task |
+
+With four workers, 90% of them is the last. The shares are of all cores, by `/proc/stat`, and *disk* is their wait for it. No link is in the way on one machine.
+
 
 ### Imputed
 
-This is its first run at full size. There was time for **one turn, not three,** and on `c661587f`, which lacks the last changes to hits, dense tails and linear rows, and the mended bound of the second step.
+This is its first run at full size. It had **one turn,** on `c661587f`, which lacks the last changes to hits, dense tails and linear rows, and the mended bound of the second step.
 
 | | 10 million rows: seconds; CPU | 50 million | µs a row | By the clock | Fixed seconds |
 |---|---|---|---|---|---|
@@ -207,5 +235,32 @@ This is its first run at full size. There was time for **one turn, not three,** 
 | Tests | 23 | 312 | 326 | 94% | 0% | 6% | 36 pieces of up to 297 s, where 235 is usual |
 | Finish | 326 | | 327 | 9% | 0% | 91% | One task |
 
-**The last row of the first table shows how little a difference of two sizes can be trusted.** The earlier build took longer for both sizes, and yet has the cheaper row. Its smaller size was divided near its end, and the work of the fragments that were stopped counted as fixed.
+**The last line of the slice's runs shows how little a difference of two sizes can be trusted.** The earlier build took longer for both sizes, and yet has the cheaper row. Its smaller size was divided near its end, and the work of the fragments that were stopped counted as fixed.
 In `c661587f` only the larger size was divided, and 43 of its 70 fragments were stopped. So there the same waste counts for the rows: 20 µs of the 168 lie on no path of a committed attempt.
+
+### What each path costs
+
+From the reports' `row_paths`, as µs for each of the larger size's rows. The two columns of a slice ran on different machines, and the imputed ones had different seeds.
+
+| | Calls: `db581ad5` | `7a6cc3d7` | Imputed: `be67c4db` | `c661587f` | What changed it |
+|---|---|---|---|---|---|
+| Diseases' sums and first step | 76 | 73 | 66 | 66 | [Lanes](disease-lanes.md), which `be67c4db` has already. They also keep the rows that fell |
+| Second tier | 27 | 8.0 | 30 | 20 | For calls, 391,000 rows fall where 3.1 million did |
+| Diseases' tails | 3.2 | 2.3 | 29 | 9.4 | [The dear rows](dear-rows.md) |
+| Exact hits | 9.8 | 8.0 | 27 | 25 | One takes 49 ms for calls, and 66 for dosages |
+| Linear rows | 12 | 11 | 9.3 | 11 | |
+| Their tails | 18 | 12 | 14 | 16 | [Shared cells](linear-rows-on-real-people.md), which only `7a6cc3d7` has. The release's tails lacked their fixes |
+| **All paths** | 145 | 114 | 175 | 146 | |
+
+No row needed doubles, and the dearest took 2 s. [The predictions](around-the-kernels.md) had grown from the release's 4.5 s to 29, and now take 7.
+
+### What stands in the way
+
+- **The cores are busy, with the diseases' first step above all.** It is two thirds of a row of calls, and fell by only 4% here. In `db581ad5`'s profile the lists' sums were 21% of all CPU, the first step 13%, and the null models 11%. The last build was not profiled.
+- **The same rows are a fifth cheaper when some cores idle.** With a dead worker, the paths took 94 µs for 114, and 119 for 146 on dosages. So the night with a death was the quicker one, [as once before](real-slices.md#calls). I think that these 32 cores share their memory or are threads of 16, but I did not measure that.
+  The smaller size keeps the cores only 78% busy, so its rows are cheap too, and the difference overstates a row. One reducer's gains may not survive on a full machine for the same reason.
+- **Pieces are now too long for a slice.** A pass is cheaper with more variants, so calls have 48 pieces where the release has 168. Half of the workers are done 41 s before the last, and the release's 11 to 16. About 14 µs of the 133 lie on no path of a committed attempt. A real worker has eight times as many rows as this whole slice, so its end should weigh less.
+- **On dosages, over half of a row is not its sums,** but hits, the second tier and tails.
+
+**My wrong guess** was that warm runners would make the difference of two sizes steady. The end of the tests moves it more than compiling did. The release's row came out at 95 and 110 µs on two machines, so trust the larger size's seconds and the paths first.
+Two loads of one seed gave the release different digests, with the same number of rows. The digest covers the parts' bounds, which may differ, but I did not compare their rows.
