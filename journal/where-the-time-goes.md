@@ -257,7 +257,7 @@ No row needed doubles, and the dearest took 2 s. [The predictions](around-the-ke
 ### What stands in the way
 
 - **The cores are busy, with the diseases' first step above all.** It is two thirds of a row of calls, and fell by only 4% here. In `db581ad5`'s profile the lists' sums were 21% of all CPU, the first step 13%, and the null models 11%. The last build was not profiled.
-- **The same rows are a fifth cheaper when some cores idle.** With a dead worker, the paths took 94 µs for 114, and 119 for 146 on dosages. So the night with a death was the quicker one, [as once before](real-slices.md#calls). I think that these 32 cores share their memory or are threads of 16, but I did not measure that.
+- **The same rows are a fifth cheaper when some cores idle.** With a dead worker, the paths took 94 µs for 114, and 119 for 146 on dosages. So the night of calls with a death was the quicker one, [as once before](real-slices.md#calls). I think that these 32 cores share their memory or are threads of 16, but I did not measure that.
   The smaller size keeps the cores only 78% busy, so its rows are cheap too, and the difference overstates a row. One reducer's gains may not survive on a full machine for the same reason.
 - **Pieces are now too long for a slice.** A pass is cheaper with more variants, so calls have 48 pieces where the release has 168. Half of the workers are done 41 s before the last, and the release's 11 to 16. About 14 µs of the 133 lie on no path of a committed attempt. A real worker has eight times as many rows as this whole slice, so its end should weigh less.
 - **On dosages, over half of a row is not its sums,** but hits, the second tier and tails.
