@@ -274,6 +274,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Two waits of a job had no way out](waits-without-a-way-out.md)
 - [A job waited for ever for partitions that were ready](home-never-said-ready.md)
 - [Four kills by the kernel failed a sound job](killed-runner-costs-a-try.md)
+- [A worker's stop could overtake the removal of an ended job's map output](stop-overtakes-removal.md)
 
 ## Full disks and early purges
 

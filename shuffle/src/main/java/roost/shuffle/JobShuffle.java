@@ -11,8 +11,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.home.Excerpts;
 import roost.shuffle.home.JobHome;
@@ -25,7 +23,6 @@ import roost.shuffle.source.JobSource;
 import roost.shuffle.source.Shelf;
 import roost.shuffle.streams.Pulse;
 import roost.shuffle.streams.Uplink;
-import roost.throttle.PlatformThreads;
 import roost.wire.JobTrust;
 import roost.wire.KeyRanges;
 import roost.wire.Layout;
@@ -53,7 +50,6 @@ import roost.wire.rpc.Rpc;
 
 /** One job's part of a worker's shuffle. Orders do no I/O. Thread-safe. */
 public final class JobShuffle implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(JobShuffle.class);
 
   /** The job's maps wait for that, and on a slow disk they would wait long. */
   private static final Duration LONGEST_VERIFYING = Duration.ofSeconds(1);
@@ -383,13 +379,6 @@ public final class JobShuffle implements AutoCloseable {
     } else if (known.kept != null) {
       services.kept().releaseUnchanged(known.kept);
     }
-    PlatformThreads.start(
-        () -> {
-          try {
-            scratch.delete();
-          } catch (IOException e) {
-            LOG.warn("Cannot remove the map output of job {}: {}", id, e.toString());
-          }
-        });
+    scratch.deleteSoon();
   }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.IOSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,13 +51,18 @@ final class FileChanges {
 
   /** After a stop it is left for the next start. */
   void removeSoon(Path path) {
+    removeSoon(path, () -> Trees.delete(path));
+  }
+
+  /** A stop that comes after this call waits for it. */
+  void removeSoon(Object what, IORunnable removal) {
     if (begin()) {
       removers.execute(
           () -> {
             try {
-              Trees.delete(path);
+              removal.run();
             } catch (IOException e) {
-              LOG.warn("Cannot remove {}: {}", path, e.toString());
+              LOG.warn("Cannot remove {}: {}", what, e.toString());
             } finally {
               end();
             }

@@ -106,8 +106,18 @@ public final class ShuffleFolder {
     deleted = true;
     disks.changes.make(
         () -> {
-          IOConsumer.forAll(Trees::delete, paths);
+          removeAll();
           return true;
         });
+  }
+
+  /** The same without waiting for the disks. */
+  public void deleteSoon() {
+    disks.changes.removeSoon(paths, this::removeAll);
+  }
+
+  private synchronized void removeAll() throws IOException {
+    deleted = true;
+    IOConsumer.forAll(Trees::delete, paths);
   }
 }
