@@ -19,6 +19,7 @@ bench/run real-night real-death --seed 97 --real-rows 15000000 --disk-mib-s 190 
 |---|---|---|---|---|---|
 | The release, `82908b40` | 302 | 14,354 | 289 | 220 | Passed |
 | `7a6cc3d7` | 262 | 11,898 | 317 | 167 | **Failed:** [BETA and SE were 4.7% too large](bugs/linkage-passed-for-kinship.md) |
+| `e8fa2740`, with that fixed | 267 | 11,153 | 299 | 162 | Passed |
 
 Each death gave its version's bytes. The limit is about 40 s, which the links need for the 13 GB that cross racks. The cores need 15 s for the rows, at 8 µs each, and 11 for the table and the models.
 
@@ -34,7 +35,7 @@ Each death gave its version's bytes. The limit is about 40 s, which the links ne
 With eight workers, 90% of them is the last.
 
 **The cores still set the time.** The links were a fifth full in the tests. For the first 40 s of those the cores were only 60% busy, probably with null models and compiling, and then 95%.
-By arithmetic, a real worker's night takes 70 minutes if those 40 s don't grow with the rows, and 86 if they do. The release's takes 88 or 104. [With AVX2 on one machine](where-the-time-goes.md#calls), the gain did not show.
+By arithmetic, a real worker's night takes 70 to 72 minutes if those 40 s don't grow with the rows, and 86 to 88 if they do. The release's takes 88 or 104. [With AVX2 on one machine](where-the-time-goes.md#calls), the gain did not show.
 
 | Path | Rows | µs for each of the night's rows |
 |---|---|---|
@@ -46,5 +47,5 @@ By arithmetic, a real worker's night takes 70 minutes if those 40 s don't grow w
 | Diseases' tails | 4.7 million | 1.8 |
 | **All** | | **65** |
 
-**A death now costs more.** It added 56 s, where the release's night was no longer for it. The cores fell from 70% busy to 10% over the last 75 s, and one piece ran for 122 s. [The longer pieces](around-the-kernels.md#the-real-nights-passes) are the likely cause: this night has 120, and the release's 408.
-That is within the two minutes that a death may cost, but it takes away the whole gain of so short a night.
+**A death now costs more.** It added 56 and 31 s, where the release's night was no longer for it. In the first, the cores fell from 70% busy to 10% over the last 75 s, and one piece ran for 122 s. [The longer pieces](around-the-kernels.md#the-real-nights-passes) are the likely cause: this night has 120, and the release's 408.
+That is within the two minutes that a death may cost, but it takes away the whole gain of so short a night. Even without a death, `e8fa2740`'s cores were under 60% busy for its last 35 s.

@@ -7,6 +7,6 @@ The tests had only unlinked variants. A real model's 1,000 evenly spaced variant
 
 **Fix.** An axis counts only if the two halves of the genome show it alike, beyond what the covariates explain.
 
-**Test.** `AncestryAndKinshipTest.norDoesLinkageInAModelOfFewVariants`, where the factor was 1.295. The whole class passes on four seeds.
+**Test.** `AncestryAndKinshipTest.norDoesLinkageInAModelOfFewVariants`, where the factor was 1.295. The whole class passes on four seeds. The night was then run again, and passed `roost verify`.
 
 **Cost.** One pass over the 1,000 variants for each axis, where all had shared one. It was not timed by itself.
