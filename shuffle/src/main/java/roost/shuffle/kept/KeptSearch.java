@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -77,28 +78,26 @@ public final class KeptSearch {
             : Patience.forInput(request.getBytesAtStake()).toNanos();
     long began = System.nanoTime();
     List<FoundOutput> found = new ArrayList<>();
+    Set<Long> sought = new HashSet<>(request.getOutputsList());
+    boolean wantsAll = sought.isEmpty();
     try {
-      for (int left = request.getSourcesCount(); left > 0 && !settles(request, found); left--) {
+      for (int left = request.getSourcesCount();
+          left > 0 && (wantsAll || !sought.isEmpty());
+          left--) {
         FoundKept answer = answers.poll(patience - (System.nanoTime() - began), NANOSECONDS);
         if (answer == null) {
           break;
         }
         found.addAll(answer.getOutputsList());
+        // No other answer could be better. A mirror's inventory is as good as its source's.
+        answer.getOutputsList().stream()
+            .filter(output -> request.getInventories() || !output.getMirror())
+            .forEach(output -> sought.remove(output.getOutput()));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
     return found;
-  }
-
-  /** Whether no other answer could be better. A mirror's inventory is as good as its source's. */
-  private static boolean settles(FindKept request, List<FoundOutput> found) {
-    return request.getOutputsCount() > 0
-        && found.stream()
-            .filter(output -> request.getInventories() || !output.getMirror())
-            .map(FoundOutput::getOutput)
-            .collect(Collectors.toSet())
-            .containsAll(request.getOutputsList());
   }
 
   /** By output, the worker that has it, or else its mirror. */

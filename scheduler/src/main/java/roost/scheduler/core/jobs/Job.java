@@ -10,6 +10,7 @@ import roost.scheduler.core.figures.CounterNames;
 import roost.scheduler.core.figures.Counters;
 import roost.scheduler.core.figures.Tally;
 import roost.scheduler.core.kept.FollowUp;
+import roost.scheduler.core.kept.KnownHomes;
 import roost.scheduler.core.kept.Ranges;
 import roost.scheduler.core.shuffle.ShuffleTracker;
 import roost.scheduler.core.tasks.Attempt;
@@ -92,6 +93,7 @@ public final class Job {
       Context context,
       Roster roster,
       Workloads workloads,
+      KnownHomes knownHomes,
       JobRecord record,
       Plan plan,
       Tally tally) {
@@ -128,7 +130,7 @@ public final class Job {
     parts = new Parts(tasks, crew, divisions, this.record);
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record, plan);
     succession = new Succession(plan, tasks, shuffle.sources);
-    followUp = new FollowUp(record, plan, roster, crew, tasks, shuffle.kept);
+    followUp = new FollowUp(record, plan, roster, crew, tasks, shuffle.kept, knownHomes);
     ranges = new Ranges(plan, record.getSpec(), tasks, shuffle.kept, followUp.sitsAtHome());
     space = new JobSpace(context, roster, this, record.getEarlierStages().getWrittenBytes());
     recorder = new Recorder(context, id, tasks, parts);
@@ -293,6 +295,7 @@ public final class Job {
                 .formatted(Runs.name(id), record.getKeptInput().getBase())
             : "Job %s starts, with %d of %d maps done"
                 .formatted(Runs.name(id), tasks.maps.done(), tasks.maps.tasks.size()));
+    followUp.survey(shuffle.isRecalling());
     shuffle.start();
   }
 

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.events.Action;
 import roost.scheduler.core.figures.Tally;
+import roost.scheduler.core.kept.KnownHomes;
 import roost.scheduler.core.tasks.Attempt;
 import roost.scheduler.core.tasks.Workloads;
 import roost.scheduler.core.workers.Context;
@@ -47,6 +48,7 @@ public final class Jobs {
   private final Context context;
   private final Roster roster;
   private final Workloads workloads;
+  private final KnownHomes knownHomes = new KnownHomes();
   private final Arbiter arbiter;
   private final SortedMap<Long, Unplanned> unplanned = new TreeMap<>();
   private final SortedMap<Long, Job> planned = new TreeMap<>();
@@ -253,7 +255,7 @@ public final class Jobs {
   private void admit(long id, Plan plan, Consumer<Job> firstStep) {
     Unplanned early = Objects.requireNonNull(unplanned.remove(id));
     Tally tally = new Tally((context.now() - early.since) / 1e9, early.record.getProgress());
-    Job job = new Job(context, roster, workloads, early.record, plan, tally);
+    Job job = new Job(context, roster, workloads, knownHomes, early.record, plan, tally);
     planned.put(id, job);
     firstStep.accept(job);
     for (Deferred deferred : early.deferred) {

@@ -2,6 +2,7 @@ package roost.scheduler.core.kept;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
@@ -37,15 +38,25 @@ public final class FollowUp {
   private final TaskTable tasks;
   private final Crew crew;
   private final KeptSurvey kept;
+  private final KnownHomes knownHomes;
 
   /** Empty for any other job. */
   private final SortedSet<Integer> partitions = new TreeSet<>();
 
   private final boolean keysTravel;
+  private final KnownHomes.Base base;
+  private boolean homesRemembered;
   private @Nullable Worker seatBeside;
 
   public FollowUp(
-      JobRecord job, Plan plan, Roster roster, Crew crew, TaskTable tasks, KeptSurvey kept) {
+      JobRecord job,
+      Plan plan,
+      Roster roster,
+      Crew crew,
+      TaskTable tasks,
+      KeptSurvey kept,
+      KnownHomes knownHomes) {
+    this.knownHomes = knownHomes;
     id = job.getId();
     tableKey =
         job.getStagedList().stream().mapToLong(file -> file.getData().getSize()).max().orElse(0);
@@ -56,20 +67,43 @@ public final class FollowUp {
     GenerationSummary summary = plan.start().map(Plan.Start::summary).orElse(null);
     if (summary == null || !KeyRanges.isFollowUp(job.getSpec())) {
       keysTravel = false;
+      base = new KnownHomes.Base(0, 0);
       return;
     }
     JobRecord.Builder laidOut = JobRecord.newBuilder().setSpec(job.getSpec());
     laidOut.getBoundariesBuilder().setKept(plan.start().orElseThrow().layout());
+    base = new KnownHomes.Base(laidOut.getBoundaries().getKept().getId(), summary.getDigest());
     partitions.addAll(new Layout(laidOut.build(), 1).partitionsOf(0));
     keysTravel =
         summary.getKeyWeightsList().stream().mapToLong(Long::longValue).sum()
             < job.getStagedList().stream().mapToLong(file -> file.getData().getSize()).sum();
   }
 
+  /**
+   * Begins the job's survey.
+   *
+   * @param needsNoMaps whether the homes are taken to have all of its records
+   */
+  public void survey(boolean needsNoMaps) {
+    Map<Integer, KnownHomes.Home> homes = knownHomes.of(base, partitions);
+    if (needsNoMaps && !homes.isEmpty()) {
+      kept.askHomes(homes);
+    } else {
+      kept.askAll();
+    }
+  }
+
   /** Among hundreds of busy workers, one is always slow to say what it has kept. */
   public void tick() {
-    if (!partitions.isEmpty() && !kept.trySettle()) {
+    if (partitions.isEmpty()) {
+      return;
+    }
+    if (!kept.trySettle()) {
+      homesRemembered = false;
       kept.settleIfFound(partitions);
+    } else if (!homesRemembered) {
+      homesRemembered = true;
+      knownHomes.remember(base, kept.surestHomes());
     }
   }
 

@@ -42,6 +42,9 @@ public final class KeptSurvey {
    */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** For the homes alone. Asking the others too costs little beside a longer wait. */
+  private static final long HOMES_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final Context context;
   private final Roster roster;
   private final Crew crew;
@@ -55,6 +58,10 @@ public final class KeptSurvey {
   private final boolean chooses;
   private final List<FileStart> probes;
   private final boolean baseLeansOnMirrors;
+
+  /** While only these have been asked. */
+  private Map<Integer, KnownHomes.Home> expected = Map.of();
+
   private long chosen;
   private long patientUntil;
   private boolean settled;
@@ -78,9 +85,25 @@ public final class KeptSurvey {
     return !job.getSpec().getKeptForm().isEmpty();
   }
 
-  public void askAll() {
+  void askAll() {
     patientUntil = context.now() + PATIENCE_NANOS;
     roster.live().forEach(this::ask);
+  }
+
+  /** Asks only the workers where a follow-up's partitions were, until that proves too few. */
+  void askHomes(Map<Integer, KnownHomes.Home> homes) {
+    expected = homes;
+    patientUntil = context.now() + HOMES_PATIENCE_NANOS;
+    homes.values().stream().map(KnownHomes.Home::worker).distinct().forEach(this::ask);
+  }
+
+  /** Asks everyone, if only some homes have been asked. The survey is then open again. */
+  public void widen() {
+    if (!expected.isEmpty()) {
+      expected = Map.of();
+      settled = false;
+      askAll();
+    }
   }
 
   /** After a loss. The last job's mirrors may have been made since the workers answered. */
@@ -130,7 +153,11 @@ public final class KeptSurvey {
   }
 
   public void forget(Worker worker) {
-    outdated |= answers.remove(worker) != null;
+    if (expected.values().stream().anyMatch(home -> home.worker().equals(worker))) {
+      answers.remove(worker);
+      widen();
+    }
+    outdated |= answers.remove(worker) != null && expected.isEmpty();
     sourcesByGroup = null;
   }
 
@@ -142,8 +169,25 @@ public final class KeptSurvey {
     if (!settled && chooses && allHaveAnswered()) {
       askForKeys();
     }
-    settled = settled || context.now() >= patientUntil || allHaveAnswered();
+    boolean over = context.now() >= patientUntil || allHaveAnswered();
+    if (!settled && over && !expected.entrySet().stream().allMatch(this::isConfirmed)) {
+      widen();
+      return false;
+    }
+    settled |= over;
     return settled;
+  }
+
+  private boolean isConfirmed(Map.Entry<Integer, KnownHomes.Home> entry) {
+    KnownHomes.Home home = entry.getValue();
+    return !roster.isLeaving(home.worker().name())
+        && outputsOf(home.worker(), entry.getKey()) >= home.outputs();
+  }
+
+  private int outputsOf(Worker worker, int partition) {
+    return holdingOf(worker)
+        .mapToInt(holding -> holding.getOutputsByPartitionOrDefault(partition, 0))
+        .sum();
   }
 
   private boolean allHaveAnswered() {
@@ -157,17 +201,26 @@ public final class KeptSurvey {
 
   /** Stops waiting if these partitions have homes with as many outputs as any has. */
   void settleIfFound(Set<Integer> partitions) {
-    Map<Integer, Integer> outputs = new HashMap<>();
-    for (KeptHolding holding : holdingsOf(chosen).values()) {
-      holding
-          .getOutputsByPartitionMap()
-          .forEach((partition, count) -> outputs.merge(partition, count, Math::max));
+    settled |= answers.size() > awaited.size() && surestHomes().keySet().containsAll(partitions);
+  }
+
+  /**
+   * The homes that no answer to come is likely to better, as they have as many outputs as any. None
+   * while only some were asked.
+   */
+  Map<Integer, KnownHomes.Home> surestHomes() {
+    Map<Integer, KnownHomes.Home> homes = new HashMap<>();
+    if (expected.isEmpty()) {
+      bestHomes()
+          .forEach(
+              (partition, worker) ->
+                  homes.put(partition, new KnownHomes.Home(worker, outputsOf(worker, partition))));
     }
-    int most = outputs.values().stream().reduce(1, Math::max);
-    settled |=
-        answers.size() > awaited.size()
-            && partitions.stream()
-                .allMatch(partition -> outputs.getOrDefault(partition, 0) == most);
+    if (!allHaveAnswered()) {
+      int most = homes.values().stream().mapToInt(KnownHomes.Home::outputs).max().orElse(0);
+      homes.values().removeIf(home -> home.outputs() < most);
+    }
+    return homes;
   }
 
   KeptChoice choice(Plan plan) {

@@ -121,7 +121,6 @@ public final class ShuffleTracker {
   /** The job's workers have attached. */
   public void start() {
     started = true;
-    kept.askAll();
     if (Planner.needsBoundaries(record, reduces())) {
       announceSetup();
     }
@@ -142,6 +141,7 @@ public final class ShuffleTracker {
     if (recalling) {
       recalling = false;
       collecting = false;
+      kept.widen();
     }
   }
 
@@ -356,7 +356,7 @@ public final class ShuffleTracker {
   private void house(IntPredicate wanted) {
     boolean waits = !wave.awaited().isEmpty();
     List<Integer> homeless =
-        collecting
+        collecting && kept.trySettle()
             ? homes.homeless(wanted.and(each -> !waits || each == homes.notices()))
             : List.of();
     List<Worker> workers = homeless.isEmpty() ? List.of() : crew.forHomes();

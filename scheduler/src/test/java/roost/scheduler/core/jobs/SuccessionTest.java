@@ -107,6 +107,62 @@ class SuccessionTest {
   }
 
   @Test
+  void aSecondFollowUpAsksOnlyItsHome() throws IOException {
+    beginSecondFollowUp();
+    log();
+    script.collect();
+
+    assertThat(asked()).containsExactly("a2");
+    assertThat(script.only(Phase.REDUCE).worker()).isEqualTo("a2");
+  }
+
+  @Test
+  void aFollowUpFindsAPartitionThatHasMovedSinceTheLastOne() throws IOException {
+    submitFirstFollowUp();
+    submit(followUp(), true);
+    answer("a2", 3);
+    script.pass(Event.Tick.INTERVAL);
+    assertThat(asked()).isEqualTo(WORKERS);
+
+    List.of("a1", "a2", "b1").forEach(worker -> answer(worker, 3));
+    answer("b2", 1);
+    script.pass(Event.Tick.INTERVAL);
+    assertThat(script.only(Phase.SAMPLE).worker()).isEqualTo("b2");
+  }
+
+  @Test
+  void aFollowUpWhoseKnownHomeDiesGoesToAnotherHomeAndRunsNoMap() throws IOException {
+    beginSecondFollowUp();
+    log();
+    script.kill("a2");
+    script.pass(Event.Tick.INTERVAL);
+    assertThat(asked()).isEqualTo(WORKERS);
+
+    script.say("a1", WorkerEvent.newBuilder().setKept(KeptAnswer.newBuilder().setJob(id)));
+    script.say("b1", WorkerEvent.newBuilder().setKept(KeptAnswer.newBuilder().setJob(id)));
+    answer("b2", 3);
+    script.pass(Event.Tick.INTERVAL);
+    script.collect();
+    assertThat(script.only(Phase.REDUCE).worker()).isEqualTo("b2");
+    assertThat(script.running(Phase.MAP)).isEmpty();
+  }
+
+  @Test
+  void aFollowUpWhoseKnownHomeHasForgottenAsksAllSourcesBeforeItMaps() throws IOException {
+    beginSecondFollowUp();
+    log();
+    PartitionsReady.Builder none = PartitionsReady.newBuilder().setJob(id).setDigest(DIGEST);
+    script.say("a2", WorkerEvent.newBuilder().setReady(none.setForgotten(true)));
+    script.pass(Event.Tick.INTERVAL);
+    assertThat(asked()).isEqualTo(WORKERS);
+    assertThat(script.running(Phase.MAP)).isEmpty();
+
+    WORKERS.forEach(worker -> answer(worker, WORKERS.indexOf(worker)));
+    script.pass(Event.Tick.INTERVAL);
+    assertThat(script.running(Phase.MAP)).isNotEmpty();
+  }
+
+  @Test
   void aFollowUpWithALargerTableThanItsKeysRunsWhollyOnAHolderOfTheTable() throws IOException {
     script.groups.put(3, List.of("b2"));
     staged.add(Inputs.file("table", Inputs.extent(3, 1, 0, 1 << 20)));
@@ -360,7 +416,41 @@ class SuccessionTest {
     log();
   }
 
+  private JobSpec.Builder followUp() {
+    return spec().setReduces(1).addAllKeyRanges(keys("c", "d"));
+  }
+
+  private void submitFirstFollowUp() throws IOException {
+    id = 9;
+    submitAndCheck(followUp(), true);
+    script.pass(Event.Tick.INTERVAL);
+    script.on(new Event.JobChanged(job.toBuilder().setState(JobState.CANCELLED).build()));
+    script.proposed.clear();
+    id = Script.JOB;
+  }
+
+  private void beginSecondFollowUp() throws IOException {
+    submitFirstFollowUp();
+    answering = List.of("a2");
+    begin(followUp(), true);
+  }
+
+  private List<String> asked() {
+    return WORKERS.stream()
+        .filter(
+            worker ->
+                script.ordersTo(worker).stream().anyMatch(order -> order.getKept().getJob() == id))
+        .toList();
+  }
+
   private void submitAndCheck(JobSpec.Builder spec, boolean unchanged) throws IOException {
+    submit(spec, unchanged);
+    answering.forEach(worker -> answer(worker, WORKERS.indexOf(worker)));
+    checker = script.only(Phase.SAMPLE).worker();
+    script.finish(script.only(Phase.SAMPLE));
+  }
+
+  private void submit(JobSpec.Builder spec, boolean unchanged) throws IOException {
     script.groups.put(2, List.of("a2", "b1", "b2"));
     KeptInput.Builder input =
         KeptInput.newBuilder().setFiles(2 * HALF.getFiles()).setBytes(2 * HALF.getBytes());
@@ -380,17 +470,16 @@ class SuccessionTest {
             id,
             plan(unchanged ? summary.build() : null),
             unchanged ? List.of(gathered.build()) : List.of()));
-    for (String worker : answering) {
-      KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(id);
-      answer
-          .addShufflesBuilder()
-          .setLayout(LAYOUT)
-          .putOutputsByPartition(WORKERS.indexOf(worker), 2)
-          .putInputBytesByGroup(1, 1);
-      script.say(worker, WorkerEvent.newBuilder().setKept(answer));
-    }
-    checker = script.only(Phase.SAMPLE).worker();
-    script.finish(script.only(Phase.SAMPLE));
+  }
+
+  private void answer(String worker, int partition) {
+    KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(id);
+    answer
+        .addShufflesBuilder()
+        .setLayout(LAYOUT)
+        .putOutputsByPartition(partition, 2)
+        .putInputBytesByGroup(1, 1);
+    script.say(worker, WorkerEvent.newBuilder().setKept(answer));
   }
 
   private Plan plan(@Nullable GenerationSummary summary) throws IOException {
