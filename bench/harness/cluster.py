@@ -66,6 +66,10 @@ class Cluster(ABC):
         """Until the next start, a machine's workers have only this share of its disk and cores."""
         raise SystemExit("A slow worker needs separate machines")
 
+    def starve(self, machine: int) -> None:
+        """Until the next start, a crowd of busy processes shares a machine's cores with its workers."""
+        raise SystemExit("A starved machine needs separate machines")
+
     def busiest_machine(self) -> int:
         """The one whose nodes have used the most CPU. Only the driver learns it."""
         raise SystemExit("The busiest machine needs separate machines")

@@ -43,5 +43,9 @@ def leader_dies(cluster: Cluster) -> None:
     cluster.silence_meta(cluster.team.announce(cluster.is_driver and cluster.leader()["name"]))
 
 
+def one_starves(cluster: Cluster) -> None:
+    cluster.starve(cluster.machines * 2 // 3)
+
+
 def one_slows(cluster: Cluster) -> None:
     cluster.slow(-1, SLOW_SHARE)

@@ -1,6 +1,7 @@
-"""Caps from outside Roost, by the kernel's control groups of version 1. Needs root."""
+"""Caps from outside Roost, most of them by the kernel's control groups of version 1. Needs root."""
 
 import os
+import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -10,6 +11,7 @@ from harness.shell import family, run
 GROUPS = Path("/sys/fs/cgroup")
 DISK_OPERATIONS = 125
 CPU_PERIOD_MICROS = 100_000
+BUSY_PROCESSES_PER_CORE = 50
 LOOP_DISK_BYTES = 16 << 30
 
 
@@ -51,6 +53,24 @@ def slowed(pids: list[int], folders: list[Path], mib_s: float, share: float) -> 
     with (capped_disks(pids, folders, share * mib_s, share * DISK_OPERATIONS),
           group("cpu", pids, [("cfs_period_us", CPU_PERIOD_MICROS), ("cfs_quota_us", quota)])):
         yield
+
+
+@contextmanager
+def starved() -> Iterator[None]:
+    """Fills every core with busy processes."""
+    busy = [subprocess.Popen(["sh", "-c", "read -r _; while :; do :; done"], stdin=subprocess.PIPE)
+            for _ in range(BUSY_PROCESSES_PER_CORE * len(os.sched_getaffinity(0)))]
+    try:
+        # Only now, or the first would keep the last from starting.
+        for process in busy:
+            assert process.stdin
+            process.stdin.close()
+        yield
+    finally:
+        for process in busy:
+            process.kill()
+        for process in busy:
+            process.wait()
 
 
 @contextmanager

@@ -15,7 +15,7 @@ from statistics import median
 from harness.cluster import Cluster
 from harness.devices import Counts, Watch, disk_counts, drop_page_cache, loop_seconds
 from harness.firewall import Firewall
-from harness.limits import capped_disks, loop_disk, slowed
+from harness.limits import capped_disks, loop_disk, slowed, starved
 from harness.links import capped
 from harness.pinned import cpu_seconds
 from harness.shell import family, signal_family, wait_until
@@ -142,6 +142,10 @@ class Machines(Cluster):
     def slow(self, machine: int, share: float) -> None:
         if self.host == self.hosts[machine]:
             self.slowness.enter_context(slowed(self.pids(), self.own_disks, self.options.disk_mib_s, share))
+
+    def starve(self, machine: int) -> None:
+        if self.host == self.hosts[machine]:
+            self.slowness.enter_context(starved())
 
     def busiest_machine(self) -> int:
         used = self.is_worker and (cpu_seconds([each for pid in self.pids() for each in family(pid)]), self.hosts.index(self.host))

@@ -12,20 +12,22 @@ from pathlib import Path
 from harness.bystander import Bystander
 from harness.cluster import Cluster, Result
 from harness.control import ControlWatch, memory_bytes
-from harness.faults import AT_THE_LAST_MAPS, AT_THE_START, Fault, leader_dies, two_die
+from harness.faults import AT_THE_LAST_MAPS, AT_THE_START, Fault, leader_dies, one_starves, two_die
 from harness.jobs import disk_seconds, time_job
 from harness.machines import Machines
 from harness.shell import run
 from scenarios import mixed, nights
 from scenarios.analysts import AT_THE_PEAK, IDLE_SECONDS, FollowUps, rest
 from scenarios.cohort import Cohort
+from scenarios.other_jobs import OtherJobs
 from scenarios.overhead import REFERENCE_DISK_SECONDS, read_everywhere
 
 IMPORT_SOURCE = Path("/dev/shm/roost-bench-import")
 IMPORT_FILES_PER_MACHINE, IMPORT_MEAN_BYTES, IMPORT_SIGMA, IMPORT_FILES_COMPARED = 150, 2_000_000, 1.0, 3
 CROWD_FILES_PER_MACHINE, CROWD_BYTES_PER_MACHINE = 15_000, 100_000_000
 SLOWEST_CALL_SECONDS = 10
-STEPS = "load", "nights", "follow-ups", "again", "mixed", "reference", "import", "deaths", "decode", "late-death", "leader", "early-leader", "crowd", "small-buffer"
+STEPS = ("load", "nights", "follow-ups", "others", "again", "mixed", "reference", "import", "deaths", "decode", "late-death", "leader", "early-leader", "starved",
+         "later-starved", "crowd", "small-buffer")
 SMALL_BUFFER = "--shuffle-memory=32m"
 
 
@@ -43,6 +45,8 @@ def full(cluster: Cluster) -> Iterator[Result]:
             yield from sitting.checked(all_of_them=False)
     finally:
         yield from sitting.checked(all_of_them=True)
+    if sitting.others:
+        yield {"run": "the other jobs", "right": sitting.others.stop()}
     if sitting.bystander:
         yield {"run": "the bystander's files", "right": sitting.bystander.close()}
 
@@ -54,6 +58,7 @@ class Sitting:
         self.cluster, self.cohort = cluster, Cohort(cluster)
         self.bystander = Bystander(cluster) if cluster.is_driver else None
         self.follow_ups: FollowUps | None = None
+        self.others: OtherJobs | None = None
         self.checker = ThreadPoolExecutor(1)
         self.results: list[Future[Result]] = []
         self.large_job_flags, cluster.options.job_flags = cluster.options.job_flags, []
@@ -77,6 +82,9 @@ class Sitting:
             case "follow-ups":
                 self.start_follow_ups()
                 yield lambda: rest("idle", IDLE_SECONDS)
+            case "others":
+                self.others = OtherJobs(self.cluster) if self.cluster.is_driver else None
+                yield lambda: rest("ten other jobs", IDLE_SECONDS)
             case "again":
                 yield lambda: self.night("later night, nothing new")
             case "mixed":
@@ -98,6 +106,12 @@ class Sitting:
                 yield lambda: self.night("later night, the leader dies", Fault(leader_dies, AT_THE_LAST_MAPS))
             case "early-leader":
                 yield lambda: self.night("first night, the leader dies", Fault(leader_dies, AT_THE_PEAK), "--no-reuse")
+            case "starved":
+                yield lambda: self.night("first night, a machine starves", Fault(one_starves, AT_THE_PEAK), "--no-reuse")
+                self.cluster.slowness.close()
+            case "later-starved":
+                yield lambda: self.night("later night, a machine starves", Fault(one_starves, AT_THE_START))
+                self.cluster.slowness.close()
             case "crowd":
                 yield self.crowd
             case "small-buffer":
@@ -133,6 +147,8 @@ class Sitting:
         time.sleep(max(0, end + SLOWEST_CALL_SECONDS - time.time()))
         if self.follow_ups and not self.follow_ups.are_right():
             result |= {"right": False, "follow_ups": "wrong"}
+        if self.others:
+            result["other_jobs"] = self.others.figures(start, end)
         return result | {"bystander": self.bystander.figures(start, end)}
 
     def checked(self, all_of_them: bool) -> Iterator[Result]:
