@@ -9,13 +9,15 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongSupplier;
 import roost.wire.Threads;
 import roost.wire.access.Credential;
 
 /**
  * Finds out what gets through to a node. It opens one connection after another, and asks for an
  * {@link Echo} on each, until one comes. Each is a fresh try, and begins when the last was greeted.
- * So load, which delays greetings too, only draws a trial out. See journal/one-view-of-health.md.
+ * So load, which delays greetings too, only draws a trial out. Tries that not even the node's
+ * kernel answers wait for the network side by side. See journal/one-view-of-health.md.
  */
 final class Trial {
   private static final int TRIES = 8;
@@ -31,11 +33,17 @@ final class Trial {
 
   private final Peer node;
   private final Credential credential;
+  private final LongSupplier latenessNanos;
   private final List<Thread> tries = new ArrayList<>();
   private final BlockingQueue<Verdict> ends = new LinkedBlockingQueue<>();
   private volatile boolean machineAnswers;
 
   Trial(Peer node, Credential credential) {
+    this(node, credential, () -> RoundTrips.worstNanos(Watchdog.now()));
+  }
+
+  Trial(Peer node, Credential credential, LongSupplier latenessNanos) {
+    this.latenessNanos = latenessNanos;
     this.node = node;
     this.credential = credential;
   }
@@ -45,15 +53,20 @@ final class Trial {
       int greeted = 0;
       while (greeted < TRIES && tries.size() - greeted < TRIES) {
         greeted += isNextTryGreeted() ? 1 : 0;
-        Verdict early = ends.poll(PAUSE_NANOS, NANOSECONDS);
+        Verdict early = ends.poll(machineAnswers ? PAUSE_NANOS : 0, NANOSECONDS);
         if (early != null) {
           return early;
         }
       }
-      return greeted == TRIES ? onceItReads() : Verdict.NO_CONNECTIONS;
+      return greeted == TRIES ? onceItReads() : onceTheLastIsOverdue();
     } finally {
       tries.forEach(Thread::interrupt);
     }
+  }
+
+  private Verdict onceTheLastIsOverdue() throws InterruptedException {
+    Verdict late = ends.poll(PAUSE_NANOS + latenessNanos.getAsLong(), NANOSECONDS);
+    return Objects.requireNonNullElse(late, Verdict.NO_CONNECTIONS);
   }
 
   /**
@@ -89,8 +102,9 @@ final class Trial {
     Thread next = Threads.unstarted(() -> ends.add(tryOnce(greeted)));
     tries.add(next);
     next.start();
-    return greeted.await(PAUSE_NANOS + RoundTrips.worstNanos(Watchdog.now()), NANOSECONDS)
-        || (machineAnswers && greeted.await(Rpc.SILENCE.toNanos(), NANOSECONDS));
+    return greeted.await(PAUSE_NANOS, NANOSECONDS)
+        || (machineAnswers
+            && greeted.await(Rpc.SILENCE.toNanos() + latenessNanos.getAsLong(), NANOSECONDS));
   }
 
   private Verdict tryOnce(CountDownLatch greeted) {

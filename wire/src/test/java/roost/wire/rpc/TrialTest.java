@@ -6,11 +6,15 @@ import static roost.wire.rpc.EchoServer.SECRET;
 import static roost.wire.rpc.EchoServer.echo;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +102,25 @@ class TrialTest {
     mended.completeOnTimeout(true, 20, TimeUnit.SECONDS);
 
     assertThat(verdictOnALateReader()).isEqualTo(Trial.Verdict.SOUND);
+  }
+
+  /** After a node's pause, its old pings' answers make every round trip seem late. */
+  @Test
+  void triesThatNobodyAnswersWaitForALateNetworkTogether() throws Exception {
+    try (ServerSocket full = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var _ = new Socket(full.getInetAddress(), full.getLocalPort());
+        var _ = new Socket(full.getInetAddress(), full.getLocalPort())) {
+      Peer node = new Peer("127.0.0.1:" + full.getLocalPort(), PLAIN.credential());
+      Watchdog.Watched pings = _ -> node.heard();
+      Watchdog.watch(pings);
+      AtomicInteger waits = new AtomicInteger();
+
+      Trial.Verdict verdict = new Trial(node, PLAIN.credential(), waits::incrementAndGet).run();
+      Watchdog.forget(pings);
+
+      assertThat(verdict).isEqualTo(Trial.Verdict.NO_CONNECTIONS);
+      assertThat(waits).hasValue(1);
+    }
   }
 
   private Trial.Verdict verdictOnALateReader() throws Exception {
