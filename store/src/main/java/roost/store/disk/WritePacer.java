@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import roost.client.cluster.Pause;
 import roost.throttle.FileWork;
+import roost.throttle.PlatformThreads;
 import roost.throttle.QueuedFile;
 import roost.wire.proto.Traffic;
 
@@ -78,7 +80,9 @@ public final class WritePacer {
         traffic == Traffic.FOREGROUND
             ? () -> file.writeBack(traffic, from, to)
             : () -> file.writeBackAndDrop(traffic, from, to);
-    lastUnit = lastUnit.thenCompose(_ -> work.startOn(Thread::startVirtualThread));
+    Executor thread =
+        traffic == Traffic.FOREGROUND ? Thread::startVirtualThread : PlatformThreads::start;
+    lastUnit = lastUnit.thenCompose(_ -> work.startOn(thread));
     lastWriteBack = lastUnit;
     start = end;
   }

@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Semaphore;
 import roost.client.read.Distance;
 import roost.store.disk.BlockFile;
 import roost.store.disk.BufferPool;
 import roost.store.disk.Disk;
 import roost.store.disk.FrameSource;
 import roost.store.disk.LocalWorker;
+import roost.store.disk.OwnThread;
 import roost.store.disk.ReadPacer;
 import roost.throttle.FileWork;
 import roost.throttle.QueuedFile;
@@ -26,6 +28,9 @@ import roost.wire.rpc.RpcServer;
 public final class ReadService {
   private static final int BUFFERS = 48;
 
+  /** So many repairs that read from here get an {@link OwnThread}, and any more do without. */
+  private static final int REPAIR_THREADS = 32;
+
   /** Hears of frames that a read could not get. They may also just be garbage, and gone. */
   public interface DamageListener {
     void suspect(long block, long offset);
@@ -35,6 +40,7 @@ public final class ReadService {
   private final DamageListener damage;
   private final BufferPool buffers = new BufferPool(BUFFERS);
   private final RepairStreams repairs;
+  private final Semaphore repairThreads = new Semaphore(REPAIR_THREADS);
   private final Heat heat = new Heat();
 
   public ReadService(LocalWorker localWorker, DamageListener damage) {
@@ -105,7 +111,23 @@ public final class ReadService {
       throws IOException, InterruptedException {
     try (ReadStream stream = answer(request, exchange);
         var _ = repairs.admit(stream)) {
-      sendOwnCopy(stream);
+      if (request.getTraffic() != Traffic.FOREGROUND && repairThreads.tryAcquire()) {
+        sendOnOwnThread(stream);
+      } else {
+        sendOwnCopy(stream);
+      }
+    }
+  }
+
+  private void sendOnOwnThread(ReadStream stream) throws IOException, InterruptedException {
+    try {
+      OwnThread.call(
+          () -> {
+            sendOwnCopy(stream);
+            return true;
+          });
+    } finally {
+      repairThreads.release();
     }
   }
 

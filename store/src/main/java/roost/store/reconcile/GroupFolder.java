@@ -82,7 +82,9 @@ public final class GroupFolder {
   /** The block's files on other disks: one that came back, or one that it has outgrown. */
   List<Path> copiesBeside(long block, Path file) throws IOException {
     List<Path> others = files(block).stream().filter(other -> !other.equals(file)).toList();
-    return localWorker.disk().call(() -> others.stream().filter(Files::exists).toList());
+    return others.isEmpty()
+        ? others
+        : localWorker.disk().call(() -> others.stream().filter(Files::exists).toList());
   }
 
   /**

@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.store.disk.LocalWorker;
+import roost.store.disk.OwnThread;
 import roost.store.reconcile.FolderPlan.Mend;
 import roost.wire.Frames;
 import roost.wire.proto.Manifest;
@@ -70,7 +71,9 @@ final class MendRun {
       Queue<Mend> all = new ConcurrentLinkedQueue<>(mends);
       lanes.add(() -> workOff(all));
     } else {
-      byDisk(mends)
+      worker
+          .disk()
+          .call(() -> byDisk(mends))
           .forEach(
               queue ->
                   lanes.addAll(
@@ -90,10 +93,12 @@ final class MendRun {
     }
   }
 
-  private Collection<Queue<Mend>> byDisk(List<Mend> mends) throws IOException {
+  /** Runs on the disk's threads. */
+  private Collection<Queue<Mend>> byDisk(List<Mend> mends) {
     Map<Path, Queue<Mend>> queues = new LinkedHashMap<>();
     for (Mend mend : mends) {
-      queues.computeIfAbsent(diskFor(mend), _ -> new ConcurrentLinkedQueue<>()).add(mend);
+      Path disk = context.localWorker().turns().diskFor(mend.block());
+      queues.computeIfAbsent(disk, _ -> new ConcurrentLinkedQueue<>()).add(mend);
     }
     return queues.values();
   }
@@ -114,7 +119,8 @@ final class MendRun {
   }
 
   /** Returns false if the round is outdated. */
-  private boolean mendInTurn(Mend mend, RepairSlots slots) throws InterruptedException {
+  private boolean mendInTurn(Mend mend, RepairSlots slots)
+      throws IOException, InterruptedException {
     Optional<Runnable> release;
     do {
       if (brokenOff || state.isOutdated(planned)) {
@@ -126,10 +132,8 @@ final class MendRun {
     folderLock.readLock().lock();
     try {
       // Bytes that were fetched into a punched hole would stay for good.
-      mend(mend.within(live.getOrDefault(mend.block(), List.of())));
-      return true;
-    } catch (Mender.GaveWay e) {
-      return false;
+      Mend stillLive = mend.within(live.getOrDefault(mend.block(), List.of()));
+      return OwnThread.call(() -> mend(stillLive));
     } finally {
       folderLock.readLock().unlock();
       release.get().run();
@@ -162,7 +166,8 @@ final class MendRun {
     }
   }
 
-  private void mend(Mend mend) throws Mender.GaveWay, InterruptedException {
+  /** Returns false if it gave way. */
+  private boolean mend(Mend mend) throws InterruptedException {
     try {
       if (!mend.ranges().isEmpty()) {
         context
@@ -173,8 +178,11 @@ final class MendRun {
     } catch (IOException e) {
       LOG.warn("Cannot repair block {} yet: {}", Frames.blockName(mend.block()), e.getMessage());
       state.mendFailed(mend.block());
+    } catch (Mender.GaveWay e) {
+      return false;
     }
     context.tellNewsOf(state);
+    return true;
   }
 
   private Mender.Haste haste(Mend mend) {

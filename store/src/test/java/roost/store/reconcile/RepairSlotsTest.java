@@ -6,11 +6,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class RepairSlotsTest {
   private final RepairSlots slots = new RepairSlots();
   private final BlockingQueue<Integer> admitted = new LinkedBlockingQueue<>();
+  private final AtomicInteger looks = new AtomicInteger();
 
   @Test
   void anUrgentGroupGoesAheadOfThoseThatWaitedLonger() throws InterruptedException {
@@ -24,6 +27,25 @@ class RepairSlotsTest {
     for (int expected : List.of(3, 1, 2)) {
       slots.release();
       assertThat(admitted.take()).isEqualTo(expected);
+    }
+  }
+
+  /** Each gives up once a second, so the cost would be the square of their number. */
+  @Test
+  void aWaiterThatGivesUpCostsTheOthersNothing() throws InterruptedException {
+    for (int i = 0; i < RepairSlots.SLOTS; i++) {
+      assertThat(slots.tryAcquire(100 + i, () -> false, Duration.ZERO)).isTrue();
+    }
+    for (int group = 1; group <= 20; group++) {
+      queue(group, false);
+    }
+
+    assertThat(slots.tryAcquire(21, () -> false, Duration.ofMillis(1))).isFalse();
+    assertThat(looks).hasValue(0);
+
+    for (int group = 1; group <= 20; group++) {
+      slots.release();
+      assertThat(admitted.take()).isEqualTo(group);
     }
   }
 
@@ -42,11 +64,16 @@ class RepairSlotsTest {
   }
 
   private void queue(int group, boolean urgent) throws InterruptedException {
+    BooleanSupplier urgency =
+        () -> {
+          looks.incrementAndGet();
+          return urgent;
+        };
     Thread waiter =
         Thread.startVirtualThread(
             () -> {
               try {
-                if (slots.tryAcquire(group, () -> urgent, Duration.ofHours(1))) {
+                if (slots.tryAcquire(group, urgency, Duration.ofHours(1))) {
                   admitted.add(group);
                 }
               } catch (InterruptedException e) {
