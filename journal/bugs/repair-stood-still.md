@@ -1,6 +1,6 @@
 # Repair stood still on busy workers
 
-**Found by** the faults `empty-worker` and `power-cut-after-repair`, on saturated cores: the cluster was not whole after 120 s. See [faults under load](../faults-under-load.md).
+**Found by** the faults `empty-worker` and `power-cut-after-repair`, on saturated cores: the cluster was not whole after 120 s.
 
 **Causes.**
 

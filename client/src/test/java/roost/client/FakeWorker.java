@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import roost.folders.WorkerFolder;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.access.Security;
+import roost.wire.access.Tls;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.DamageReport;
 import roost.wire.proto.Empty;
@@ -69,6 +71,7 @@ final class FakeWorker implements AutoCloseable {
   /** Its mate's disk takes nothing, whatever the leader believes. */
   volatile boolean mateIsFull;
 
+  volatile boolean stallsEveryWrite;
   volatile boolean unsteady;
   volatile boolean listedAsHung;
   volatile boolean cutOff;
@@ -77,7 +80,8 @@ final class FakeWorker implements AutoCloseable {
 
   private final FakeCluster cluster;
   private final int group;
-  private final RpcServer server = new RpcServer("127.0.0.1:0", FakeCluster.SECRET);
+  private final RpcServer server =
+      new RpcServer("127.0.0.1:0", new Security(FakeCluster.SECRET, Tls.OFF, List.of()));
   private final Deque<WriteGrant> openBlocks = new ConcurrentLinkedDeque<>();
   private final AtomicInteger blocks = new AtomicInteger();
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -155,6 +159,10 @@ final class FakeWorker implements AutoCloseable {
     }
     WriteGrant grant = lend();
     exchange.send(grant);
+    if (stallsEveryWrite) {
+      closed.await();
+      return;
+    }
     long offset = grant.getOffset();
     for (WriteStep step = WriteStep.getDefaultInstance(); !step.getLast(); ) {
       step = exchange.receive(WriteStep.parser());

@@ -219,6 +219,28 @@ class ReadTest extends ClusterTestBase {
     assertThat(got).isEqualTo(bytes(100));
   }
 
+  /** The wait for a holder that may have the only copy is longer than this test may take. */
+  @Test
+  @Timeout(29)
+  void doesNotWaitForASilentHolderOnceTheGroupHasMoved() throws IOException {
+    write(client, "/f", bytes(100));
+    worker(1).failAfter(0, Fault.STALLS);
+    byte[] got = new byte[100];
+    ClientConfig plain =
+        new ClientConfig(List.of(cluster.meta.address()), FakeCluster.SECRET, false);
+    try (Relay withoutPings = new Relay(worker(1).info.getAddress());
+        RoostClient outside = RoostClient.connect(plain, null)) {
+      var stale =
+          cluster.location(1).toBuilder()
+              .clearHolders()
+              .addHolders(worker(1).info.toBuilder().setAddress(withoutPings.address()))
+              .addHolders(worker(4).info)
+              .build();
+      outside.reader(cluster.meta.data("/f"), List.of(stale), meter, false).read(0, got, 0, 100);
+    }
+    assertThat(got).isEqualTo(bytes(100));
+  }
+
   @Test
   void piecesAFileTogetherFromThreeDamagedCopies() throws IOException {
     write(client, "/f", CONTENT);

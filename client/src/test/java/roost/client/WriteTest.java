@@ -180,6 +180,37 @@ class WriteTest extends ClusterTestBase {
   }
 
   @Test
+  void triesNoRackMateThatFellSilentWithTheHead() throws IOException {
+    write(client, "/before", bytes(2_000_000));
+    worker(0).close();
+    for (FakeWorker mate : List.of(worker(1), worker(2))) {
+      mate.info = mate.info.toBuilder().setSilent(true).build();
+    }
+
+    write(client, "/f", bytes(2_000_000));
+
+    assertThat(worker(1).writes).isEmpty();
+    assertThat(worker(2).writes).isEmpty();
+  }
+
+  @Test
+  void afterOneBrokenPipelineItLeavesTheNextOnTheLeadersWord() throws IOException {
+    worker(0).failAfter(0, Fault.HANGS_UP);
+    for (int mate = 1; mate <= 2; mate++) {
+      worker(mate).failAfter(0, Fault.STALLS);
+      worker(mate + 3).listedAsCutOff = true;
+    }
+
+    write(client, "/f", bytes(2_000_000));
+
+    assertThat(read(client, "/f")).isEqualTo(bytes(2_000_000));
+    assertThat(cluster.workers)
+        .flatExtracting(each -> each.writes)
+        .flatExtracting(WriteRequest::getAvoidList)
+        .containsAnyOf("w4", "w5");
+  }
+
+  @Test
   void staysWithASlowHeadThatAnswersPings() throws IOException {
     worker(0).failAfter(5_000_000, Fault.LAGS);
     write(client, "/f", bytes(20_000_000));
@@ -195,6 +226,16 @@ class WriteTest extends ClusterTestBase {
     assertThat(read(client, "/f")).isEqualTo(bytes(100));
     // Had the first session been given up, its head would have been avoided.
     assertThat(worker(0).writes).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void aSmallFileLeavesAnOwnWorkerWhoseEveryPipelineStalls() throws IOException {
+    worker(0).stallsEveryWrite = true;
+    write(client, "/f", bytes(100));
+    assertThat(read(client, "/f")).isEqualTo(bytes(100));
+    assertThat(cluster.workers)
+        .flatExtracting(each -> each.writes)
+        .allMatch(write -> write.getAvoidCount() == 0, "no pipeline had to be given up first");
   }
 
   @Test

@@ -29,6 +29,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Locality;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
+import roost.wire.proto.Traffic;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.Rpc;
 
@@ -97,6 +98,7 @@ final class HedgedRead {
   }
 
   void run(Sink sink) throws IOException {
+    long quietSince = System.nanoTime();
     try {
       while (next < end) {
         if (running.isEmpty() && !askAnother()) {
@@ -111,10 +113,14 @@ final class HedgedRead {
               ? new RoostException(ErrorCode.UNAVAILABLE, message)
               : new RoostException(ErrorCode.UNAVAILABLE, message, new UnreadableFrame());
         }
-        Event event = awaitEvent(running.get(running.size() - 1).source);
-        if (event == null) {
-          askAnother();
-        } else if (running.contains(event.stream())) {
+        Stream latest = running.get(running.size() - 1);
+        Event event = awaitEvent(latest.source);
+        if (event == null && !askAnother() && !lackingNext.isEmpty()) {
+          dropIfSilent(latest, Duration.ofNanos(System.nanoTime() - quietSince));
+          continue;
+        }
+        quietSince = System.nanoTime();
+        if (event != null && running.contains(event.stream())) {
           if (event instanceof Chunk chunk) {
             deliver(chunk, sink);
           } else if (event instanceof Failed failed) {
@@ -165,7 +171,12 @@ final class HedgedRead {
     if (source != null) {
       Stream stream = new Stream(source, next);
       running.add(stream);
-      Threads.start(stream.receiving);
+      if (request.getTraffic() == Traffic.FOREGROUND) {
+        Threads.start(stream.receiving);
+      } else {
+        // Repairs are few, and must not queue behind a busy worker's connections.
+        Threads.startDaemon("repair-fetch", stream.receiving);
+      }
     }
     return source != null;
   }
@@ -216,6 +227,15 @@ final class HedgedRead {
             && (e.code() == ErrorCode.CORRUPT || e.code() == ErrorCode.NOT_FOUND);
     if (!askAnother() && allLackIt) {
       dropOverdueFetch();
+    }
+  }
+
+  /** Where one holder lacks the bytes, they may have moved or gone, and the leader can tell. */
+  private void dropIfSilent(Stream stream, Duration quiet) {
+    if (rpc.silence(stream.source.worker().getAddress(), quiet).compareTo(Rpc.SILENCE) >= 0) {
+      stream.stop();
+      RoostException silent = new RoostException(ErrorCode.CONNECTION_LOST, "it is silent");
+      events.add(new Failed(stream, silent));
     }
   }
 

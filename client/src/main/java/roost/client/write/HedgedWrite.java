@@ -69,7 +69,8 @@ final class HedgedWrite {
       Future<Synced> first = null;
       for (int started = 1; first == null; started++) {
         int number = started;
-        WorkerInfo head = number == 1 ? heads.first() : number == 2 ? heads.second() : null;
+        WorkerInfo head =
+            number == 1 ? heads.first() : number == 2 ? heads.second() : usualHead.notOwn();
         var unused = tries.submit(() -> writeOnce(batch, head, contents, race, number));
         // Each try waits twice as long, since what holds them up may be a full link.
         first =

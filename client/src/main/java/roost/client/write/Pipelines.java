@@ -60,11 +60,13 @@ final class Pipelines {
     return suspects;
   }
 
+  /** Its neighbours may have failed with it, which the leader knows by now. */
   void blame(String worker) {
     if (worker.isEmpty()) {
       aloneUntilNanos = System.nanoTime() + ALONE_AFTER_BEING_LATE.toNanos();
     } else {
       suspects.add(worker);
+      workers.forget();
     }
   }
 
@@ -86,7 +88,6 @@ final class Pipelines {
   /** For a head whose pipelines keep breaking: it may be the one that has lost its links. */
   void distrust(WorkerInfo head) {
     blame(head.getName());
-    workers.forget();
   }
 
   /**
@@ -251,7 +252,7 @@ final class Pipelines {
     Exchange exchange =
         rpc.open(head.getAddress(), StoreMethods.WRITE, request.build(), Rpc.SILENCE);
     exchange.timeout(Rpc.SILENCE, LONGEST_STALL);
-    WriteSession session = new WriteSession(exchange, head, rack, throttle);
+    WriteSession session = new WriteSession(exchange, head, avoid, rack, throttle);
     sessions.add(session);
     try {
       session.awaitGrant();
@@ -270,9 +271,35 @@ final class Pipelines {
     for (WriteSession session : all) {
       if (session.isGranted()) {
         Threads.start(session::keepAlive);
-      } else if (session.age().compareTo(USUAL_GRANT) > 0) {
-        Threads.start(() -> leaveIfSilent(session));
       }
+      if (session.age().compareTo(USUAL_GRANT) > 0) {
+        if (!session.avoided().isEmpty()) {
+          Threads.start(() -> leaveIfAnyIsLost(session));
+        }
+        if (!session.isGranted()) {
+          Threads.start(() -> leaveIfSilent(session));
+        }
+      }
+    }
+  }
+
+  /**
+   * Each lost link takes seconds to show, and one fault may cut many. So a writer that has met one
+   * takes the leader's word for the others. A worker that it asked to avoid and still got is
+   * needed.
+   */
+  private void leaveIfAnyIsLost(WriteSession session) {
+    try {
+      for (WorkerInfo member : session.members()) {
+        String name = member.getName();
+        if (!session.avoided().contains(name)
+            && workers.isNow(name, worker -> worker.getSilent() || worker.getCutOff())
+            && !session.isOver()) {
+          session.breakOff(new BrokenPipeline(name, "it is silent, or cut off from others"));
+        }
+      }
+    } catch (IOException ignored) {
+      // With no leader to ask, the connections' timeouts decide.
     }
   }
 

@@ -47,6 +47,20 @@ final class UsualHead {
     return workers.own() == null ? among(workers.heads(), bytes) : new Heads(null, null);
   }
 
+  /** For the tries after those. A client's own worker may be the one that has lost its links. */
+  @Nullable WorkerInfo notOwn() throws IOException {
+    WorkerInfo own = workers.own();
+    if (own == null) {
+      return null;
+    }
+    List<WorkerInfo> heads = workers.heads();
+    List<WorkerInfo> others =
+        heads.stream()
+            .filter(each -> !each.getName().equals(own.getName()) && isFit(each, heads))
+            .toList();
+    return others.isEmpty() ? null : others.get(ThreadLocalRandom.current().nextInt(others.size()));
+  }
+
   private synchronized Heads among(List<WorkerInfo> heads, long bytes) {
     if (bytesLeft <= 0 || !isFit(head, heads)) {
       moveTo(heads.isEmpty() ? null : heads.get(Math.floorMod(turn++, heads.size())));

@@ -35,6 +35,7 @@ final class WriteSession {
 
   private final Exchange exchange;
   private final WorkerInfo head;
+  private final List<String> avoided;
   private final String ownRack;
   private final RackBudget throttle;
   private final long startNanos = System.nanoTime();
@@ -49,7 +50,13 @@ final class WriteSession {
   private boolean lastSent;
   private @Nullable BrokenPipeline broken;
 
-  WriteSession(Exchange exchange, WorkerInfo head, String ownRack, RackBudget throttle) {
+  WriteSession(
+      Exchange exchange,
+      WorkerInfo head,
+      List<String> avoided,
+      String ownRack,
+      RackBudget throttle) {
+    this.avoided = avoided;
     this.exchange = exchange;
     this.head = head;
     this.ownRack = ownRack;
@@ -69,6 +76,16 @@ final class WriteSession {
 
   WorkerInfo head() {
     return head;
+  }
+
+  /** As far as they are known. */
+  List<WorkerInfo> members() {
+    return isGranted() ? grant.getPipelineList() : List.of(head);
+  }
+
+  /** The workers that had lately failed the writer when it began. */
+  List<String> avoided() {
+    return avoided;
   }
 
   long block() {
