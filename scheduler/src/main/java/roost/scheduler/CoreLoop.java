@@ -24,8 +24,6 @@ import roost.wire.rpc.Exchange;
  * Feeds one core from a queue on one thread, with the events of sessions, the log and the clock.
  */
 final class CoreLoop {
-  private static final long TICK_NANOS = Event.Tick.INTERVAL.toNanos();
-
   /** A session waits while this many of its events are queued. */
   private static final int MOST_QUEUED_PER_SESSION = 64;
 
@@ -64,19 +62,20 @@ final class CoreLoop {
   }
 
   private void drain() throws InterruptedException {
-    long nextTick = System.nanoTime() + TICK_NANOS;
+    Metronome ticks = new Metronome(Event.Tick.INTERVAL, System::nanoTime, queue::add, this::tick);
     while (!stopped) {
-      Runnable next = queue.poll(nextTick - System.nanoTime(), TimeUnit.NANOSECONDS);
+      Runnable next = queue.poll(ticks.nanosUntilDue(), TimeUnit.NANOSECONDS);
       if (next != null) {
         next.run();
       }
-      if (System.nanoTime() - nextTick >= 0) {
-        post(new Event.CutOff(health.unfitForJobs()));
-        post(new Event.Measured(ledger.room()));
-        post(new Event.Tick());
-        nextTick = System.nanoTime() + TICK_NANOS;
-      }
+      ticks.queueIfDue();
     }
+  }
+
+  private void tick() {
+    handle(new Event.CutOff(health.unfitForJobs()));
+    handle(new Event.Measured(ledger.room()));
+    handle(new Event.Tick());
   }
 
   void stop() {
