@@ -59,7 +59,11 @@ public final class Ledgers {
 
   /** What a run has on the workers, apart from stored files. */
   public SpaceUse useOf(long run) {
-    return SpaceUses.sum(byWorker.keySet().stream().map(worker -> useOf(run, worker)).toList());
+    return SpaceUses.sum(
+        byWorker.values().stream()
+            .filter(each -> each.statement.containsJobs(run))
+            .map(each -> each.statement.getJobsOrThrow(run))
+            .toList());
   }
 
   SpaceUse useOf(long run, String worker) {

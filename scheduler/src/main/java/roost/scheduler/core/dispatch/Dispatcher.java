@@ -150,7 +150,9 @@ public final class Dispatcher {
         taskSet.equals(job.tasks.reduces) && shares.givesSlot(worker.lanes, job.entitlement)
             ? relief.take(job, worker)
             : null;
-    return afar != null ? afar : taskSet.backlog.choose(worker);
+    return afar != null || !taskSet.backlog.mayHaveTaskFor(worker)
+        ? afar
+        : taskSet.backlog.choose(worker);
   }
 
   /** False only if no task would get a lane. Choosing one is most of the scheduler's work. */

@@ -66,6 +66,7 @@ public final class KeptSurvey {
   private long patientUntil;
   private boolean settled;
   private boolean outdated;
+  private boolean hasNews;
   private @Nullable Map<Integer, List<WorkerInfo>> sourcesByGroup;
 
   public KeptSurvey(Context context, Roster roster, Crew crew, JobRecord job, Plan plan) {
@@ -141,6 +142,7 @@ public final class KeptSurvey {
 
   public void answered(Worker worker, KeptAnswer answer) {
     awaited.remove(worker);
+    hasNews = true;
     if (crew.has(worker)) {
       if (chooses && !answer.getWithoutKeys()) {
         answer
@@ -201,7 +203,10 @@ public final class KeptSurvey {
 
   /** Stops waiting if these partitions have homes with as many outputs as any has. */
   void settleIfFound(Set<Integer> partitions) {
-    settled |= answers.size() > awaited.size() && surestHomes().keySet().containsAll(partitions);
+    if (hasNews && answers.size() > awaited.size()) {
+      hasNews = false;
+      settled |= surestHomes().keySet().containsAll(partitions);
+    }
   }
 
   /**

@@ -1,7 +1,6 @@
 package roost.scheduler.core.shuffle;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -57,6 +56,10 @@ final class Homes {
 
   int notices() {
     return notices;
+  }
+
+  boolean hasNotices() {
+    return notices < homes.length;
   }
 
   boolean isEmpty() {
@@ -212,7 +215,10 @@ final class Homes {
 
   /** In the order of their first partitions. */
   List<Worker> workers() {
-    return Arrays.stream(homes).filter(Objects::nonNull).distinct().toList();
+    return byHome.entrySet().stream()
+        .sorted(Comparator.comparing(home -> home.getValue().first()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   List<PartitionHome> toList() {

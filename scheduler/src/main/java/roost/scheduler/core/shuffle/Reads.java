@@ -124,13 +124,23 @@ public final class Reads {
   List<Task> readersOf(int partition) {
     return partition == homes.notices()
         ? tasks.gatherer.tasks
-        : overlaps.reducesByPartition().get(partition).stream()
+        : overlaps.reducesByPartition().getOrDefault(partition, List.of()).stream()
             .map(tasks.reduces.tasks::get)
             .toList();
   }
 
   boolean isNeeded(int partition) {
     return readersOf(partition).stream().anyMatch(task -> !task.done());
+  }
+
+  /** The partitions that tasks need, and that have no home, in order. */
+  List<Integer> homeless() {
+    Stream<Integer> notices =
+        homes.hasNotices() ? Stream.of(homes.notices()) : Stream.<Integer>empty();
+    return Stream.concat(overlaps.reducesByPartition().keySet().stream(), notices)
+        .filter(partition -> homes.of(partition) == null && isNeeded(partition))
+        .sorted()
+        .toList();
   }
 
   /** The partitions on this worker that tasks are waiting for. */

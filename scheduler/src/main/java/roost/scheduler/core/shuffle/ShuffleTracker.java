@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 import roost.scheduler.core.kept.KeptSurvey;
 import roost.scheduler.core.kept.WaveWait;
 import roost.scheduler.core.tasks.Divisions;
@@ -181,8 +180,8 @@ public final class ShuffleTracker {
             || homeless.stream().anyMatch(partition -> partition < homes.notices());
     // Those outside the job's key ranges are collected for later jobs.
     house(
-        partition ->
-            reads.isNeeded(partition) || (!begunEarlier && reads.readersOf(partition).isEmpty()));
+        homes.homeless(
+            each -> reads.isNeeded(each) || (!begunEarlier && reads.readersOf(each).isEmpty())));
     if (!begunEarlier && !crew.inService().isEmpty()) {
       homes.evenOut(crew.forHomes(), sourceIsGone ? homeless::contains : _ -> true);
     }
@@ -345,19 +344,19 @@ public final class ShuffleTracker {
 
   /** One that no task needs stays without a home, as filling it could make maps run again. */
   public void houseHomeless() {
-    house(reads::isNeeded);
+    house(reads.homeless());
   }
 
   /** The workers in maintenance for which tasks are waiting. */
   public List<String> awaitedWave() {
-    return homes.homeless(reads::isNeeded).isEmpty() ? List.of() : wave.awaited();
+    return reads.homeless().isEmpty() ? List.of() : wave.awaited();
   }
 
-  private void house(IntPredicate wanted) {
+  private void house(List<Integer> wanted) {
     boolean waits = !wave.awaited().isEmpty();
     List<Integer> homeless =
         collecting && kept.trySettle()
-            ? homes.homeless(wanted.and(each -> !waits || each == homes.notices()))
+            ? wanted.stream().filter(each -> !waits || each == homes.notices()).toList()
             : List.of();
     List<Worker> workers = homeless.isEmpty() ? List.of() : crew.forHomes();
     if (!workers.isEmpty()) {

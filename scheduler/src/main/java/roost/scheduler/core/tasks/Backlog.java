@@ -57,6 +57,12 @@ public final class Backlog {
     return filings.containsKey(task);
   }
 
+  /** False if {@link #choose} would find nothing. It costs less, and leaves nothing behind. */
+  public boolean mayHaveTaskFor(Worker worker) {
+    Share share = shares.get(worker.name());
+    return (share != null && !share.queues.isEmpty()) || queues.containsKey(ANYWHERE);
+  }
+
   /** Those that have tasks. */
   public Collection<HolderQueue> queues() {
     return queues.values();

@@ -50,6 +50,15 @@ public final class Crew {
 
   private record Reported(long first, long last) {}
 
+  /** Hundreds of jobs ask for theirs at every tick. */
+  private record Listing(
+      List<Worker> all, Set<String> spared, Set<String> excluded, List<Worker> employed) {
+    @SuppressWarnings("ReferenceEquality") // Comparing the workers is what this saves.
+    boolean isOf(List<Worker> allNow, Set<String> sparedNow, Set<String> excludedNow) {
+      return all == allNow && spared.equals(sparedNow) && excluded.equals(excludedNow);
+    }
+  }
+
   private final Context context;
   private final Roster roster;
   private final String jobCode;
@@ -60,6 +69,7 @@ public final class Crew {
   private final Set<String> spared = new TreeSet<>();
   private boolean heldUp;
   private long upToDateAt;
+  private @Nullable Listing listing;
 
   public Crew(Context context, Roster roster, String jobCode) {
     this.context = context;
@@ -134,7 +144,14 @@ public final class Crew {
 
   /** Those that take new work, in name order. */
   public List<Worker> inService() {
-    return roster.inService().stream().filter(this::employs).toList();
+    Listing known = listing;
+    if (known == null || !known.isOf(roster.inService(), spared(), excluded())) {
+      List<Worker> employed = roster.inService().stream().filter(this::employs).toList();
+      known =
+          new Listing(roster.inService(), Set.copyOf(spared()), Set.copyOf(excluded()), employed);
+      listing = known;
+    }
+    return known.employed;
   }
 
   /** Those of them that should get new partitions. */

@@ -45,6 +45,8 @@ public final class Roster {
   private Set<String> inMaintenance = Set.of();
   private Set<String> waitedFor = Set.of();
   private Outlook outlook = Outlook.unknown(Outlook.Trash.NOTHING);
+  private Set<String> lastingCutOff = Set.of();
+  private @Nullable List<Worker> inService;
   private boolean allWoken;
   private long lastNewcomerAt;
   private long healthMillis;
@@ -72,6 +74,7 @@ public final class Roster {
     drop(worker);
     worker.attach(session, attach);
     inNameOrder.put(worker.name(), worker);
+    inService = null;
     bySession.put(session, worker);
     wake(worker);
     worker.vitals.attach(healthMillis);
@@ -102,8 +105,9 @@ public final class Roster {
   public List<Worker> expire(long largestInputBytes) {
     if (!inMaintenance.equals(health.inMaintenance())) {
       inMaintenance = health.inMaintenance();
-      wakeAll();
+      serviceChanged();
     }
+    settleCuts();
     boolean wasStrained = health.isStrained();
     health.weighSessions(healthMillis);
     if (health.isStrained() && !wasStrained) {
@@ -129,6 +133,7 @@ public final class Roster {
       drop(worker);
       worker.live = false;
       inNameOrder.remove(worker.name());
+      inService = null;
     }
     return lost;
   }
@@ -161,7 +166,7 @@ public final class Roster {
     }
     if (!waitedFor.equals(names)) {
       waitedFor = names;
-      wakeAll();
+      serviceChanged();
     }
   }
 
@@ -247,14 +252,28 @@ public final class Roster {
 
   public void setDraining(Set<String> names) {
     draining = names;
+    serviceChanged();
+  }
+
+  private void serviceChanged() {
+    inService = null;
     wakeAll();
   }
 
   public void setCutOff(Set<String> names) {
-    if (cutOffSince.keySet().retainAll(names)) {
-      wakeAll();
-    }
+    cutOffSince.keySet().retainAll(names);
     names.forEach(name -> cutOffSince.putIfAbsent(name, context.now()));
+    settleCuts();
+  }
+
+  private void settleCuts() {
+    Set<String> lasting = new HashSet<>(cutOffSince.keySet());
+    lasting.removeIf(
+        name -> context.now() - cutOffSince.getOrDefault(name, 0L) < CUT_SETTLING_NANOS);
+    if (!lasting.equals(lastingCutOff)) {
+      lastingCutOff = lasting;
+      serviceChanged();
+    }
   }
 
   /** The workers that the leader finds cut off from others, in name order. */
@@ -264,8 +283,7 @@ public final class Roster {
 
   /** At first the leader may blame the wrong end of a link. */
   boolean staysCutOff(String worker) {
-    Long since = cutOffSince.get(worker);
-    return since != null && context.now() - since >= CUT_SETTLING_NANOS;
+    return lastingCutOff.contains(worker);
   }
 
   /** Such a worker runs only the reducers that had their home there before. */
@@ -281,14 +299,12 @@ public final class Roster {
     return isWithdrawn(worker) && !wave().contains(worker);
   }
 
-  /** The live workers that take new work, in name order. */
-  public Collection<Worker> inService() {
-    return draining.isEmpty()
-            && inMaintenance.isEmpty()
-            && waitedFor.isEmpty()
-            && cutOffSince.isEmpty()
-        ? live()
-        : live().stream().filter(worker -> !isWithdrawn(worker.name())).toList();
+  /** The live workers that take new work, in name order. It is one list until any changes. */
+  public List<Worker> inService() {
+    if (inService == null) {
+      inService = live().stream().filter(worker -> !isWithdrawn(worker.name())).toList();
+    }
+    return inService;
   }
 
   /** Notes that a worker has new room, or that there is new work for it. */

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.scheduler.Inputs;
@@ -32,7 +33,6 @@ import roost.wire.proto.Phase;
 import roost.wire.proto.Reply;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.WorkerEvent;
-import org.jspecify.annotations.Nullable;
 
 /** The scheduler's work is counted by what it allocates, which no other load can change. */
 class ManyFollowUpsTest {
