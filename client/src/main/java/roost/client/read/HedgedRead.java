@@ -62,6 +62,7 @@ final class HedgedRead {
   private final Rpc rpc;
   private final RackBudget throttle;
   private final Suspects suspects;
+  private final ReadLoad load;
   private final ReadRequest request;
   private final long end;
   private final Deque<Source> waiting;
@@ -87,10 +88,16 @@ final class HedgedRead {
   private @Nullable RoostException denial;
 
   HedgedRead(
-      Rpc rpc, RackBudget throttle, Suspects suspects, ReadRequest request, List<Source> sources) {
+      Rpc rpc,
+      RackBudget throttle,
+      Suspects suspects,
+      ReadLoad load,
+      ReadRequest request,
+      List<Source> sources) {
     this.rpc = rpc;
     this.throttle = throttle;
     this.suspects = suspects;
+    this.load = load;
     this.request = request;
     waiting = new ArrayDeque<>(sources);
     next = request.getOffset();
@@ -139,12 +146,16 @@ final class HedgedRead {
 
   /**
    * Null once it is time to ask another source. One that shows life is behind a full link, which a
-   * second stream would only fill further. A small read from a holder is cheap to repeat anyway.
+   * second stream would only fill further. A small read from a holder is cheap to repeat, unless
+   * many are.
    */
   private @Nullable Event awaitEvent(Source source) throws InterruptedException {
     Duration patience = source.hedgeAfter();
     if (HolderReader.isSmall(request) && !source.method().equals(StoreMethods.READ_CACHED)) {
-      return events.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
+      Event event = events.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
+      if (event != null || waiting.isEmpty() || load.takeEarlyTry()) {
+        return event;
+      }
     }
     for (Duration quiet = LOOK_EVERY; ; quiet = quiet.plus(LOOK_EVERY)) {
       Event event = events.poll(LOOK_EVERY.toNanos(), TimeUnit.NANOSECONDS);
@@ -254,6 +265,7 @@ final class HedgedRead {
     final FutureTask<?> receiving;
     final Semaphore consumed = new Semaphore(0);
     private volatile boolean lost;
+    private volatile boolean sent;
     private @Nullable ByteBuffer page;
 
     Stream(Source source, long start) {
@@ -267,10 +279,10 @@ final class HedgedRead {
 
     /**
      * A small read's loser is most likely just late. If it ends soon, it keeps its connection, and
-     * its holder is suspected no longer.
+     * its holder is suspected no longer. One that still waits to be sent would only hold up others.
      */
     void lose() {
-      if (isSmallFromAHolder()) {
+      if (sent && isSmallFromAHolder()) {
         lost = true;
         consumed.release(Short.MAX_VALUE);
         long nanos = WAITS_FOR_A_LOSER * source.hedgeAfter().toNanos();
@@ -286,6 +298,7 @@ final class HedgedRead {
     }
 
     private void receiveFrom(long start) {
+      load.began(source.worker().getName());
       try {
         receiveAll(start);
         if (lost) {
@@ -293,6 +306,8 @@ final class HedgedRead {
         }
       } catch (RoostException | InterruptedException | RuntimeException | Error e) {
         events.add(new Failed(this, e));
+      } finally {
+        load.ended(source.worker().getName());
       }
     }
 
@@ -300,6 +315,7 @@ final class HedgedRead {
       ReadRequest rest = request.toBuilder().setOffset(start).setStoredLength(end - start).build();
       String address = source.worker().getAddress();
       try (Exchange exchange = rpc.open(address, source.method(), rest, STALL_TIMEOUT)) {
+        sent = true;
         for (long offset = start; offset < end; ) {
           offset += receiveChunk(exchange, offset);
         }

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import roost.client.cluster.Patience;
 import roost.client.cluster.Suspects;
 import roost.wire.GroupParts;
@@ -42,6 +44,7 @@ public final class HolderReader {
   private final Rpc rpc;
   private final RackBudget throttle;
   private final Suspects suspects = new Suspects();
+  private final ReadLoad load = new ReadLoad();
 
   /** Charges the throttle for what it receives from other racks. */
   public HolderReader(Rpc rpc, RackBudget throttle) {
@@ -52,9 +55,10 @@ public final class HolderReader {
   /** Reads from these sources, in their order. Fails with UNAVAILABLE, giving each one's reason. */
   public void read(ReadRequest request, List<Source> sources, Sink sink) throws IOException {
     long start = System.nanoTime();
-    new HedgedRead(rpc, throttle, suspects, request, sources).run(sink);
+    new HedgedRead(rpc, throttle, suspects, load, request, sources).run(sink);
     if (isSmall(request)) {
       patience.took(System.nanoTime() - start);
+      load.smallReadDone();
     }
   }
 
@@ -72,10 +76,9 @@ public final class HolderReader {
     List<WorkerInfo> equals = holders.subList(0, (int) nearest);
     Collections.rotate(equals, Long.hashCode(request.getBlock()));
     if (isSmall(request)) {
-      // A handshake takes longer than the read.
-      List<WorkerInfo> cold =
-          equals.stream().filter(holder -> !rpc.hasIdleConnection(holder.getAddress())).toList();
-      equals.sort(Comparator.comparing(cold::contains));
+      Map<WorkerInfo, Integer> delays =
+          equals.stream().collect(Collectors.toMap(holder -> holder, this::delayOfSmallRead));
+      equals.sort(Comparator.comparing(holder -> delays.getOrDefault(holder, 0)));
     }
     Duration hedgeAfter =
         isSmall(request) ? Collections.min(List.of(patience.current(), HEDGE_AFTER)) : HEDGE_AFTER;
@@ -84,6 +87,12 @@ public final class HolderReader {
       sources.add(new Source(holder, StoreMethods.READ, hedgeAfter));
     }
     return sources;
+  }
+
+  /** A handshake takes longer than the read, and a queue longer still. */
+  private int delayOfSmallRead(WorkerInfo holder) {
+    int handshake = rpc.hasIdleConnection(holder.getAddress()) ? 0 : 1;
+    return 2 * load.levelAt(holder.getName()) + handshake;
   }
 
   /** Whether a worker is silent, cut off or slow, or has lately failed this reader. */
