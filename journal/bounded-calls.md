@@ -49,4 +49,4 @@ The first test of the reads' memory passed on the old code too. Platform threads
 - Handshakes still come before the owner is known, so thousands of new clients at once displace each other from the lobby.
 - `job list` and the metrics still ask the scheduler for one job's report after another.
 - A slow reader's listing still holds a page outside any allowance.
-- Health is now [weighed away from the log](bugs/outage-verdicts.md). The scheduler still has several classes that set a worker aside, and none judges a starved home.
+- Health is now [weighed away from the log](bugs/outage-verdicts.md). A job now has [one verdict](one-verdict.md) on each worker.

@@ -1,6 +1,6 @@
 # Slow workers in a job
 
-Its rules for sources, and how soon it acts, [changed after a run on 600 workers](nights-on-600-workers.md#false-verdicts).
+Its rules for sources, and how soon it acts, [changed after a run on 600 workers](nights-on-600-workers.md#false-verdicts). It has since become part of [one verdict](one-verdict.md).
 
 ## The problem
 

@@ -85,6 +85,11 @@ public final class BlockStore implements AutoCloseable {
   /** A platform thread, so that busy connections can't make this worker look dead. */
   private final Thread heartbeatThread;
 
+  private final CoreWaits coreWaits =
+      new CoreWaits(Path.of("/proc"), Runtime.getRuntime().availableProcessors());
+  private final Thread coreWaitsThread =
+      Thread.ofPlatform().daemon().name("core-waits").unstarted(coreWaits::run);
+
   private final AtomicBoolean isWitnessing = new AtomicBoolean();
   private volatile SpaceUse use = SpaceUse.getDefaultInstance();
   private volatile long keptInUseBytes;
@@ -240,6 +245,7 @@ public final class BlockStore implements AutoCloseable {
     heartbeats.beat();
     reconciler.adoptFolders();
     heartbeatThread.start();
+    coreWaitsThread.start();
     repeat(Duration.ZERO, CHORE_INTERVAL, turns::take);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, this::measureFreeSpace);
     repeat(Duration.ZERO, CHORE_INTERVAL, ids::refresh);
@@ -309,6 +315,7 @@ public final class BlockStore implements AutoCloseable {
             .addAllOpenBlocks(writes.openBlocks());
     diskSpeeds.forEach((disk, speed) -> heartbeat.addDisks(speed.addTo(disk.report())));
     garbageBytes.ifPresent(heartbeat::setGarbageBytes);
+    coreWaits.report(heartbeat);
     reconciler.report(heartbeat);
     localWorker.throttle().reportLinks(heartbeat);
     ids.report(heartbeat);
@@ -384,6 +391,7 @@ public final class BlockStore implements AutoCloseable {
   public void close() {
     localWorker.disk().close();
     heartbeatThread.interrupt();
+    coreWaitsThread.interrupt();
     chores.shutdownNow();
     reconciler.close();
     chores.close();

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.shuffle.records.Batch;
 import roost.shuffle.records.KeyRange;
 import roost.shuffle.streams.Uplink;
 import roost.wire.Layout;
@@ -85,6 +86,7 @@ public final class JobHome implements AutoCloseable {
   private @Nullable MapOutputs named;
   private PartitionsReady reported = PartitionsReady.getDefaultInstance();
   private long spaceReportDue = System.nanoTime();
+  private final Intake intake;
   private boolean closed;
 
   public JobHome(
@@ -102,6 +104,7 @@ public final class JobHome implements AutoCloseable {
     this.uplink = uplink;
     this.shelves = shelves;
     this.listener = listener;
+    intake = new Intake(job);
     Thread.startVirtualThread(this::run);
   }
 
@@ -211,7 +214,7 @@ public final class JobHome implements AutoCloseable {
     }
     reportReady();
     reportSpace(now);
-    return idle;
+    return Math.min(idle, reportIntake(now));
   }
 
   private void advance(Lot lot, PullPlan plan, long now) {
@@ -227,6 +230,7 @@ public final class JobHome implements AutoCloseable {
 
   private void pull(Lot lot, PullPlan plan, PullPlan.Order order, WorkerInfo source) {
     Puller.Outcome outcome = new Puller.Outcome(false, 0);
+    long began = System.nanoTime();
     try {
       outcome =
           puller.pull(
@@ -236,7 +240,7 @@ public final class JobHome implements AutoCloseable {
               List.of(),
               source,
               uplink,
-              message -> received(plan, order, message));
+              message -> received(plan, order, message, began));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
@@ -244,8 +248,11 @@ public final class JobHome implements AutoCloseable {
     }
   }
 
-  private synchronized void received(PullPlan plan, PullPlan.Order order, Pulled message) {
-    plan.received(order, message, System.nanoTime());
+  private synchronized void received(
+      PullPlan plan, PullPlan.Order order, Pulled message, long began) {
+    long now = System.nanoTime();
+    plan.received(order, message, now);
+    intake.add(Batch.bytesOf(message.getSlices()), began, now);
   }
 
   private synchronized void ended(PullPlan plan, PullPlan.Order order, Puller.Outcome outcome) {
@@ -347,6 +354,18 @@ public final class JobHome implements AutoCloseable {
 
   private KeyRange rangeOf(int reduce) {
     return KeyRange.of(layout.from(reduce), layout.to(reduce));
+  }
+
+  /** Returns how long no report will be due. */
+  private long reportIntake(long now) {
+    if (named == null || named.getRecalled()) {
+      return Long.MAX_VALUE;
+    }
+    boolean whole = reported.getPartitionsCount() >= partitions.size();
+    intake
+        .due(whole, plans.keySet().stream().anyMatch(Lot::outOfSpace), now)
+        .ifPresent(report -> listener.send(WorkerEvent.newBuilder().setPulled(report).build()));
+    return whole ? Long.MAX_VALUE : Intake.REPORTS_NANOS;
   }
 
   private void reportSpace(long now) {

@@ -2,6 +2,7 @@ package roost.wire.health;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,8 +24,19 @@ public final class Speeds {
   /** A disk that keeps up with this is sound, also among much quicker ones. */
   private static final long SOUND_DISK_BYTES_PER_SECOND = 100_000_000;
 
+  /** About how long a thread keeps a core that others want. */
+  private static final long TURN_MICROS = 2000;
+
+  /** Busy machines differ far more in their waits than in their speeds. */
+  private static final int STARVED_SLOWNESS = 10;
+
+  /** Even among idle workers, one that waits less for a core is not starved. */
+  public static final long SHORTEST_STARVED_WAIT_MICROS = (STARVED_SLOWNESS - 1) * TURN_MICROS;
+
   private final long usualDisk;
   private final long usualCore;
+  private final long usualCoreWait;
+  private final Set<String> slowCores = new HashSet<>();
   private final Map<String, Double> paces = new HashMap<>();
   private final Map<String, List<String>> slowParts = new HashMap<>();
 
@@ -32,6 +44,8 @@ public final class Speeds {
     usualDisk =
         usualOf(reports.stream().flatMap(report -> report.getDisksList().stream()).toList());
     usualCore = median(reports.stream().mapToLong(Heartbeat::getCoreSpeed));
+    // With 1 added, no wait is taken for an unknown one.
+    usualCoreWait = median(reports.stream().mapToLong(each -> each.getLongestCoreWaitMicros() + 1));
     reports.forEach(this::weigh);
   }
 
@@ -55,6 +69,15 @@ public final class Speeds {
     double least = paceOf(report.getCoreSpeed(), usualCore);
     if (least < SLOW_PACE) {
       slow.add("cores: %d%% of the usual speed".formatted(Math.round(100 * least)));
+    }
+    long wait = report.getCoreWaitMicros();
+    double turns = (double) (TURN_MICROS + usualCoreWait) / (TURN_MICROS + wait);
+    if (usualCoreWait > 0 && turns * STARVED_SLOWNESS < 1) {
+      least = Math.min(least, turns);
+      slow.add("cores: other programs take them, so it waits %d ms for one".formatted(wait / 1000));
+    }
+    if (!slow.isEmpty()) {
+      slowCores.add(report.getWorker());
     }
     for (DiskReport disk : report.getDisksList()) {
       long speed = disk.getBytesPerSecond();
@@ -85,6 +108,11 @@ public final class Speeds {
 
   public boolean isSlow(String worker) {
     return slowParts.containsKey(worker);
+  }
+
+  /** Whether its cores are throttled, or taken by other programs. */
+  public boolean hasSlowCores(String worker) {
+    return slowCores.contains(worker);
   }
 
   /** Each in words. */

@@ -33,6 +33,9 @@ public final class Vitals {
   /** However busy two workers are, something passes between them in this time. */
   private static final long LONGEST_BUSY_LINK_MILLIS = 60_000;
 
+  /** A collection stops all of a worker's threads for up to so many of its turns on a core. */
+  private static final long TURNS_PER_COLLECTION = 300;
+
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   private final Absence absence;
@@ -264,9 +267,19 @@ public final class Vitals {
     return lateReturnMillis;
   }
 
+  /**
+   * How much longer than others it may be silent, since its cores are so swamped that a collection
+   * would take that long. A process that has exited has no session, and gets a sixth of it.
+   */
+  private long graceMillis() {
+    long collection = TURNS_PER_COLLECTION * report.getLongestCoreWaitMicros() / 1000;
+    long grace = Math.max(0, Math.min(collection, LONGEST_EXCUSE_MILLIS) - SILENT_AFTER_MILLIS);
+    return attached ? grace : grace * REATTACH_MILLIS / SILENT_AFTER_MILLIS;
+  }
+
   /** For how long its session has been silent or ended beyond excuse. Negative if it isn't. */
   synchronized long lapseMillis(long nowMillis) {
-    return nowMillis - sessionLapsesMillis;
+    return nowMillis - sessionLapsesMillis - graceMillis();
   }
 
   /** The time since its last lapse began, though that may be over. Ask at each tick. */

@@ -1,6 +1,7 @@
 package roost.wire.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,25 @@ class SpeedsTest {
 
     assertThat(new Speeds(List.of(light.build(), report("a", 0, 2))).slow()).containsExactly("a");
     assertThat(new Speeds(List.of(light.build(), report("a", 0, 30))).slow()).isEmpty();
+  }
+
+  @Test
+  void coresThatOtherProgramsTakeAreNamedUnlessAllMachinesAreAsBusy() {
+    Speeds speeds = new Speeds(List.of(waits("a", 98), waits("b", 0), waits("c", 0)));
+
+    assertThat(speeds.slowParts("a"))
+        .containsExactly("cores: other programs take them, so it waits 98 ms for one");
+    assertThat(speeds.pace("a")).isCloseTo(0.02, within(0.001));
+    assertThat(new Speeds(List.of(waits("a", 15), waits("b", 0), waits("c", 0))).slow()).isEmpty();
+    assertThat(new Speeds(List.of(waits("a", 98), waits("b", 9), waits("c", 20))).slow()).isEmpty();
+  }
+
+  private static Heartbeat waits(String worker, long millis) {
+    return Heartbeat.newBuilder()
+        .setWorker(worker)
+        .setCoreWaitMicros(1000 * millis)
+        .setLongestCoreWaitMicros(1000 * millis)
+        .build();
   }
 
   private static Heartbeat report(String worker, long core, long... megabytesPerSecond) {

@@ -39,6 +39,10 @@ final class Stragglers {
   private static final int SLOTS_TO_SPARE = 100;
 
   private static final long LONE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** A writer has gone round a silent worker in this time. */
+  private static final long DETOUR_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final double STARVED_SHARE = 0.5;
   private static final double SLOWNESS = 1.5;
   private static final int TASKS_PER_BACKUP = 8;
@@ -154,9 +158,13 @@ final class Stragglers {
   }
 
   private boolean isSlow(Attempt attempt, double pace) {
-    long now = context.now();
-    return attempt.elapsed(now) > YOUNGEST_NANOS
-        && attempt.remaining(now) > SLOWNESS * pace * attempt.task.cost + SMALLEST_GAIN_NANOS;
+    return attempt.elapsed(context.now()) > YOUNGEST_NANOS
+        && lateness(attempt, pace) > SMALLEST_GAIN_NANOS;
+  }
+
+  /** The nanoseconds that it has yet to run, beyond what a slow fresh attempt would take. */
+  private double lateness(Attempt attempt, double pace) {
+    return attempt.remaining(context.now()) - SLOWNESS * pace * attempt.task.cost;
   }
 
   private boolean adoptsSlowly(Attempt attempt) {
@@ -188,8 +196,9 @@ final class Stragglers {
   }
 
   /**
-   * Tasks that write output share the uplinks and other workers' disks. If some worker is quiet, or
-   * they are slow on many workers, their backups would wait as they do.
+   * Tasks that write output share the uplinks and other workers' disks. If they are slow on many
+   * workers, their backups would wait as they do. So they would for a quiet worker, but only until
+   * writers go round it.
    */
   private void dropThoseHeldUp(Job job, TaskSet taskSet, List<Attempt> slow, double pace) {
     long now = context.now();
@@ -198,14 +207,20 @@ final class Stragglers {
       taskSet.backUpsPausedUntil =
           now + (pace > 0 ? (long) (pace * slow.getFirst().task.cost) : UNPACED_NANOS);
     }
-    if (now < taskSet.backUpsPausedUntil || roster.live().stream().anyMatch(roster::isQuiet)) {
-      // A reduce's backup reads from the same home, so it can't help if that is the quiet one.
+    boolean paused = now < taskSet.backUpsPausedUntil;
+    if (!slow.isEmpty() && (paused || roster.live().stream().anyMatch(roster::isQuiet))) {
       slow.removeIf(
           attempt ->
-              !roster.isQuiet(attempt.worker)
-                  || (attempt.task.readsShuffle()
-                      && job.places.of(attempt.task).contains(attempt.worker.name())));
+              readsAtAQuietHome(job, attempt.task)
+                  || (!roster.isQuiet(attempt.worker)
+                      && (paused || lateness(attempt, pace) < DETOUR_NANOS)));
     }
+  }
+
+  /** A reduce's backup would read from the same home. */
+  private boolean readsAtAQuietHome(Job job, Task task) {
+    return task.readsShuffle()
+        && roster.findAll(job.places.of(task)).stream().anyMatch(roster::isQuiet);
   }
 
   /** Nanoseconds that a fresh attempt would take for a unit of cost; 0 if nothing tells. */

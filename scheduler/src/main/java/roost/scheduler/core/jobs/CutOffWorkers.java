@@ -7,9 +7,8 @@ import roost.scheduler.core.tasks.Workloads;
 import roost.scheduler.core.workers.Context;
 import roost.scheduler.core.workers.Roster;
 import roost.scheduler.core.workers.Worker;
-import roost.wire.Runs;
 
-/** Has one job do without the workers that are cut off, once they hold it up. */
+/** Finds the workers that are cut off, once they hold one job up. */
 final class CutOffWorkers {
   private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long STANDSTILL_NANOS = Duration.ofSeconds(15).toNanos();
@@ -31,17 +30,11 @@ final class CutOffWorkers {
   }
 
   /** Call it at each tick. */
-  void review() {
+  List<Worker> toBlame() {
     if (isHeldUp()) {
-      job.crew.noteHeldUp();
+      job.crew.links.noteHeldUp();
     }
-    List<Worker> cutOff = job.crew.excludeCutOff();
-    if (!cutOff.isEmpty()) {
-      context.note(
-          "Job %s goes on without workers that are cut off from others or from a disk: %s"
-              .formatted(Runs.name(job.id), cutOff.stream().map(Worker::name).toList()));
-      job.doWithout(cutOff);
-    }
+    return job.crew.links.toBlame(job.crew::has);
   }
 
   /** Whoever needs a worker with a hung disk just waits, and reports nothing. */

@@ -67,12 +67,11 @@ public final class Job {
   final Chronicle chronicle;
   final JobSpace space;
   final FailedStarts failedStarts;
-  final SlowWorkers slowWorkers;
+  final Verdicts verdicts;
   final CounterNames counterNames = new CounterNames();
   final Forecast forecast = new Forecast();
   final Succession succession;
   final FollowUp followUp;
-  private final CutOffWorkers cutOffWorkers;
   private final Ranges ranges;
   private final Context context;
 
@@ -134,8 +133,7 @@ public final class Job {
     ranges = new Ranges(plan, record.getSpec(), tasks, shuffle.kept, followUp.sitsAtHome());
     space = new JobSpace(context, roster, this, record.getEarlierStages().getWrittenBytes());
     recorder = new Recorder(context, id, tasks, parts);
-    slowWorkers = new SlowWorkers(context, roster, this);
-    cutOffWorkers = new CutOffWorkers(context, roster, workloads, this);
+    verdicts = new Verdicts(context, roster, workloads, this);
   }
 
   private boolean canStart(Task task) {
@@ -337,6 +335,15 @@ public final class Job {
     return workloads.on(worker).filter(attempt -> attempt.id.getJob() == id).toList();
   }
 
+  /** What this worker has yet to do of these tasks. */
+  double costAhead(TaskSet taskSet, Worker worker) {
+    return taskSet.backlog.shareOf(worker)
+        + attemptsOn(worker).stream()
+            .filter(attempt -> attempt.taskSet.equals(taskSet))
+            .mapToDouble(Attempt::costLeft)
+            .sum();
+  }
+
   @Nullable Attempt attemptOn(Worker worker, AttemptId attempt) {
     return workloads.find(worker, attempt);
   }
@@ -363,7 +370,6 @@ public final class Job {
           ErrorCode.INTERNAL,
           "The job began under a version of Roost that no worker runs any more, and the present one may compute other results. It wrote no output; submit it again.");
     }
-    cutOffWorkers.review();
     if (!space.refusals().pausesWriters()) {
       tasks.sets.forEach(TaskSet::endBackOffs);
     }

@@ -106,8 +106,9 @@ public final class Jobs {
     for (Job job : planned.values()) {
       job.doWithout(lost);
       startIfGathered(job);
-      if ((ticks + job.id) % TICKS_PER_SECOND == 0) {
-        job.slowWorkers.review();
+      boolean itsSecond = (ticks + job.id) % TICKS_PER_SECOND == 0;
+      job.verdicts.review(itsSecond);
+      if (itsSecond) {
         job.tasks.sets.forEach(taskSet -> taskSet.backlog.refile());
       }
       job.tick();

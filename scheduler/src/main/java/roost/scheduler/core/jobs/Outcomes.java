@@ -128,9 +128,9 @@ final class Outcomes {
                   .formatted(task, Errors.messageOf(ended)));
           return;
         }
-        job.crew.noteHeldUp();
+        job.crew.links.noteHeldUp();
         if (task.readsShuffle()) {
-          job.crew.reduceFailed(attempt.worker, task.clusterFailures);
+          job.crew.links.reduceFailed(attempt.worker, task.clusterFailures);
         }
         if (task.phase == Phase.REDUCE && task.clusterFailures >= MOST_FAILURES_ON_A_BASE) {
           job.gatherAgain();

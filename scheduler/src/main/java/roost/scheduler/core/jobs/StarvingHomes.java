@@ -1,8 +1,10 @@
 package roost.scheduler.core.jobs;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import roost.scheduler.core.tasks.Attempt;
@@ -18,13 +20,30 @@ final class StarvingHomes {
   private static final double WAITING_SHARE = 0.8;
   private static final long YOUNGEST_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** If more seem slow, the cause is one that moving their work would add to. */
-  private static final int WORKERS_PER_SLOW_ONE = 8;
+  private static final double NANOS_PER_SECOND = 1e9;
 
   private StarvingHomes() {}
 
+  static List<Slowness> in(Job job, long now) {
+    TaskSet reduces = job.tasks.reduces;
+    List<Slowness> found = new ArrayList<>();
+    pacesIn(job, now)
+        .forEach(
+            (home, pace) -> {
+              double usual =
+                  job.costAhead(reduces, home)
+                      * reduces.nanosPerCost()
+                      / home.slots()
+                      / NANOS_PER_SECOND;
+              found.add(
+                  Slowness.throughout(home, pace, usual, 0, job.crew.inService().size() - 1)
+                      .unlessWithin(SlowWorkers.secondsOfCores(job, home)));
+            });
+    return found;
+  }
+
   /** For each, the speed of its quickest reducer as a share of the finished ones'. It errs high. */
-  static Map<Worker, Double> pacesIn(Job job, long now) {
+  private static Map<Worker, Double> pacesIn(Job job, long now) {
     TaskSet reduces = job.tasks.reduces;
     Map<Worker, Double> paces = new LinkedHashMap<>();
     if (reduces.nanosPerCost() == 0) {
@@ -46,8 +65,6 @@ final class StarvingHomes {
       }
     }
     paces.keySet().removeAll(fed);
-    return paces.size() > Math.max(1, job.crew.inService().size() / WORKERS_PER_SLOW_ONE)
-        ? Map.of()
-        : paces;
+    return paces;
   }
 }

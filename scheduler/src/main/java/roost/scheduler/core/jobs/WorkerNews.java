@@ -75,6 +75,10 @@ public final class WorkerNews {
               event.getReady().getJob(),
               worker,
               job -> job.shuffle.ready(worker, event.getReady()));
+      case PULLED ->
+          jobs.update(
+              event.getPulled().getJob(),
+              job -> job.verdicts.slowPulls.reported(worker, event.getPulled()));
       case OUT_OF_SPACE ->
           jobs.update(event.getOutOfSpace().getJob(), job -> job.space.homeIsFull(worker));
       case SIZES ->

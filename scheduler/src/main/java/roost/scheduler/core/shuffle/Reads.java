@@ -166,6 +166,35 @@ public final class Reads {
         .collect(Collectors.toSet());
   }
 
+  /** The few sources for which alone this home waits, if it has said so. */
+  public List<String> lastSourcesOf(Worker home) {
+    return homes.lastSourcesOf(home);
+  }
+
+  public int homeCount() {
+    return homes.workers().size();
+  }
+
+  /** Without the notices. */
+  public int partitionCountOn(Worker home) {
+    return homes.count(home);
+  }
+
+  /** What the partitions that this home has yet to fill hold, by those that are whole elsewhere. */
+  public double usualBytesAwaitedOn(Worker home) {
+    return awaitedOn(home).size()
+        * homes.workers().stream()
+            .filter(other -> homes.bytesAt(other) > 0 && homes.count(other) > 0)
+            .mapToDouble(other -> (double) homes.bytesAt(other) / homes.count(other))
+            .average()
+            .orElse(0);
+  }
+
+  /** Whether the parts' boundaries are known, before which no home calls its records ready. */
+  public boolean isCut() {
+    return !boundaries.getUncut();
+  }
+
   public List<Worker> awaitedHomes() {
     return homes.workers().stream().filter(home -> !awaitedOn(home).isEmpty()).toList();
   }

@@ -212,6 +212,10 @@ public final class ShuffleTracker {
     refill(own);
   }
 
+  public int mapperCount() {
+    return mappers.size();
+  }
+
   public void addMapper(Worker worker) {
     stopRecalling();
     setupChanged |= reduces() > 0 && crew.has(worker) && mappers.add(worker);
@@ -390,7 +394,7 @@ public final class ShuffleTracker {
   public void missing(Worker home, OutputsMissing missing) {
     Worker source = crew.find(missing.getSource());
     if (missing.getMapsCount() == 0 && missing.getUnreachable() && source != null) {
-      crew.unread(home, source);
+      crew.links.unread(home, source);
     }
     if (!crew.has(home) || reads.awaitedOn(home).isEmpty()) {
       return;
@@ -404,7 +408,7 @@ public final class ShuffleTracker {
       if (source == null || !mappers.contains(source) || sources.isOrphan(map)) {
         runAgain(map);
       } else if (missing.getUnreachable()) {
-        crew.unreachable(home, source);
+        crew.links.unreachable(home, source);
       } else {
         Task task = tasks.maps.tasks.get(map);
         if (missing.getOnlyMirrors() && roster.hasLostAny()) {

@@ -170,6 +170,10 @@ public final class Roster {
     }
   }
 
+  public boolean waitsForARack() {
+    return !waitedFor.isEmpty();
+  }
+
   /** Whether only its rack's outage keeps it from being given up. */
   boolean isWaitedFor(Worker worker) {
     return waitedFor.contains(worker.name());

@@ -83,4 +83,27 @@ class StragglersTest {
     script.pass(Duration.ofSeconds(2));
     assertThat(script.runs).hasSize(2);
   }
+
+  @Test
+  void workersThatAreQuietInTurnsDelayABackupOnlyUntilAWriterWouldHaveGoneRoundThem() {
+    script.submit(spec().setMaps(3).setReduces(0));
+    script.silence("c1");
+    script.pass(Duration.ofSeconds(1));
+    Run hung = script.runs.getFirst();
+    script.runs.stream().skip(1).toList().forEach(script::finish);
+
+    keepOneQuiet(1);
+    assertThat(script.runs).containsExactly(hung);
+    keepOneQuiet(2);
+    assertThat(script.runs).hasSize(2).allMatch(run -> run.id().getTask() == hung.id().getTask());
+  }
+
+  /** In each round of 2 s, c1 and then c2 are in the second second of a silence. */
+  private void keepOneQuiet(int rounds) {
+    for (int turn = 0; turn < 2 * rounds; turn++) {
+      script.silence(turn % 2 == 0 ? "c2" : "c1");
+      script.pass(Duration.ofSeconds(1));
+      script.attach(Script.hello(turn % 2 == 0 ? "c1" : "c2"));
+    }
+  }
 }

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
+import roost.wire.proto.Heartbeat;
 
 class StrainTest {
   /** Five racks of ten, in which neighbours are in different racks. */
@@ -71,5 +72,23 @@ class StrainTest {
     script.pass(Duration.ofSeconds(3));
 
     assertThat(script.dropped).hasSize(12);
+  }
+
+  @Test
+  void aWorkerWhoseCoresAreSwampedMayBeSilentForAsLongAsACollectionThenTakes() {
+    script.submit(spec().clearInput().setMaps(50).setReduces(50));
+    script.running(MAP).forEach(script::finish);
+    script.report(Heartbeat.newBuilder().setWorker("a0").setLongestCoreWaitMicros(50_000));
+    script.report(Heartbeat.newBuilder().setWorker("b0").setLongestCoreWaitMicros(5_000));
+    script.silence("a0");
+    script.pass(Duration.ofSeconds(14));
+    assertThat(script.dropped).isEmpty();
+    assertThat(script.running(MAP)).isEmpty();
+
+    script.pass(Duration.ofSeconds(1));
+    assertThat(script.dropped).containsExactly("a0");
+    script.silence("b0");
+    script.pass(Duration.ofSeconds(3));
+    assertThat(script.dropped).containsExactly("a0", "b0");
   }
 }
