@@ -56,8 +56,11 @@ The wait that remains is what it lacks of the usual bytes, at its speed. A stand
 
 If homes on two machines wait only for the same few sources, their bytes count for those sources. A slow home keeps its map output unless that happens, since a link may be congested one way.
 
+**My first version spared a sound home** in the fault `full-uplinks`. It lacked one source, whose stream stood still for 3 s, and that was projected to 24.
+Only a home that lacks many sources is now projected, and only a source that most homes lack, or that is known to be slow, counts in full. A few stalled streams get eight times the usual patience.
+
 ## Left
 
 - Pulls are judged only once the maps are done. A congested link costs a long first night as much as a death at that moment.
 - `roost status` names starved cores, but only `roost job status` names a congested link.
-- One home that waits for one source, which no gauge calls slow, is taken for the slow one.
+- One home that waits for one source, which no gauge calls slow, is taken for the slow one, after 40 s or more.

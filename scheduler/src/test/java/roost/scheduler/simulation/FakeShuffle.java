@@ -15,6 +15,7 @@ import roost.wire.proto.MapOutputs;
 import roost.wire.proto.OutputsMissing;
 import roost.wire.proto.PartitionHome;
 import roost.wire.proto.PartitionsReady;
+import roost.wire.proto.PullProgress;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.proto.WorkerInfo;
@@ -36,6 +37,8 @@ final class FakeShuffle {
   private final Map<Integer, Set<Slice>> partitions = new TreeMap<>();
   private PartitionsReady told;
   private long filledAt;
+  private final PullProgress.Builder pulled = PullProgress.newBuilder();
+  private final Set<Integer> begun = new HashSet<>();
 
   FakeShuffle(Simulation world, FakeWorker worker) {
     this.world = world;
@@ -83,6 +86,25 @@ final class FakeShuffle {
     filledAt = world.time.now() + (long) nanos;
   }
 
+  void pullFor(long millis) {
+    if (!hasMoreToPull()) {
+      return;
+    }
+    begun.addAll(partitions());
+    long bytes = (long) (worker.linkBytesPerSecond * millis / 1000);
+    pulled.setJob(job()).setBytes(pulled.getBytes() + bytes).setMillis(pulled.getMillis() + millis);
+    worker.send(WorkerEvent.newBuilder().setPulled(pulled));
+  }
+
+  private boolean hasMoreToPull() {
+    if (!world.pullsTakeTime || partitions.isEmpty() || wanted == null) {
+      return false;
+    }
+    int notices = new Layout(setup.getJob(), setup.getReduces()).notices();
+    return !begun.containsAll(partitions())
+        || pulled.getBytes() < world.keys.bytes() * begun.size() / notices;
+  }
+
   void newSession() {
     told = null;
   }
@@ -123,14 +145,14 @@ final class FakeShuffle {
         }
       }
     }
+    boolean filled = world.time.now() >= filledAt && !hasMoreToPull();
     PartitionsReady.Builder ready =
         PartitionsReady.newBuilder().setJob(job()).setDigest(wanted.getDigest());
     partitions().stream()
         .filter(
             p ->
                 isWhole(p, wanted.getDigest())
-                    && (world.time.now() >= filledAt
-                        || (told != null && told.getPartitionsList().contains(p))))
+                    && (filled || (told != null && told.getPartitionsList().contains(p))))
         .forEach(ready::addPartitions);
     if (!ready.build().equals(told)) {
       told = ready.build();

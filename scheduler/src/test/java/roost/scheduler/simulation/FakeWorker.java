@@ -45,6 +45,7 @@ final class FakeWorker {
   boolean keptIsDamaged;
 
   boolean knowsItsSpeed = true;
+  double linkBytesPerSecond = 200e6;
 
   private final Simulation world;
   private final Map<Long, KeptHolding.Builder> kept = new TreeMap<>();
@@ -148,6 +149,7 @@ final class FakeWorker {
       attach();
     }
     beats++;
+    jobs.values().forEach(job -> job.pullFor(500));
     change(() -> jobs.values().forEach(job -> job.collect(beats % 2 != 0)));
     send(WorkerEvent.newBuilder());
     for (FakeAttempt each : attempts.values()) {

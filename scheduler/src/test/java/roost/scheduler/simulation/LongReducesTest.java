@@ -106,6 +106,43 @@ class LongReducesTest {
         .isLessThan(2 * dead);
   }
 
+  @Test
+  void aCongestedHomeCostsLittleMoreThanADeadOne() {
+    assertCongestedIsLittleWorseThanDead(4, 3);
+  }
+
+  /** A measurement, for -Dracks=20. */
+  @Test
+  @EnabledIfSystemProperty(named = "racks", matches = ".+")
+  void norDoesThatOnALargeCluster() {
+    assertCongestedIsLittleWorseThanDead(Integer.getInteger("racks"), 30);
+  }
+
+  /** The homes' links differ up to twofold, and need 165 s or more. The trouble begins at 30. */
+  private static void assertCongestedIsLittleWorseThanDead(int racks, int perRack) {
+    double dead = secondsToPull(racks, perRack, "dead", worker -> worker.setRunning(false));
+    assertThat(
+            secondsToPull(racks, perRack, "congested", worker -> worker.linkBytesPerSecond /= 50))
+        .isLessThan(1.1 * dead);
+  }
+
+  private static double secondsToPull(
+      int racks, int perRack, String name, Consumer<FakeWorker> trouble) {
+    return seconds(
+        racks,
+        perRack,
+        100,
+        true,
+        EvenKeys.Dear.NONE,
+        name,
+        world -> {
+          world.pullsTakeTime = true;
+          world.reportSpeeds();
+          world.workers.forEach(each -> each.linkBytesPerSecond /= world.random.nextDouble(1, 2));
+          world.time.after(30 * SECOND, () -> trouble.accept(world.workers.getFirst()));
+        });
+  }
+
   private static double secondsWith(
       int racks, int perRack, String name, Consumer<FakeWorker> trouble) {
     return seconds(

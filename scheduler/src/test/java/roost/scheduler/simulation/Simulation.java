@@ -71,6 +71,11 @@ final class Simulation {
   /** If so, a home that gets a partition late needs time to pull and write it. */
   boolean refillsTakeTime;
 
+  /**
+   * If so, every home pulls all its records after the maps, over its link, and says how far it is.
+   */
+  boolean pullsTakeTime;
+
   /** If set, reduces take as long as their keys need. */
   EvenKeys keys;
 

@@ -22,8 +22,8 @@ import roost.wire.proto.PullProgress;
 final class SlowPulls {
   private static final double SLOW_PACE = 1.0 / 4;
 
-  /** Several of a home's reports. */
-  private static final double YOUNGEST_SECONDS = 3;
+  /** Several of a home's reports, and more than a full link's lost packets usually cost. */
+  private static final double YOUNGEST_SECONDS = 5;
 
   /** A standstill says little of when it will end, so it counts for this many times its length. */
   private static final int FORESIGHT = 8;
@@ -33,8 +33,22 @@ final class SlowPulls {
 
   private static final double NANOS_PER_SECOND = 1e9;
 
+  /** What a worker's slow flow consists of. */
+  private enum Kind {
+    /** It is a home, and lacks many sources. */
+    HOME,
+    /** It is a source, and known to be slow or lacked by most homes. */
+    SOURCE,
+    /** A few streams to or from it. On a full link, some always stand still for a while. */
+    STREAMS
+  }
+
   /** What has flowed to or from a worker since it was last seen at a sound speed. */
-  private record Flow(long since, double bytes) {}
+  private record Flow(Kind kind, long since, double bytes) {
+    Flow plus(Flow more) {
+      return new Flow(kind, since, bytes + more.bytes);
+    }
+  }
 
   private final Context context;
   private final Roster roster;
@@ -72,34 +86,57 @@ final class SlowPulls {
             pulled.values().stream()
                 .filter(each -> each.getBytes() > 0)
                 .mapToDouble(each -> 1e3 * each.getBytes() / Math.max(1, each.getMillis())));
-    Set<Worker> lateSources = lateSources(awaited);
-    Map<Worker, Double> latest = new LinkedHashMap<>();
-    List<Worker> lateHomes = new ArrayList<>();
+    Map<Worker, Kind> lateSources = lateSources(awaited);
+    Map<Worker, Flow> latest = new LinkedHashMap<>();
+    Set<Worker> lateHomes = new HashSet<>();
     for (Worker home : awaited) {
       long bytes = bytesPulledBy(home);
-      long gain = Math.max(0, bytes - bytesAtReview.getOrDefault(home, bytes));
+      double gain = (double) Math.max(0, bytes - bytesAtReview.getOrDefault(home, bytes));
       bytesAtReview.put(home, bytes);
       List<Worker> sources = lastSourcesOf(home);
-      if (!sources.isEmpty() && lateSources.containsAll(sources)) {
-        sources.forEach(each -> latest.merge(each, (double) gain / sources.size(), Double::sum));
+      if (!sources.isEmpty() && lateSources.keySet().containsAll(sources)) {
+        for (Worker source : sources) {
+          Kind kind = lateSources.getOrDefault(source, Kind.STREAMS);
+          latest.merge(source, new Flow(kind, context.now(), gain / sources.size()), Flow::plus);
+        }
       } else if (!progressOf(home).getOutOfSpace()) {
-        latest.merge(home, (double) gain, Double::sum);
+        Kind kind = areFew(sources) ? Kind.STREAMS : Kind.HOME;
+        latest.merge(home, new Flow(kind, context.now(), gain), Flow::plus);
         lateHomes.add(home);
       }
     }
-    if (2 * lateHomes.size() > job.shuffle.reads.homeCount() && lateHomes.size() > 1) {
+    if (areMostHomes(lateHomes.size())) {
       usualLateness = secondsSince(mapsEndedAt);
       latest.clear();
     }
-    follow(latest, usualSpeed);
-    List<Slowness> found = new ArrayList<>();
-    flows.forEach(
-        (worker, flow) -> {
-          if (secondsSince(flow.since) >= YOUNGEST_SECONDS) {
-            found.add(slownessOf(worker, flow, usualSpeed, lateHomes.contains(worker)));
-          }
-        });
-    return found;
+    flows.keySet().retainAll(latest.keySet());
+    latest.forEach(
+        (worker, flow) ->
+            flows.merge(
+                worker,
+                flow,
+                (old, _) ->
+                    old.kind == flow.kind
+                            && old.plus(flow).bytes
+                                < SLOW_PACE * usualSpeed * secondsSince(old.since)
+                        ? old.plus(flow)
+                        : new Flow(flow.kind, flow.since, 0)));
+    return flows.entrySet().stream()
+        .filter(each -> secondsSince(each.getValue().since) >= YOUNGEST_SECONDS)
+        .map(
+            each ->
+                slownessOf(
+                    each.getKey(), each.getValue(), usualSpeed, lateHomes.contains(each.getKey())))
+        .toList();
+  }
+
+  private boolean areMostHomes(int count) {
+    return count > 1 && 2 * count > job.shuffle.reads.homeCount();
+  }
+
+  private boolean areFew(List<Worker> lastSources) {
+    return !lastSources.isEmpty()
+        && SOURCES_PER_LATE_ONE * lastSources.size() <= job.shuffle.mapperCount();
   }
 
   /** Otherwise homes wait for maps, for the parts' boundaries or for workers that will be back. */
@@ -111,22 +148,27 @@ final class SlowPulls {
   }
 
   /** Those that are known to be slow, and the few for which alone homes on two machines wait. */
-  private Set<Worker> lateSources(List<Worker> awaited) {
-    Set<Worker> late = new HashSet<>();
-    Map<Worker, String> firstToWait = new HashMap<>();
+  private Map<Worker, Kind> lateSources(List<Worker> awaited) {
+    Map<Worker, Kind> late = new HashMap<>();
+    Map<Worker, List<String>> waitingMachines = new HashMap<>();
     for (Worker home : awaited) {
       List<Worker> sources = lastSourcesOf(home);
-      boolean few = SOURCES_PER_LATE_ONE * sources.size() <= job.shuffle.mapperCount();
-      String machine = home.info().getMachine();
       for (Worker source : sources) {
-        if (job.crew.spares(source.name())
-            || roster.speeds().isSlow(source.name())
-            || roster.isQuiet(source)
-            || (few && !firstToWait.computeIfAbsent(source, _ -> machine).equals(machine))) {
-          late.add(source);
+        if (job.crew.spares(source.name()) || roster.speeds().isSlow(source.name())) {
+          late.put(source, Kind.SOURCE);
+        } else if (areFew(sources)) {
+          waitingMachines
+              .computeIfAbsent(source, _ -> new ArrayList<>())
+              .add(home.info().getMachine());
         }
       }
     }
+    waitingMachines.forEach(
+        (source, machines) -> {
+          if (Set.copyOf(machines).size() > 1 || roster.isQuiet(source)) {
+            late.put(source, areMostHomes(machines.size()) ? Kind.SOURCE : Kind.STREAMS);
+          }
+        });
     return late;
   }
 
@@ -134,27 +176,20 @@ final class SlowPulls {
     return roster.findAll(job.shuffle.reads.lastSourcesOf(home));
   }
 
-  private void follow(Map<Worker, Double> latest, double usualSpeed) {
-    Flow fresh = new Flow(context.now(), 0);
-    flows.keySet().retainAll(latest.keySet());
-    latest.forEach(
-        (worker, bytes) ->
-            flows.merge(
-                worker,
-                fresh,
-                (old, _) ->
-                    old.bytes + bytes < SLOW_PACE * usualSpeed * secondsSince(old.since)
-                        ? new Flow(old.since, old.bytes + bytes)
-                        : fresh));
-  }
-
-  /** One that has had all that is usual, or is a source, is expected to take as long again. */
   private Slowness slownessOf(Worker worker, Flow flow, double usualSpeed, boolean asHome) {
     Reads reads = job.shuffle.reads;
     double seconds = secondsSince(flow.since);
     double speed = flow.bytes / seconds;
-    double missing = asHome ? bytesToPull(worker) - bytesPulledBy(worker) : 0;
-    double toWait = Math.clamp(missing / Math.max(1, speed), seconds, FORESIGHT * seconds);
+    double toWait =
+        switch (flow.kind) {
+          case HOME ->
+              Math.clamp(
+                  (bytesToPull(worker) - bytesPulledBy(worker)) / Math.max(1, speed),
+                  seconds,
+                  FORESIGHT * seconds);
+          case SOURCE -> seconds;
+          case STREAMS -> seconds / FORESIGHT;
+        };
     double toMove = Math.max(reads.unreadBytesAt(worker), reads.usualBytesAwaitedOn(worker));
     long diskSpeed = roster.speeds().usualDiskBytesPerSecond();
     double moveSpeed = Math.max(usualSpeed, diskSpeed > 0 ? diskSpeed : roster.mapBytesPerSecond());

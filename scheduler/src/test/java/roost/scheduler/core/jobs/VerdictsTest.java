@@ -40,7 +40,7 @@ class VerdictsTest {
   @Test
   void aHomeThatHardlyPullsLosesItsPartitionButNotItsMapsOutput() {
     allAreWholeBut(List.of("a0"));
-    pull(List.of("a0"), MB / 10, 5);
+    pull(List.of("a0"), MB / 10, 7);
 
     assertThat(homes()).hasSize(23).doesNotContain("a0");
     assertThat(mappers()).contains("a0");
@@ -67,14 +67,22 @@ class VerdictsTest {
 
   @Test
   void homesThatWaitForOneSourceKeepTheirPartitionsAndItsMapRunsAgain() {
-    List<String> waiting = List.of("a1", "b1");
-    allAreWholeBut(waiting);
-    PartitionsReady.Builder ready = PartitionsReady.newBuilder().setJob(JOB).addLastSources("a0");
-    waiting.forEach(home -> script.say(home, WorkerEvent.newBuilder().setReady(ready)));
-    pull(waiting, MB / 10, 12);
+    List<String> waiting = workers.subList(1, 20);
+    waitOnlyFor("a0", waiting);
+    pull(waiting, MB / 100, 12);
 
     assertThat(spared()).containsExactly("a0");
     assertThat(script.running(MAP)).hasSize(1);
+  }
+
+  @Test
+  void aFewStreamsThatStandStillAsOnAFullLinkAreBorneForLong() {
+    waitOnlyFor("a0", List.of("b1", "c1"));
+    pass(45);
+    assertThat(spared()).isEmpty();
+
+    pass(45);
+    assertThat(spared()).containsExactly("a0");
   }
 
   @Test
@@ -141,6 +149,15 @@ class VerdictsTest {
     workers.stream().filter(name -> !late.contains(name)).forEach(this::makeWhole);
   }
 
+  private void waitOnlyFor(String source, List<String> homes) {
+    allAreWholeBut(homes);
+    PartitionsReady.Builder ready = PartitionsReady.newBuilder().setJob(JOB).addLastSources(source);
+    for (String home : homes) {
+      pulled.put(home, 96 * MB);
+      script.say(home, WorkerEvent.newBuilder().setReady(ready));
+    }
+  }
+
   private void makeWhole(String home) {
     say(home, PullProgress.newBuilder().setBytes(100 * MB).setMillis(10_000));
     int reduce = script.setupOf(home).getHomes(homes().indexOf(home)).getPartitions(0);
@@ -151,7 +168,7 @@ class VerdictsTest {
     for (int second = 1; second <= seconds; second++) {
       for (String home : homes) {
         long bytes = pulled.merge(home, bytesPerSecond, Long::sum);
-        say(home, PullProgress.newBuilder().setBytes(bytes).setMillis(1000L * second));
+        say(home, PullProgress.newBuilder().setBytes(bytes).setMillis(10_000 + 1000L * second));
       }
       pass(1);
     }
