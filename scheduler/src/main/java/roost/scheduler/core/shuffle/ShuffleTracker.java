@@ -411,7 +411,7 @@ public final class ShuffleTracker {
         crew.links.unreachable(home, source);
       } else {
         Task task = tasks.maps.tasks.get(map);
-        if (missing.getOnlyMirrors() && roster.hasLostAny()) {
+        if (missing.getOnlyMirrors() && (!lostAt.isEmpty() || kept.leansOnMirrors())) {
           // A second death leaves mirrors short, and casts no doubt on the live workers' outputs.
           task.barsMirrors = true;
         } else {

@@ -221,12 +221,7 @@ public final class Roster {
     return inNameOrder.values();
   }
 
-  /** Whether a worker has been given up, and has not come back. */
-  public boolean hasLostAny() {
-    return byName.size() > inNameOrder.size();
-  }
-
-  /** The same, of those that would take work if they came back. */
+  /** Whether a worker has been given up, and would take work if it came back. */
   public boolean hasLostAnyInService() {
     return byName.values().stream().anyMatch(each -> !each.live && !draining.contains(each.name()));
   }

@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Script;
 import roost.scheduler.core.Script.Run;
@@ -90,16 +89,26 @@ class KeptMapsTest extends KeptScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aMirrorThatLacksASliceIsTakenForDamageUnlessAWorkerHasDied(boolean death) {
-    source("a1", layout(1, "b", "d", "f"), GIB / 2);
-    source("b2", layout(1, "b", "d", "f"), GIB / 2);
-    if (death) {
-      script.attach(hello("c1"));
-      script.silence("c1");
-      script.pass(Duration.ofSeconds(4));
+  @CsvSource({
+    "never, false",
+    "long ago, false",
+    "in the job, true",
+    "and a mirror stands in, true"
+  })
+  void aMirrorThatLacksASliceIsTakenForDamageUnlessAWorkerOfTheJobHasDied(
+      String died, boolean death) {
+    KeptLayout layout = layout(1, "b", "d", "f");
+    source("a1", layout, GIB / 2);
+    source("b2", layout, death ? GIB / 4 : GIB / 2);
+    if (died.equals("long ago")) {
+      attachAndDie("c1");
+    } else if (died.equals("and a mirror stands in")) {
+      holding("b2", layout).setMirroredProbes(probes(3 * PROBES / 4, PROBES));
     }
     begin(4);
+    if (died.equals("in the job")) {
+      attachAndDie("c1");
+    }
     script.running(MAP).forEach(script::finish);
 
     script.say(
@@ -109,6 +118,11 @@ class KeptMapsTest extends KeptScenario {
 
     assertThat(sourcesOf(script.only(MAP))).hasSize(death ? 2 : 0);
     assertThat(script.only(MAP).launch().getNoMirrors()).isEqualTo(death);
+  }
+
+  private void attachAndDie(String worker) {
+    script.attach(hello(worker));
+    script.kill(worker);
   }
 
   @Test
