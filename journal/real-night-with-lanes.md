@@ -47,5 +47,5 @@ By arithmetic, a real worker's night takes 70 to 72 minutes if those 40 s don't 
 | Diseases' tails | 4.7 million | 1.8 |
 | **All** | | **65** |
 
-**A death now costs more.** It added 56 and 31 s, where the release's night was no longer for it. In the first, the cores fell from 70% busy to 10% over the last 75 s, and one piece ran for 122 s. [The longer pieces](around-the-kernels.md#the-real-nights-passes) are the likely cause: this night has 120, and the release's 408.
+**A death now costs more.** It added 56 and 31 s, where the release's night was no longer for it. In the first, the cores fell from 70% busy to 10% over the last 75 s, and one piece ran for 122 s. [The longer pieces](around-the-kernels.md#the-real-nights-passes) are the likely cause: this night has 120, and the release's 408. ([The timelines later showed other causes](bugs/pieces-divided-for-their-turns.md).)
 That is within the two minutes that a death may cost, but it takes away the whole gain of so short a night. Even without a death, `e8fa2740`'s cores were under 60% busy for its last 35 s.

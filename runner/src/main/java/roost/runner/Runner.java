@@ -43,6 +43,7 @@ final class Runner {
   // A paused worker is still this runner's worker. Only the end of stdin says otherwise.
   private static final Duration FOREVER = Duration.ofDays(365);
 
+  private final CoreUse coreUse = new CoreUse();
   private final long id;
   private final Host host;
   private final Runnable halt;
@@ -209,11 +210,12 @@ final class Runner {
 
   private void reportProgress(Exchange session) throws IOException {
     session.send(WorkerEvent.getDefaultInstance());
-    for (Attempt attempt : attempts.values()) {
-      AttemptProgress.Builder progress = attempt.takeProgress();
-      if (progress != null) {
-        session.send(WorkerEvent.newBuilder().setProgress(progress).build());
-      }
+    List<AttemptProgress.Builder> advanced =
+        attempts.values().stream().map(Attempt::takeProgress).filter(Objects::nonNull).toList();
+    boolean reducing = advanced.stream().anyMatch(AttemptProgress.Builder::hasInputWaitMillis);
+    float busyCores = reducing ? coreUse.take() : 0;
+    for (AttemptProgress.Builder progress : advanced) {
+      session.send(WorkerEvent.newBuilder().setProgress(progress.setBusyCores(busyCores)).build());
     }
   }
 

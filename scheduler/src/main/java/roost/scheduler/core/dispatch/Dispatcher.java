@@ -56,7 +56,7 @@ public final class Dispatcher {
     launcher = new Launcher(context, firstAttempt);
     streams = new Streams(context, roster);
     relief = new Relief(context, roster, streams);
-    divider = new Divider(context, roster, launcher);
+    divider = new Divider(context, roster, workloads, launcher);
     spareSlots =
         new SpareSlots(
             roster,

@@ -11,13 +11,14 @@ import roost.scheduler.core.tasks.Attempt;
 import roost.scheduler.core.tasks.Divisions;
 import roost.scheduler.core.tasks.Task;
 import roost.scheduler.core.tasks.TaskSet;
+import roost.scheduler.core.tasks.Workloads;
 import roost.scheduler.core.workers.Context;
 import roost.scheduler.core.workers.Roster;
 import roost.scheduler.core.workers.Worker;
 import roost.scheduler.slots.Lane;
 
 /**
- * Has overdue pieces divided: while slots are idle, or if they would outlast all the job's other
+ * Has overdue pieces divided: while cores are idle, or if they would outlast all the job's other
  * work. Their keys may be dear, or their worker slow.
  */
 final class Divider {
@@ -26,24 +27,27 @@ final class Divider {
 
   private static final int STARTS_WORKED = 4;
   private static final int SLOWNESS = 2;
-  private static final int FRAGMENTS_PER_SLOT = 2;
+  private static final int FRAGMENTS_PER_CORE = 2;
 
   private final Context context;
   private final Roster roster;
+  private final Workloads workloads;
   private final Launcher launcher;
 
-  Divider(Context context, Roster roster, Launcher launcher) {
+  Divider(Context context, Roster roster, Workloads workloads, Launcher launcher) {
     this.context = context;
     this.roster = roster;
+    this.workloads = workloads;
     this.launcher = launcher;
   }
 
-  /** Fragments do again what an attempt has done, which pays only with twice the slots or more. */
-  void fill(Job job, int idleSlots) {
-    List<Attempt> overdue = idleSlots == 0 ? List.of() : overdue(job, 0);
-    if (!overdue.isEmpty() && overdue.size() <= idleSlots) {
-      int slotsEach = 1 + idleSlots / overdue.size();
-      divide(job, overdue, Math.min(FRAGMENTS_PER_SLOT * slotsEach, Divisions.MOST_FRAGMENTS_EACH));
+  /** Fragments do again what an attempt has done, which pays only with twice the cores or more. */
+  void fill(Job job, IdleWorkers idle) {
+    List<Attempt> overdue = idle.isEmpty() ? List.of() : overdue(job, 0);
+    int idleCores = overdue.isEmpty() ? 0 : idle.coresLeft(workloads);
+    if (!overdue.isEmpty() && overdue.size() <= idleCores) {
+      int coresEach = 1 + idleCores / overdue.size();
+      divide(job, overdue, Math.min(FRAGMENTS_PER_CORE * coresEach, Divisions.MOST_FRAGMENTS_EACH));
     }
   }
 
@@ -92,7 +96,24 @@ final class Divider {
     return attempt.remaining(now) * attempt.workNanos(now) / Math.max(1, attempt.elapsed(now));
   }
 
+  /**
+   * A machine's reducers may take turns at its cores, so one that has made little way so far may
+   * just have waited for the others. Only if all are slow does that tell of its keys or its worker.
+   */
   private boolean isOverdue(Job job, Attempt attempt) {
+    return wouldBeOverdue(job, attempt, 0)
+        || (seemsSlow(job, attempt)
+            && workloads
+                .on(attempt.worker)
+                .filter(other -> other.id.getJob() == job.id && other.isReducing())
+                .allMatch(other -> seemsSlow(job, other)));
+  }
+
+  private boolean seemsSlow(Job job, Attempt attempt) {
+    return wouldBeOverdue(job, attempt, workToCome(attempt));
+  }
+
+  private boolean wouldBeOverdue(Job job, Attempt attempt, double furtherNanos) {
     Task task = attempt.task;
     long worked = attempt.workNanos(context.now());
     double measured =
@@ -100,7 +121,7 @@ final class Divider {
             ? task.branch.division().usualNanos()
             : job.tasks.reduces.warmth.nanosPerCost(0) * task.cost;
     return worked > Math.max(YOUNGEST_NANOS, STARTS_WORKED * job.parts.stated().getStartNanos())
-        && (double) worked + workToCome(attempt)
+        && (double) worked + furtherNanos
             > SLOWNESS * (measured > 0 ? measured : Spillover.statedPace(job, task) * task.cost);
   }
 

@@ -9,7 +9,9 @@ import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import roost.scheduler.core.tasks.Attempt;
 import roost.scheduler.core.tasks.Task;
+import roost.scheduler.core.tasks.Workloads;
 import roost.scheduler.core.workers.Roster;
 import roost.scheduler.core.workers.Worker;
 import roost.scheduler.slots.Lane;
@@ -43,6 +45,19 @@ final class IdleWorkers {
         .filter(hasSlot)
         .mapToInt(worker -> Math.max(1, worker.slots() - worker.attempts()))
         .sum();
+  }
+
+  /** Those of the slots whose cores no attempt in another slot is using. */
+  int coresLeft(Workloads workloads) {
+    int cores = 0;
+    for (Worker worker : all.stream().filter(hasSlot).toList()) {
+      long busy = Math.round(workloads.on(worker).mapToDouble(Attempt::busyCores).max().orElse(0));
+      cores +=
+          busy > worker.attempts()
+              ? (int) Math.max(0, worker.slots() - busy)
+              : Math.max(1, worker.slots() - worker.attempts());
+    }
+    return cores;
   }
 
   /** One of the holders; any worker if there are none. */

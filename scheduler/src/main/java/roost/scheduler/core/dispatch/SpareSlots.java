@@ -67,7 +67,7 @@ final class SpareSlots {
         }
       }
       if (!heldUp && job.tasks.fragments.isOpen()) {
-        divider.fill(job, idle.slotsLeft());
+        divider.fill(job, idle);
       }
     }
   }

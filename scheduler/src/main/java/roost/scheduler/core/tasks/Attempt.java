@@ -33,6 +33,7 @@ public final class Attempt implements Occupant {
   private OptionalLong reducingSince = OptionalLong.empty();
   private long inputWaitNanos;
   private long keysSetUpNanos;
+  private double busyCores;
 
   Attempt(
       AttemptId id, TaskSet taskSet, Task task, Worker worker, Entitlement entitlement, long now) {
@@ -85,6 +86,7 @@ public final class Attempt implements Occupant {
       reducingSince = OptionalLong.of(reducingSince.orElse(now));
       inputWaitNanos = Duration.ofMillis(progress.getInputWaitMillis()).toNanos();
       keysSetUpNanos = Duration.ofMillis(progress.getSetUpMillis()).toNanos();
+      busyCores = progress.getBusyCores();
     }
     if (progress.hasReadShare()) {
       readShare = OptionalDouble.of(progress.getReadShare());
@@ -165,6 +167,11 @@ public final class Attempt implements Occupant {
   /** What it has spent, since it made its reducer, to prepare its machine for its keys. */
   long keysSetUpNanos() {
     return keysSetUpNanos;
+  }
+
+  /** The cores that its runner keeps busy, also for other attempts. A reducer may use them all. */
+  public double busyCores() {
+    return busyCores;
   }
 
   long setUpNanos() {

@@ -26,8 +26,9 @@ import roost.wire.proto.WorkerEvent;
 /** One home has all pieces, and every worker has a rack of its own. */
 class PiecesAwayTest {
   private static final long PIECE_BYTES = 4 << 20;
+  private static final List<String> WORKERS = List.of("a1", "b1", "c1", "d1", "e1");
 
-  private final Script script = new Script("a1", "b1", "c1", "d1", "e1");
+  private final Script script = new Script(WORKERS.toArray(String[]::new));
 
   @Test
   void piecesCrossRacksOneAtATime() {
@@ -70,6 +71,45 @@ class PiecesAwayTest {
 
     script.pass(Duration.ofSeconds(2));
     assertThat(script.only(Phase.FRAGMENT).worker()).isEqualTo(first.worker());
+  }
+
+  @Test
+  void aPieceThatWaitsItsTurnAtTheCoresIsNotDivided() {
+    WORKERS.forEach(name -> script.attach(Script.hello(name).setSlots(8)));
+    begin(2, Duration.ofSeconds(40));
+
+    for (int second = 1; second <= 30; second++) {
+      reduce(script.running(REDUCE).getFirst(), second / 31f, 2);
+      reduce(script.running(REDUCE).getLast(), 0.05f, 2);
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(script.running(Phase.FRAGMENT)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "7.8, 0"})
+  void slotsAreIdleOnlyIfTheirCoresAre(float busyCores, int surveys) {
+    script.attach(Script.hello("a1").setSlots(8));
+    WORKERS.stream().skip(1).forEach(script::kill);
+    begin(1, Duration.ofSeconds(1));
+
+    for (int second = 1; second <= 10; second++) {
+      reduce(script.only(REDUCE), second / 100f, busyCores);
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(script.running(Phase.FRAGMENT)).hasSize(surveys);
+  }
+
+  private void reduce(Run run, float fraction, float busyCores) {
+    AttemptProgress.Builder progress =
+        AttemptProgress.newBuilder()
+            .setAttempt(run.id())
+            .setInputWaitMillis(0)
+            .setFraction(fraction)
+            .setBusyCores(busyCores);
+    script.say(run.worker(), WorkerEvent.newBuilder().setProgress(progress));
   }
 
   @Test
