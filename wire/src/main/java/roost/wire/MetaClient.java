@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
@@ -36,6 +37,13 @@ public final class MetaClient {
   /** One try against one member. It may be run again, against another. */
   public interface Attempt<R> {
     R against(String address) throws IOException;
+  }
+
+  /** Names the follower that a call tries after a failure, or null for the leader. */
+  private interface Diversion {
+    Diversion NONE = (address, failure) -> null;
+
+    @Nullable String after(String address, RoostException failure);
   }
 
   private final Rpc rpc;
@@ -105,7 +113,7 @@ public final class MetaClient {
           spread.answered(address, Duration.ofNanos(System.nanoTime() - start));
           return reply;
         };
-    return retryRead(timed, first == null ? choose() : first);
+    return retryRead(timed, first == null ? choose() : first, spread::after);
   }
 
   /** The workers as the leader sees them now. The list is sent again only if it has changed. */
@@ -143,19 +151,26 @@ public final class MetaClient {
 
   /** Makes a repeatable change. After a lost reply, it fails only with OUTCOME_UNKNOWN. */
   public <R> R change(Attempt<R> attempt) throws IOException {
-    return retry(attempt, ErrorCode.OUTCOME_UNKNOWN, choose(), Patience.forChange(patience));
+    return retry(
+        attempt, ErrorCode.OUTCOME_UNKNOWN, choose(), Diversion.NONE, Patience.forChange(patience));
   }
 
   /** Runs a repeatable conversation, such as a stream, against whichever member serves it. */
   public <R> R retry(Attempt<R> attempt) throws IOException {
-    return retryRead(attempt, choose());
+    return retryRead(attempt, choose(), Diversion.NONE);
   }
 
-  private <R> R retryRead(Attempt<R> attempt, String first) throws IOException {
-    return retry(attempt, ErrorCode.UNAVAILABLE, first, Patience.forRead(patience));
+  private <R> R retryRead(Attempt<R> attempt, String first, Diversion diversion)
+      throws IOException {
+    return retry(attempt, ErrorCode.UNAVAILABLE, first, diversion, Patience.forRead(patience));
   }
 
-  private <R> R retry(Attempt<R> attempt, ErrorCode afterLostReply, String first, Patience left)
+  private <R> R retry(
+      Attempt<R> attempt,
+      ErrorCode afterLostReply,
+      String first,
+      Diversion diversion,
+      Patience left)
       throws IOException {
     ErrorCode verdict = ErrorCode.UNAVAILABLE;
     String address = first;
@@ -186,8 +201,8 @@ public final class MetaClient {
           advice = e;
         }
         long now = System.nanoTime();
+        String follower = diversion.after(address, e);
         if (!e.failure().getHeldBack()) {
-          spread.failed(address);
           leader.moveOn(address, e.failure().getLeader(), tries);
           left.memberFailed(now - tried, members().size());
         }
@@ -200,11 +215,12 @@ public final class MetaClient {
         }
         try {
           if (toldMillis > 0) {
-            Thread.sleep(toldMillis);
+            Thread.sleep(follower == null || follower.equals(address) ? toldMillis : 0);
+            address = follower == null ? address : follower;
           } else {
             Thread.sleep(pauseMillis(tries));
             retries.awaitTurn(left.nanosLeft(System.nanoTime()));
-            address = leader.choose();
+            address = follower == null ? leader.choose() : follower;
           }
         } catch (InterruptedException cause) {
           InterruptedIOException interrupt = interrupted();

@@ -7,6 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
 import roost.wire.rpc.Rpc;
 
 /**
@@ -25,6 +26,10 @@ final class ReadSpread {
   private final Rpc rpc;
   private final MemberList members;
   private @Nullable String member;
+
+  /** It was left for a refusal, which an election or a swamped leader would explain too. */
+  private @Nullable String refuser;
+
   private boolean wasSlow;
   private int reads;
   private long searchDueNanos = System.nanoTime();
@@ -53,13 +58,27 @@ final class ReadSpread {
   synchronized void answered(String address, Duration time) {
     if (address.equals(member)) {
       wasSlow = time.compareTo(SLOW) > 0;
+    } else if (time.compareTo(SLOW) > 0) {
+      takeBackRefuser(address);
     }
   }
 
-  synchronized void failed(String address) {
-    if (address.equals(member)) {
+  /** Returns where a read that has failed there should go next, or null for the leader. */
+  synchronized @Nullable String after(String address, RoostException failure) {
+    if (!address.equals(member)) {
+      takeBackRefuser(address);
+    } else if (!failure.failure().getHeldBack()) {
+      refuser = failure.code() == ErrorCode.NOT_LEADER ? address : null;
       member = null;
       searchDueNanos = System.nanoTime() + BETWEEN_SEARCHES.toNanos();
+    }
+    return member;
+  }
+
+  /** If the leader does no better, every client's reads would only add to its trouble. */
+  private void takeBackRefuser(String troubled) {
+    if (member == null && !troubled.equals(refuser)) {
+      member = refuser;
     }
   }
 
@@ -80,6 +99,7 @@ final class ReadSpread {
 
   private synchronized void adopt(String address) {
     member = address;
+    refuser = null;
     wasSlow = false;
   }
 }

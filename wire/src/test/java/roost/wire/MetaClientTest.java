@@ -372,6 +372,32 @@ class MetaClientTest {
 
   @Test
   @Timeout(60)
+  void readsReturnToAFollowerThatRefusedInAnElectionIfTheNewLeaderIsSwamped() throws Exception {
+    String leader = member(_ -> Reply.getDefaultInstance());
+    String follower = failing(ErrorCode.NOT_LEADER, leader);
+    servers.getLast().handle(MemberMethods.MOVED, _ -> MovedMembers.getDefaultInstance());
+    MetaClient client = new MetaClient(rpc, List.of(leader, follower), Duration.ofSeconds(4));
+    client.mutate(Command.newBuilder());
+    while (!client.read(address -> address).equals(follower)) {
+      Thread.sleep(5);
+    }
+    client.read(MetaMethods.MUTATE, Command.getDefaultInstance());
+
+    Failure.Builder busy = Failure.newBuilder().setCode(ErrorCode.NOT_LEADER).setHeldBack(true);
+    MetaClient.Attempt<String> besideABusyLeader =
+        address -> {
+          if (address.equals(leader)) {
+            throw new RoostException(busy.setRetryAfterMillis(20).setMessage("Busy").build());
+          }
+          return address;
+        };
+
+    assertThat(client.read(besideABusyLeader)).isEqualTo(follower);
+    assertThat(client.<String>read(address -> address)).isEqualTo(follower);
+  }
+
+  @Test
+  @Timeout(60)
   void aReadLeavesAFollowerThatFreezesSoonerThanItWouldALeader() throws Exception {
     String leader = member(_ -> Reply.getDefaultInstance());
     String follower = failing(ErrorCode.NOT_LEADER, leader);
