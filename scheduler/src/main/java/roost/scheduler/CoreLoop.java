@@ -3,19 +3,16 @@ package roost.scheduler;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.SchedulerCore;
 import roost.scheduler.core.events.Event;
 import roost.wire.health.HealthView;
 import roost.wire.health.Vitals;
 import roost.wire.proto.Attach;
 import roost.wire.proto.JobRecord;
-import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.rpc.Exchange;
@@ -28,6 +25,7 @@ final class CoreLoop {
   private static final int MOST_QUEUED_PER_SESSION = 64;
 
   final Plans plans;
+  final LiveReports reports;
   private final JobLedger ledger;
   private final long epoch;
   private final SchedulerCore core;
@@ -43,6 +41,7 @@ final class CoreLoop {
     this.epoch = epoch;
     this.health = ledger.healthView();
     this.core = new SchedulerCore(epoch, firstAttempt, System.nanoTime(), ledger::locate, health);
+    this.reports = new LiveReports(queue::add, core::report);
     this.plans = new Plans(ledger, planner, this::post);
     this.effects = new Effects(ledger, plans, epoch, this::post);
   }
@@ -93,16 +92,10 @@ final class CoreLoop {
         () -> {
           if (job.getState() != JobState.RUNNING) {
             plans.stop(job.getId());
+            reports.forget(job.getId());
           }
           handle(new Event.JobChanged(job));
         });
-  }
-
-  /** Completes with null if the job is not running here, and never if the loop stops first. */
-  CompletableFuture<@Nullable JobReport> report(long job) {
-    CompletableFuture<@Nullable JobReport> report = new CompletableFuture<>();
-    queue.add(() -> report.complete(core.report(job)));
-    return report;
   }
 
   /** Holds a worker's session until it breaks or the loop stops. */

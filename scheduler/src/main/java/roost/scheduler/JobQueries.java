@@ -64,31 +64,33 @@ final class JobQueries {
     return job;
   }
 
-  private JobRecord latest(JobStatusRequest request, CoreLoop loop) throws IOException {
+  private JobRecord latest(JobStatusRequest request, CoreLoop loop)
+      throws IOException, InterruptedException {
     Waiter waiter = new Waiter(request.getJob(), new CompletableFuture<>());
     // Before the read, so that an end can't slip between the two.
     waiters.add(waiter);
     try {
       JobRecord job = ledger.job(request.getJob());
       if (job.getState() == JobState.RUNNING && request.getWaitMillis() > 0) {
-        JobRecord ended =
-            await(waiter.end, Math.min(request.getWaitMillis(), LONGEST_WAIT.toMillis()));
+        long millis = Math.min(request.getWaitMillis(), LONGEST_WAIT.toMillis());
+        JobRecord ended = waiter.end.completeOnTimeout(null, millis, TimeUnit.MILLISECONDS).join();
         job = ended != null ? ended : ledger.job(request.getJob());
       }
-      return withReport(job, loop);
+      return withReport(job, reportsOf(List.of(job), loop));
     } finally {
       waiters.remove(waiter);
     }
   }
 
-  JobList list(CoreLoop loop) throws IOException {
+  JobList list(CoreLoop loop) throws IOException, InterruptedException {
     List<JobRecord> jobs = new ArrayList<>();
     ledger.listJobs(
         JobReportsRequest.getDefaultInstance(),
         job -> jobs.add(withEarlierStages(figuresOf(job), job)));
     JobList.Builder list = JobList.newBuilder().setEndedUsage(ledger.endedUsage());
+    LiveReports.Answer live = reportsOf(jobs, loop);
     for (JobRecord job : jobs) {
-      list.addJobs(figuresOf(withReport(job, loop)));
+      list.addJobs(figuresOf(withReport(job, live)));
     }
     return list.build();
   }
@@ -145,7 +147,8 @@ final class JobQueries {
     return listed.build();
   }
 
-  JobList reports(JobReportsRequest request, CoreLoop loop) throws IOException {
+  JobList reports(JobReportsRequest request, CoreLoop loop)
+      throws IOException, InterruptedException {
     List<JobRecord> jobs = new ArrayList<>();
     AtomicLong read = new AtomicLong();
     ledger.listJobs(
@@ -154,9 +157,10 @@ final class JobQueries {
             jobs.add(withEarlierStages(listed(job), job))
                 && read.addAndGet(job.getSerializedSize()) < PAGE_BYTES);
     JobList.Builder page = JobList.newBuilder();
+    LiveReports.Answer live = reportsOf(jobs, loop);
     long bytes = 0;
     for (int i = 0; i < jobs.size() && bytes < PAGE_BYTES; i++) {
-      JobRecord job = listed(withReport(jobs.get(i), loop));
+      JobRecord job = listed(withReport(jobs.get(i), live));
       page.addJobs(job);
       bytes += job.getSerializedSize();
     }
@@ -213,16 +217,26 @@ final class JobQueries {
     }
   }
 
-  private JobRecord withReport(JobRecord job, CoreLoop loop) throws IOException {
+  private static LiveReports.Answer reportsOf(List<JobRecord> jobs, CoreLoop loop)
+      throws InterruptedException {
+    return loop.reports.of(
+        jobs.stream()
+            .filter(job -> job.getState() == JobState.RUNNING)
+            .map(Runs::currentId)
+            .toList(),
+        REPORT_PATIENCE);
+  }
+
+  private JobRecord withReport(JobRecord job, LiveReports.Answer live) throws IOException {
     if (job.getState() != JobState.RUNNING) {
       return job;
     }
-    JobReport report = await(loop.report(Runs.currentId(job)), REPORT_PATIENCE.toMillis());
+    JobReport report = live.reports().get(Runs.currentId(job));
     if (report != null) {
       return withTotals(job, report);
     }
     // It may have ended since it was read, or have gone on to its next stage.
-    JobRecord latest = ledger.job(job.getId());
+    JobRecord latest = live.current() ? ledger.job(job.getId()) : job;
     return latest.getState() == JobState.RUNNING && latest.getStage() > 0
         ? withTotals(latest, JobReport.getDefaultInstance())
         : latest;
@@ -236,10 +250,6 @@ final class JobQueries {
     ExpectedEnds.of(whole.build(), precedent, System.currentTimeMillis())
         .ifPresent(whole::setExpectedEnd);
     return whole.build();
-  }
-
-  private static <T> @Nullable T await(CompletableFuture<@Nullable T> future, long millis) {
-    return future.completeOnTimeout(null, millis, TimeUnit.MILLISECONDS).join();
   }
 
   void ended(JobRecord job) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -238,6 +239,26 @@ class SchedulerHostTest {
     assertThat(reportsAfter(7).getLast()).isTrue();
   }
 
+  @Test
+  void aThousandJobsAreListedWithTheirLastReportsWhileTheSchedulerIsBusy() throws Exception {
+    for (long id = 1; id <= 1000; id++) {
+      submit(id);
+    }
+    while (!reportsAfter(0).getJobsList().stream().allMatch(JobRecord::hasReport)) {
+      Thread.sleep(10);
+    }
+
+    ledger.tickWaits = true;
+    try {
+      ledger.tickIsWaiting.await();
+      assertThat(reportsAfter(0).getJobsList())
+          .hasSize(1000)
+          .allMatch(job -> job.getReport().getWaitingCount() > 0);
+    } finally {
+      ledger.tickGoesOn.complete(true);
+    }
+  }
+
   private JobList reportsAfter(long job) throws IOException {
     JobReportsRequest request = JobReportsRequest.newBuilder().setAfterJob(job).build();
     return rpc.call(server.address(), SchedulerMethods.JOB_REPORTS, request, PATIENCE);
@@ -316,6 +337,9 @@ class SchedulerHostTest {
   private final class Ledger implements JobLedger {
     final Map<Long, JobRecord> jobs = new ConcurrentSkipListMap<>();
     final HealthView health = new HealthView(Duration.ZERO, System.nanoTime());
+    final CountDownLatch tickIsWaiting = new CountDownLatch(1);
+    final CompletableFuture<Boolean> tickGoesOn = new CompletableFuture<>();
+    volatile boolean tickWaits;
     volatile boolean answersPings;
     volatile List<NamedFile> input = List.of(INPUT);
     final Queue<Exception> walkFailures = new ConcurrentLinkedQueue<>();
@@ -390,6 +414,10 @@ class SchedulerHostTest {
 
     @Override
     public Outlook room() {
+      if (tickWaits) {
+        tickIsWaiting.countDown();
+        var _ = tickGoesOn.join();
+      }
       return Outlook.unknown(Outlook.Trash.NOTHING);
     }
 
