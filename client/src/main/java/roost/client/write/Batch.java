@@ -117,6 +117,12 @@ public final class Batch implements AutoCloseable {
       throws IOException {
     Draft draft = lane.endFile();
     lane.sync();
+    save(draft, path, stamp, asker);
+  }
+
+  /** Names a synced file. */
+  void save(Draft draft, String path, UnaryOperator<NamedFile> stamp, Asker asker)
+      throws IOException {
     commit(
         List.of(stamp.apply(draft.named(path))),
         files -> Namespace.create(files, List.of()),
@@ -166,8 +172,8 @@ public final class Batch implements AutoCloseable {
     return blocks;
   }
 
-  void leaveStrandedBlocks() {
-    windows.forEach(Window::leaveIfStranded);
+  void tendWindows() {
+    windows.forEach(Window::tend);
   }
 
   boolean isStranded(long block) {

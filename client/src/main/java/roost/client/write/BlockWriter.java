@@ -160,7 +160,7 @@ public final class BlockWriter implements AutoCloseable {
     lastKept = blocks;
     stranded.retainAll(latest);
     stranded.addAll(latest);
-    open.forEach(Batch::leaveStrandedBlocks);
+    open.forEach(Batch::tendWindows);
     if (!latest.isEmpty() && rescuing.compareAndSet(false, true)) {
       // It may take minutes, in which renewals must go on.
       Threads.start(this::rescue);

@@ -20,12 +20,12 @@ public final class Draft {
   private long length;
 
   /** Of all the file's bytes, synced or not. */
-  void setChecksums(int crc32c, ByteString md5) {
+  synchronized void setChecksums(int crc32c, ByteString md5) {
     data.setCrc32C(crc32c).setMd5(md5);
   }
 
-  /** Adds a frame that the receipt covers. */
-  void append(WriteReceipt receipt, long frameOffset, long frameLength) {
+  /** Adds a frame that the receipt covers. A resting stream's are added by another thread. */
+  synchronized void append(WriteReceipt receipt, long frameOffset, long frameLength) {
     append(receipt.getBlock(), frameOffset, frameLength);
     keep(receipt);
   }

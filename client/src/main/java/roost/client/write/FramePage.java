@@ -17,7 +17,7 @@ final class FramePage {
     void accept(Draft file, long offset, int length);
   }
 
-  private final ByteBuffer page = PagePool.take();
+  private final ByteBuffer page;
 
   /** The file of each frame that is not synced yet. */
   private final Deque<Draft> owners = new ArrayDeque<>();
@@ -25,6 +25,10 @@ final class FramePage {
   private int synced;
   private int sent;
   private int filled;
+
+  FramePage(ByteBuffer page) {
+    this.page = page;
+  }
 
   boolean hasRoomForFrame() {
     return page.capacity() - filled >= Frames.FULL_BYTES;

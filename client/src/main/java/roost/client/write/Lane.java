@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import roost.client.read.PagePool;
 import roost.wire.Checksums;
 import roost.wire.proto.StrayCopy;
 import roost.wire.proto.WorkerInfo;
@@ -57,11 +58,42 @@ public final class Lane implements WritableByteChannel {
       page = null;
       window.send(full);
     }
+    if (!tryTakePage()) {
+      window.empty(null);
+    }
     if (page == null) {
-      page = new FramePage();
+      page = new FramePage(PagePool.take());
     }
     frame = page.openFrame();
     return frame;
+  }
+
+  /** Whether it has a page to fill, or could get one. With that, it needs no more to go on. */
+  boolean tryTakePage() {
+    ByteBuffer free = page == null ? PagePool.tryTake() : null;
+    if (free != null) {
+      page = new FramePage(free);
+    }
+    return page != null;
+  }
+
+  /**
+   * Syncs the whole frames, and frees all pages.
+   *
+   * @return the bytes of the frame that is not whole yet, which the caller must write again
+   */
+  byte[] givePagesBack() throws IOException {
+    byte[] rest = {};
+    if (frame != null && frame.hasRemaining()) {
+      rest = new byte[frame.position()];
+      frame.get(0, rest);
+      frame = null;
+    }
+    endFrame();
+    FramePage last = page;
+    page = null;
+    window.empty(last);
+    return rest;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package roost.client.write;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,7 @@ public final class NewFile extends RoostOutputStream {
     ENDED
   }
 
-  private record Streaming(Batch batch, Lane lane) implements AutoCloseable {
+  private record Streaming(Batch batch, StreamLane lane) implements AutoCloseable {
     @Override
     public void close() {
       lane.close();
@@ -32,7 +31,7 @@ public final class NewFile extends RoostOutputStream {
   private final NamedFile name;
   private final Description description;
   private final Asker asker;
-  private final ByteArrayOutputStream start = new ByteArrayOutputStream();
+  private final SmallStart start = new SmallStart();
   private @Nullable Streaming streaming;
   private State state = State.OPEN;
 
@@ -58,9 +57,7 @@ public final class NewFile extends RoostOutputStream {
     // Stays so if anything is thrown.
     state = State.FAILED;
     description.update(bytes, offset, length);
-    if (streaming == null && length <= SmallFiles.LARGEST_BYTES - start.size()) {
-      start.write(bytes, offset, length);
-    } else {
+    if (streaming != null || !start.add(bytes, offset, length)) {
       lane().write(ByteBuffer.wrap(bytes, offset, length));
     }
     state = State.OPEN;
@@ -89,15 +86,13 @@ public final class NewFile extends RoostOutputStream {
     try {
       NamedFile described = name.toBuilder().setData(description.finish()).build();
       if (streaming == null) {
-        writer.smallFiles.save(described, start.toByteArray(), asker);
+        writer.smallFiles.save(described, start.bytes(), asker);
       } else {
+        Draft draft = streaming.lane().endFile();
+        streaming.lane().sync();
         streaming
             .batch()
-            .save(
-                streaming.lane(),
-                path,
-                file -> file.toBuilder().mergeFrom(described).build(),
-                asker);
+            .save(draft, path, file -> file.toBuilder().mergeFrom(described).build(), asker);
       }
       state = State.ENDED;
     } finally {
@@ -112,20 +107,22 @@ public final class NewFile extends RoostOutputStream {
   }
 
   private void release() {
+    start.release();
     if (streaming != null) {
       streaming.close();
       streaming = null;
     }
   }
 
-  private Lane lane() throws IOException {
+  private StreamLane lane() throws IOException {
     if (streaming == null) {
       if (!name.hasPart()) {
         namespace.checkFree(path, name.getReplaces());
       }
       Batch batch = writer.batch();
-      streaming = new Streaming(batch, batch.lane(null));
-      streaming.lane().write(ByteBuffer.wrap(start.toByteArray()));
+      streaming = new Streaming(batch, new StreamLane(batch.lane(null)));
+      streaming.lane().write(ByteBuffer.wrap(start.bytes()));
+      start.release();
     }
     return streaming.lane();
   }

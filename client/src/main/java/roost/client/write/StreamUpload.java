@@ -20,7 +20,7 @@ import roost.wire.proto.Reply;
 public final class StreamUpload implements Upload {
   private final Batch batch;
   private final List<Stream> streams = new ArrayList<>();
-  private final Deque<Lane> idle = new ArrayDeque<>();
+  private final Deque<StreamLane> idle = new ArrayDeque<>();
   private volatile @Nullable IOException failure;
 
   public StreamUpload(BlockWriter writer) {
@@ -30,7 +30,8 @@ public final class StreamUpload implements Upload {
   @Override
   public synchronized RoostOutputStream create(String path) throws IOException {
     checkSound();
-    Stream stream = new Stream(path, idle.isEmpty() ? batch.lane(null) : idle.removeLast());
+    Stream stream =
+        new Stream(path, idle.isEmpty() ? new StreamLane(batch.lane(null)) : idle.removeLast());
     streams.add(stream);
     return stream;
   }
@@ -48,7 +49,7 @@ public final class StreamUpload implements Upload {
       }
     }
     try {
-      for (Lane lane : idle) {
+      for (StreamLane lane : idle) {
         lane.sync();
       }
     } catch (IOException e) {
@@ -90,7 +91,7 @@ public final class StreamUpload implements Upload {
     }
     all.forEach(Stream::abort);
     synchronized (this) {
-      idle.forEach(Lane::close);
+      idle.forEach(StreamLane::close);
       idle.clear();
     }
     batch.close();
@@ -112,13 +113,17 @@ public final class StreamUpload implements Upload {
     idle.addLast(stream.lane);
   }
 
+  private interface Step {
+    void run() throws IOException;
+  }
+
   private final class Stream extends RoostOutputStream {
     final String path;
-    final Lane lane;
+    final StreamLane lane;
     volatile boolean ended;
     @Nullable Draft draft;
 
-    Stream(String path, Lane lane) {
+    Stream(String path, StreamLane lane) {
       this.path = path;
       this.lane = lane;
     }
@@ -130,8 +135,12 @@ public final class StreamUpload implements Upload {
       if (ended) {
         throw new IOException(path + " is closed");
       }
+      failAllUnless(() -> lane.write(source));
+    }
+
+    private void failAllUnless(Step step) throws IOException {
       try {
-        lane.write(source);
+        step.run();
       } catch (IOException e) {
         failure = e;
         throw e;
@@ -145,14 +154,14 @@ public final class StreamUpload implements Upload {
     public synchronized void close() throws IOException {
       if (!ended) {
         checkSound();
-        takeBack(this, lane.endFile());
+        failAllUnless(() -> takeBack(this, lane.endFile()));
       }
     }
 
     @Override
     public synchronized void abort() {
       if (!ended) {
-        lane.endFile();
+        lane.dropFile();
         takeBack(this, null);
       }
     }

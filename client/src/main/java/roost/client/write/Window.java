@@ -23,7 +23,7 @@ import roost.wire.proto.WriteRequest;
 /**
  * A lane's pages that are not synced yet. It sends them through one session after another: the next
  * begins when a block is full, or when a pipeline breaks, and then with the first frame that was
- * not acknowledged. The lane's thread drives it, and the lock lets {@link #leaveIfStranded} in.
+ * not acknowledged. The lane's thread drives it, and the lock lets {@link #tend} in.
  */
 final class Window {
   private static final int MOST_PAGES = 16;
@@ -34,6 +34,13 @@ final class Window {
   private static final int BLOCKS_PER_GROUP = 8;
   private static final int MOST_BREAKS_IN_A_ROW = 10;
   private static final long PAUSE_MILLIS = 150;
+
+  /** What is done, once all pages are sent, before the lane's thread goes on. */
+  private enum Goal {
+    ROOM,
+    EMPTY,
+    SESSION_ENDED
+  }
 
   private final Batch batch;
   private final Pipelines pipelines;
@@ -77,12 +84,17 @@ final class Window {
 
   /** Sends this page and all before it, and waits until there is room for another. */
   void send(FramePage page) throws IOException {
-    drive(page, false);
+    drive(page, Goal.ROOM);
   }
 
   /** Sends all pages, waits for their syncs and gives the block back. */
   void sync(@Nullable FramePage last) throws IOException {
-    drive(last, true);
+    drive(last, Goal.SESSION_ENDED);
+  }
+
+  /** Sends all pages, and waits until they are free. It keeps the block, so no extent ends. */
+  void empty(@Nullable FramePage last) throws IOException {
+    drive(last, Goal.EMPTY);
   }
 
   /** The block that is on loan, if any. Any thread may ask. */
@@ -91,11 +103,16 @@ final class Window {
   }
 
   /** For a lane whose source has nothing to give. One that is being driven sees to it itself. */
-  void leaveIfStranded() {
+  void tend() {
     if (lock.tryLock()) {
       try {
+        WriteSession current = session;
         if (isStranded()) {
           leave();
+        } else if (current != null && PagePool.exhausted()) {
+          // The next look frees the pages that this sync covers.
+          settle(current);
+          current.askForSyncSoon();
         }
       } finally {
         lock.unlock();
@@ -134,7 +151,7 @@ final class Window {
     pages.forEach(page -> page.rewind(stray));
   }
 
-  private void drive(@Nullable FramePage page, boolean toTheEnd) throws IOException {
+  private void drive(@Nullable FramePage page, Goal goal) throws IOException {
     lock.lock();
     try {
       if (page != null && page.allSynced()) {
@@ -145,7 +162,7 @@ final class Window {
       boolean done = false;
       while (!done) {
         try {
-          done = !step(toTheEnd);
+          done = !step(goal);
         } catch (BrokenPipeline e) {
           recover(e);
         }
@@ -156,7 +173,8 @@ final class Window {
   }
 
   /** Returns false if there was nothing to do. */
-  private boolean step(boolean toTheEnd) throws IOException, BrokenPipeline {
+  private boolean step(Goal goal) throws IOException, BrokenPipeline {
+    boolean toTheEnd = goal == Goal.SESSION_ENDED;
     WriteSession current = session;
     FramePage unsent = firstUnsent();
     if (isStranded()) {
@@ -167,7 +185,10 @@ final class Window {
       sendFrom(current == null ? startSession(onlyBytes) : current, unsent, isLast);
     } else if (current != null && toTheEnd) {
       endSession(current, ByteBuffer.allocate(0));
-    } else if (current != null && isFull()) {
+    } else if (current != null && (goal == Goal.EMPTY ? !pages.isEmpty() : isFull())) {
+      if (goal == Goal.EMPTY) {
+        current.askForSync();
+      }
       current.awaitSyncPast(settledOffset);
       settle(current);
     } else {

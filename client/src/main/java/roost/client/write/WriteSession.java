@@ -149,6 +149,22 @@ final class WriteSession {
     }
   }
 
+  /** Asks for a sync of all that was sent, unless it has. */
+  void askForSync() throws IOException, BrokenPipeline {
+    if (syncAskedOffset < sentOffset) {
+      sendFrames(SYNC, ByteBuffer.allocate(0));
+      syncAskedOffset = sentOffset;
+    }
+  }
+
+  /** The same without waiting for the socket. */
+  void askForSyncSoon() {
+    if (syncAskedOffset < sentOffset) {
+      syncAskedOffset = sentOffset;
+      stepSoon(SYNC);
+    }
+  }
+
   synchronized void awaitSyncPast(long offset) throws InterruptedIOException, BrokenPipeline {
     await(() -> syncedOffset > offset);
   }
@@ -168,10 +184,14 @@ final class WriteSession {
 
   /** Gives the block back without waiting. Hanging up would seal it for the other writers. */
   void leave() {
+    stepSoon(LAST);
+  }
+
+  private void stepSoon(WriteStep step) {
     Threads.start(
         () -> {
           try {
-            step(LAST, ByteBuffer.allocate(0));
+            step(step, ByteBuffer.allocate(0));
           } catch (RoostException e) {
             breakOff(new BrokenPipeline(head.getName(), e.getMessage()));
           }
