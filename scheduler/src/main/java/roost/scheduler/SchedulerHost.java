@@ -37,6 +37,7 @@ public final class SchedulerHost implements AutoCloseable {
     this.planner =
         new PlanMaker(ledger, new Planner(scratch, PLANNING_MEMORY_BYTES), () -> term != null);
     server.stream(SchedulerMethods.ATTACH, this::attach);
+    server.reserveFor(SchedulerMethods.ATTACH);
     server.handle(
         SchedulerMethods.LEADS,
         nothing -> {

@@ -226,6 +226,7 @@ public final class BlockStore implements AutoCloseable {
     fetches.serveOn(server, guard);
     reconciler.serveOn(server);
     server.handle(StoreMethods.WITNESS, this::witness);
+    server.reserveFor(StoreMethods.WITNESS);
   }
 
   private Empty witness(AppliedIndex applied) throws IOException {

@@ -115,6 +115,8 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     server.handle(MemberMethods.READ_INDEX, readIndex::serve);
     List.of(MemberMethods.VOTE, MemberMethods.APPEND, MemberMethods.READ_INDEX)
         .forEach(server::putFirst);
+    List.of(MemberMethods.HEARS_QUORUM, MemberMethods.JOIN, MemberMethods.SNAPSHOT)
+        .forEach(server::reserveFor);
     server.handle(MemberMethods.HEARS_QUORUM, _ -> hearing.hearsQuorum());
     server.stream(
         MemberMethods.SNAPSHOT,

@@ -62,7 +62,8 @@ import roost.wire.proto.Uses;
 import roost.wire.rpc.RpcServer;
 
 /** Tells of rights, and keeps what jobs read, write and log from other analysts. */
-record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder) {
+record AccessService(
+    ReplicatedLog log, Credential secret, ReadRecorder recorder, LongWork longWork) {
   void serveOn(RpcServer server) {
     server.handleWithCaller(AccessMethods.RIGHTS, this::rights);
     server.handle(AccessMethods.PEOPLE, _ -> people());
@@ -168,9 +169,10 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
     }
   }
 
-  private AuditPage audit(AuditRequest request, Caller caller) throws RoostException {
+  private AuditPage audit(AuditRequest request, Caller caller)
+      throws IOException, InterruptedException {
     try (View.Snapshot snapshot = log.readLatest()) {
-      return AuditTrail.page(snapshot, request, caller.owner());
+      return longWork.inTurn(caller, () -> AuditTrail.page(snapshot, request, caller.owner()));
     }
   }
 
@@ -200,9 +202,10 @@ record AccessService(ReplicatedLog log, Credential secret, ReadRecorder recorder
     }
   }
 
-  private SnapshotList snapshots(Caller caller) throws RoostException {
+  private SnapshotList snapshots(Caller caller) throws IOException, InterruptedException {
     try (View.Snapshot view = log.readLatest()) {
-      return new Snapshots(view).list(Rights.of(view, caller.owner()));
+      return longWork.inTurn(
+          caller, () -> new Snapshots(view).list(Rights.of(view, caller.owner())));
     }
   }
 

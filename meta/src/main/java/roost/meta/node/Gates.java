@@ -3,6 +3,7 @@ package roost.meta.node;
 import java.util.List;
 import java.util.Optional;
 import roost.wire.methods.MetaMethods;
+import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Command;
 import roost.wire.rpc.FairGate;
 import roost.wire.rpc.Method;
@@ -21,6 +22,9 @@ final class Gates {
 
   private static final int LOADS_AT_ONCE = 8;
 
+  /** A list of jobs may wait a second for the scheduler, and then holds a few MiB. */
+  private static final int JOB_LISTS_AT_ONCE = 8;
+
   private Gates() {}
 
   static void putOn(RpcServer server) {
@@ -30,6 +34,9 @@ final class Gates {
     for (Method<?, ?> read : List.of(MetaMethods.STAT, MetaMethods.LIST, MetaMethods.OCCUPANTS)) {
       server.admitBy(read, _ -> Optional.of(reads));
     }
+    FairGate jobLists = new FairGate(JOB_LISTS_AT_ONCE);
+    server.admitBy(SchedulerMethods.LIST_JOBS, _ -> Optional.of(jobLists));
+    server.admitBy(SchedulerMethods.JOB_REPORTS, _ -> Optional.of(jobLists));
     server.admitBy(
         MetaMethods.MUTATE,
         command ->

@@ -77,6 +77,7 @@ final class LeaderService {
     server.handle(MetaMethods.PEERS, this::peers);
     server.handle(MetaMethods.KEEP_BLOCKS, this::keep);
     server.handle(MetaMethods.HEARTBEAT, this::heartbeat);
+    server.reserveFor(MetaMethods.HEARTBEAT);
     server.handle(MetaMethods.MANIFEST, this::manifest);
   }
 

@@ -1,5 +1,6 @@
 package roost.meta.node;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
@@ -7,38 +8,59 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.rpc.FairGate;
 
 /**
- * Has one listing fill its pages in turns with the other long ones. Virtual threads are not
- * preempted, so a few of them would otherwise keep every other request, heartbeats too, from the
- * cores. For one thread.
+ * Has one listing fill its pages in turns with other {@link LongWork}, and says when they are full.
+ * It is never turned away, since it would have to start again. Nor does it wait for memory, which
+ * readers may hold for as long as they like: it makes its pages small instead. For one thread.
  */
 final class ListingTurns implements AutoCloseable {
+  static final int LARGE_PAGE_BYTES = 256 << 10;
+
+  /** The number of connections bounds these. */
+  static final int SMALL_PAGE_BYTES = 4 << 10;
+
   /** A short listing costs no more than a look-up, and waits for no long one. */
   private static final int ENTRIES_WITHOUT_A_TURN = 128;
 
-  private final FairGate gate;
-  private final Caller caller;
-  private FairGate.@Nullable Seat seat;
-  private long entries;
+  /** Well within the time for which a reader waits for a page. */
+  private static final Duration SHOW_LIFE_EVERY = Duration.ofSeconds(2);
 
-  ListingTurns(FairGate gate, Caller caller) {
-    this.gate = gate;
-    this.caller = caller;
+  interface Reader {
+    void showLife() throws RoostException;
   }
 
-  /** Leaves half of the cores to other requests. */
-  static FairGate newGate() {
-    return new FairGate(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+  private final LongWork work;
+  private final Caller caller;
+  private final Reader reader;
+  private FairGate.@Nullable Seat seat;
+  private boolean hasLargePage;
+  private long entries;
+
+  ListingTurns(LongWork work, Caller caller, Reader reader) {
+    this.work = work;
+    this.caller = caller;
+    this.reader = reader;
   }
 
   void beforeEntry() throws RoostException {
     if (seat == null && ++entries > ENTRIES_WITHOUT_A_TURN) {
+      FairGate.Seat place = work.gate.queueToCompute(caller);
+      seat = place;
       try {
-        seat = gate.enterToCompute(caller);
+        while (!place.await(SHOW_LIFE_EVERY)) {
+          reader.showLife();
+        }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new RoostException(ErrorCode.NOT_LEADER, "The metadata node is stopping", e);
       }
     }
+  }
+
+  boolean isFull(long pageBytes) {
+    if (!hasLargePage && pageBytes >= SMALL_PAGE_BYTES) {
+      hasLargePage = work.largePages.tryAcquire();
+    }
+    return pageBytes >= (hasLargePage ? LARGE_PAGE_BYTES : SMALL_PAGE_BYTES);
   }
 
   /** Call it before a page is sent, since its reader may be slow. */
@@ -49,8 +71,16 @@ final class ListingTurns implements AutoCloseable {
     }
   }
 
+  void pageIsSent() {
+    if (hasLargePage) {
+      work.largePages.release();
+      hasLargePage = false;
+    }
+  }
+
   @Override
   public void close() {
     endTurn();
+    pageIsSent();
   }
 }

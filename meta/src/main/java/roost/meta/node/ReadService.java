@@ -59,25 +59,25 @@ import roost.wire.proto.StatRequest;
 import roost.wire.proto.Timeline;
 import roost.wire.proto.TimelineRequest;
 import roost.wire.rpc.Exchange;
-import roost.wire.rpc.FairGate;
 import roost.wire.rpc.RpcServer;
 
 /** The linearizable reads that any member serves, each from one snapshot. */
 final class ReadService {
-  private static final int PAGE_BYTES = 256 << 10;
   private static final int ENTRIES_TO_BROWSE = 100;
 
   private final ReplicatedLog log;
   private final UnaryOperator<GroupLocation> hints;
   private final Credential secret;
   private final ReadRecorder recorder;
-  private final FairGate longListings = ListingTurns.newGate();
+  private final LongWork longWork;
 
   ReadService(
       ReplicatedLog log,
       UnaryOperator<GroupLocation> hints,
       Credential secret,
-      ReadRecorder recorder) {
+      ReadRecorder recorder,
+      LongWork longWork) {
+    this.longWork = longWork;
     this.secret = secret;
     this.recorder = recorder;
     this.log = log;
@@ -92,7 +92,7 @@ final class ReadService {
     server.handle(MetaMethods.LOCATE, this::locate);
     server.handleWithCaller(MetaMethods.REMOVED, this::removed);
     server.handleWithCaller(WatchMethods.FOLDER, this::folder);
-    server.handle(WatchMethods.TIMELINE, this::timeline);
+    server.handleWithCaller(WatchMethods.TIMELINE, this::timeline);
   }
 
   private FolderPage folder(FolderRequest request, Caller caller) throws IOException {
@@ -119,17 +119,20 @@ final class ReadService {
     return page.build();
   }
 
-  private RemovedPage removed(RemovedRequest request, Caller caller) throws RoostException {
+  private RemovedPage removed(RemovedRequest request, Caller caller)
+      throws IOException, InterruptedException {
     try (View.Snapshot snapshot = log.readLatest()) {
       recorder.note(
           caller, Deeds.deed("list", request.getPath()).setDetail("the trash").setShallow(true));
-      return TrashListing.page(snapshot, request, Rights.of(snapshot, caller.owner()));
+      return longWork.inTurn(
+          caller, () -> TrashListing.page(snapshot, request, Rights.of(snapshot, caller.owner())));
     }
   }
 
-  private Timeline timeline(TimelineRequest request) throws RoostException {
+  private Timeline timeline(TimelineRequest request, Caller caller)
+      throws IOException, InterruptedException {
     try (View.Snapshot snapshot = log.readLatest()) {
-      return Timelines.read(snapshot, request);
+      return longWork.inTurn(caller, () -> Timelines.read(snapshot, request));
     }
   }
 
@@ -273,7 +276,9 @@ final class ReadService {
   private void list(ListRequest request, Caller caller, Exchange exchange) throws IOException {
     FilePath path = FilePath.parse(request.getPath());
     try (View.Snapshot snapshot = log.readLatest();
-        ListingTurns turns = new ListingTurns(longListings, caller)) {
+        ListingTurns turns =
+            new ListingTurns(
+                longWork, caller, () -> exchange.send(ListPage.getDefaultInstance()))) {
       // This member may have heard of a rotation only as it caught up.
       AnalystIdentity.refuseIfReplaced(
           caller.identity(), owner -> Rotations.serialOf(snapshot, owner));
@@ -411,9 +416,13 @@ final class ReadService {
       if (issuer != null && link.hasFile()) {
         entry = issuer.withTickets(entry, link, right);
       }
-      page.addEntries(entry).addAllLocations(locateNew(view, entry, located));
+      List<GroupLocation> locations = locateNew(view, entry, located);
+      page.addEntries(entry).addAllLocations(locations);
       pageBytes += entry.getSerializedSize();
-      if (pageBytes >= PAGE_BYTES) {
+      for (GroupLocation location : locations) {
+        pageBytes += location.getSerializedSize();
+      }
+      if (turns.isFull(pageBytes)) {
         send(false);
       }
     }
@@ -423,6 +432,7 @@ final class ReadService {
       exchange.send(page.setLast(last).build());
       page.clear();
       pageBytes = 0;
+      turns.pageIsSent();
     }
   }
 }

@@ -48,7 +48,8 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
             rpc);
     new LeaderService(leadership, proposer, state, config.deleteDelay()).serveOn(server);
     Gates.putOn(server);
-    new StatusService(leadership, log, state).serveOn(server);
+    LongWork longWork = new LongWork();
+    new StatusService(leadership, log, state, longWork).serveOn(server);
     MetaClient members = new MetaClient(rpc, List.copyOf(config.addressesByName().values()));
     Hearsay hearsay = new Hearsay(members);
     recorder =
@@ -59,7 +60,8 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
             location ->
                 leadership.leads() ? leadership.withHints(location) : hearsay.withHints(location),
             config.security().credential(),
-            recorder)
+            recorder,
+            longWork)
         .serveOn(server);
     new UploadService(log).serveOn(server);
     config
@@ -72,7 +74,7 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
               }
             });
     config.security().reportRefusals(recorder::noteEndedCredential);
-    new AccessService(log, config.security().credential(), recorder).serveOn(server);
+    new AccessService(log, config.security().credential(), recorder, longWork).serveOn(server);
     new StandingService(log, config.security()).serveOn(server);
     new UpgradeService(leadership, proposer, config.addressesByName(), rpc).serveOn(server);
     scheduler =

@@ -1,5 +1,6 @@
 package roost.meta.node;
 
+import java.io.IOException;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.blocks.Catalog;
@@ -13,6 +14,7 @@ import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
 import roost.meta.state.MetaState;
 import roost.wire.RoostException;
+import roost.wire.access.Caller;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.WatchMethods;
 import roost.wire.proto.Health;
@@ -21,11 +23,13 @@ import roost.wire.proto.WorkerList;
 import roost.wire.rpc.RpcServer;
 
 /** What the leader tells operators of the workers and of their copies. */
-record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) {
+record StatusService(Leadership leadership, ReplicatedLog log, MetaState state, LongWork longWork) {
   void serveOn(RpcServer server) {
-    server.handle(MetaMethods.WORKERS, _ -> workers());
-    server.handle(MetaMethods.HEALTH, _ -> health());
-    server.handle(WatchMethods.LATEST_HEALTH, _ -> latestHealth(leadership.term()));
+    server.handleWithCaller(
+        MetaMethods.WORKERS, (_, caller) -> longWork.inTurn(caller, this::workers));
+    server.handleWithCaller(MetaMethods.HEALTH, (_, caller) -> health(caller));
+    server.handleWithCaller(
+        WatchMethods.LATEST_HEALTH, (_, caller) -> latestHealth(leadership.term(), caller));
   }
 
   private WorkerList workers() throws RoostException {
@@ -52,17 +56,21 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
     }
   }
 
-  private Health health() throws RoostException, InterruptedException {
+  private Health health(Caller caller) throws IOException, InterruptedException {
     Term current = leadership.term();
     current.awaitFreshReports();
-    return latestHealth(current);
+    return latestHealth(current, caller);
   }
 
-  private Health latestHealth(Term current) throws RoostException {
+  private Health latestHealth(Term current, Caller caller)
+      throws IOException, InterruptedException {
     try (View.Snapshot snapshot = log.readLatest()) {
-      return current
-          .call(leader -> leader.health(new Catalog(snapshot)::hasLiveBytes))
-          .orElseThrow(Term::stillListening);
+      return longWork.inTurn(
+          caller,
+          () ->
+              current
+                  .call(leader -> leader.health(new Catalog(snapshot)::hasLiveBytes))
+                  .orElseThrow(Term::stillListening));
     }
   }
 }

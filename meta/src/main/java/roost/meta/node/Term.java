@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import roost.consensus.View;
 import roost.meta.blocks.Catalog;
 import roost.meta.cluster.Trust;
@@ -446,6 +447,7 @@ final class Term implements AutoCloseable {
   }
 
   private void repeat(Chore chore, Duration period) {
+    ChoreFailures failures = new ChoreFailures();
     try {
       boolean more = false;
       while (rest(more ? Duration.ZERO : period)) {
@@ -453,7 +455,8 @@ final class Term implements AutoCloseable {
         try {
           more = chore.run();
         } catch (RoostException e) {
-          LOG.debug("Background work was not logged: {}", e.getMessage());
+          LOG.atLevel(failures.deservesWarning(e, System.nanoTime()) ? Level.WARN : Level.DEBUG)
+              .log("Background work was refused, and will be tried again: {}", e.getMessage());
         } catch (IOException | RuntimeException e) {
           LOG.error("Background work failed, and will be tried again", e);
         }

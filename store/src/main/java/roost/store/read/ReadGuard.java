@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import roost.wire.Frames;
@@ -45,6 +46,7 @@ public final class ReadGuard {
   private final Credential secret;
   private final MetaClient meta;
   private final Set<RightHeld> confirmed = ConcurrentHashMap.newKeySet();
+  private final Map<RightHeld, CompletableFuture<Boolean>> beingAsked = new ConcurrentHashMap<>();
   private final AtomicReference<Revocations> revocations =
       new AtomicReference<>(Revocations.getDefaultInstance());
   private volatile long rememberedValidFrom;
@@ -138,13 +140,43 @@ public final class ReadGuard {
             .setSince(right.getChecked())
             .build();
     RightHeld general = forAnyFile(question);
-    if (!informed || !(confirmed.contains(general) || confirmed.contains(question))) {
-      boolean alone = meta.call(AccessMethods.CHECK_RIGHT, question).getOnlyForThisFile();
-      if (confirmed.size() >= MOST_REMEMBERED) {
-        confirmed.clear();
-      }
-      confirmed.add(alone ? question : general);
+    if (!informed) {
+      ask(question, general);
+    } else if (!isConfirmed(question, general)) {
+      askAfterAnother(question, general);
     }
+  }
+
+  /**
+   * A revocation makes all readers' tickets expire at once, and one answer serves most of them. So
+   * they wait for the first to ask. If that leaves theirs open, they ask side by side.
+   */
+  private void askAfterAnother(RightHeld question, RightHeld general) throws IOException {
+    CompletableFuture<Boolean> own = new CompletableFuture<>();
+    CompletableFuture<Boolean> first = beingAsked.putIfAbsent(general, own);
+    try {
+      if (first != null) {
+        var _ = first.join();
+      }
+      if (!isConfirmed(question, general)) {
+        ask(question, general);
+      }
+    } finally {
+      beingAsked.remove(general, own);
+      own.complete(true);
+    }
+  }
+
+  private boolean isConfirmed(RightHeld question, RightHeld general) {
+    return confirmed.contains(general) || confirmed.contains(question);
+  }
+
+  private void ask(RightHeld question, RightHeld general) throws IOException {
+    boolean alone = meta.call(AccessMethods.CHECK_RIGHT, question).getOnlyForThisFile();
+    if (confirmed.size() >= MOST_REMEMBERED) {
+      confirmed.clear();
+    }
+    confirmed.add(alone ? question : general);
   }
 
   private static RightHeld forAnyFile(RightHeld question) {

@@ -47,6 +47,7 @@ public final class Exchange implements AutoCloseable {
   private int kind;
   private int payloadLeft;
   private boolean peerFailed;
+  private Runnable beforeSend = () -> {};
 
   Exchange(Link link, Ending ending, Allowance.Share memory) {
     this.memory = memory;
@@ -186,6 +187,10 @@ public final class Exchange implements AutoCloseable {
     return link.protocol();
   }
 
+  void beforeEachSend(Runnable action) {
+    beforeSend = action;
+  }
+
   Link link() {
     return link;
   }
@@ -257,6 +262,7 @@ public final class Exchange implements AutoCloseable {
   }
 
   private void write(ByteBuffer[] buffers) throws RoostException {
+    beforeSend.run();
     if (held.position() == 0) {
       link.write(buffers);
       return;

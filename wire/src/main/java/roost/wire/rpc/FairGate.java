@@ -56,11 +56,22 @@ public final class FairGate {
     private final Party party;
     private final Line line;
     private final Condition news = lock.newCondition();
+    private boolean granted;
     private long takenAt;
 
     private Seat(Party party, Line line) {
       this.party = party;
       this.line = line;
+    }
+
+    /** Whether its turn has come in this time. If not, it keeps its place in line. */
+    public boolean await(Duration time) throws InterruptedException {
+      lock.lock();
+      try {
+        return awaitTurn(this, time);
+      } finally {
+        lock.unlock();
+      }
     }
 
     @Override
@@ -110,12 +121,12 @@ public final class FairGate {
       if (queueNanos > LONGEST_QUEUE.toNanos() && !insists) {
         throw turnAway(party, line, now);
       }
-      if (line.waiting.isEmpty()) {
-        line.movedAt = now;
+      Seat seat = join(party, line, now);
+      if (!awaitTurn(seat, LONGEST_WAIT)) {
+        RoostException refusal = turnAway(party, line, clock.getAsLong());
+        seat.close();
+        throw refusal;
       }
-      Seat seat = new Seat(party, line);
-      line.waiting.addLast(seat);
-      awaitTurn(seat, now);
       return seat;
     } finally {
       lock.unlock();
@@ -128,17 +139,40 @@ public final class FairGate {
     return enter(caller, true);
   }
 
-  private void awaitTurn(Seat seat, long arrival) throws RoostException, InterruptedException {
-    Line line = seat.line;
+  /** The same for work that has begun, and is never turned away. Await the seat, and close it. */
+  public Seat queueToCompute(Caller caller) {
+    Starvation.giveWay();
+    Party party = Party.of(caller);
+    lock.lock();
     try {
-      for (moveUp(line); !line.seated.contains(seat); moveUp(line)) {
-        long now = clock.getAsLong();
-        if (now - arrival > LONGEST_WAIT.toNanos()) {
-          throw turnAway(seat.party, line, now);
+      long now = clock.getAsLong();
+      return join(party, lines.computeIfAbsent(party, unused -> new Line(now)), now);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Seat join(Party party, Line line, long now) {
+    if (line.waiting.isEmpty()) {
+      line.movedAt = now;
+    }
+    Seat seat = new Seat(party, line);
+    line.waiting.addLast(seat);
+    moveUp(line);
+    return seat;
+  }
+
+  private boolean awaitTurn(Seat seat, Duration longest) throws InterruptedException {
+    long arrival = clock.getAsLong();
+    try {
+      for (moveUp(seat.line); !seat.granted; moveUp(seat.line)) {
+        if (clock.getAsLong() - arrival > longest.toNanos()) {
+          return false;
         }
         long unused = seat.news.awaitNanos(LONGEST_QUEUE.toNanos());
       }
-    } catch (RoostException | InterruptedException e) {
+      return true;
+    } catch (InterruptedException e) {
       seat.close();
       throw e;
     }
@@ -148,6 +182,7 @@ public final class FairGate {
     long now = clock.getAsLong();
     while (!line.waiting.isEmpty() && hasRoom(line, now)) {
       Seat next = line.waiting.removeFirst();
+      next.granted = true;
       next.takenAt = now;
       line.seated.add(next);
       line.turnNanos += (now - line.movedAt - line.turnNanos) / TURNS_REMEMBERED;

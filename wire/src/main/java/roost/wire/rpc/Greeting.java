@@ -22,6 +22,8 @@ final class Greeting {
   private static final int SAME_MACHINE = 2;
   private static final int HAS_KEY = 4;
   private static final int WANTS_ECHO = 8;
+  private static final int FROM_NODE = 16;
+  private static final int FROM_ADMIN = 32;
 
   private final byte[] bytes;
 
@@ -70,6 +72,18 @@ final class Greeting {
         || (says(SAME_MACHINE)
             && other.says(SAME_MACHINE)
             && Arrays.equals(bytes, from, BYTES, other.bytes, from, BYTES));
+  }
+
+  /** Older servers ignore it, and older callers all pass for clients. */
+  Greeting from(Rank rank) {
+    int flag = rank == Rank.NODE ? FROM_NODE : rank == Rank.ADMIN ? FROM_ADMIN : 0;
+    byte[] ranked = bytes.clone();
+    ranked[FLAGS_AT] = (byte) (ranked[FLAGS_AT] | flag);
+    return new Greeting(ranked);
+  }
+
+  Rank rank() {
+    return says(FROM_NODE) ? Rank.NODE : says(FROM_ADMIN) ? Rank.ADMIN : Rank.CLIENT;
   }
 
   boolean wantsEcho() {

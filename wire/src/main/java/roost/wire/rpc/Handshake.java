@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
 import roost.wire.access.Credential;
@@ -29,7 +30,7 @@ final class Handshake {
 
   static void asClient(Link link, Credential credential, Tls tls) throws RoostException {
     InetSocketAddress server = link.remoteAddress();
-    Greeting ours = greet(link, tls, server);
+    Greeting ours = greet(link, tls, server, Rank.of(credential.role()));
     Greeting theirs = Greeting.read(link);
     byte[] binding = PLAIN;
     if (!ours.allowsPlainWith(theirs)) {
@@ -53,9 +54,10 @@ final class Handshake {
     }
   }
 
-  static Caller asServer(Link link, Security node) throws RoostException {
-    Greeting ours = greet(link, node.tls(), link.localAddress());
+  static Caller asServer(Link link, Security node, Reception reception) throws RoostException {
+    Greeting ours = greet(link, node.tls(), link.localAddress(), Rank.CLIENT);
     Greeting theirs = Greeting.read(link);
+    reception.greeted(link, theirs.rank());
     if (theirs.wantsEcho()) {
       Echo.answer(link, node);
       throw new RoostException(ErrorCode.CONNECTION_LOST, link.peer() + " came only for an echo");
@@ -63,7 +65,8 @@ final class Handshake {
     byte[] binding = PLAIN;
     if (!ours.allowsPlainWith(theirs)) {
       requireKey(ours, link);
-      binding = link.encrypt(node.tls().serverEngine());
+      Executor computing = reception.awaitKeyExchange(link, theirs.rank());
+      binding = link.encrypt(node.tls().serverEngine(), computing);
     }
     byte[] transcript = transcript(theirs, ours, binding);
     String identity = new String(read(link, Credential.MOST_IDENTITY_BYTES), UTF_8).trim();
@@ -89,11 +92,12 @@ final class Handshake {
     }
   }
 
-  private static Greeting greet(Link link, Tls tls, InetSocketAddress server)
+  private static Greeting greet(Link link, Tls tls, InetSocketAddress server, Rank rank)
       throws RoostException {
     Greeting greeting =
         Greeting.of(
-            tls, link.localAddress().getAddress(), link.remoteAddress().getAddress(), server);
+                tls, link.localAddress().getAddress(), link.remoteAddress().getAddress(), server)
+            .from(rank);
     link.write(greeting.bytes());
     return greeting;
   }

@@ -7,6 +7,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -174,7 +175,11 @@ final class Link implements AutoCloseable, Watchdog.Watched {
 
   /** Encrypts all that follows. Returns a value that only the two ends of this TLS session know. */
   byte[] encrypt(SSLEngine engine) throws RoostException {
-    return encrypt((early, receive, send) -> new TlsRecords(engine, early, receive, send));
+    return encrypt(engine, Runnable::run);
+  }
+
+  byte[] encrypt(SSLEngine engine, Executor tasks) throws RoostException {
+    return encrypt((early, receive, send) -> new TlsRecords(engine, tasks, early, receive, send));
   }
 
   byte[] encrypt(TlsSession.Opener opener) throws RoostException {
@@ -209,6 +214,13 @@ final class Link implements AutoCloseable, Watchdog.Watched {
 
   /** Returns whatever comes next, in a buffer that lasts until the next read. */
   ByteBuffer readAny() throws RoostException {
+    awaitBytes();
+    ByteBuffer bytes = buffered.slice();
+    buffered.limit(0);
+    return bytes;
+  }
+
+  void awaitBytes() throws RoostException {
     try {
       while (!buffered.hasRemaining()) {
         refill();
@@ -216,9 +228,6 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     } catch (IOException e) {
       throw broken(e);
     }
-    ByteBuffer bytes = buffered.slice();
-    buffered.limit(0);
-    return bytes;
   }
 
   private void refill() throws IOException {

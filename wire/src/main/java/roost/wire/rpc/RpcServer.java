@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,7 +34,6 @@ import roost.wire.proto.OnBehalf;
  */
 public final class RpcServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
-  private static final int MOST_CONNECTIONS = 12_000;
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
   /** Answers one request. What it throws reaches the caller. */
@@ -75,8 +73,8 @@ public final class RpcServer implements AutoCloseable {
   private record Route(Method<?, ?> method, Service service, boolean stream) {}
 
   private final Security security;
-  private final Lobby lobby = new Lobby();
-  private final Places places = new Places();
+  private final Reception reception = new Reception();
+  private final Places places;
   private final Allowance allowance = new Allowance();
   private final TaskGate tasks;
   private final Port port;
@@ -86,8 +84,8 @@ public final class RpcServer implements AutoCloseable {
   private final Map<Integer, DenialListener<?>> denialListeners = new ConcurrentHashMap<>();
   private final Map<Integer, Function<?, Optional<FairGate>>> gates = new ConcurrentHashMap<>();
   private final Set<Integer> foremost = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> vital = ConcurrentHashMap.newKeySet();
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
-  private final Semaphore room = new Semaphore(MOST_CONNECTIONS);
 
   /** A server for this machine only. */
   public RpcServer(String bindAddress, String secret) throws IOException {
@@ -96,6 +94,11 @@ public final class RpcServer implements AutoCloseable {
 
   /** Binds {@code host:port}, where port 0 is any free one. Callers wait until {@link #start}. */
   public RpcServer(String bindAddress, Security security) throws IOException {
+    this(bindAddress, security, new Places(Places.USUAL_NUMBER));
+  }
+
+  RpcServer(String bindAddress, Security security, Places places) throws IOException {
+    this.places = places;
     InetSocketAddress local = Addresses.resolve(bindAddress);
     if (local.isUnresolved()) {
       throw new IOException("Cannot listen on " + bindAddress + ": the host name is unknown");
@@ -213,6 +216,15 @@ public final class RpcServer implements AutoCloseable {
    */
   public void putFirst(Method<?, ?> method) {
     foremost.add(method.id());
+    reserveFor(method);
+  }
+
+  /**
+   * A node's connection for this method is served however many others there are, and never has to
+   * make room. It is for methods of which each node has few calls at once.
+   */
+  public void reserveFor(Method<?, ?> method) {
+    vital.add(method.id());
   }
 
   public <Q extends Message> void stream(Method<Q, ?> method, StreamHandler<Q> handler) {
@@ -226,6 +238,8 @@ public final class RpcServer implements AutoCloseable {
           Caller caller = visit.caller;
           Q request = request(method, call, visit);
           visit.memory.giveBack();
+          // From then on it may wait for its reader, and so must take turns of its own.
+          call.beforeEachSend(visit::leaveGate);
           tasks.streamBegan(call.link(), caller);
           long began = System.nanoTime();
           try {
@@ -312,15 +326,13 @@ public final class RpcServer implements AutoCloseable {
 
   private void accept() {
     while (port.calls().isOpen()) {
-      room.acquireUninterruptibly();
       try {
         SocketChannel socket = port.calls().accept();
         String peer = "" + socket.socket().getRemoteSocketAddress();
         Link link = new Link(socket, peer, STALL_TIMEOUT);
-        lobby.enter(link);
+        reception.enter(link);
         Starvation.startSoon(() -> converse(socket, link));
       } catch (IOException e) {
-        room.release();
         if (port.calls().isOpen()) {
           LOG.warn("Cannot accept a connection on {}: {}", address, e.toString());
           LockSupport.parkNanos(100_000_000);
@@ -333,15 +345,14 @@ public final class RpcServer implements AutoCloseable {
     links.add(link);
     try (link) {
       socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      Caller caller = Handshake.asServer(link, security);
-      lobby.leave(link);
+      Caller caller = Handshake.asServer(link, security, reception);
+      reception.leave(link);
       serve(link, caller);
     } catch (IOException e) {
       LOG.debug("Connection ended: {}", e.getMessage());
     } finally {
-      lobby.leave(link);
+      reception.leave(link);
       links.remove(link);
-      room.release();
     }
   }
 
@@ -350,7 +361,7 @@ public final class RpcServer implements AutoCloseable {
     try {
       place = places.take(caller, link);
     } catch (RoostException refusal) {
-      turnAway(link, refusal.failure());
+      turnAwayUnlessVital(link, caller, refusal.failure());
       return;
     }
     try (Visit visit = new Visit(link, caller, place, allowance.shareFor(caller.role()))) {
@@ -361,24 +372,40 @@ public final class RpcServer implements AutoCloseable {
   }
 
   /** Answers the first request. The lobby bounds those who have none to send. */
-  private void turnAway(Link link, Failure why) throws RoostException {
-    lobby.enter(link);
-    try (Exchange first = new Exchange(link, unused -> {}, Allowance.UNLIMITED)) {
-      first.readHeader();
-      first.skipMessage();
-      first.sendFailure(why);
+  private void turnAwayUnlessVital(Link link, Caller caller, Failure why) throws RoostException {
+    Exchange first = new Exchange(link, unused -> {}, Allowance.UNLIMITED);
+    int method;
+    reception.enter(link);
+    try {
+      reception.greeted(link, Rank.of(caller.role()));
+      method = first.readHeader();
+      if (!isVital(method, caller)) {
+        first.skipMessage();
+        first.sendFailure(why);
+        return;
+      }
     } finally {
-      lobby.leave(link);
+      reception.leave(link);
+    }
+    try (Visit visit =
+        new Visit(link, caller, places.reserved(caller, link), Allowance.UNLIMITED)) {
+      if (serveOne(visit, first, method)) {
+        serveAll(visit);
+      }
     }
   }
 
+  private boolean isVital(int method, Caller caller) {
+    return caller.role() == Role.NODE && vital.contains(method);
+  }
+
   private void serveAll(Visit visit) throws RoostException {
-    while (serveOne(visit)) {
+    do {
       if (visit.isForemost && Threads.currentIsVirtual()) {
         serveOnOwnThread(visit);
         return;
       }
-    }
+    } while (serveOne(visit));
   }
 
   private void serveOnOwnThread(Visit visit) {
@@ -400,8 +427,14 @@ public final class RpcServer implements AutoCloseable {
     // Longer than the client's, so that a request never meets a closing connection.
     exchange.timeout(IdleLinks.lifetimeFor(visit.caller.role()).multipliedBy(2));
     link.shrink();
-    int method = exchange.readHeader();
+    return serveOne(visit, exchange, exchange.readHeader());
+  }
+
+  private boolean serveOne(Visit visit, Exchange exchange, int method) throws RoostException {
     visit.place.busy();
+    if (isVital(method, visit.caller)) {
+      visit.place.reserve();
+    }
     exchange.timeout(STALL_TIMEOUT);
     Route route = null;
     try {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SSLEngine;
@@ -27,11 +28,8 @@ final class TlsRecords implements TlsSession {
   private static final int MOST_OWED_BYTES = 512;
   private static final BlockingQueue<ByteBuffer> SPARE_BATCHES = new ArrayBlockingQueue<>(64);
 
-  /** Without a limit, a crowd of new callers makes the old ones time out, and join the crowd. */
-  private static final Turnstile HANDSHAKES =
-      new Turnstile(Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
-
   private final SSLEngine engine;
+  private final Executor tasks;
   private final Transfer receive;
   private final Transfer send;
   private final ReentrantLock writing = new ReentrantLock();
@@ -46,9 +44,13 @@ final class TlsRecords implements TlsSession {
 
   private @Nullable ByteBuffer batch;
 
-  /** {@code early} holds what was read ahead from the socket. */
-  TlsRecords(SSLEngine engine, ByteBuffer early, Transfer receive, Transfer send) {
+  /**
+   * {@code early} holds what was read ahead from the socket. {@code tasks} must run each at its
+   * caller.
+   */
+  TlsRecords(SSLEngine engine, Executor tasks, ByteBuffer early, Transfer receive, Transfer send) {
     this.engine = engine;
+    this.tasks = tasks;
     this.receive = receive;
     this.send = send;
     batch = borrow().put(early).flip();
@@ -119,11 +121,7 @@ final class TlsRecords implements TlsSession {
 
   private void runTasks() {
     for (Runnable task; (task = engine.getDelegatedTask()) != null; ) {
-      if (engine.getUseClientMode()) {
-        task.run();
-      } else {
-        HANDSHAKES.pass(task);
-      }
+      tasks.execute(task);
     }
   }
 

@@ -2,22 +2,25 @@ package roost.wire.rpc;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 
 /**
- * Lets a few threads at a time do a piece of work, the latest to come first. In a long queue the
- * earliest callers have given up, so serving in order would serve no one in time. Thread-safe.
+ * Lets a few threads at a time do a piece of work, by rank, and the latest to come first. In a long
+ * queue the earliest callers have given up, so serving in order would serve no one in time.
+ * Thread-safe.
  */
 final class Turnstile {
-  private final Deque<Semaphore> waiting = new ArrayDeque<>();
+  private final Map<Rank, Deque<Semaphore>> waiting = new EnumMap<>(Rank.class);
   private int free;
 
   Turnstile(int atOnce) {
     free = atOnce;
   }
 
-  void pass(Runnable work) {
-    enter().acquireUninterruptibly();
+  void pass(Rank rank, Runnable work) {
+    enter(rank).acquireUninterruptibly();
     try {
       work.run();
     } finally {
@@ -25,22 +28,24 @@ final class Turnstile {
     }
   }
 
-  private synchronized Semaphore enter() {
+  private synchronized Semaphore enter(Rank rank) {
     Semaphore turn = new Semaphore(0);
     if (free > 0) {
       free--;
       turn.release();
     } else {
-      waiting.push(turn);
+      waiting.computeIfAbsent(rank, unused -> new ArrayDeque<>()).push(turn);
     }
     return turn;
   }
 
   private synchronized void leave() {
-    if (waiting.isEmpty()) {
-      free++;
-    } else {
-      waiting.pop().release();
+    for (Deque<Semaphore> line : waiting.values()) {
+      if (!line.isEmpty()) {
+        line.pop().release();
+        return;
+      }
     }
+    free++;
   }
 }

@@ -39,6 +39,10 @@ final class Visit implements AutoCloseable {
   void endRequest() {
     place.idle();
     memory.giveBack();
+    leaveGate();
+  }
+
+  void leaveGate() {
     if (seat != null) {
       seat.close();
       seat = null;

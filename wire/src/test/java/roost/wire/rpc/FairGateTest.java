@@ -1,5 +1,7 @@
 package roost.wire.rpc;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -63,6 +65,17 @@ class FairGateTest {
     clock.addAndGet(FairGate.SEAT_LASTS.toNanos() + 1);
 
     assertThat(third.join()).isNotNull();
+  }
+
+  @Test
+  void workThatHasBegunKeepsItsPlaceHoweverLongItWaits() throws Exception {
+    List<FairGate.Seat> line = Stream.generate(() -> gate.queueToCompute(HEAVY)).limit(40).toList();
+
+    for (int i = 0; i < line.size(); i++) {
+      assertThat(line.get(i).await(Duration.ofDays(1))).isTrue();
+      clock.addAndGet(Duration.ofSeconds(1).toNanos());
+      line.get(i).close();
+    }
   }
 
   /** It moves up once a second, and has three waiting at the end. */

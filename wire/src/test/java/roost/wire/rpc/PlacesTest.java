@@ -12,12 +12,14 @@ import static roost.wire.rpc.EchoServer.echo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import roost.wire.RoostException;
 import roost.wire.access.Credential;
+import roost.wire.access.Security;
 import roost.wire.access.Tls;
 import roost.wire.proto.Counter;
 import roost.wire.proto.ErrorCode;
@@ -35,7 +37,12 @@ class PlacesTest {
 
   @BeforeEach
   void start() throws IOException {
-    server = new RpcServer("127.0.0.1:0", SECRET);
+    start(PLACES);
+  }
+
+  private void start(int places) throws IOException {
+    server = new RpcServer("127.0.0.1:0", Security.of(SECRET), new Places(places));
+    server.reserveFor(ECHO);
     server.handle(ECHO, words -> words);
     server.stream(
         ECHO_PAYLOAD,
@@ -84,6 +91,38 @@ class PlacesTest {
     assertThat(echo(client(BOB), server.address())).isEqualTo(WORDS);
     assertThat(echo(client(CLUSTER.admin()), server.address())).isEqualTo(WORDS);
     streams.forEach(Exchange::close);
+  }
+
+  @Test
+  void busyNodesKeepOutNeitherHeartbeatsNorTheAdmin() throws IOException {
+    server.close();
+    start(4);
+    Rpc beating = client(CLUSTER);
+    echo(beating, server.address());
+    List<Exchange> streams = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      streams.add(stream(client(CLUSTER)));
+    }
+
+    assertThat(catchThrowableOfType(RoostException.class, () -> stream(client(CLUSTER))))
+        .hasMessageContaining("too many connections of other nodes");
+    assertThat(echo(beating, server.address())).isEqualTo(WORDS);
+    assertThat(echo(client(CLUSTER), server.address())).isEqualTo(WORDS);
+    assertThat(echo(client(CLUSTER.admin()), server.address())).isEqualTo(WORDS);
+    streams.forEach(Exchange::close);
+  }
+
+  @Test
+  void aStreamThatWaitsForItsReaderHoldsNoSeat() throws IOException {
+    FairGate oneSeatThatNeverLapses = new FairGate(1, () -> 0);
+    server.admitBy(ECHO_PAYLOAD, _ -> Optional.of(oneSeatThatNeverLapses));
+    Rpc ann = client(ANN);
+
+    try (var _ = stream(ann);
+        Exchange second = stream(ann)) {
+      second.send(WORDS);
+      assertThat(second.receive(Counter.parser())).isEqualTo(WORDS);
+    }
   }
 
   private Exchange stream(Rpc client) throws RoostException {

@@ -18,8 +18,9 @@ class TurnstileTest {
   void thoseThatFindItTakenWaitAndTheLatestGoesFirst() throws InterruptedException {
     List<Thread> callers = new ArrayList<>();
     turnstile.pass(
+        Rank.CLIENT,
         () -> {
-          List.of("a", "b", "c").forEach(name -> callers.add(queueUp(name)));
+          List.of("a", "b", "c").forEach(name -> callers.add(queueUp(name, Rank.CLIENT)));
           assertThat(served).isEmpty();
         });
     for (Thread caller : callers) {
@@ -30,16 +31,29 @@ class TurnstileTest {
   }
 
   @Test
-  void workThatFailsFreesItsPlace() {
-    assertThatThrownBy(() -> turnstile.pass(served::removeFirst)).isNotNull();
+  void nodesAndAdminsGoBeforeLaterClients() throws InterruptedException {
+    List<Thread> callers = new ArrayList<>();
+    turnstile.pass(
+        Rank.CLIENT,
+        () -> List.of(Rank.values()).forEach(rank -> callers.add(queueUp(rank.name(), rank))));
+    for (Thread caller : callers) {
+      caller.join();
+    }
 
-    turnstile.pass(() -> served.add("next"));
+    assertThat(served).containsExactly("NODE", "ADMIN", "CLIENT");
+  }
+
+  @Test
+  void workThatFailsFreesItsPlace() {
+    assertThatThrownBy(() -> turnstile.pass(Rank.CLIENT, served::removeFirst)).isNotNull();
+
+    turnstile.pass(Rank.CLIENT, () -> served.add("next"));
 
     assertThat(served).containsExactly("next");
   }
 
-  private Thread queueUp(String name) {
-    Thread caller = Thread.ofPlatform().start(() -> turnstile.pass(() -> served.add(name)));
+  private Thread queueUp(String name, Rank rank) {
+    Thread caller = Thread.ofPlatform().start(() -> turnstile.pass(rank, () -> served.add(name)));
     while (caller.isAlive() && caller.getState() != Thread.State.WAITING) {
       Thread.onSpinWait();
     }
