@@ -44,6 +44,8 @@ The first test of the reads' memory passed on the old code too. Platform threads
 
 ## Left
 
+The first five were [bounded later](limits-of-servers-and-writers.md).
+
 - Large writes have no turns. 600 at once used up a heap of 256 MiB, since each takes a page before it waits, and keeps its first 256 KiB.
 - A listing that is turned away midway starts again from its first entry, so of 500 long ones at once, many fail.
 - Handshakes still come before the owner is known, so thousands of new clients at once displace each other from the lobby.

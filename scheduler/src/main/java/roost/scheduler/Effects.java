@@ -7,6 +7,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,8 @@ import roost.wire.proto.WorkerEvent;
 /** Carries out one core's actions on other threads, and posts what comes of them as events. */
 final class Effects implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Effects.class);
+  static final int MOST_DECISIONS_IN_THE_LOG = 16;
+  private static final int MOST_CHRONICLES_IN_THE_LOG = 8;
 
   private final JobLedger ledger;
   private final Plans plans;
@@ -37,6 +40,10 @@ final class Effects implements AutoCloseable {
   private final Consumer<Event> events;
   private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
   private final ExecutorService proposing = Executors.newVirtualThreadPerTaskExecutor();
+  private final Semaphore decisions = new Semaphore(MOST_DECISIONS_IN_THE_LOG, true);
+
+  /** These queue apart, since no job waits for them. */
+  private final Semaphore chronicles = new Semaphore(MOST_CHRONICLES_IN_THE_LOG, true);
 
   Effects(JobLedger ledger, Plans plans, long epoch, Consumer<Event> events) {
     this.ledger = ledger;
@@ -66,14 +73,17 @@ final class Effects implements AutoCloseable {
       case Action.Chronicled(RecordResults progress) ->
           proposing.execute(
               () ->
-                  propose(
+                  proposeInTurn(
+                      chronicles,
                       new Action.Propose(
                           progress.getJob(),
                           () -> Command.newBuilder().setRecordResults(progress))));
       case Action.Release(Plan plan) -> proposing.execute(() -> plans.release(plan));
       case Action.Propose propose ->
           proposing.execute(
-              () -> events.accept(new Event.Replied(propose.job(), propose(propose))));
+              () ->
+                  events.accept(
+                      new Event.Replied(propose.job(), proposeInTurn(decisions, propose))));
     }
   }
 
@@ -103,6 +113,18 @@ final class Effects implements AutoCloseable {
       events.accept(
           new Event.Heard(start.session(), WorkerEvent.newBuilder().setEnded(ended).build()));
       return null;
+    }
+  }
+
+  /**
+   * Every read waits for the entries in the log, so a thousand jobs must not all have one there.
+   */
+  private Reply proposeInTurn(Semaphore turns, Action.Propose propose) {
+    turns.acquireUninterruptibly();
+    try {
+      return propose(propose);
+    } finally {
+      turns.release();
     }
   }
 

@@ -44,7 +44,7 @@ final class JobQueries {
   private static final int PAGE_BYTES = 4 << 20;
   private static final int MOST_LISTED_CHARS = 2000;
 
-  /** Completed with the job's last record, or with null to make the caller look again. */
+  /** Completed with the record to answer with, or with null to make the caller look again. */
   private record Waiter(long job, CompletableFuture<@Nullable JobRecord> end) {}
 
   private final JobLedger ledger;
@@ -73,8 +73,8 @@ final class JobQueries {
       JobRecord job = ledger.job(request.getJob());
       if (job.getState() == JobState.RUNNING && request.getWaitMillis() > 0) {
         long millis = Math.min(request.getWaitMillis(), LONGEST_WAIT.toMillis());
-        JobRecord ended = waiter.end.completeOnTimeout(null, millis, TimeUnit.MILLISECONDS).join();
-        job = ended != null ? ended : ledger.job(request.getJob());
+        JobRecord later = waiter.end.completeOnTimeout(job, millis, TimeUnit.MILLISECONDS).join();
+        job = later != null ? later : ledger.job(request.getJob());
       }
       return withReport(job, reportsOf(List.of(job), loop));
     } finally {

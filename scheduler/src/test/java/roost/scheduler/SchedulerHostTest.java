@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -259,6 +260,26 @@ class SchedulerHostTest {
     }
   }
 
+  @Test
+  void onlyAFewJobsHaveEntriesInASlowLog() throws Exception {
+    CompletableFuture<Reply> applied = new CompletableFuture<>();
+    ledger.endsApplied = applied;
+    try {
+      for (long id = 1; id <= 100; id++) {
+        ledger.walkFailures.add(new IllegalStateException("broken walk"));
+        submit(id);
+      }
+      ledger.endsProposed.acquire(Effects.MOST_DECISIONS_IN_THE_LOG);
+
+      assertThat(ledger.endsProposed.tryAcquire(500, TimeUnit.MILLISECONDS)).isFalse();
+    } finally {
+      applied.complete(Reply.getDefaultInstance());
+    }
+    for (long id = 1; id <= 100; id++) {
+      assertThat(awaitEnd(id).getState()).isEqualTo(JobState.FAILED);
+    }
+  }
+
   private JobList reportsAfter(long job) throws IOException {
     JobReportsRequest request = JobReportsRequest.newBuilder().setAfterJob(job).build();
     return rpc.call(server.address(), SchedulerMethods.JOB_REPORTS, request, PATIENCE);
@@ -339,6 +360,9 @@ class SchedulerHostTest {
     final HealthView health = new HealthView(Duration.ZERO, System.nanoTime());
     final CountDownLatch tickIsWaiting = new CountDownLatch(1);
     final CompletableFuture<Boolean> tickGoesOn = new CompletableFuture<>();
+    final Semaphore endsProposed = new Semaphore(0);
+    volatile CompletableFuture<Reply> endsApplied =
+        CompletableFuture.completedFuture(Reply.getDefaultInstance());
     volatile boolean tickWaits;
     volatile boolean answersPings;
     volatile List<NamedFile> input = List.of(INPUT);
@@ -449,6 +473,8 @@ class SchedulerHostTest {
                 .setReport(end.getReport())
                 .build());
         host.jobChanged(job(end.getJob()));
+        endsProposed.release();
+        return endsApplied;
       }
       return CompletableFuture.completedFuture(Reply.getDefaultInstance());
     }

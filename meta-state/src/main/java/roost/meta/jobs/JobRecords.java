@@ -294,7 +294,7 @@ public final class JobRecords {
   }
 
   public JobIndex index() {
-    return Values.orEmpty(view, Table.JOB_INDEX.key(), JobIndex.parser());
+    return JobIndexes.read(view);
   }
 
   public @Nullable RunningJob findRunning(long id) {
@@ -323,6 +323,6 @@ public final class JobRecords {
     jobs.getRunningBuilderList().stream()
         .filter(each -> each.getId() == job.getId())
         .forEach(each -> each.clear().mergeFrom(job));
-    store.put(Table.JOB_INDEX.key(), jobs.build().toByteArray());
+    JobIndexes.write(store, jobs.build());
   }
 }

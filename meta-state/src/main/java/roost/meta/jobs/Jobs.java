@@ -492,7 +492,7 @@ public final class Jobs {
   }
 
   private void save(JobIndex.Builder jobs) {
-    store.put(Table.JOB_INDEX.key(), jobs.build().toByteArray());
+    JobIndexes.write(store, jobs.build());
   }
 
   private JobRecord save(JobRecord.Builder builder) {

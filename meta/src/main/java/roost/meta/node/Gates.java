@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.SchedulerMethods;
-import roost.wire.proto.Command;
 import roost.wire.rpc.FairGate;
 import roost.wire.rpc.Method;
 import roost.wire.rpc.RpcServer;
@@ -22,6 +21,9 @@ final class Gates {
 
   private static final int LOADS_AT_ONCE = 8;
 
+  /** Each costs the log more the more jobs run, and all reads wait for those that are in it. */
+  private static final int SUBMISSIONS_AT_ONCE = 8;
+
   /** A list of jobs may wait a second for the scheduler, and then holds a few MiB. */
   private static final int JOB_LISTS_AT_ONCE = 8;
 
@@ -34,22 +36,19 @@ final class Gates {
     for (Method<?, ?> read : List.of(MetaMethods.STAT, MetaMethods.LIST, MetaMethods.OCCUPANTS)) {
       server.admitBy(read, _ -> Optional.of(reads));
     }
+    FairGate submissions = new FairGate(SUBMISSIONS_AT_ONCE);
     FairGate jobLists = new FairGate(JOB_LISTS_AT_ONCE);
     server.admitBy(SchedulerMethods.LIST_JOBS, _ -> Optional.of(jobLists));
     server.admitBy(SchedulerMethods.JOB_REPORTS, _ -> Optional.of(jobLists));
     server.admitBy(
         MetaMethods.MUTATE,
         command ->
-            comesInCrowds(command)
-                ? Optional.of(BulkLane.takes(command) ? loads : closes)
-                : Optional.empty());
-  }
-
-  /** An admin's withdrawal or a job's cancellation may be what ends the overload. */
-  private static boolean comesInCrowds(Command command) {
-    return switch (command.getKindCase()) {
-      case CREATE_FILES, REMOVE, MOVE, PURGE, RESTORE, CHANGE_OBJECT -> true;
-      default -> false;
-    };
+            switch (command.getKindCase()) {
+              case CREATE_FILES, REMOVE, MOVE, PURGE, RESTORE, CHANGE_OBJECT ->
+                  Optional.of(BulkLane.takes(command) ? loads : closes);
+              case SUBMIT_JOB -> Optional.of(submissions);
+              // An admin's withdrawal or a job's cancellation may be what ends the overload.
+              default -> Optional.empty();
+            });
   }
 }
