@@ -19,6 +19,7 @@ Three classes set a job's workers aside, each by its own rules. Only cuts asked 
 
 - **The guard.** Nobody is set aside while the cluster is strained.
 - **The cap.** An eighth of the workers may be slow, or two machines or one rack if that is no more than half. Beyond that, only those count that have under a third of the other slow ones' speed. Cuts have no cap, since the job can't go on across one.
+- **The doubt.** A worker must seem sick for a new home's round of the sources: 8 s on 600 workers, and no time under 68. That now [holds for cuts too](bugs/full-link-taken-for-cut.md).
 - **The back-off.** A verdict lasts two minutes, and twice as long each time. It lasts longer while the worker still measures itself as slow.
 
 `Stragglers` sets nobody aside, so it stayed as it was, but for [its rule on quiet workers](bugs/quiet-worker-stops-backups.md).
@@ -39,7 +40,7 @@ On Linux 7.3, a thread that sleeps for a quarter of a second waited this long fo
 |---|---|---|---|---|---|---|
 | Milliseconds | 0 | 0 to 1 | 1 to 2 | 2 to 5 | 4 to 6 | 13 to 23 |
 
-A worker is starved if its wait, with 2 ms added, is ten times the cluster's median. So it takes 18 ms among idle machines, and far more where all are busy. The pace that follows errs high: 3% with 300 rivals.
+A worker is starved if it waits 10 ms or more, and five times as long as the median worker, with 1 ms added to both. So that takes about 35 rivals among idle machines, and more where all are busy. My first rule, ten times with 2 ms added, would have missed 50. The pace that follows errs high.
 
 **A worker's own tasks can make it wait too,** as when `each` runs programs of many threads on a few machines. Moving those would only move the queue. So the wait counts only while the worker and all its descendants get under a quarter of the cores. They are counted only when the wait is long.
 

@@ -121,10 +121,12 @@ final class CoreWaits {
   /** For any thread. */
   void report(Heartbeat.Builder heartbeat) {
     List<Sample> known = latest;
-    long[] forOthers =
-        known.stream().mapToLong(each -> each.forOthers ? each.waitMicros : 0).sorted().toArray();
-    heartbeat
-        .setLongestCoreWaitMicros(known.stream().mapToLong(Sample::waitMicros).max().orElse(0))
-        .setCoreWaitMicros(forOthers.length < SAMPLES ? 0 : forOthers[SAMPLES / 2]);
+    long[] waits = known.stream().mapToLong(Sample::waitMicros).sorted().toArray();
+    if (waits.length > 0) {
+      heartbeat
+          .setCoreWaitMicros(waits[waits.length / 2])
+          .setLongestCoreWaitMicros(waits[waits.length - 1])
+          .setOthersTakeCores(2 * known.stream().filter(Sample::forOthers).count() > SAMPLES);
+    }
   }
 }

@@ -35,9 +35,11 @@ class CoreWaitsTest {
 
     Heartbeat early = pass(1, 80, 0.1);
     assertThat(early.getLongestCoreWaitMicros()).isEqualTo(80_000);
-    assertThat(early.getCoreWaitMicros()).isZero();
-    assertThat(pass(3, 80, 0.1).getCoreWaitMicros()).isEqualTo(80_000);
-    assertThat(pass(3, 1, 0).getCoreWaitMicros()).isZero();
+    assertThat(early.getCoreWaitMicros()).isEqualTo(1000);
+    Heartbeat later = pass(3, 80, 0.1);
+    assertThat(later.getCoreWaitMicros()).isEqualTo(80_000);
+    assertThat(later.getOthersTakeCores()).isTrue();
+    assertThat(pass(3, 1, 0).getOthersTakeCores()).isFalse();
   }
 
   @Test
@@ -45,7 +47,7 @@ class CoreWaitsTest {
     Heartbeat busy = pass(10, 80, 3.5);
 
     assertThat(busy.getLongestCoreWaitMicros()).isEqualTo(80_000);
-    assertThat(busy.getCoreWaitMicros()).isZero();
+    assertThat(busy.getOthersTakeCores()).isFalse();
   }
 
   private Heartbeat pass(int samples, long waitMillis, double programsCores) throws IOException {

@@ -25,13 +25,13 @@ public final class Speeds {
   private static final long SOUND_DISK_BYTES_PER_SECOND = 100_000_000;
 
   /** About how long a thread keeps a core that others want. */
-  private static final long TURN_MICROS = 2000;
+  private static final long TURN_MICROS = 1000;
 
   /** Busy machines differ far more in their waits than in their speeds. */
-  private static final int STARVED_SLOWNESS = 10;
+  private static final int STARVED_SLOWNESS = 5;
 
   /** Even among idle workers, one that waits less for a core is not starved. */
-  public static final long SHORTEST_STARVED_WAIT_MICROS = (STARVED_SLOWNESS - 1) * TURN_MICROS;
+  public static final long SHORTEST_STARVED_WAIT_MICROS = 10_000;
 
   private final long usualDisk;
   private final long usualCore;
@@ -45,7 +45,7 @@ public final class Speeds {
         usualOf(reports.stream().flatMap(report -> report.getDisksList().stream()).toList());
     usualCore = median(reports.stream().mapToLong(Heartbeat::getCoreSpeed));
     // With 1 added, no wait is taken for an unknown one.
-    usualCoreWait = median(reports.stream().mapToLong(each -> each.getLongestCoreWaitMicros() + 1));
+    usualCoreWait = median(reports.stream().mapToLong(each -> each.getCoreWaitMicros() + 1));
     reports.forEach(this::weigh);
   }
 
@@ -72,7 +72,10 @@ public final class Speeds {
     }
     long wait = report.getCoreWaitMicros();
     double turns = (double) (TURN_MICROS + usualCoreWait) / (TURN_MICROS + wait);
-    if (usualCoreWait > 0 && turns * STARVED_SLOWNESS < 1) {
+    if (report.getOthersTakeCores()
+        && wait >= SHORTEST_STARVED_WAIT_MICROS
+        && usualCoreWait > 0
+        && turns * STARVED_SLOWNESS < 1) {
       least = Math.min(least, turns);
       slow.add("cores: other programs take them, so it waits %d ms for one".formatted(wait / 1000));
     }

@@ -49,8 +49,10 @@ class SpeedsTest {
 
     assertThat(speeds.slowParts("a"))
         .containsExactly("cores: other programs take them, so it waits 98 ms for one");
-    assertThat(speeds.pace("a")).isCloseTo(0.02, within(0.001));
-    assertThat(new Speeds(List.of(waits("a", 15), waits("b", 0), waits("c", 0))).slow()).isEmpty();
+    assertThat(speeds.pace("a")).isCloseTo(0.01, within(0.001));
+    assertThat(new Speeds(List.of(waits("a", 9), waits("b", 0), waits("c", 0))).slow()).isEmpty();
+    assertThat(new Speeds(List.of(waits("a", 15), waits("b", 1), waits("c", 2))).slow())
+        .containsExactly("a");
     assertThat(new Speeds(List.of(waits("a", 98), waits("b", 9), waits("c", 20))).slow()).isEmpty();
   }
 
@@ -58,7 +60,7 @@ class SpeedsTest {
     return Heartbeat.newBuilder()
         .setWorker(worker)
         .setCoreWaitMicros(1000 * millis)
-        .setLongestCoreWaitMicros(1000 * millis)
+        .setOthersTakeCores(true)
         .build();
   }
 

@@ -39,9 +39,6 @@ final class Verdicts {
   /** For the maps that adopt what is kept. */
   private static final double SECONDS_TO_MOVE = 5;
 
-  /** What each source adds to a new home's round. */
-  private static final double SECONDS_PER_SOURCE = 0.015;
-
   private static final long FIRST_TERM_NANOS = Duration.ofMinutes(2).toNanos();
   private static final int MOST_DOUBLINGS = 10;
   private static final int WORKERS_PER_SLOW_ONE = 8;
@@ -175,11 +172,10 @@ final class Verdicts {
   private void weigh(Slowness slowness) {
     Worker worker = slowness.worker();
     int others = job.crew.inService().size() - 1;
-    double round = others * SECONDS_PER_SOURCE;
-    double toMove = PASSES_TO_MOVE * slowness.usualSeconds() + SECONDS_TO_MOVE + round;
-    // Among hundreds, some always seem slow for a moment. Waiting out a round at most doubles one.
-    if (!job.crew.has(worker)
-        || secondsSince(suspectSince.getOrDefault(worker, context.now())) < Math.floor(round)) {
+    double toMove =
+        PASSES_TO_MOVE * slowness.usualSeconds() + SECONDS_TO_MOVE + roster.roundSeconds();
+    long suspected = context.now() - suspectSince.getOrDefault(worker, context.now());
+    if (!job.crew.has(worker) || suspected < roster.doubtNanos()) {
       return;
     }
     boolean spares = job.crew.employs(worker) && others > 0 && slowness.secondsToWait() > toMove;

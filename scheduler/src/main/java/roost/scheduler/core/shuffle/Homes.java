@@ -62,6 +62,10 @@ final class Homes {
     return notices < homes.length;
   }
 
+  int size() {
+    return byHome.size();
+  }
+
   boolean isEmpty() {
     return byHome.isEmpty();
   }

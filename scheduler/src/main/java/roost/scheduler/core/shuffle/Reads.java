@@ -172,7 +172,7 @@ public final class Reads {
   }
 
   public int homeCount() {
-    return homes.workers().size();
+    return homes.size();
   }
 
   /** Without the notices. */

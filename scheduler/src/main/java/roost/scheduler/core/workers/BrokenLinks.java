@@ -25,6 +25,12 @@ public final class BrokenLinks {
   /** A link is broken once it is reported again after this long. A death shows sooner. */
   private static final long LASTING_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A home reports each second, so after such a gap it has reached the source meanwhile. */
+  private static final long GAP_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** If the leader finds neither end cut off, the link is more likely full, and gets more time. */
+  private static final int DOUBTS_IF_UNCONFIRMED = 3;
+
   private static final long FORGOTTEN_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** The pauses between so many add up to three seconds. */
@@ -32,7 +38,7 @@ public final class BrokenLinks {
 
   private record Link(Worker reader, Worker source) {}
 
-  private record Reported(long first, long last) {}
+  private record Reported(long first, long last, boolean certain) {}
 
   private final Context context;
   private final Roster roster;
@@ -46,8 +52,12 @@ public final class BrokenLinks {
   }
 
   public void unreachable(Worker reader, Worker source) {
-    Reported now = new Reported(context.now(), context.now());
-    links.merge(new Link(reader, source), now, (old, _) -> new Reported(old.first, now.last));
+    Reported now = new Reported(context.now(), context.now(), false);
+    links.merge(
+        new Link(reader, source),
+        now,
+        (old, _) ->
+            now.last - old.last > GAP_NANOS ? now : new Reported(old.first, now.last, old.certain));
   }
 
   /** A reduce on this worker got nothing from one of its homes, and is about to fail. */
@@ -59,7 +69,8 @@ public final class BrokenLinks {
   public void reduceFailed(Worker worker, int earlierFailures) {
     Worker home = unread.remove(worker);
     if (home != null && earlierFailures >= FAILURES_ACROSS_A_CUT) {
-      unreachable(worker, home);
+      // Reduces seldom fail twice at the same link, so no wait would show that it lasts.
+      links.put(new Link(worker, home), new Reported(context.now(), context.now(), true));
       heldUp = true;
     }
   }
@@ -78,21 +89,32 @@ public final class BrokenLinks {
         .keySet()
         .removeIf(link -> roster.isWaitedFor(link.reader) || roster.isWaitedFor(link.source));
     // A quiet source may be dead, which the roster will tell.
-    List<Link> broken = links.keySet().stream().filter(l -> !roster.isQuiet(l.source)).toList();
-    boolean due = heldUp || broken.stream().anyMatch(this::hasLasted);
+    List<Link> broken =
+        links.keySet().stream()
+            .filter(link -> !roster.isQuiet(link.source) && hasLasted(link, 0))
+            .toList();
+    boolean due = heldUp || broken.stream().anyMatch(link -> hasLasted(link, LASTING_NANOS));
     heldUp = false;
     return due ? cover(broken).stream().filter(inJob).toList() : List.of();
   }
 
-  private boolean hasLasted(Link link) {
+  /** For so long, beyond the doubt that a large cluster calls for. */
+  private boolean hasLasted(Link link, long nanos) {
     Reported reported = Objects.requireNonNull(links.get(link));
-    return reported.last - reported.first >= LASTING_NANOS;
+    boolean confirmed =
+        roster.staysCutOff(link.reader.name()) || roster.staysCutOff(link.source.name());
+    long doubt =
+        reported.certain ? 0 : roster.doubtNanos() * (confirmed ? 1 : DOUBTS_IF_UNCONFIRMED);
+    return reported.last - reported.first >= nanos + doubt;
   }
 
   /** Starts from the leader's choice, so that the job gathers where new blocks are placed. */
   private List<Worker> cover(List<Link> broken) {
     Set<String> names = new TreeSet<>();
-    roster.cutOff().forEach(worker -> names.add(worker.name()));
+    roster.cutOff().stream()
+        .map(Worker::name)
+        .filter(name -> roster.isCutOffFor(name, roster.doubtNanos()))
+        .forEach(names::add);
     Map<String, List<String>> lostByReader = new TreeMap<>();
     for (Link link : broken) {
       if (!names.contains(link.reader.name()) && !names.contains(link.source.name())) {

@@ -31,6 +31,8 @@ public final class Roster {
   /** What one core decodes. */
   private static final double MAP_BYTES_PER_SECOND = 50e6;
 
+  private static final double SECONDS_PER_SOURCE = 0.015;
+
   private static final long GATHERING_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long LONGEST_REBOOT_MILLIS = Duration.ofMinutes(10).toMillis();
 
@@ -282,7 +284,25 @@ public final class Roster {
 
   /** At first the leader may blame the wrong end of a link. */
   boolean staysCutOff(String worker) {
-    return lastingCutOff.contains(worker);
+    return isCutOffFor(worker, CUT_SETTLING_NANOS);
+  }
+
+  boolean isCutOffFor(String worker, long nanos) {
+    Long since = cutOffSince.get(worker);
+    return since != null && context.now() - since >= nanos;
+  }
+
+  /** What a new home needs to ask every source once. */
+  public double roundSeconds() {
+    return Math.max(0, inNameOrder.size() - 1) * SECONDS_PER_SOURCE;
+  }
+
+  /**
+   * For how long a worker must seem sick before a job acts on it. Among hundreds, some always do
+   * for a moment, and waiting out a round at most doubles what moving its partitions takes.
+   */
+  public long doubtNanos() {
+    return Duration.ofSeconds((long) roundSeconds()).toNanos();
   }
 
   /** Such a worker runs only the reducers that had their home there before. */

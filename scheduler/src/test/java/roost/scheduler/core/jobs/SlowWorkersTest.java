@@ -8,9 +8,11 @@ import static roost.wire.proto.Phase.MAP;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import roost.scheduler.core.Script;
+import roost.scheduler.core.events.Event;
 import roost.wire.proto.DiskReport;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.PartitionsReady;
@@ -53,10 +55,45 @@ class SlowWorkersTest {
     assertThat(script.setupOf("a2").getMappersList()).doesNotContain(Script.info(SLOW));
   }
 
+  @Test
+  void aSourceThatAHomeFailsToReachForAWhileKeepsItsOutputUnlessTheLeaderFindsItCutOff() {
+    int map = finishMaps();
+    failToReach(map, 8);
+    script.pass(Duration.ofSeconds(5));
+    failToReach(map, 8);
+    assertThat(script.running(MAP)).isEmpty();
+
+    script.pass(Duration.ofSeconds(5));
+    script.on(new Event.CutOff(Set.of(SLOW)));
+    failToReach(map, 6);
+    assertThat(script.only(MAP).id().getTask()).isEqualTo(map);
+  }
+
+  @Test
+  void aLinkThatStaysBrokenCostsAWorkerThoughTheLeaderFindsNoCut() {
+    failToReach(finishMaps(), 10);
+
+    assertThat(script.running(MAP)).hasSize(1);
+  }
+
+  /** Returns the one that the slow worker ran. */
+  private int finishMaps() {
+    script.submit(spec().clearInput().setMaps(200).setReduces(200));
+    List<Script.Run> maps = script.running(MAP);
+    maps.forEach(script::finish);
+    return maps.stream().filter(run -> run.worker().equals(SLOW)).findAny().get().id().getTask();
+  }
+
+  private void failToReach(int map, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      script.reportMissing("a2", SLOW, map, true);
+      script.pass(Duration.ofSeconds(1));
+    }
+  }
+
   /** Only the one worker has its records, which a usual disk would read in ten seconds. */
   private void awaitReduces() {
-    script.submit(spec().clearInput().setMaps(200).setReduces(200));
-    List.copyOf(script.running(MAP)).forEach(script::finish);
+    finishMaps();
     int reduce = script.setupOf(SLOW).getHomes(homes().indexOf(SLOW)).getPartitions(0);
     script.collectAt(SLOW, Map.of(reduce, 10 * USUAL_SPEED));
   }

@@ -115,7 +115,7 @@ class VerdictsTest {
   void aWorkerWhoseCoresOtherProgramsTakeIsSetAsideThoughNoDiskIsMeasured() {
     allAreWholeBut(List.of());
     workers.forEach(name -> sick.put(name, Heartbeat.newBuilder()));
-    sick.put("a0", Heartbeat.newBuilder().setCoreWaitMicros(100_000));
+    sick.put("a0", Heartbeat.newBuilder().setCoreWaitMicros(100_000).setOthersTakeCores(true));
     pass(2);
 
     assertThat(spared()).containsExactly("a0");
