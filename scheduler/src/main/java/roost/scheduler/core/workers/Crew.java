@@ -3,6 +3,7 @@ package roost.scheduler.core.workers;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,6 +34,7 @@ public final class Crew {
   private final String jobCode;
   private final Set<String> excluded = new TreeSet<>();
   private final Set<String> spared = new TreeSet<>();
+  private final Set<String> troubledMachines = new HashSet<>();
   private long upToDateAt;
   private @Nullable Listing listing;
 
@@ -64,6 +66,7 @@ public final class Crew {
   /** The worker is too slow for this job. */
   public void spare(Worker worker) {
     spared.add(worker.name());
+    troubledMachines.add(worker.info().getMachine());
   }
 
   public void stopSparing(String worker) {
@@ -75,6 +78,7 @@ public final class Crew {
   /** The caller must write off what the job has on it. */
   public void exclude(Worker worker) {
     excluded.add(worker.name());
+    troubledMachines.add(worker.info().getMachine());
   }
 
   public void readmit(String worker) {
@@ -129,11 +133,19 @@ public final class Crew {
     return known.employed;
   }
 
-  /** Those of them that should get new partitions. */
+  /**
+   * Those of them that should get new partitions. A worker that was set aside is the emptiest when
+   * it returns, and the whole job would wait to learn whether its machine has recovered.
+   */
   public List<Worker> forHomes() {
-    Set<String> slow = roster.speeds().slow();
+    Set<String> doubted = new HashSet<>(troubledMachines);
+    Stream.concat(
+            roster.findAll(List.copyOf(roster.speeds().slow())).stream(), roster.cutOff().stream())
+        .forEach(worker -> doubted.add(worker.info().getMachine()));
     List<Worker> sound =
-        inService().stream().filter(worker -> !slow.contains(worker.name())).toList();
+        inService().stream()
+            .filter(worker -> !doubted.contains(worker.info().getMachine()))
+            .toList();
     return sound.isEmpty() ? inService() : sound;
   }
 }

@@ -49,6 +49,19 @@ class VerdictsTest {
   }
 
   @Test
+  void aWorkerThatWasSetAsideGetsNoRefillWhenItsTermEnds() {
+    allAreWholeBut(List.of("a0"));
+    pull(List.of("a0"), MB / 10, 7);
+    homes().forEach(this::makeWhole);
+    pass(125);
+    assertThat(spared()).isEmpty();
+
+    script.kill("b1");
+
+    assertThat(homes()).doesNotContain("a0", "b1");
+  }
+
+  @Test
   void aHomeThatHasMoreToPullKeepsIt() {
     allAreWholeBut(List.of("a0"));
     pull(List.of("a0"), 4 * MB, 300);
