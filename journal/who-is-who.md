@@ -17,7 +17,25 @@ Two clinics that number people from 1 have the very names of one batch whose fil
 
 A few namesakes are not split so. A control or a repeated sample on two plates would become two people, and a withdrawal under one plate's FID would leave the other. They stay one person, and are refused unless a list removes them. The tenth that divides the two cases is the scan's own.
 
-**Still wrong in one case.** A whole batch that is in the input twice, under other FIDs and at the same variants, is written as twice as many people, as PLINK would. A scan whose table has only IIDs refuses that input.
+A whole batch that is in the input twice, under other FIDs and at the same variants, is written under both names, as PLINK would. That is how kinship finds repeated samples.
+
+## Lists that part namesakes
+
+A plate that was run again has the names of a second clinic, and one person on two plates has those of `OSL_42` and `BER_42`. Three rules on names each wrote a withdrawn person or refused a sound list. The calls tell the cases apart, so `Likeness` compares them in the counting stage, and only if a list parts some namesakes.
+
+| Option | Verdict |
+|---|---|
+| Refuse every list that parts namesakes | Safe, but two clinics that number from 1 could withdraw nobody |
+| Compare each parted pair alone | A small region says too little of one pair, and strangers who share both haplotypes look alike |
+| **Compare all namesakes of two files together** | An IID names a person across two files or it doesn't. Ten pairs at five variants settle it |
+
+By arithmetic, where either of two strangers has the rarer allele they differ at least twice as often as they agree, and siblings 1.3 times. A group must differ at four more calls than it agrees at. Anything less is refused, so too few variants cost a refusal and never a wrong file.
+
+**A wrong guess** was that the calls can replace the older refusals too. A tester's script then wrote a withdrawn person, since her second sample had other calls, as after a mix-up. So a `--remove` of one of a few namesakes stays refused.
+
+**What is left.** One file that holds both clinics with like numbers and a repeated plate passes for strangers, and so does one in which over a tenth of the samples were run three times.
+
+**A `--keep` with FIDs, for files without.** Nothing shows whose `P1` the files hold. Refusing every such list would refuse any `.fam`. A FID can name a clinic only if it is large, or if there are so many that IIDs repeat, so those two are refused.
 
 ## Lines that name nobody
 

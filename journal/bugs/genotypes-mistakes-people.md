@@ -45,3 +45,15 @@ An independent tester (a model) found both. The tests are in `WhoIsWhoTest`.
 **`genotypes-refuses-lists-of-two-clinics`.** A `--keep` of exact ids was refused, since `OSL_91148` and `BER_91148` look like one person on two plates. The rule now holds only for `--remove`: a `--keep` names the very sample that is written. Test: `aKeepMayPartTwoClinicsPeopleWhoShareANumber`.
 
 **Cost.** No name tells the two cases apart. So a `--remove` of one such stranger is still refused, and a `--keep` that has someone's second plate writes her, as it did in the last release.
+
+## The calls decide
+
+That left three known issues: a whole plate that was run again, a `--keep` of someone's second plate, and a `--keep` with one line of another clinic. Reading found a fourth, with both runs in one file.
+
+**Cause.** Names alone decided who is a repeat, by a tenth of a file.
+
+**Fix.** [A list may part namesakes only if their calls differ](../who-is-who.md#lists-that-part-namesakes). That replaces `Repeats`. A `--keep` whose FIDs may be clinics is refused where the files have none.
+
+**Cost.** A list that parts strangers of one IID is refused if the chosen variants are too few to show it. `--keep` can't choose one of a person's two runs. A scan refuses a `--keep` with one IID under two FIDs, if its table has no FIDs.
+
+**Tests.** In `WhoIsWhoTest`: `aWithdrawalFindsSomeoneWhoseWholePlateWasRunAgain`, the two after it, `aKeepMayNotPartSomeoneWhoIsOnTwoPlatesEither`, `oneLineOfAnotherClinicKeepsNobody`.

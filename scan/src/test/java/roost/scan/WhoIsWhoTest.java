@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,11 +19,11 @@ import roost.api.BadInputException;
 import roost.scan.BinaryFiles.Marker;
 import roost.scan.MemoryJob.Plan;
 import roost.scan.joined.Form;
-import roost.testing.KnownBug;
 
 /** Without a table, roost genotypes finds the people that a scan finds, or refuses to guess. */
 class WhoIsWhoTest extends ScanFixture {
   private static final int PEOPLE = 20;
+  private static final int VARIANTS = 60;
 
   /** Each # stands for the person's number, from 1. */
   private static List<String> named(String pattern) {
@@ -33,18 +34,52 @@ class WhoIsWhoTest extends ScanFixture {
     return IntStream.rangeClosed(1, PEOPLE).mapToObj(name).toList();
   }
 
-  /** Names with a space go into a .fam, and others into a VCF. */
+  /** Of people who are in no other batch. */
   private void batch(String stem, int position, List<String> names) {
+    batch(stem, position, names, stem, VARIANTS);
+  }
+
+  /**
+   * Names with a space go into a .fam, and others into a VCF.
+   *
+   * @param people batches with the same have the same person in each column, but for a few errors
+   */
+  private void batch(String stem, int position, List<String> names, String people, int variants) {
+    Random ofPeople = new Random(people.hashCode());
+    Random ofErrors = new Random(-stem.hashCode());
+    List<Marker> markers = new ArrayList<>();
+    for (int at = position; at < position + variants; at++) {
+      String calls =
+          ofPeople
+              .ints(names.size(), 0, 3)
+              .mapToObj(g -> "" + (ofErrors.nextInt(50) == 0 ? 1 : g))
+              .collect(joining());
+      markers.add(new Marker("1", at, ".", "A", "C", calls));
+    }
     if (names.getFirst().contains(" ")) {
-      List<Marker> markers = List.of(new Marker("1", position, ".", "A", "C", "01".repeat(10)));
       files.put(stem + ".bed", BinaryFiles.bed(markers));
       file(stem + ".bim", BinaryFiles.bim(markers));
       file(stem + ".fam", names.stream().map(name -> name + " 0 0 0 -9\n").collect(joining()));
     } else {
-      String calls =
-          IntStream.range(0, names.size()).mapToObj(i -> "0/" + i % 2).collect(joining(" "));
-      file(stem + ".vcf", vcf(String.join(" ", names), record(position, "GT " + calls)));
+      String[] records = markers.stream().map(WhoIsWhoTest::recordOf).toArray(String[]::new);
+      file(stem + ".vcf", vcf(String.join(" ", names), records));
     }
+  }
+
+  private static String recordOf(Marker marker) {
+    List<String> calls = List.of("0/0", "0/1", "1/1");
+    return record(
+        marker.position(),
+        "GT " + marker.calls().chars().mapToObj(g -> calls.get(g - '0')).collect(joining(" ")));
+  }
+
+  private void runAgain(List<String> names) {
+    batch("b", 100, names, "a", VARIANTS);
+  }
+
+  private void keep(List<String> lines) throws IOException {
+    Files.write(folder.resolve("consents"), lines);
+    flags += flags.contains("--keep") ? "" : " --keep consents";
   }
 
   private void remove(String list) throws IOException {
@@ -168,7 +203,7 @@ class WhoIsWhoTest extends ScanFixture {
   void aFidThatTheFilesLackMayKeepAnIdButNoShortNumber() throws IOException {
     flags += " --keep consents";
     batch("a", 100, named("P#"));
-    Files.writeString(folder.resolve("consents"), "south P3\nsouth P4\n");
+    Files.writeString(folder.resolve("consents"), "F3 P3\nF4 P4\n");
     assertThat(written()).containsExactly("P3", "P4");
     batch("a", 100, named("#"));
     Files.writeString(folder.resolve("consents"), "south 3\nsouth 4\n");
@@ -206,13 +241,71 @@ class WhoIsWhoTest extends ScanFixture {
     assertThat(written()).containsExactly("OSL_10003", "BER_20004");
   }
 
+  @ParameterizedTest
+  @CsvSource({"plate1 P#, plate2 P#", "plate1_P#, plate2_P#", "plate1 #, plate2 #", "A P#, B_P#"})
+  void aWithdrawalFindsSomeoneWhoseWholePlateWasRunAgain(String one, String other)
+      throws IOException {
+    batch("a", 100, named(one));
+    runAgain(named(other));
+    remove(named(one).get(2));
+    assertRefused("3' in /in/a.", "3' in /in/b.", "list both");
+    remove(named(one).get(2) + "\n" + named(other).get(2));
+    assertThat(written()).hasSize(2 * PEOPLE - 2);
+  }
+
   @Test
-  @KnownBug("Clinics that number people alike have the same names as a batch that was run twice")
-  void aWithdrawalFindsSomeoneWhoseWholePlateWasRunAgain() throws IOException {
-    batch("a", 100, named("plate1 P#"));
-    batch("b", 100, named("plate2 P#"));
+  void alsoBesideAClinicThatNumbersItsPeopleAlike() throws IOException {
+    batch("0", 100, named("north #"));
+    batch("a", 100, named("plate1 #"));
+    runAgain(named("plate2 #"));
+    remove("north 3\nplate1 3");
+    assertRefused("'plate1 3'", "'plate2 3'", "second run");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" ", "_"})
+  void alsoIfBothRunsAreInOneFile(String between) throws IOException {
+    List<String> names = numbered(i -> "plate" + (1 + i % 2) + between + "P" + (i + 1) / 2);
+    List<Marker> markers = List.of(new Marker("1", 1, ".", "A", "C", "0011".repeat(PEOPLE / 4)));
+    files.put("a.bed", BinaryFiles.bed(markers));
+    file("a.bim", BinaryFiles.bim(markers));
+    String filler = between.equals("_") ? "0 " : "";
+    file("a.fam", names.stream().map(name -> filler + name + " 0 0 0 -9\n").collect(joining()));
     remove("plate1 P3");
-    assertThat(written()).noneMatch(name -> name.endsWith("P3"));
+    assertRefused("plate2" + between + "P3'", "second run");
+  }
+
+  @Test
+  void aKeepMayNotPartSomeoneWhoIsOnTwoPlatesEither() throws IOException {
+    batch("a", 100, named("plate1_P#"));
+    runAgain(numbered(i -> "plate2_" + (i == 3 ? "P" : "Q") + i));
+    keep(List.of("plate1_P1", "plate2_P3"));
+    assertRefused("'plate1_P3'", "'plate2_P3'", "list both");
+  }
+
+  @Test
+  void norMayAListIfTheCallsAreTooFewToTell() throws IOException {
+    batch("a", 100, named("OSL_1000#"), "a", 2);
+    batch("b", 100, numbered(i -> (i == 3 ? "BER_1000" : "BER_2000") + i), "b", 2);
+    keep(List.of("OSL_10003"));
+    assertRefused("'OSL_10003'", "'BER_10003'", "choose more variants");
+  }
+
+  @Test
+  void familiesThatNumberTheirMembersNeedNoCalls() throws IOException {
+    batch("a", 100, numbered(i -> "F" + (i - 1) / 4 + " " + i % 4), "a", 1);
+    remove("F1 2");
+    assertThat(written()).hasSize(PEOPLE - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P#, south P3", "P#, south P9", "P1000#, south P10009"})
+  void oneLineOfAnotherClinicKeepsNobody(String iid, String line) throws IOException {
+    batch("a", 100, named(iid));
+    List<String> consents = new ArrayList<>(named("north " + iid).subList(5, PEOPLE));
+    consents.add(line);
+    keep(consents);
+    assertRefused("/consents, line", "may be a namesake");
   }
 
   @Test

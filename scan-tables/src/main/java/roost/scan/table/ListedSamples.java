@@ -1,13 +1,19 @@
 package roost.scan.table;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -32,6 +38,9 @@ final class ListedSamples {
 
   private static final Pattern RELATIVES_HEADING =
       Pattern.compile("(?i)#?(fid|pat|mat|father|mother)([ _.]?i?id)?");
+
+  /** So many that number their people alike are sure to repeat an IID in one list. */
+  private static final int MOST_CLINICS = 10;
 
   /** A row that a line names by its IID, under another FID. */
   private record Guess(int row, String family, long line) {}
@@ -96,16 +105,22 @@ final class ListedSamples {
   }
 
   /**
-   * An IID alone must not let in another clinic's namesake. A list that repeats its IIDs shows that
-   * it has such, and a short number is anyone's unless a table vouches for it.
+   * An IID alone must not let in another clinic's namesake. A list that repeats an IID shows that
+   * it has such. Unless a table vouches for it, a short number is anyone's, and so is P1 where the
+   * FIDs are too large for families.
    */
   private void refuseKeptNamesakes() throws BadInputException {
-    long names = unchecked.stream().map(own -> List.of(own.row(), own.family())).distinct().count();
-    long people = unchecked.stream().mapToInt(Guess::row).distinct().count();
-    boolean numbered = SampleName.areNumberedInFamilies((int) (names - people), (int) names);
+    Map<String, Set<Integer>> rowsByFid =
+        unchecked.stream().collect(groupingBy(Guess::family, mapping(Guess::row, toSet())));
+    IntSummaryStatistics sizes =
+        rowsByFid.values().stream().mapToInt(Set::size).summaryStatistics();
+    boolean repeats = sizes.getSum() > unchecked.stream().mapToInt(Guess::row).distinct().count();
+    boolean ofClinics = sizes.getMax() > Math.max(1, sizes.getSum() / MOST_CLINICS);
     for (Guess guess : unchecked) {
       String id = ids.id(guess.row());
-      if (numbered || (!hasTable && Lookalikes.isShortNumber(SampleName.withoutFiller(id)))) {
+      String iid = SampleName.withoutFiller(id);
+      boolean isAnyones = Lookalikes.isShortNumber(ofClinics ? iid.replaceAll("\\D", "") : iid);
+      if (repeats || (!hasTable && isAnyones)) {
         throw file.error(
             guess.line(),
             "it has FID %s, but sample %s has no FID, so it may be a namesake. List only the people of these samples' own study, by their IIDs alone"

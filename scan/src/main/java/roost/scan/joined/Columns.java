@@ -13,6 +13,7 @@ import roost.scan.table.Table;
 public final class Columns {
   final People people;
   final Meetings meetings;
+  final Likeness likeness;
   final Slots slots;
 
   /** By column. */
@@ -22,7 +23,6 @@ public final class Columns {
 
   // By row.
   private final BitSet chosen;
-  private final BitSet removed;
   private final BitSet men = new BitSet();
   private final BitSet women = new BitSet();
 
@@ -32,7 +32,7 @@ public final class Columns {
   public Columns(People people, Table table, List<int[]> lists, CohortSexes sexes) {
     this.people = people;
     chosen = table.chosen();
-    removed = table.removed();
+    likeness = new Likeness(people, chosen, table.removed());
     meetings = new Meetings(people, chosen);
     slots = new Slots(table, lists);
     int[] rowOfSlot = slots.rows();
@@ -54,8 +54,9 @@ public final class Columns {
   }
 
   public void refuseUnclearPeople(Contents counted) throws BadInputException {
-    people.refuseUnsure(chosen, removed);
+    people.refuseUnsure(chosen);
     meetings.refuseUnsettled(counted.settled);
+    likeness.refuseUnlessOthers(counted.leads);
   }
 
   public int count() {

@@ -1,5 +1,6 @@
 package roost.scan.joined;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -17,6 +18,9 @@ public final class Contents {
 
   /** The questions of {@link Meetings} that have an answer. */
   final BitSet settled = new BitSet();
+
+  /** What {@link Likeness} has counted. */
+  long[] leads = {};
 
   final CopiesOfX copiesOfX = new CopiesOfX();
   boolean hasEnds;
@@ -36,6 +40,8 @@ public final class Contents {
     out.putVarint(variants).putSized(Bytes.of(provisional.toByteArray())).putVarint(contigs.size());
     contigs.forEach(contig -> out.putSized(Names.bytes(contig)));
     copiesOfX.write(out.putVarint(hasEnds ? 1 : 0));
+    out.putVarint(leads.length);
+    Arrays.stream(leads).forEach(out::putLong);
     return out.putSized(Bytes.of(settled.toByteArray()));
   }
 
@@ -50,6 +56,11 @@ public final class Contents {
     }
     hasEnds |= in.getCount() > 0;
     copiesOfX.addWritten(in);
+    int groups = in.getCount();
+    leads = Arrays.copyOf(leads, Math.max(leads.length, groups));
+    for (int group = 0; group < groups; group++) {
+      leads[group] += in.getLong();
+    }
     settled.or(bitsIn(in));
   }
 

@@ -28,6 +28,7 @@ public final class JoinedVariants implements VariantSink {
 
   private final boolean weighsX;
   private final WholeCalls calls;
+  private final Likeness.@Nullable Tally namesakes;
 
   private final Contents contents = new Contents();
   private final char[] units;
@@ -48,6 +49,8 @@ public final class JoinedVariants implements VariantSink {
     this.filters = filters;
     this.writer = writer;
     calls = new WholeCalls(columns.slots.lists(), filters.quality(), context);
+    namesakes =
+        writer == null && columns.likeness.isNeeded() ? columns.likeness.new Tally(context) : null;
     units = new char[columns.count() + Carriers.OVERRUN];
   }
 
@@ -87,6 +90,9 @@ public final class JoinedVariants implements VariantSink {
   @Override
   public void setPloidy(Ploidy ploidy) {
     calls.setPloidy(ploidy);
+    if (namesakes != null) {
+      namesakes.setPloidy(ploidy);
+    }
     needsCalls =
         writer != null || !filters.equals(RowFilters.NONE) || (weighsX && ploidy.zone().isOnX());
   }
@@ -94,6 +100,9 @@ public final class JoinedVariants implements VariantSink {
   @Override
   public void add(int list, ByteReader piece, boolean flipped) {
     lists.set(list);
+    if (namesakes != null) {
+      namesakes.add(list, piece, flipped);
+    }
     if (needsCalls) {
       calls.add(list, piece, flipped);
     }
@@ -103,6 +112,9 @@ public final class JoinedVariants implements VariantSink {
   public void endVariant(Bytes cells, long end, boolean halved) throws IOException {
     columns.meetings.note(lists, contents.settled);
     lists.clear();
+    if (namesakes != null) {
+      namesakes.endVariant();
+    }
     Zone zone = calls.zone();
     if (needsCalls && !calls.endBySlot(halved, filters, units, haploid)) {
       context.count(FILTERED, 1);
@@ -129,6 +141,9 @@ public final class JoinedVariants implements VariantSink {
   public void finish(ByteWriter note) throws IOException {
     if (writer != null) {
       writer.finish(context.task() == context.tasks() - 1);
+    }
+    if (namesakes != null) {
+      contents.leads = namesakes.leads;
     }
     contents.write(note);
   }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import roost.api.BadInputException;
 import roost.scan.text.Names;
 import roost.scan.text.SampleName;
@@ -42,9 +41,6 @@ public final class People {
   private final Map<String, Integer> rowsByKey = new HashMap<>();
   private final List<Doubt> doubts = new ArrayList<>();
 
-  /** They are written as two people, but --remove may not part them. */
-  private final List<Doubt> repeats;
-
   public People(List<Listed> lists) throws BadInputException {
     this.lists = lists;
     List<Integer> order = new ArrayList<>();
@@ -64,7 +60,6 @@ public final class People {
       add(list);
     }
     findDoubts();
-    repeats = Repeats.among(names, firstLists);
   }
 
   private String keyOf(SampleName name) {
@@ -160,24 +155,29 @@ public final class People {
    * Refuses namesakes who were taken for one person with no sign that they are. Refuses lists that
    * part P1 from F1_P1: a variant with both may show a repeated sample.
    */
-  void refuseUnsure(BitSet chosen, BitSet removed) throws BadInputException {
+  void refuseUnsure(BitSet chosen) throws BadInputException {
     for (Map.Entry<String, Families.Namesakes> unsure : families.unsure().entrySet()) {
       Integer row = rowsByKey.get(unsure.getKey());
       if (row != null && chosen.get(row)) {
         throw unclear(unsure.getValue().one(), unsure.getValue().other(), "");
       }
     }
-    // OSL_42 and BER_42 look like repeats too, and --keep names the very sample that is written.
-    Stream<Doubt> withdrawn =
-        repeats.stream().filter(own -> removed.get(own.row()) || removed.get(own.other()));
-    for (Doubt doubt : Stream.concat(doubts.stream(), withdrawn).toList()) {
+    for (Doubt doubt : doubts) {
       boolean joined = !iid(doubt.row()).equals(iid(doubt.other()));
       if (joined && chosen.get(doubt.row()) != chosen.get(doubt.other())) {
-        throw new BadInputException(
-            "%s and %s may be one person or two, and --keep or --remove leaves out only one of them. If they are one, list both names or neither. If not, give them unlike IIDs."
-                .formatted(sightingOf(doubt.other()), sightingOf(doubt.row())));
+        throw parted(doubt, "If not, give them unlike IIDs.");
       }
     }
+  }
+
+  List<Namesakes.Group> partedBy(BitSet chosen, BitSet removed) {
+    return Namesakes.partedBy(chosen, removed, names, firstLists);
+  }
+
+  BadInputException parted(Doubt doubt, String more) {
+    return new BadInputException(
+        "%s and %s may be one person or two, and --keep or --remove leaves out only one of them. If they are one, list both names or neither. %s"
+            .formatted(sightingOf(doubt.other()), sightingOf(doubt.row()), more));
   }
 
   BadInputException unclear(Doubt doubt) {
