@@ -45,7 +45,16 @@ At first a row moved only towards 0, and kept its BETA. [That lost true hits](bu
 
 **A wrong guess** was that the factor on BETA measures kinship. It was 1.03 and 1.12 there, since that model has few variants. Nor can a row decide by whether its distance from the plain T matches the signed leak: by arithmetic, up to a quarter of ancestry's rows would match by chance.
 
-**Which covariates are heritable.** Let A and B be the odd and the even autosomes' parts of the predictions. Ancestry makes them go together, by at least as much as it explains of both. BMI explains both, and leaves them independent. So a covariate is heritable if its part of their covariance passes the whole by half of itself, and by four standard errors (`AddedCovariate`). A + B is the last line, and A − B the alternating sum of the others, so this works for REGENIE's files too. Only a phenotype with added covariates reads those lines.
+**Which covariates are heritable.** Ancestry makes the predictions of separate parts of the genome go together. BMI finds them independent, and makes them go together once it is allowed for. `GenomeParts` deals the autosomes to eight parts, and takes n times the sum of their squared correlations. A covariate that lowers this by over 25 is ancestry. The clearest one is allowed for first, and then the others are judged again. All that are left count as heritable. A part is the whole less its lines, so this works for REGENIE's files too, and only a phenotype with added covariates reads those lines.
+
+| Rule | Verdict |
+|---|---|
+| The first: heritable if it clearly goes with both the odd and the even autosomes, and they not with each other | [It lost hits](bugs/added-covariate-lost-true-hits.md#three-covariates-that-it-missed). By arithmetic, the tester's major locus gave about one standard error of the four that it asked for |
+| Calling a lopsided covariate heritable | Not built. It would take in ancestry that acts through one locus |
+| Regressing the parts' correlations on the products of theirs with the covariate | Not built. By arithmetic, chance alone gives a slope of 1 beside a major locus |
+| **Heritable unless it shows as ancestry** | Ancestry that the parts can't show hardly goes with single variants either, so its a × b is small and a wrong verdict moves little |
+
+A category of over six levels can follow families, and so must raise the sum by 25 to count as heritable. `soItDoesIfAncestryActsThroughOneLocus` holds the inflation in sibships of 25 for the case that was feared.
 
 A row gains by at most a × b of the heritable covariates, with a less what chance gives. So other rows stay as they were. BETA moves within the same bounds, towards the plain BETA.
 
@@ -71,6 +80,6 @@ One null row in 20 is such a row, and an ordinary one takes 0.05 to 0.2 ms. So b
 ## What is left
 
 - In large families the plain scan is inflated itself, so a row that moves towards it keeps some inflation. The prototype had 2 to 3 times the level in sibships of eight.
-- Beside added ancestry that explains more of the predictions, BMI doesn't count as heritable, and a true effect that its leak hides stays hidden. Telling them apart needs the two halves' regression on all covariates together.
+- A heritable category of over six levels that explains little of the predictions still loses hits at its loci.
 - The factor on BETA allows for the offset's share, but not for the smaller residual deviation. With sibships of eight and added ancestry, BETA was 3% to 6% above the plain scan's.
 - Variants of `--condition` are not tested as covariates, since no other locus can cause a genotype. Nor are the batches that gene tests add.

@@ -1,5 +1,6 @@
 package roost.scan;
 
+import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.flatMapping;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -23,7 +25,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import roost.scan.rows.Levels;
 import roost.scan.table.PredictionList;
-import roost.testing.KnownBug;
 
 /**
  * Demands both the null level and the true hits of scans that add covariates to their model's. A
@@ -42,6 +43,11 @@ class ModelSweepTest {
   static LongStream seeds() {
     return LongStream.range(0, Integer.getInteger("studies", 4))
         .map(i -> i + Long.getLong("seed", 0));
+  }
+
+  /** Only one, unless it is a large sweep. */
+  static LongStream fewSeeds() {
+    return seeds().skip(1).limit(Integer.getInteger("studies", 1));
   }
 
   /** Its phenotypes rise with BMI, with ancestry, and with loci of their own. */
@@ -169,16 +175,16 @@ class ModelSweepTest {
     }
   }
 
-  @Test
-  @KnownBug("Ancestry that explains more of the predictions hides that BMI is heritable")
-  void soTheyDoIfAncestryIsAddedToo() throws IOException {
-    assertLociKept(fitWithLociThatActTwice(new Random(1), 2), "AGE,BMI,ORIGIN");
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void soTheyDoIfAncestryIsAddedToo(long seed) throws IOException {
+    assertLociKept(fitWithLociThatActTwice(new Random(seed), 2), "AGE,BMI,ORIGIN");
   }
 
-  @Test
-  @KnownBug("A covariate that goes with only one half of the genome doesn't count as heritable")
-  void soDoTheMinorLociOfACovariateWithAMajorOne() throws IOException {
-    Random random = new Random(1);
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void soDoTheMinorLociOfACovariateWithAMajorOne(long seed) throws IOException {
+    Random random = new Random(seed);
     cohort = new ModelledCohort(random, PEOPLE, VARIANTS, 1, 2, 0, folder);
     int[] loci = random.ints(0, VARIANTS).distinct().limit(65).toArray();
     direct = Arrays.copyOf(loci, 4);
@@ -220,6 +226,31 @@ class ModelSweepTest {
     double plain = nullChiSquare(cohort.scan(PHENOTYPES, covariates, null));
 
     assertThat(nullChiSquare(cohort.scan(PHENOTYPES, covariates, model)) - 1)
+        .isLessThan((plain - 1) / 3);
+  }
+
+  /** A trait's major locus differs by ancestry, so that one part of the genome has most of it. */
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void soItDoesIfAncestryActsThroughOneLocus(long seed) throws IOException {
+    Random random = new Random(seed);
+    cohort = new ModelledCohort(random, PEOPLE, VARIANTS, 25, 2, 0.55, folder);
+    ToDoubleFunction<double[]> apart =
+        g -> Math.abs(Arrays.stream(cohort.each(i -> g[i] * (3 * cohort.ancestry[i] - 1))).sum());
+    double[] major = cohort.variants.stream().max(comparingDouble(apart)).orElseThrow();
+    int[] minor = random.ints(0, VARIANTS).distinct().limit(20).toArray();
+    direct =
+        IntStream.concat(IntStream.of(cohort.variants.indexOf(major)), Arrays.stream(minor))
+            .toArray();
+    double[] own = cohort.score(minor);
+    cohort.column("AGE", _ -> random.nextGaussian());
+    cohort.column("ORIGIN", i -> cohort.ancestry[i]);
+    cohort.column("Y", i -> 2 * major[i] + own[i] + random.nextGaussian());
+    cohort.column("CASE", _ -> random.nextInt(2));
+    PredictionList model = cohort.fit(PHENOTYPES, "AGE");
+    double plain = nullChiSquare(cohort.scan(PHENOTYPES, "AGE,ORIGIN", null));
+
+    assertThat(nullChiSquare(cohort.scan(PHENOTYPES, "AGE,ORIGIN", model)) - 1)
         .isLessThan((plain - 1) / 3);
   }
 

@@ -3,11 +3,11 @@ package roost.scan.fit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
@@ -16,7 +16,6 @@ import roost.api.Emitter;
 import roost.api.Mapper;
 import roost.api.Split;
 import roost.api.TaskContext;
-import roost.scan.stats.Vectors;
 import roost.scan.table.AddedCovariate;
 import roost.scan.table.EffectScales;
 import roost.scan.table.LocoText;
@@ -146,43 +145,27 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
         phenotype,
         modelsSamples(additions.model()),
         whole,
-        () -> contrastOf(own, whole.length),
+        taker -> giveLines(own, taker),
         additions.scorer()::isPresent,
         out);
   }
 
-  private double[] contrastOf(PredictionFile file, int samples) throws IOException {
-    double[] contrast = new double[samples];
+  private void giveLines(PredictionFile file, ObjIntConsumer<double[]> taker) throws IOException {
     for (int line = 1; line < ContigSums.LINES; line++) {
-      addToContrast(contrast, line, file.line(line, context));
+      taker.accept(file.line(line, context), line);
+      context.progress();
     }
-    return contrast;
   }
 
-  /** NaN unless the file has each autosome's line. */
-  private double[] contrastOf(String path) throws IOException {
+  private void giveLines(String path, ObjIntConsumer<double[]> taker) throws IOException {
     try (LocoText text =
         new LocoText(path, Binary.from(TableFile.unpacked(Model.file(context, path))))) {
-      double[] contrast = new double[text.readHeader().size()];
-      double[] values = new double[contrast.length];
-      int count = 0;
+      double[] values = new double[text.readHeader().size()];
       for (int line = text.readLine(values); line > 0; line = text.readLine(values)) {
-        if (line < ContigSums.LINES) {
-          addToContrast(contrast, line, values);
-          count++;
-        }
+        taker.accept(values, line);
+        context.progress();
       }
-      if (count != ContigSums.LINES - 1) {
-        Arrays.fill(contrast, Double.NaN);
-      }
-      return contrast;
     }
-  }
-
-  /** A line is the whole less its contig's part, and the whole cancels. */
-  private void addToContrast(double[] contrast, int line, double[] values) {
-    Vectors.addScaled(contrast, line % 2 == 0 ? 1 : -1, values);
-    context.progress();
   }
 
   private FittedTable.Samples modelsSamples(Model model) throws IOException {
@@ -235,7 +218,7 @@ public final class PredictionMapper implements Mapper<Split, Bytes, Bytes> {
       IntPredicate present = additions == null ? _ -> true : additions.scorer()::isPresent;
       FittedTable.Samples fitted =
           additions == null ? samples(header, path) : modelsSamples(additions.model());
-      finish(phenotype, fitted, ofHighest, () -> contrastOf(path), present, out);
+      finish(phenotype, fitted, ofHighest, taker -> giveLines(path, taker), present, out);
     }
   }
 
