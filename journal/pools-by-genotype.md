@@ -41,6 +41,10 @@ Strata for wild values would have served too, but they cost every row of the tra
 
 All rows with the same peers share a needless cut, and `roost verify` can't foresee it. So its chance is 0.05 for four samples, and falls with the cube of their number.
 
+Two more cases [were too bold](bugs/wild-values-without-peers.md). So a carrier beyond five deviations also gets all others beyond five as peers, in a second search. And the cube is dropped for a cut that holds all of two or more carriers: a needless one then reaches only the few rows whose carriers all lie in it by chance.
+
+Not built: the largest P over all groups that hold the carriers. It is always valid, but by arithmetic it multiplies the P of any two wild carriers by some hundreds.
+
 **Over 1,024.** White's variance is valid beside any wild value, but adds noise, so it stood only if it was clearly larger. Now one that is not clear, but would change P by 1.4 times, calls for the search after all. The smaller of its P and White's stands, since both are valid.
 
 **Cost,** with [the widened ranges](bugs/wild-value-at-a-clusters-edge.md). `RowBench real 0 12 rare:2000 uncommon:1000 common:400`, and `plain` with log-normal traits, in µs of processor time a row. Each is the range of three passes after two, with the three rules off and on side by side, on a shared machine. Rows with |T| under 1.95 run the same code as before.

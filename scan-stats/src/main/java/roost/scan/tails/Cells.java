@@ -163,10 +163,17 @@ final class Cells {
 
   /**
    * For a few carriers and those with like wild values. All such rows of a phenotype would share a
-   * needless cut, so it must be the clearer the more there are to show it.
+   * needless cut, so it must be the clearer the more there are to show it. That is not so for a cut
+   * that has all of several carriers, which few rows have by chance.
    */
-  static List<Cell> ofPeers(int[] slots, Grades phenotype, Grades.BySlot grades) {
+  static List<Cell> ofPeers(int[] carriers, int[] slots, Grades phenotype, Grades.BySlot grades) {
     double few = Math.min(1, (double) FEWEST_PEERS / slots.length);
+    if (carriers.length > 1) {
+      List<Cell> cells = of(slots, phenotype, grades);
+      if (cells.size() == 1 || cells.getFirst().among(carriers).length == 0) {
+        return cells;
+      }
+    }
     return of(slots, phenotype, grades, CHANCE * few * few * few);
   }
 

@@ -119,10 +119,9 @@ final class GatheredTest {
       double student) {
     double logP = among(cells, shape, bySlot, row, student);
     if (leading.length <= FEW && !shape.isNormal()) {
-      int[] withPeers = shape.grades.withPeers(leading, bySlot);
-      if (withPeers.length > leading.length) {
-        List<Cell> ofPeers = Cells.ofPeers(withPeers, shape.grades, bySlot);
-        return Math.max(logP, among(ofPeers, shape, bySlot, row, student));
+      for (int[] withPeers : shape.grades.withPeers(leading, bySlot)) {
+        List<Cell> ofPeers = Cells.ofPeers(leading, withPeers, shape.grades, bySlot);
+        logP = Math.max(logP, among(ofPeers, shape, bySlot, row, student));
       }
     }
     return logP;

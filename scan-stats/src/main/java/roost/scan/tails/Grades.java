@@ -1,7 +1,9 @@
 package roost.scan.tails;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ final class Grades {
 
   /** A residual is like another that is at most so many sizes larger. */
   private static final int ALIKE = 4;
+
+  /** The size of five standard deviations, which a normal trait hardly reaches. */
+  private static final int WILD = 66;
 
   /** Each slot's grade, eight to a word. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -112,17 +117,23 @@ final class Grades {
   }
 
   /**
-   * If one of some slots has a far residual, adds those whose residuals are about as large, or
-   * larger.
+   * If one of some slots has a far residual, they and those whose residuals are about as large, or
+   * larger. If it is wild, also they and all others with wild ones, whose sizes may be very unlike.
    */
-  int[] withPeers(int[] slots, BySlot grades) {
+  List<int[]> withPeers(int[] slots, BySlot grades) {
     int size = Arrays.stream(slots).map(slot -> sizeOf(grades.of(slot))).max().orElse(-1);
-    if (size < farSize) {
-      return slots;
+    List<int[]> found = new ArrayList<>();
+    if (size >= farSize) {
+      for (int least : new int[] {size - ALIKE, Math.min(size - ALIKE, WILD)}) {
+        IntStream peers =
+            Arrays.stream(farSlots(grades)).filter(slot -> sizeOf(grades.of(slot)) >= least);
+        int[] all = IntStream.concat(Arrays.stream(slots), peers).distinct().toArray();
+        if (all.length > (found.isEmpty() ? slots : found.getLast()).length) {
+          found.add(all);
+        }
+      }
     }
-    IntStream peers =
-        Arrays.stream(farSlots(grades)).filter(slot -> sizeOf(grades.of(slot)) >= size - ALIKE);
-    return IntStream.concat(Arrays.stream(slots), peers).distinct().toArray();
+    return found;
   }
 
   private synchronized int[] farSlots(BySlot grades) {

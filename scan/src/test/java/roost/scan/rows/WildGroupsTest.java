@@ -73,11 +73,19 @@ class WildGroupsTest {
   }
 
   @Test
-  @KnownBug("The largest of wild values that have very unlike sizes have too few peers")
   void soDoThoseOfAGroupWhoseWildValuesAreUnlike() throws IOException {
     double[] wild = {6, 10, 16, 26, 42};
     IntToDoubleFunction values = i -> i < wild.length ? wild[i] : cohort.random.nextGaussian();
     assertThat(Levels.excess(log10Ps(values, 2, 24_000))).isEmpty();
+  }
+
+  @Test
+  void soDoThoseOfAGroupWhoseWildValuesTheOthersHaveLessOften() throws IOException {
+    IntToDoubleFunction values =
+        i -> i < 10 || i >= SAMPLES - 20 ? 7 : cohort.random.nextGaussian();
+    List<Double> found = log10Ps(values, 2, 12_000);
+    // One in 120 has a wild carrier, and a quarter of those would be under this level.
+    assertThat(found).filteredOn(log10P -> log10P < -3).hasSizeLessThan(2 * 12);
   }
 
   @Test
