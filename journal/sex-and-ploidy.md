@@ -19,3 +19,16 @@ A header's digest now covers its sexes, and the gatherer passes them on with the
 **Measured.** `CohortPloidyTest` compares OBS_CT, MAC, BETA and four filters with a plain count, over random batches of five formats. It passed 400 seeds.
 
 **Limit.** Where men are written as diploid and nothing marks them, they count twice in MAC and `--min-info` is too lenient. Where nothing marks women, `--max-missing` counts them on Y.
+
+## Additive rows without a covariate for the sex
+
+A man's 0 or 2 varies twice as much as a woman's copies. If men also spread more, the score's variance is too small: by 1.27 times for half men with three times the deviation. [Null rows then reached 0.001 over four times too often](bugs/additive-x-too-bold.md). The specification adds no covariate there, so BETA and T stay, and only P may grow.
+
+| Option | Verdict |
+|---|---|
+| The sex as a feature of every phenotype's strata | It would change the autosomes' rows too, and haploid calls show the sex only on X |
+| Strata by sex, found once for a block | A row would depend on the others of its block |
+| A fit with the sex for every row of 1.95 or more | By arithmetic, X would take a hundred times as long |
+| **Scale the deviate by the two sexes' spreads, and fit with the sex only under 0.001** | Chosen, in `SpreadOnX`. The spreads must differ by 4.5 standard errors |
+
+Gene tests on X don't have this guard.

@@ -27,6 +27,8 @@ The package `levels` has one fit for any number of levels, apart from the tiers 
 
 **Cost.** A table has at most 1,000 levels, so a study that is all small levels has few samples. A row's own fit passes over its called samples two or three times, or once if nobody lacks a call. The cost of the check of each row at 500,000 samples was not measured.
 
+**A level of 66 can count as small.** A tester saw \|Z\| 6% under the plain fit's in a level of 66 with one case. The shortfall is Σw²/(Σw)², so unlike risks make it large. In numpy, with log odds that spread by 1.5 or 2, it was about 10% in many such levels. There the plain V was 5% to 7% too small for a random carrier, and the raised one 5% too large. So the plain fit is no yardstick, and the raise errs by 2.5% of Z on the safe side. The manual's example was too broad, and is mended.
+
 ## Terms beyond reach
 
 Where covariates nearly separate the outcomes, g̃ can be 1e8 for a sample that is all but sure, and [the saddlepoint's formula fails](bugs/conditional-tail-of-sure-samples.md). So the tail is that of g̃ held within the score plus three standard deviations.

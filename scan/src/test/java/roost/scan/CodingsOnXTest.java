@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +135,39 @@ class CodingsOnXTest extends ScanFixture {
     List<Double> log10Ps =
         scan("Y", "recessive", "AGE").stream().map(row -> Scans.number(row, Scans.P)).toList();
     assertThat(Levels.excess(log10Ps)).isEmpty();
+  }
+
+  /** A man's 0 or 2 varies twice as much as a woman's copies. The last variant has an effect. */
+  @ParameterizedTest
+  @CsvSource({"false, 0.3", "false, 0.02", "true, 0.3"})
+  void soDoAdditiveOnes(boolean isDisease, double frequency) throws IOException {
+    markers.clear();
+    IntSupplier allele = () -> random.nextDouble() < frequency ? 1 : 0;
+    IntPredicate isMan = i -> i % 4 == 0;
+    for (int variant = 0; variant <= 3000; variant++) {
+      IntFunction<String> call =
+          i -> "" + (isMan.test(i) ? 2 * allele.getAsInt() : allele.getAsInt() + allele.getAsInt());
+      markers.add(new Marker("X", 50_000_000 + variant, ".", "A", "C", each(call, "")));
+    }
+    IntFunction<String> row =
+        i -> {
+          double effect = markers.getLast().call(i) * 0.3 / Math.sqrt(frequency);
+          double chance = (isMan.test(i) ? 0.15 : 0.005) * (1 + 3 * effect);
+          double value = random.nextGaussian(2 * effect, isMan.test(i) ? 4 : 1);
+          return "S%d %s".formatted(i, isDisease ? (random.nextDouble() < chance ? 1 : 0) : value);
+        };
+    table = "IID Y\n" + each(row, "\n");
+    writeBed(i -> isMan.test(i) ? "1" : "2");
+    flags = "--pheno-name Y";
+
+    List<Double> log10Ps =
+        Scans.rows(run(Plan.SIMPLE).table("")).stream()
+            .map(own -> Scans.number(own, Scans.P))
+            .toList();
+    assertThat(log10Ps.subList(0, 3000).stream().filter(log10P -> log10P < -2).count())
+        .isLessThan(45);
+    assertThat(Levels.excess(log10Ps.subList(0, 3000))).isEmpty();
+    assertThat(log10Ps.getLast()).isLessThan(-5);
   }
 
   @Test

@@ -117,6 +117,11 @@ public final class Result {
   /** Replaces Student's P by a larger one. BETA and SE then claim no more than it does. */
   public void raiseP(double raised) {
     skewed = true;
+    weakenTo(raised);
+  }
+
+  /** The same for any row, which gets no note. */
+  public void weakenTo(double raised) {
     log10P = Math.min(raised, Reporting.LARGEST_LOG10_P);
     standardError = Math.max(standardError, Reporting.errorByP(this));
   }

@@ -1,5 +1,6 @@
 package roost.scan.rows;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import roost.scan.added.Leak;
@@ -33,7 +34,7 @@ final class BlockTester {
   private final BlockSums sums;
   private final LinearTest linear;
   private final TailTest tails = new TailTest();
-  private final TailTest tailsBySex = new TailTest();
+  private final TailTest tailsOfRefits = new TailTest();
   private final Leak.Reader leaks = new Leak.Reader();
   private final NarrowSums summer;
   private final SpanSums spanSums;
@@ -140,34 +141,54 @@ final class BlockTester {
       } else if (outcome == Outcome.TESTED && tails.concerns(result.statistic())) {
         long start = System.nanoTime();
         tails.correct(linear.row(subject, result), result);
+        if (GuardedRow.mayChange(study, entry.variant, result)) {
+          guard(entry.variant, subject);
+        }
         clock.get().charge(entry, RowPath.LINEAR_TAILS, start);
       }
       entry.set(trait, alleles, outcome, result, leaks);
     }
   }
 
+  private void guard(Variant variant, Subject subject) {
+    new GuardedRow(
+            study,
+            subject.trait(),
+            variant,
+            result,
+            slot -> subject.panel().residual(slot, subject.lane()),
+            (more, groups, into) -> testBeside(more, groups, subject, into))
+        .guard(result::raiseP);
+  }
+
   private Outcome testBeside(SexesOnX sexes, Subject subject) {
+    return testBeside(
+        sexes.covariates(design.slots()), List.of(sexes.men(), sexes.unknown()), subject, result);
+  }
+
+  private Outcome testBeside(
+      List<float[]> more, List<BitSet> groups, Subject subject, Result result) {
     int[] slots = subject.usable(subject.calls().calledSlots(study.lists()));
     LevelFit fit =
         LevelFit.linear(
             design,
-            sexes.covariates(design.slots()),
+            more,
             Levels.of(slots, design),
             slot -> subject.panel().residual(slot, subject.lane()));
     RefittedRow row = new RefittedRow(fit, subject.calls().carriers());
     Outcome outcome = row.test(subject.trait().unit(), result);
     if (outcome == Outcome.TESTED && tails.concerns(result.statistic())) {
-      // The phenotype's own shape knows neither the sexes' means nor their spreads.
+      // The phenotype's own shape knows neither these covariates' means nor the groups' spreads.
       Trait trait = subject.trait();
       LinearRow.Samples own = row.samples();
-      tailsBySex.take(
+      tailsOfRefits.take(
           Shape.find(
-              study.features().with(List.of(sexes.men(), sexes.unknown())),
+              study.features().with(groups),
               own.slots(),
               own.residuals(),
               slot -> trait.values().applyAsDouble(slot) / trait.unit(),
               fit.rank()));
-      tailsBySex.correct(row, result);
+      tailsOfRefits.correct(row, result);
     }
     return outcome;
   }

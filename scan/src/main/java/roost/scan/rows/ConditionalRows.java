@@ -9,6 +9,7 @@ import roost.scan.levels.ConditionalFit;
 import roost.scan.levels.LevelFit;
 import roost.scan.levels.Levels;
 import roost.scan.levels.SmallLevels;
+import roost.scan.stats.Exponential;
 import roost.scan.stats.Reporting;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
@@ -52,6 +53,12 @@ final class ConditionalRows {
       return called == trait.usable() ? whole : fit(slots, more, whole::logOddsOf);
     }
 
+    /** y − μ. A sample that could have had no other outcome has no log odds. */
+    double residualOf(int slot) {
+      double chance = 1 / (1 + Exponential.of(-plain().logOdds(slot)));
+      return Double.isNaN(chance) ? 0 : (plain().isCase(slot) ? 1 : 0) - chance;
+    }
+
     private DiseaseFit plain() {
       if (plain == null) {
         plain = task.models().disease(trait, buffer);
@@ -83,13 +90,30 @@ final class ConditionalRows {
     if (disease == null || disease.trait.index() != trait.index()) {
       disease = new Disease(trait);
     }
-    Calls calls = entry.variant.calls();
     SexesOnX sexes = entry.variant.sexes();
     if (sexes != null) {
       return sexes.areTooVague()
           ? Outcome.UNKNOWN_SEX
           : refit(disease, entry, alleles, sexes.covariates(study.design().slots()), result);
     }
+    Disease own = disease;
+    allowForLevels(own, entry, alleles, result);
+    if (GuardedRow.mayChange(study, entry.variant, result)) {
+      new GuardedRow(
+              study,
+              trait,
+              entry.variant,
+              result,
+              own::residualOf,
+              (more, _, into) -> refit(own, entry, alleles, more, into))
+          .guard(result::weakenTo);
+    }
+    return Outcome.TESTED;
+  }
+
+  private void allowForLevels(Disease disease, Block.Entry entry, Alleles alleles, Result result) {
+    Calls calls = entry.variant.calls();
+    Trait trait = disease.trait;
     double shortfall =
         disease.levels.shortfall(
             calls.carriers(),
@@ -98,18 +122,17 @@ final class ConditionalRows {
             () -> study.usableSlots(trait),
             () -> calls.calledSlots(study.lists()));
     if (shortfall <= SmallLevels.SLIGHT) {
-      return Outcome.TESTED;
+      return;
     }
     // A fit of its own is for rows that matter, and for studies of matched sets, which are small.
     boolean matters =
         !Reporting.isNormal(result.statistic()) || disease.levels.meanShortfall() > MILD;
     if (result.log10P() > LOG10_FAR_FROM_A_HIT && (shortfall <= MILD || !matters)) {
       result.allowForVariance(1 + shortfall);
-      return Outcome.TESTED;
+      return;
     }
     // Carriers in levels with one outcome keep the plain row, which says nothing either.
     var _ = refit(disease, entry, alleles, List.of(), result);
-    return Outcome.TESTED;
   }
 
   private Outcome refit(

@@ -103,7 +103,7 @@ public final class RowWriter implements VariantSink {
     pieces = new HeldPieces(study.lists(), calls);
     recoded =
         content.coding() == Coding.ADDITIVE ? null : new RecodedCalls(content.coding(), study);
-    if (recoded != null && !SexesOnX.areAmong(study.table().covariates().names())) {
+    if (recoded != null && !study.hasSexCovariate()) {
       calls.findSexes();
     }
     this.filters = filters;

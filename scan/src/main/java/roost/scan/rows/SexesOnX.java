@@ -37,7 +37,7 @@ record SexesOnX(BitSet men, BitSet unknown, int called) {
     return List.of(indicator(men, slots), indicator(unknown, slots));
   }
 
-  private static float[] indicator(BitSet some, int slots) {
+  static float[] indicator(BitSet some, int slots) {
     float[] values = new float[slots];
     some.stream().forEach(slot -> values[slot] = 1);
     return values;

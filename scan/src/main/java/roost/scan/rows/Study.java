@@ -37,6 +37,8 @@ public final class Study {
 
   private final boolean predicted;
   private final boolean conditional;
+  private final boolean hasSexCovariate;
+  private final @Nullable TinyBatches tinyBatches;
   private final Residents<Models> residents;
   private final Passes<Block, Core> passes;
   private @Nullable Samples diseaseSamples;
@@ -57,6 +59,8 @@ public final class Study {
   private Study(Table table, Slots slots, Budget budget, boolean conditional, TaskContext context)
       throws IOException {
     this.conditional = conditional;
+    tinyBatches = TinyBatches.among(slots.lists());
+    hasSexCovariate = SexesOnX.areAmong(table.covariates().names());
     this.table = table;
     this.budget = budget;
     lists = slots.lists();
@@ -173,6 +177,15 @@ public final class Study {
 
   Cores<Core> cores() {
     return passes.cores();
+  }
+
+  /** Null if there are too few. */
+  @Nullable TinyBatches tinyBatches() {
+    return tinyBatches;
+  }
+
+  boolean hasSexCovariate() {
+    return hasSexCovariate;
   }
 
   boolean isConditional() {

@@ -6,27 +6,31 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import roost.scan.rows.Reduction.Row;
-import roost.testing.KnownBug;
 
 /** Batches of two and of seven list only what they carry, and the pairs have higher values. */
 class TinyBatchesTest {
   private static final int PAIRED = 700;
   private static final int SAMPLES = 2 * PAIRED;
+  private static final int NULLS = 200;
 
-  private final Cohort cohort = new Cohort(SAMPLES, 1);
+  private final Cohort cohort = new Cohort(SAMPLES, Long.getLong("seed", 1));
 
   @TempDir Path folder;
 
-  private List<Double> log10Ps() throws IOException {
-    cohort.phenotype("Y", i -> cohort.random.nextGaussian() + (i < PAIRED ? 1 : 0));
+  /** The last variant has an effect, and the others have none. */
+  private List<Row> rows(boolean isDisease, double ofPairs, double frequency) throws IOException {
     cohort.batches(
         IntStream.iterate(2, end -> end <= SAMPLES, end -> end + (end < PAIRED ? 2 : 7)).toArray());
-    for (int left = 200; left > 0; left--) {
-      cohort.variant(_ -> cohort.call(0.02));
+    for (int left = NULLS; left >= 0; left--) {
+      double own = left == 0 ? 0.05 : frequency;
+      cohort.variant(_ -> cohort.call(own));
       double[] g = cohort.variants.getLast();
       List<int[]> listing =
           cohort.batches.stream()
@@ -34,18 +38,34 @@ class TinyBatchesTest {
               .toList();
       cohort.batchesOf.set(cohort.batchesOf.size() - 1, listing);
     }
-    return new Reduction(cohort, folder).run().rows("Y").stream().map(Row::log10P).toList();
+    double[] cause = cohort.variants.getLast();
+    IntToDoubleFunction mean = i -> (i < PAIRED ? ofPairs : 0) + 2 * cause[i];
+    cohort.phenotype(
+        "Y",
+        i ->
+            isDisease
+                ? cohort.isCase(mean.applyAsDouble(i) - 2)
+                : cohort.random.nextGaussian() + mean.applyAsDouble(i));
+    Reduction reduction = new Reduction(cohort, folder);
+    reduction.conditional = true;
+    return reduction.run().rows("Y");
   }
 
-  @Test
-  @KnownBug("A listed variant is commoner in a smaller batch, and its row is plain least squares")
-  void nullVariantsKeepTheirLevel() throws IOException {
-    assertThat(Levels.excess(log10Ps())).isEmpty();
+  private static void assertSound(List<Row> rows) {
+    assertThat(Levels.excess(rows.stream().limit(NULLS).map(Row::log10P).toList())).isEmpty();
+    assertThat(rows.getLast().log10P()).isLessThan(-7.3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1, 0.02", "false, 0.5, 0.1", "true, 2, 0.02"})
+  void nullVariantsKeepTheirLevel(boolean isDisease, double ofPairs, double frequency)
+      throws IOException {
+    assertSound(rows(isDisease, ofPairs, frequency));
   }
 
   @Test
   void theyDoWithTheSizeAsACovariate() throws IOException {
     cohort.covariate("PAIRED", i -> i < PAIRED ? 1 : 0);
-    assertThat(Levels.excess(log10Ps())).isEmpty();
+    assertSound(rows(false, 1, 0.02));
   }
 }
