@@ -46,9 +46,38 @@ The last two runs left out unmerged batches of up to 30 beside levels of up to 1
 
 The first of those two runs came before the last change of the ridge. A column with its gaps touches most samples, so `LevelFit` now reads their covariates in the order of the slots. That alone took the linear pair from 3.3 to 2.0 s. With several batches that lack calls, their bases take as much memory again as the covariates. A kit's columns no longer share one list of gaps, unless there are no covariates.
 
+## Slopes that differ by batch
+
+A batch that lacks a variant wholly has no gaps, and had only an intercept. If the variant belongs to one ancestry whose phenotype differs between the batches more than the others', [null genes were hits](bugs/batch-lacks-one-ancestrys-variants.md). The fault is in the phenotype's model, so it is mended there, once: `BatchSlopes` tests each covariate, and the table's levels, for slopes that differ. It fits those that do by four deviates, as the offsets of a second model. A row that reaches 0.05, in a set that some batch partly lacks, takes that model's P if it is much larger.
+
+| Option | Against it |
+|---|---|
+| The slopes in the only model. It was built first, and held the level | It moved all rows of such a phenotype off the stated formula. `GeneStatisticsTest` showed that, where dates among one batch's ages change its slope |
+| Treat a whole batch's lack as gaps. Not built | A regression over all samples for every rare variant, and a fit of its own for most sets of a cohort with two kits |
+| Slopes for every batch always. Not built | It moves the rows of sound batches off the stated formula |
+
+A difference under the line leaves a bias of up to about five times the share of g̃'s length that lies along it. By arithmetic that share is 0.1 to 0.2 for a burden that 5% of an ancestry carry. A true hit that the bias hides stays hidden.
+
+## Tiny batches that list what they carry
+
+There, who has a call depends on the genotypes, and a listed variant's frequency is about one over the batch's size.
+
+**Single variants** keep the specification's T and Z. If the phenotype clearly follows that share, and it can have moved a row, `TinyBatches` fits the row again with it and takes the larger P. Adding the covariate for all rows would change every row of such a cohort.
+
+**A merged file** doesn't show its batches. But its gaps are true 0/0s, so the plain test of all of its samples is valid, where a kit's gaps need the other test. The larger P is valid in both cases. It is taken if over a quarter of a set's variants are called in under a quarter of the samples, with a copy for every 64 calls. Elsewhere it would lose the hits that a kit hides.
+
+- **A first form** took half of the samples, and any row. It changed two null rows of `AccuracySweepTest`, whose variants only lacked many calls. It now takes only rows that reach 0.05.
+- Not built: each sample's gaps over the whole file, which show her batch's size, would make a row depend on the other sets. Runs of adjoining calls would make it depend on the order of the columns.
+
+In 30 drawn studies with batches of 2 to 68, each test of each kind of phenotype had about 850 null rows. At most 0.7 times the share reached 0.05, and 0.8 times 0.01. Every true gene was found.
+
+## SKAT in a substudy
+
+A tester saw one SKAT row of 2e-4 among 60, where [a substudy's gaps are filled with too small a mean](bugs/gaps-in-a-substudy-make-gene-hits.md). It did not repeat. In a substudy of a fifth, a clinic had values two deviations higher and lacked up to 70% of a variant's calls. Six such designs with 20 to 150 genes gave a mean −log₁₀ P of 0.19 to 0.53, where 0.43 is right, and no SKAT row under 0.003. The highest was 0.51 with the right means too. The covariates of the gaps take what the means leave.
+
 ## What is left
 
-- **A batch that lacks a variant wholly has no gaps,** and only gets an intercept. If the variant belongs to one ancestry, whose phenotype differs between the batches more than the others', null genes are still hits. A regression within each batch would cure it, but would move the rows of all sound batches off the stated formula. `DrawnStudiesTest` has it as a known bug.
-- A file that was merged from tiny batches of unlike sizes, which is a known bug there too. A set of one variant doesn't show who was called together. The gaps of the whole file would, which takes another pass in the first stage. Not built.
+- A merged file whose batches list only what they carry and mostly have over 64 samples can still give false hits, in sets of very few variants.
+- Single variants of batches over 64 are not guarded, since the specification fixes their rows.
 - Where too few calls are left for the levels, an ancestry that only those levels mark gets the batch's mean.
 - The mean is linear in the covariates, so an ancestry that only lies amid two others is filled in less well.

@@ -53,6 +53,5 @@ The old code shared one fit among the sets with the same gaps, and had one level
 
 ## What is left
 
-- A file that was merged from batches of unlike sizes that list only what they carry, where the phenotype follows the size. There the gaps depend on the genotypes. The prototype gave 3.6 at 0.01; it was not run in Roost.
-- Single variants of such batches, merged or not. In numpy, with batches of two and of seven that differ by a standard deviation, null rows reached 0.05 10.8 times too often, and 1.04 times with one over the batch's size as a covariate. The scan doesn't add that by itself: the specification fixes T and Z as those of the user's covariates on the called samples, and `roost verify` refits them so. `TinyBatchesTest` has both the `@KnownBug` and the remedy.
+- Tiny batches that list only what they carry gave false hits in single variants and in merged files. [Both were mended later](gaps-given-covariates.md#tiny-batches-that-list-what-they-carry).
 - A set's own fit is not shared between phenotypes, or between sets with the same gaps.

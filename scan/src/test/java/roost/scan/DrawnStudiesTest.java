@@ -24,7 +24,6 @@ import roost.scan.DrawnStudy.Linkage;
 import roost.scan.DrawnStudy.Trait;
 import roost.scan.MemoryJob.Plan;
 import roost.scan.rows.Levels;
-import roost.testing.KnownBug;
 
 /**
  * Gene tests, and the single variants of diseases, hold their level and find the true genes in
@@ -77,6 +76,19 @@ class DrawnStudiesTest extends ScanFixture {
     assertThat(faults).isEmpty();
   }
 
+  /** The first clinic has the smallest batches, and any risk. */
+  @Test
+  void filesMergedFromSmallBatchesThatListWhatTheyCarry() throws IOException {
+    for (long seed = SEED; seed < SEED + Integer.getInteger("studies", 2); seed++) {
+      Random random = new Random(new Random(~seed).nextLong());
+      scan(
+          new DrawnStudy(Design.merged(random, SAMPLES, GENES), Ancestry.NONE, random),
+          "Seed " + seed);
+    }
+    judge(nulls, "All studies");
+    assertThat(faults).isEmpty();
+  }
+
   /** The clinic has a kit of its own, or its calls fail, or both. */
   @ParameterizedTest
   @CsvSource({"0.5, 0, 0.1, true", "1, 0.3, 0.2, false", "0.5, 0.1, 0.2, true"})
@@ -86,23 +98,50 @@ class DrawnStudiesTest extends ScanFixture {
     assertSound(design, new Ancestry(share, 1, byComponent));
   }
 
-  @Test
-  @KnownBug("A batch that lacks a variant wholly gets one intercept for all ancestries")
-  void aBatchThatLacksTheVariantsOfOneAncestry() throws IOException {
+  /** With levels, the ancestry is a column beside them. Each clinic may be several batches. */
+  @ParameterizedTest
+  @CsvSource({"3000, 0, false", "3000, 300, true", "150, 0, true"})
+  void aBatchThatLacksTheVariantsOfOneAncestry(int batch, int level, boolean byComponent)
+      throws IOException {
     List<Clinic> clinics = List.of(PLAIN, new Clinic(1, 0.5, 0, 2, 1));
     assertSound(
         new Design(
-            3000, clinics, 3000, 0, false, false, 0, false, 0, Linkage.NONE, 40, 25, BOTH_KINDS),
-        new Ancestry(0.2, 1, false));
+            3000,
+            clinics,
+            batch,
+            0,
+            false,
+            false,
+            level,
+            true,
+            0,
+            Linkage.NONE,
+            40,
+            25,
+            BOTH_KINDS),
+        new Ancestry(0.2, 1, byComponent));
   }
 
-  @Test
-  @KnownBug("A merged file doesn't show its batches, whose sizes decide what they list")
-  void aFileMergedFromTinyBatchesWhereTheSmallerHaveHigherValues() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"5, 1, STRETCH", "28, 3, NONE", "5, 10, NONE"})
+  void aFileMergedFromTinyBatchesWhereTheSmallerHaveHigherValues(
+      int growth, int variantsEach, Linkage linkage) throws IOException {
     List<Clinic> clinics = List.of(new Clinic(1, 1, 0, 2, 1), PLAIN);
     assertSound(
         new Design(
-            3000, clinics, 2, 5, true, true, 0, false, 0, Linkage.STRETCH, 1, 40, BOTH_KINDS));
+            3000,
+            clinics,
+            2,
+            growth,
+            true,
+            true,
+            0,
+            false,
+            0,
+            linkage,
+            variantsEach,
+            40,
+            BOTH_KINDS));
   }
 
   @ParameterizedTest

@@ -145,6 +145,26 @@ final class DrawnStudy {
           traits);
     }
 
+    static Design merged(Random random, int samples, int nullGenes) {
+      Clinic first =
+          new Clinic(
+              pick(random, 0.2, 1.0), 1, pick(random, 0.0, 0.02), pick(random, -1.0, 0.3, 2.0), 1);
+      return new Design(
+          samples,
+          List.of(first, new Clinic(1, 1, 0, 0, 1)),
+          pick(random, 2, 3, 8),
+          pick(random, 1, 5, 20, 60),
+          true,
+          true,
+          pick(random, 0, 0, 300),
+          true,
+          0,
+          pick(random, Linkage.NONE, Linkage.NONE, Linkage.HAPLOTYPE, Linkage.STRETCH),
+          pick(random, 1, 3, 10, 30),
+          nullGenes,
+          List.of(Trait.values()));
+    }
+
     @SafeVarargs
     private static <T> T pick(Random random, T... choices) {
       return choices[random.nextInt(choices.length)];

@@ -13,6 +13,9 @@ import roost.scan.sums.SampleLists;
  * were merged, batches are tiny, or calls failed. Each stands for its {@link CalledMeans mean}.
  */
 final class Gaps {
+  /** A batch that lists only what it carries is taken to be this large at most. */
+  private static final int MOST_CALLS_PER_COPY = 64;
+
   private final SampleLists lists;
   private final Batches batches;
   private final CalledMeans calledMeans;
@@ -26,6 +29,9 @@ final class Gaps {
   private int[] hashes = {};
   private int[] counts = {};
   private int variants;
+
+  /** Those that are called only in a few samples around their carriers. */
+  private int aroundCarriers;
 
   Gaps(GeneStudy study, SparseStore store) {
     lists = study.lists();
@@ -79,6 +85,9 @@ final class Gaps {
   /** The slots that lack a variant, in order. It becomes a part of their patterns. */
   private int[] lacking(Member variant) {
     int[] slots = variant.missing();
+    int called = variant.listed(lists) - slots.length;
+    aroundCarriers +=
+        3L * called < slots.length && called <= MOST_CALLS_PER_COPY * variant.copies() ? 1 : 0;
     if (!batches.pooled().isEmpty()) {
       BitSet all = (BitSet) batches.pooled().clone();
       all.andNot(lists.slotsOf(variant.lists()));
@@ -97,6 +106,15 @@ final class Gaps {
       counts[slot]++;
     }
     return slots;
+  }
+
+  /**
+   * Whether the file looks merged from small batches that list only what they carry. Who has a call
+   * then depends on the genotypes, so a gap's mean is far too large, and the more so in the
+   * smallest batches.
+   */
+  boolean mayFollowCarriers() {
+    return 4 * aroundCarriers > variants;
   }
 
   List<Lack> lacks() {

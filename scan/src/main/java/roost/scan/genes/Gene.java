@@ -3,6 +3,7 @@ package roost.scan.genes;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.scan.text.Contigs;
 
@@ -18,6 +19,8 @@ import roost.scan.text.Contigs;
  * @param pattern a digest of those, or 0 if there are none
  * @param slots the carriers, group after group
  * @param groupEnds where in those each group ends
+ * @param asComplete the same with each gap as a true 0/0, if the gaps may only show who carries
+ *     nothing. It then has all samples of its files
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Gene(
@@ -29,7 +32,8 @@ record Gene(
     int[] groupEnds,
     List<Column> columns,
     List<Row> rows,
-    Kits kits) {
+    Kits kits,
+    @Nullable Gene asComplete) {
   /**
    * A genotype to test: that of a variant, or one made from several.
    *
@@ -83,7 +87,44 @@ record Gene(
             groupEnds,
             columns,
             rows,
-            kits);
+            kits,
+            null);
+  }
+
+  static long patternOf(BitSet uncovered) {
+    long pattern = 0;
+    for (long word : uncovered.toLongArray()) {
+      pattern = CarrierGroups.mixed(CarrierGroups.mixed(pattern + 1) ^ word);
+    }
+    return pattern;
+  }
+
+  /** The same with {@link #asComplete}. Takes the slots that are in none of its files. */
+  Gene besideComplete(BitSet unlisted) {
+    List<Column> filled =
+        columns.stream()
+            .map(
+                own ->
+                    new Column(
+                        own.byGroup,
+                        own.frequency,
+                        own.usualCopies,
+                        Lacked.none(own.lacked.copies())))
+            .toList();
+    Gene complete =
+        new Gene(
+            cells,
+            contig,
+            unlisted,
+            patternOf(unlisted),
+            slots,
+            groupEnds,
+            filled,
+            rows,
+            kits.withoutGaps(),
+            null);
+    return new Gene(
+        cells, contig, uncovered, pattern, slots, groupEnds, columns, rows, kits, complete);
   }
 
   /** Whether g counts half. */
@@ -106,6 +147,7 @@ record Gene(
       entries += 32 + row.parts().length + 2L * row.calls().length;
       entries += row.carriers().length;
     }
-    return kits.bytes() + Integer.BYTES * entries + uncovered.size() / Byte.SIZE;
+    long ofOther = asComplete == null ? 0 : asComplete.uncovered.size() / Byte.SIZE;
+    return kits.bytes() + Integer.BYTES * entries + uncovered.size() / Byte.SIZE + ofOther;
   }
 }

@@ -176,18 +176,32 @@ final class GeneBuilder {
     }
     groups.release();
 
-    BitSet uncovered = new BitSet();
-    if (coverage.count() < study.lists().slots()) {
-      uncovered.set(0, study.lists().slots());
-      uncovered.andNot(coverage.slots());
-    }
-    long pattern = 0;
-    for (long word : uncovered.toLongArray()) {
-      pattern = CarrierGroups.mixed(CarrierGroups.mixed(pattern + 1) ^ word);
-    }
+    BitSet uncovered = outside(coverage.slots());
     Kits kits = kitsOf(coverage, gaps);
-    return new Gene(
-        shown, contig, uncovered, pattern, groups.slots, groups.ends, maker.columns(), rows, kits);
+    Gene gene =
+        new Gene(
+            shown,
+            contig,
+            uncovered,
+            Gene.patternOf(uncovered),
+            groups.slots,
+            groups.ends,
+            maker.columns(),
+            rows,
+            kits,
+            null);
+    return gaps.mayFollowCarriers()
+        ? gene.besideComplete(outside(study.lists().slotsOf(coverage.lists())))
+        : gene;
+  }
+
+  private BitSet outside(BitSet slots) {
+    BitSet others = new BitSet();
+    if (slots.cardinality() < study.lists().slots()) {
+      others.set(0, study.lists().slots());
+      others.andNot(slots);
+    }
+    return others;
   }
 
   private static void refuseTooMany(int columns, Bytes key, String label) throws BadInputException {

@@ -27,6 +27,7 @@ public final class GeneReducer implements Reducer<Bytes, Bytes> {
   private final GeneText text;
   private final List<Gene> block = new ArrayList<>();
   private final List<DoubleStore.Buffer> buffers = new ArrayList<>();
+  private final DoubleStore.Buffer spare = new DoubleStore.Buffer();
   private final NullFits fits;
   private NullFits.@Nullable Line models;
   private long blockBytes;
@@ -87,13 +88,16 @@ public final class GeneReducer implements Reducer<Bytes, Bytes> {
   }
 
   private void testPanel(List<Model> panel) throws IOException {
+    NullFits.Line line = requireNonNull(models);
     for (Gene gene : block) {
-
       for (Model model : panel) {
         if (Thread.currentThread().isInterrupted()) {
           throw new InterruptedIOException("The task has been stopped");
         }
-        text.write(gene, model.fit(), tester.test(gene, model));
+        text.write(
+            gene,
+            model.fit(),
+            tester.test(gene, model, () -> line.sloped(model.fit().index, spare)));
         context.progress();
       }
       tester.endGene();

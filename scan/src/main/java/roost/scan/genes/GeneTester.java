@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.scan.exact.Tiles;
@@ -22,7 +23,21 @@ final class GeneTester {
    * @param hasOwnStrata whether it was adjusted for more than all sets are
    */
   record Tested(
-      SetFit fit, boolean hasRedundantCovariates, boolean hasOwnStrata, List<RowResult> rows) {}
+      SetFit fit, boolean hasRedundantCovariates, boolean hasOwnStrata, List<RowResult> rows) {
+    private boolean isRemarkable() {
+      return rows.stream().anyMatch(RowResult::isRemarkable);
+    }
+
+    private Tested noBolderThan(Tested other) {
+      return new Tested(
+          fit,
+          hasRedundantCovariates,
+          hasOwnStrata,
+          IntStream.range(0, rows.size())
+              .mapToObj(row -> rows.get(row).noBolderThan(other.rows.get(row)))
+              .toList());
+    }
+  }
 
   /** A frame's tester, and the present gene as it has taken it. */
   private final class Bench {
@@ -87,7 +102,26 @@ final class GeneTester {
     return benches.computeIfAbsent(frame, Bench::new);
   }
 
-  Tested test(Gene gene, Model usual) {
+  /**
+   * A remarkable row must also pass each other reading that the set's lacking calls allow.
+   *
+   * @param sloped gives the model with {@link BatchSlopes}, if the phenotype has one
+   */
+  Tested test(Gene gene, Model usual, Supplier<@Nullable Model> sloped) {
+    Tested tested = testOneWay(gene, usual);
+    Model other = tested.isRemarkable() && !gene.kits().sameSites() ? sloped.get() : null;
+    if (other != null) {
+      tested = tested.noBolderThan(testOneWay(gene, other));
+    }
+    if (gene.asComplete() != null && tested.isRemarkable()) {
+      endGene();
+      tested = tested.noBolderThan(testOneWay(gene.asComplete(), usual));
+      endGene();
+    }
+    return tested;
+  }
+
+  private Tested testOneWay(Gene gene, Model usual) {
     Bench bench = benchOf(usual.fit().frame);
     Subject subject = usual.on(bench.take(gene));
     Model model = pieces.modelOf(gene, subject);

@@ -20,6 +20,11 @@ record Kits(int @Nullable [] pieces, boolean sameSites, List<Lack> lacks, Patter
    */
   record Patterns(int[] hashes, int[] counts, int variants) {}
 
+  Kits withoutGaps() {
+    return new Kits(
+        pieces, sameSites, List.of(), new Patterns(new int[0], new int[0], patterns.variants));
+  }
+
   /** About the heap that it takes. */
   long bytes() {
     return Integer.BYTES * (2L * patterns.hashes.length + (pieces == null ? 0 : pieces.length))

@@ -132,13 +132,21 @@ public final class ModelFitter {
     }
   }
 
-  /** What {@link NullFits} reads for one line. */
-  private record OfLine(Fitted model, @Nullable Leak leak) {
+  /**
+   * What {@link NullFits} reads for one line.
+   *
+   * @param sloped the model with {@link BatchSlopes}, if it needs any
+   */
+  private record OfLine(Fitted model, @Nullable Leak leak, @Nullable Fitted sloped) {
     void write(DataOutput out) throws IOException {
       model.write(out);
       out.writeBoolean(leak != null);
       if (leak != null) {
         leak.write(out);
+      }
+      out.writeBoolean(sloped != null);
+      if (sloped != null) {
+        sloped.write(out);
       }
     }
   }
@@ -162,6 +170,9 @@ public final class ModelFitter {
     final boolean boundToBatch;
 
     private final Fitted unpredicted;
+
+    /** From {@link BatchSlopes}. */
+    private final double[] ofBatches;
 
     Fitting(Phenotype phenotype) {
       this.phenotype = phenotype;
@@ -189,6 +200,12 @@ public final class ModelFitter {
       Fitted with = adjusted(without);
       boundToBatch = Fitted.isDetermined(without.sums().spread(linear), with.sums().spread(linear));
       unpredicted = boundToBatch ? without : with;
+      double[] model =
+          NullFit.picked(Arrays.stream(usable).map(batched::slotOf).toArray(), with.values());
+      ofBatches =
+          boundToBatch
+              ? new double[0]
+              : BatchSlopes.offsets(covariates, batches.strata(), usable, linear, model);
     }
 
     private Fitted plainFit(double @Nullable [] offsets) {
@@ -220,12 +237,26 @@ public final class ModelFitter {
       Predictions predictions = phenotype.predictions();
       context.progress();
       if (predictions == null) {
-        return new OfLine(withStrata(unpredicted), null);
+        return lineOf(withStrata(unpredicted), null);
       }
       double[] whole = predictions.of(rows, line, context);
       Leak leak = leakOf(whole, EffectScales.of(phenotype).onContig(line), context);
       Fitted plainFit = plainFit(leak == null ? whole : leak.offsetsOf(whole));
-      return new OfLine(withStrata(boundToBatch ? plainFit : adjusted(plainFit)), leak);
+      return lineOf(withStrata(boundToBatch ? plainFit : adjusted(plainFit)), leak);
+    }
+
+    private OfLine lineOf(Fitted model, @Nullable Leak leak) {
+      if (ofBatches.length == 0) {
+        return new OfLine(model, leak, null);
+      }
+      float[] values = model.values().clone();
+      for (int i = 0; i < ofBatches.length; i++) {
+        int slot = batched.slotOf(usable[i]);
+        double before = values[slot];
+        values[slot] = (float) (linear ? before - ofBatches[i] : Odds.moved(before, ofBatches[i]));
+      }
+      Fitted sloped = Fitted.adjusted(linear, unit, model.lostRank(), batched, values);
+      return new OfLine(model, leak, withStrata(sloped));
     }
 
     private @Nullable Leak leakOf(double[] predictions, double shrinkage, TaskContext context) {

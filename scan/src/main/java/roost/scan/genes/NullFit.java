@@ -48,7 +48,10 @@ final class NullFit {
 
   private final GeneStudy study;
   private final RawCovariates covariates;
-  private final boolean predicted;
+
+  /** Whether its fitted values hold predictions or {@link BatchSlopes}. */
+  private final boolean hasOffsets;
+
   private final Usable usable;
   private final int rank;
   private final int lostRank;
@@ -65,6 +68,7 @@ final class NullFit {
       int index,
       Frame frame,
       Fitted fitted,
+      boolean hasOffsets,
       @Nullable Shape shape,
       @Nullable Leak leak,
       long cacheBytes) {
@@ -76,7 +80,7 @@ final class NullFit {
     linear = study.traits().get(index).linear();
     usable = study.usables().get(study.traits().get(index).usable());
     covariates = frame.covariates;
-    predicted = study.isPredicted();
+    this.hasOffsets = hasOffsets;
     unit = fitted.unit();
     rank = fitted.rank();
     lostRank = fitted.lostRank();
@@ -96,7 +100,8 @@ final class NullFit {
         Fitted.adjusted(linear, unit, lostRank, finer, finer.valuesFrom(frame, fetched));
     Shape own =
         shape == null ? null : fitted.with(finer.bytesFrom(frame, shape.strata())).shape(finer);
-    return new Model(new NullFit(study, index, finer, fitted, own, leak, 0), fitted.values());
+    return new Model(
+        new NullFit(study, index, finer, fitted, hasOffsets, own, leak, 0), fitted.values());
   }
 
   /** The fit on a gene's samples. For a disease it is one step towards that, which mostly does. */
@@ -237,7 +242,7 @@ final class NullFit {
         covariates.columns(),
         fetched,
         bitsOf(gene),
-        () -> predicted ? offsets(slotsOf(gene), fetched) : new double[fetched.length]);
+        () -> hasOffsets ? offsets(slotsOf(gene), fetched) : new double[fetched.length]);
   }
 
   /** What the covariates leave of some slots' log odds, which serves any fit as its predictions. */
@@ -282,9 +287,8 @@ final class NullFit {
 
   /** The same for a fit that has lost no digits. */
   boolean hasRedundantCovariatesExactly(Gene gene, SetFit fit) {
-    return frame.isPlain()
-        ? fit.equations.rank() < rank
-        : lostRank > 0 || rank - fit.equations.rank() > strataWithout(gene);
+    return lostRank > 0
+        || rank - fit.equations.rank() > (frame.isPlain() ? 0 : strataWithout(gene));
   }
 
   /** The strata of its samples that don't cover a gene. */

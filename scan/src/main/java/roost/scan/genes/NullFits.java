@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import roost.api.Split;
 import roost.api.TaskContext;
 import roost.scan.added.Leak;
@@ -17,7 +18,11 @@ import roost.scan.tails.Shape;
 
 /** The null models that a machine has fetched from the first stage's files. Thread-safe. */
 final class NullFits {
-  private record Stored(NullFit fit, DoubleStore.StoredFloats values) {}
+  private record Stored(NullFit fit, DoubleStore.StoredFloats values, @Nullable Stored sloped) {
+    Model fetch(DoubleStore.Buffer buffer) {
+      return new Model(fit, values.fetch(buffer));
+    }
+  }
 
   /** Those of one contig, or of all if there are no predictions. */
   final class Line {
@@ -55,16 +60,34 @@ final class NullFits {
       DataInputStream in = new DataInputStream(new ByteArrayInputStream(written));
       Fitted fitted = Fitted.read(frame.covariates.design(), in);
       Leak leak = in.readBoolean() ? Leak.read(study.covariates(), in, store) : null;
+      Stored sloped =
+          in.readBoolean()
+              ? stored(index, Fitted.read(frame.covariates.design(), in), true, leak, null)
+              : null;
+      return stored(index, fitted, study.isPredicted(), leak, sloped);
+    }
+
+    private Stored stored(
+        int index, Fitted fitted, boolean hasOffsets, @Nullable Leak leak, @Nullable Stored sloped)
+        throws IOException {
+      Frame frame = study.frameOf(index);
       Shape shape = fitted.shape(frame);
       shape = shape == null ? null : shape.movedTo(store);
       return new Stored(
-          new NullFit(study, index, frame, fitted, shape, leak, room / 4 / fits.length()),
-          store.add(fitted.values()));
+          new NullFit(
+              study, index, frame, fitted, hasOffsets, shape, leak, room / 4 / fits.length()),
+          store.add(fitted.values()),
+          sloped);
     }
 
-    Model get(int phenotype, DoubleStore.Buffer buffer) throws IOException {
-      Stored stored = fits.get(phenotype);
-      return new Model(stored.fit(), stored.values().fetch(buffer));
+    Model get(int phenotype, DoubleStore.Buffer buffer) {
+      return fits.get(phenotype).fetch(buffer);
+    }
+
+    /** The same with {@link BatchSlopes}, or null if it needs none. */
+    @Nullable Model sloped(int phenotype, DoubleStore.Buffer buffer) {
+      Stored sloped = fits.get(phenotype).sloped();
+      return sloped == null ? null : sloped.fetch(buffer);
     }
 
     int number() {
