@@ -11,3 +11,9 @@
 **Test.** `ScanCheckerTest.aSkewedRowMustHaveThePOfADraw` holds the range to two chances that can be counted. The old code has no such range to fail it with.
 
 **Cost.** A transform for each SKEWED row that is refitted. The scan is unchanged.
+
+## A spread that grows with the mean
+
+That range refused right rows of every sixth `--diverse` phenotype, and for a while any raised P passed there. The checker now also draws from residuals that it scales by their regression on the fitted value. It allows a fifth of the score either way, and that the wildest of a few carriers lies in a stratum of 20. `ScanCheckerTest.soMustOneWhoseSpreadGrowsWithItsMean` holds that to a normal tail.
+
+Real scans also showed a right row that the first range refused, whose 76 carriers gather in one ancestry. Such rows get that fifth too, which is looser than the 8% before.

@@ -59,7 +59,7 @@ record LinearFit(
         error,
         log10P(beta / error, freedom),
         tolerance,
-        () -> oneSpread ? SkewedRange.of(called) : SkewedRange.ANY);
+        () -> SkewedRange.of(called, oneSpread));
   }
 
   /** The standard deviation that the covariates leave. */

@@ -7,15 +7,14 @@ import java.util.stream.IntStream;
 import org.apache.commons.math3.distribution.BinomialDistribution;
 import org.apache.commons.math3.linear.MatrixUtils;
 import org.apache.commons.math3.linear.RealMatrix;
+import org.apache.commons.math3.stat.regression.SimpleRegression;
 
 /**
- * Where the log₁₀ P of a SKEWED row may lie. Where no covariate has a say in a phenotype's spread,
- * it is that of a draw from all residuals, unless chance has given the row a narrower pool.
+ * Where the log₁₀ P of a SKEWED row may lie. It is that of a draw from all residuals, unless chance
+ * has given the row a narrower pool. If the phenotype's spread grows with its mean, the draw may
+ * also be from residuals that are scaled by that.
  */
 record SkewedRange(double least, double greatest) {
-  /** For other phenotypes, whose P depends on the strata that the scan has found. */
-  static final SkewedRange ANY = new SkewedRange(Double.NEGATIVE_INFINITY, 0);
-
   /** Twice the stated accuracy, since chance can give a phenotype strata. */
   private static final double ERROR = 0.3;
 
@@ -24,22 +23,66 @@ record SkewedRange(double least, double greatest) {
   /** A group that more carriers gather in has about everyone's residuals. */
   private static final int FEW = 64;
 
-  static SkewedRange of(Called called) {
+  /** In standard deviations. The scan takes all larger residuals for peers. */
+  private static final double WILD = 5;
+
+  /**
+   * A group's or a stratum's residuals only come near the true spread, so a score may count less.
+   */
+  private static final double LEAST_IN_GROUPS = 0.8;
+
+  private static final int SMALLEST_STRATUM = 20;
+
+  /** No sample's spread is taken to be a smaller share of the mean one. */
+  private static final double LEAST_SPREAD = 0.3;
+
+  static SkewedRange of(Called called, boolean oneSpread) {
     boolean turned = called.altCopies() > called.size();
     double[] copies = Arrays.stream(called.g()).map(g -> turned ? 2 - g : g).toArray();
     double[] g = residualsOf(copies, called);
     double[] r = residualsOf(called.y(), called);
     double score = Math.abs(sum(called, i -> g[i] * r[i]));
-    DrawnTail tail = new DrawnTail(g, r);
     double most = Arrays.stream(copies).max().orElseThrow();
     int[] carriers = IntStream.range(0, copies.length).filter(i -> copies[i] >= most / 4).toArray();
-    // The carriers' own residuals are one of the draws.
-    double least = Math.max(tail.log10P(1.01 * score), -carriers.length * Math.log10(r.length));
+    boolean areFew = carriers.length <= FEW;
+    boolean gather = gather(Arrays.copyOf(carriers, Math.min(FEW, carriers.length)), called);
+    DrawnTail tail = new DrawnTail(g, r);
+    double least = tail.log10P(1.01 * score);
     double greatest =
-        carriers.length <= FEW && (gather(carriers, called) || gatherWithPeers(carriers, r, called))
-            ? 0
-            : Math.max(tail.log10P(0.92 * score), byOwnSpread(g, r, called));
+        Math.max(tail.log10P((gather ? LEAST_IN_GROUPS : 0.92) * score), byOwnSpread(g, r, called));
+    if (!oneSpread) {
+      double[] spreads = spreadsOf(r, called);
+      double[] even = each(called, i -> r[i] / spreads[i]);
+      DrawnTail scaled = new DrawnTail(each(called, i -> g[i] * spreads[i]), even);
+      least = Math.min(least, scaled.log10P(score / LEAST_IN_GROUPS));
+      double more = areFew ? log10InSmallestStratum(carriers, even) : 0;
+      greatest = Math.max(greatest, scaled.log10P(LEAST_IN_GROUPS * score) + more);
+    }
+    // The carriers' own residuals are one of the draws.
+    least = Math.max(least, -carriers.length * Math.log10(r.length));
+    if (areFew && (gather || gatherWithPeers(carriers, r, called))) {
+      greatest = 0;
+    }
     return new SkewedRange((1 + ERROR_SHARE) * least - ERROR, (1 - ERROR_SHARE) * greatest + ERROR);
+  }
+
+  /** How much likelier the wildest carrier's residual can be in her stratum than among all. */
+  private static double log10InSmallestStratum(int[] carriers, double[] r) {
+    double wildest = Arrays.stream(carriers).mapToDouble(i -> Math.abs(r[i])).max().orElse(0);
+    long asWild = Arrays.stream(r).filter(each -> Math.abs(each) >= wildest).count();
+    return Math.max(0, Math.log10((double) r.length / SMALLEST_STRATUM / asWild));
+  }
+
+  /** The regression of the residuals' sizes on the fitted values. */
+  private static double[] spreadsOf(double[] r, Called called) {
+    SimpleRegression sizes = new SimpleRegression();
+    IntStream.range(0, r.length).forEach(i -> sizes.addData(called.y()[i] - r[i], Math.abs(r[i])));
+    double least = LEAST_SPREAD * sum(called, i -> Math.abs(r[i])) / r.length;
+    return each(called, i -> Math.max(least, sizes.predict(called.y()[i] - r[i])));
+  }
+
+  private static double[] each(Called called, IntToDoubleFunction value) {
+    return IntStream.range(0, called.size()).mapToDouble(value).toArray();
   }
 
   private static double sum(Called called, IntToDoubleFunction term) {
@@ -88,9 +131,9 @@ record SkewedRange(double least, double greatest) {
   /** The scan adds those with like wild values to a few carriers. Chance seldom cuts for more. */
   private static boolean gatherWithPeers(int[] carriers, double[] r, Called called) {
     double wildest = Arrays.stream(carriers).mapToDouble(i -> Math.abs(r[i])).max().orElse(0);
-    return DoubleStream.of(1.35, 1.6)
-        .mapToObj(
-            times -> IntStream.range(0, r.length).filter(i -> times * Math.abs(r[i]) >= wildest))
+    double wild = WILD * Math.sqrt(Arrays.stream(r).map(each -> each * each).average().orElse(0));
+    return DoubleStream.of(wildest / 1.35, wildest / 1.6, Math.min(wildest, wild))
+        .mapToObj(least -> IntStream.range(0, r.length).filter(i -> Math.abs(r[i]) >= least))
         .map(peers -> IntStream.concat(Arrays.stream(carriers), peers).distinct().toArray())
         .anyMatch(all -> all.length <= FEW / 2 && gather(all, called));
   }

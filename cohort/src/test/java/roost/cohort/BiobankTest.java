@@ -114,7 +114,7 @@ class BiobankTest {
   }
 
   @Test
-  void theCheckKnowsNoLimitToTheRaisedPOfAPhenotypeWhoseSpreadGrows() throws IOException {
+  void theCheckBoundsARaisedPAlsoIfThePhenotypesSpreadGrows() throws IOException {
     Traits traits = new Traits(6, 0, 0, 0.02, false, Hits.NONE, true);
     Recipe recipe =
         Recipe.of(Shape.of("imputed", 1_000_000L, null, 2_000, traits), 5, 1).withVariants(200);
@@ -129,9 +129,8 @@ class BiobankTest {
     for (String name : List.of("PHENO3", "PHENO6")) {
       Subject subject = Subject.of(name, Table.read(dir, recipe, List.of(name)), 0, recipe, null);
       LinearFit fit = (LinearFit) subject.fit(subject.at(1, dosages));
-      assertThat(fit.skewed().get().equals(SkewedRange.ANY))
-          .as(name)
-          .isEqualTo(name.equals("PHENO6"));
+      assertThat(subject.hasOneSpread()).as(name).isEqualTo(name.equals("PHENO3"));
+      assertThat(fit.skewed().get().least()).as(name).isGreaterThan(2 * fit.log10P() - 1);
     }
   }
 

@@ -96,7 +96,7 @@ class ScanCheckerTest {
     double[] g = IntStream.range(0, y.length).mapToDouble(i -> i < 2 ? 1 : 0).toArray();
     double[][] x = Arrays.stream(y).mapToObj(_ -> new double[] {1}).toArray(double[][]::new);
 
-    SkewedRange range = SkewedRange.of(new Called(x, y, g, new double[y.length]));
+    SkewedRange range = SkewedRange.of(new Called(x, y, g, new double[y.length]), true);
 
     assertThat(range.greatest()).isBetween(-4.0, -3.3);
     assertThat(range.least()).isBetween(-5.8, -4.0);
@@ -104,11 +104,29 @@ class ScanCheckerTest {
     g[2] = 1;
     g[30] = 1;
     y[30] = -8;
-    range = SkewedRange.of(new Called(x, y, g, new double[y.length]));
+    range = SkewedRange.of(new Called(x, y, g, new double[y.length]), true);
 
     // Three of four, with the chance 4 / 100³.
     assertThat(range.greatest()).isBetween(-5.4, -4.6);
     assertThat(range.least()).isBetween(-6.2, -5.4);
+  }
+
+  @Test
+  void soMustOneWhoseSpreadGrowsWithItsMean() {
+    // A hundred carriers lie among the 400 who spread three times as much.
+    Random random = new Random(1);
+    double[][] x = new double[2000][];
+    Arrays.setAll(x, i -> new double[] {1, i % 5 == 0 ? 1 : 0});
+    double[] g =
+        IntStream.range(0, x.length).mapToDouble(i -> i < 500 && i % 5 == 0 ? 1 : 0).toArray();
+    double[] y = new double[x.length];
+    Arrays.setAll(y, i -> 10 * x[i][1] + (1 + 2 * x[i][1]) * random.nextGaussian() + 2 * g[i]);
+    Called called = new Called(x, y, g, new double[y.length]);
+    LinearFit fit = (LinearFit) LinearFit.of(called, LinearFit.TOLERANCE, false);
+    double wide = Tails.normal(fit.beta() / 3 * Math.sqrt(75));
+
+    assertThat(fit.skewed().get().greatest()).isBetween(wide, wide / 2);
+    assertThat(fit.skewed().get().least()).isLessThan(wide);
   }
 
   private static Row linearRow(double error, double p, String note) {

@@ -242,7 +242,12 @@ class ExactFitsTest {
         if (difference > TierCheck.EXACT_SHARE && !Reporting.isNormal(full.statistic())) {
           double[] copies = cohort.variants.get(all.indexOf(variants.get(i)));
           LogisticOracle truth = new LogisticOracle(new Regression(cohort, "CASE", copies));
-          difference = fromNearestPeak(results.get(i), full, truth);
+          Result again = new Result();
+          var _ = doubles.test(unfitted, variants.get(i), again);
+          difference =
+              Math.max(
+                  fromNearestPeak(again, full, truth),
+                  fromNearestPeak(results.get(i), full, truth));
         }
         differences.add(difference);
       }
@@ -250,7 +255,7 @@ class ExactFitsTest {
     return new Fits(tested, differences, results, passes[0]);
   }
 
-  /** Firth's likelihood may have several. Z and P are still held to the fit in doubles. */
+  /** The two fits may differ only by each being at one. Z and P are still held to the doubles'. */
   private static double fromNearestPeak(Result found, Result full, LogisticOracle truth) {
     double sign = Math.signum(full.statistic() * truth.z());
     return truth
