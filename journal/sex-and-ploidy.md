@@ -31,4 +31,4 @@ A man's 0 or 2 varies twice as much as a woman's copies. If men also spread more
 | A fit with the sex for every row of 1.95 or more | By arithmetic, X would take a hundred times as long |
 | **Scale the deviate by the two sexes' spreads, and fit with the sex only under 0.001** | Chosen, in `SpreadOnX`. The spreads must differ by 4.5 standard errors |
 
-Gene tests on X don't have this guard.
+Gene tests on X have the same fault and no guard, which `CodingsOnXTest.soDoGenes` shows as a known bug. A set's members would each have to carry who is haploid through the shuffle, at 62 kB a variant for 500,000 samples. That was not built.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import roost.scan.BinaryFiles.Marker;
 import roost.scan.MemoryJob.Plan;
 import roost.scan.rows.Levels;
+import roost.testing.KnownBug;
 
 /** Recessive and dominant tests on X, of phenotypes that differ between the sexes. */
 class CodingsOnXTest extends ScanFixture {
@@ -168,6 +170,32 @@ class CodingsOnXTest extends ScanFixture {
         .isLessThan(45);
     assertThat(Levels.excess(log10Ps.subList(0, 3000))).isEmpty();
     assertThat(log10Ps.getLast()).isLessThan(-5);
+  }
+
+  @Test
+  @KnownBug("A set's columns don't tell who is haploid")
+  void soDoGenes() throws IOException {
+    markers.clear();
+    IntSupplier allele = () -> random.nextInt(25) == 0 ? 1 : 0;
+    IntPredicate isMan = i -> i % 4 == 0;
+    List<String> sets = new ArrayList<>();
+    for (int variant = 0; variant < 3000; variant++) {
+      IntFunction<String> call =
+          i -> "" + (isMan.test(i) ? 2 * allele.getAsInt() : allele.getAsInt() + allele.getAsInt());
+      markers.add(new Marker("X", 50_000_000 + variant, "v" + variant, "A", "C", each(call, "")));
+      sets.add("G%d X %d v%1$d".formatted(variant, 50_000_000 + variant));
+    }
+    table =
+        "IID Y\n" + each(i -> "S" + i + " " + random.nextGaussian(0, isMan.test(i) ? 4 : 1), "\n");
+    writeBed(i -> isMan.test(i) ? "1" : "2");
+    Files.write(folder.resolve("sets.txt"), sets);
+    Files.writeString(folder.resolve("anno.txt"), "");
+    Files.writeString(folder.resolve("masks.txt"), "M NULL");
+    flags = "--pheno-name Y --sets sets.txt --aaf-bins 0.5";
+
+    assertThat(Scans.rows(run(Plan.SIMPLE).table("")))
+        .filteredOn(row -> row.get(3).equals("M") && Double.parseDouble(row.get(11)) < 0.01)
+        .hasSizeLessThan(60);
   }
 
   @Test
