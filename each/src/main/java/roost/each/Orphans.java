@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import roost.stream.ProcessFamily;
 import roost.stream.Supervisors;
@@ -29,9 +31,10 @@ import roost.throttle.Libc;
  * Learns how a run's processes end once their parents are gone, which no script can. Linux makes
  * them children of this process. Thread-safe.
  *
- * <p>Scripts kill their own helpers, and nothing tells who sent a signal. So a signal counts only
- * if the orphan was seen before it came, and a request to stop only if the program had ended by
- * then.
+ * <p>Scripts kill their own helpers, and a status doesn't tell who sent a signal. So a signal
+ * counts only if the orphan was seen before it came, and a request to stop only if the program had
+ * ended by then. One that handles such a request may end long after it, so a {@link SignalWatch}
+ * tells whether any came from outside the run.
  */
 final class Orphans {
   private static final int PR_SET_CHILD_SUBREAPER = 36;
@@ -55,9 +58,9 @@ final class Orphans {
   /** With its status as a shell gives it. */
   record Killed(String program, int status) {}
 
-  /** An orphan when it was first seen. Both sets of signals have signal 1 in their lowest bit. */
-  private record Sighting(long nanos, long pending, long handled) {
-    static final Sighting DISMISSED = new Sighting(0, -1, 0);
+  /** An orphan when it was first seen. The sets of signals have signal 1 in their lowest bit. */
+  private record Sighting(long nanos, long pending, long handled, long blocked) {
+    static final Sighting DISMISSED = new Sighting(0, -1, 0, 0);
 
     static Sighting of(long pid) {
       try {
@@ -67,7 +70,8 @@ final class Orphans {
             : new Sighting(
                 System.nanoTime(),
                 signals(status, "ShdPnd:") | signals(status, "SigPnd:"),
-                signals(status, "SigCgt:"));
+                signals(status, "SigCgt:"),
+                signals(status, "SigBlk:"));
       } catch (IOException gone) {
         return DISMISSED;
       }
@@ -85,6 +89,15 @@ final class Orphans {
           .orElseThrow(IOException::new);
     }
 
+    boolean handlesARequestToStop() {
+      return REQUESTS_TO_STOP.stream().anyMatch(signal -> (handled >>> (signal - 1) & 1) != 0);
+    }
+
+    /** No watch sees a signal that is taken without a handler. */
+    boolean mayWaitFor(int signal) {
+      return ((blocked & ~handled) >>> (signal - 1) & 1) != 0;
+    }
+
     boolean mayHaveHad(int signal) {
       long had = pending | (System.nanoTime() - nanos < TIDYING_NANOS ? handled : 0);
       return (had >>> (signal - 1) & 1) != 0;
@@ -94,6 +107,8 @@ final class Orphans {
   private final ProcessFamily family;
   private final Map<Long, Sighting> seen = new HashMap<>();
   private final Map<Long, Sighting> seenAfterProgram = new HashMap<>();
+  private final Map<Long, SignalWatch> watches = new HashMap<>();
+  private final Set<Integer> fromOutside = ConcurrentHashMap.newKeySet();
   private @Nullable Killed killed;
 
   /** Make it before the family can have any. */
@@ -112,10 +127,31 @@ final class Orphans {
     programs.keySet().forEach(pid -> seen.computeIfAbsent(pid, Sighting::of));
     if (!programs.isEmpty() && !family.leaderRunsAJob()) {
       programs.keySet().forEach(pid -> seenAfterProgram.computeIfAbsent(pid, Sighting::of));
+      watchLeftovers();
     }
     programs.forEach(
-        (pid, program) -> collect(pid).ifPresent(status -> noteEnd(pid, program, status)));
+        (pid, program) -> {
+          SignalWatch watch = watches.get(pid);
+          if (watch == null || watch.hasEnded()) {
+            collect(pid).ifPresent(status -> noteEnd(pid, program, status));
+          }
+        });
     return !programs.isEmpty();
+  }
+
+  /** Also those that have a parent, since a shell exits with the status of its child. */
+  private void watchLeftovers() {
+    for (ProcessHandle process : family.leftovers().keySet()) {
+      watches.computeIfAbsent(process.pid(), this::watch);
+    }
+  }
+
+  private SignalWatch watch(long pid) {
+    Sighting orphan = seenAfterProgram.get(pid);
+    // One that has no handler is cut short, whoever else sends the signal.
+    LongPredicate isOwn =
+        orphan == null || orphan.handlesARequestToStop() ? family::has : sender -> sender == pid;
+    return new SignalWatch(pid, isOwn, fromOutside::add);
   }
 
   /** SIGPIPE only says that its reader had enough. */
@@ -126,7 +162,18 @@ final class Orphans {
             .getOrDefault(pid, Sighting.DISMISSED);
     seen.remove(pid);
     seenAfterProgram.remove(pid);
-    if (killed == null && signal != 0 && signal != SIGPIPE && !first.mayHaveHad(signal)) {
+    SignalWatch watch = watches.remove(pid);
+    boolean ownDoing =
+        REQUESTS_TO_STOP.contains(signal)
+            && watch != null
+            && watch.sawItsEnd()
+            && !first.mayWaitFor(signal)
+            && !fromOutside.contains(signal);
+    if (killed == null
+        && signal != 0
+        && signal != SIGPIPE
+        && !ownDoing
+        && !first.mayHaveHad(signal)) {
       killed = new Killed(program, status);
     }
   }
@@ -141,6 +188,8 @@ final class Orphans {
   synchronized Optional<Killed> takeKilled() {
     Optional<Killed> first = Optional.ofNullable(killed);
     killed = null;
+    watches.values().removeIf(SignalWatch::hasEnded);
+    fromOutside.clear();
     seen.clear();
     seenAfterProgram.clear();
     return first;

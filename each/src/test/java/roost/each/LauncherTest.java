@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -92,6 +94,56 @@ class LauncherTest {
         Launcher.Exit exit = run(launcher, "", "yes >/dev/null & sleep 0.01; " + kill);
         assertThat(exit.status()).as(exit.output()).isZero();
       }
+    }
+  }
+
+  /** It takes longer to tidy up than is excused without evidence. */
+  private static final String SLOW_HELPER =
+      """
+      mkfifo fifo
+      bash -c 'tidy() { sleep 3.5; %s; }; trap tidy TERM; echo $$ >pid
+        while :; do read -t 0.1 <>fifo; done' &
+      until [ -s pid ]; do sleep 0.01; done
+      """;
+
+  /** The shell has taken the signal, so that none is pending. */
+  private static final String KILL_AND_SEE_IT_TIDY =
+      "kill $!; until grep -qs \"(sleep) . $! \" /proc/[0-9]*/stat; do sleep 0.01; done";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"exit 143", "trap - TERM; kill $$"})
+  void evenOneThatTakesLongToEnd(String ending) throws IOException {
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      Launcher.Exit exit = run(launcher, "", SLOW_HELPER.formatted(ending) + KILL_AND_SEE_IT_TIDY);
+      assertThat(exit.status()).as(exit.output()).isZero();
+    }
+  }
+
+  @Test
+  void butTheSameHelperFailsItsRunIfItIsStoppedFromOutside() throws Exception {
+    assertThat(stopFromOutside(SLOW_HELPER.formatted("exit 143"))).isEqualTo(143);
+  }
+
+  @Test
+  void andSoDoesAShellWhoseChildIsStoppedFromOutside() throws Exception {
+    assertThat(stopFromOutside("mkfifo fifo; (sh -c 'echo $$ >pid; exec cat <>fifo'; exit $?) &"))
+        .isEqualTo(143);
+  }
+
+  private int stopFromOutside(String script) throws Exception {
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      FutureTask<Launcher.Exit> running = new FutureTask<>(() -> run(launcher, "", script));
+      Thread.ofPlatform().start(running);
+      Path pid = folder.resolve("pid");
+      while (!Files.exists(pid) || !Files.readString(pid).endsWith("\n")) {
+        Thread.sleep(10);
+      }
+      long helper = Long.parseLong(Files.readString(pid).strip());
+      while (Files.readString(Path.of("/proc/" + helper + "/status")).contains("TracerPid:\t0")) {
+        Thread.sleep(10);
+      }
+      ProcessHandle.of(helper).orElseThrow().destroy();
+      return running.get().status();
     }
   }
 

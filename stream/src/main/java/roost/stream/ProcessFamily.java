@@ -126,7 +126,7 @@ public final class ProcessFamily {
 
   /** Whether one was stopped by a signal, or waits for a device. */
   public synchronized boolean isHeldUp() {
-    return members().values().stream().anyMatch(status -> "TD".contains(status.state()));
+    return members().values().stream().anyMatch(status -> "TtD".contains(status.state()));
   }
 
   /** A number that changes whenever they have used the CPU. */
@@ -186,6 +186,10 @@ public final class ProcessFamily {
         }
       }
     }
+  }
+
+  public boolean has(long pid) {
+    return isMember(Long.toString(pid));
   }
 
   private boolean isMember(String pid) {
