@@ -33,6 +33,9 @@ final class Outcomes {
   /** Not all, since a task can bring the signal on itself, as by taking memory very fast. */
   private static final int MOST_EXCUSED_SIGNALS = 12;
 
+  /** So it takes three machines to fail a job, where the faults of two must cost only time. */
+  private static final int MOST_SIGNALS_COUNTED_ON_A_MACHINE = 6;
+
   private Outcomes() {}
 
   static void ended(Jobs jobs, Job job, Worker worker, AttemptEnded ended, long now) {
@@ -106,6 +109,20 @@ final class Outcomes {
     }
   }
 
+  private static boolean excusesSignal(Job job, Attempt attempt) {
+    Task task = attempt.task;
+    String machine = attempt.worker.info().getMachine();
+    task.lackedRunner = true;
+    job.crew.inService().stream()
+        .filter(worker -> worker.info().getMachine().equals(machine))
+        .forEach(worker -> task.avoided.add(worker.name()));
+    return task.signals.merge(machine, 1, Integer::sum) > MOST_SIGNALS_COUNTED_ON_A_MACHINE
+        || task.signals.values().stream()
+                .mapToInt(count -> Math.min(count, MOST_SIGNALS_COUNTED_ON_A_MACHINE))
+                .sum()
+            <= MOST_EXCUSED_SIGNALS;
+  }
+
   private static void failed(Jobs jobs, Job job, Attempt attempt, AttemptEnded ended, long now) {
     Task task = attempt.task;
     job.chronicle.failed(attempt.id, ended.getFailure().getMessage());
@@ -166,8 +183,7 @@ final class Outcomes {
             task.unprovenRefusals = 0;
           }
           attempt.taskSet.backOff(attempt, Errors.messageOf(ended));
-        } else if (ended.getFailure().getSignalled() && task.signals++ < MOST_EXCUSED_SIGNALS) {
-          task.lackedRunner = true;
+        } else if (ended.getFailure().getSignalled() && excusesSignal(job, attempt)) {
           attempt.taskSet.backOff(attempt, Errors.messageOf(ended));
         } else if (++task.ownFailures < MOST_TRIES) {
           attempt.taskSet.abandon(attempt);

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.workers.Crew;
@@ -88,8 +90,8 @@ public final class Task {
   public int ownFailures;
   public int clusterFailures;
 
-  /** How often a signal has ended its runner. */
-  public int signals;
+  /** How often a signal has ended its runner, by machine. */
+  public final Map<String, Integer> signals = new TreeMap<>();
 
   /** How often it has spoken of a full disk that no ledger saw. */
   public int unprovenRefusals;

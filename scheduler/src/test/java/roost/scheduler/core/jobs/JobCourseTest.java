@@ -235,6 +235,28 @@ class JobCourseTest {
   }
 
   @Test
+  void killsOnTwoMachinesNeverFailAJob() {
+    script.submit(spec().setMaps(1));
+    int kills = 0;
+    for (int seconds = 0; seconds < 3600 && kills < 40; seconds++) {
+      for (Run run : script.running(MAP)) {
+        if (run.worker().startsWith("a")) {
+          kills++;
+          script.end(
+              run,
+              AttemptEnded.newBuilder().setFailure(AttemptFailure.newBuilder().setSignalled(true)));
+        } else {
+          script.fail(run, Blame.CLUSTER, "A link failed");
+        }
+      }
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(kills).isEqualTo(40);
+  }
+
+  @Test
   void aFailingReduceLeavesItsHome() {
     script.submit(spec().setMaps(1).setReduces(1));
     script.finishAll(MAP);
