@@ -1,6 +1,7 @@
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.Writer;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -381,11 +382,12 @@ final class RowBench {
         Proxy.newProxyInstance(
             TaskContext.class.getClassLoader(),
             new Class<?>[] {TaskContext.class},
-            (_, method, args) ->
+            (proxy, method, args) ->
                 switch (method.getName()) {
                   case "startsPart" -> true;
                   case "isFragment" -> false;
                   case "task" -> 0;
+                  case "heap" -> InvocationHandler.invokeDefault(proxy, method, args);
                   case "settingUp" -> ((TaskContext.Builder<?>) args[0]).build();
                   case "workFolder" -> folder;
                   case "output" ->

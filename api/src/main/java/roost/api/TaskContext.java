@@ -141,6 +141,18 @@ public interface TaskContext {
   /** The heap that this task may use, in bytes. Its results must not depend on it. */
   long memory();
 
+  /**
+   * Says how much heap the job's {@link #shared} values and its tasks on this machine need at the
+   * least, and waits until other jobs leave that. So do its later tasks, before their first shared
+   * value. While none of them runs, those values may be dropped, and are then built again.
+   */
+  default void reserve(long bytes) throws IOException {}
+
+  /** What the heap has beyond all jobs' reservations. Shared values may keep it. */
+  default JobHeap heap() {
+    return JobHeap.AMPLE;
+  }
+
   /** Adds to the attempt's log, of which the end is kept. Any thread may call it. */
   void log(String line);
 

@@ -8,6 +8,7 @@ import roost.folders.Trees;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Machine;
 import roost.runner.attempt.RunningJob;
+import roost.runner.attempt.SharedHeap;
 import roost.wire.proto.Launch;
 import roost.wire.proto.RunnerJob;
 
@@ -20,10 +21,15 @@ final class Guest {
   /** The job itself, and each of its attempts. */
   private final Phaser users = new Phaser(1);
 
-  Guest(RunnerJob setup, Machine machine, List<Path> folders, RunningJob.Loader loader) {
+  Guest(
+      RunnerJob setup,
+      Machine machine,
+      List<Path> folders,
+      RunningJob.Loader loader,
+      SharedHeap heap) {
     this.machine = machine;
     this.folders = folders;
-    job = new RunningJob(withFolders(setup), loader);
+    job = new RunningJob(withFolders(setup), loader, heap);
   }
 
   void update(RunnerJob setup) {

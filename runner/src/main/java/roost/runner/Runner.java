@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import roost.folders.Room;
 import roost.folders.WorkerFolder;
 import roost.runner.attempt.Attempt;
+import roost.runner.attempt.SharedHeap;
 import roost.runner.task.Tasks;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.proto.AttemptEnded;
@@ -53,6 +54,7 @@ final class Runner {
   private final Set<Preparation> preparing = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<News> news = new LinkedBlockingQueue<>();
   private final Inspector inspector = new Inspector();
+  private final SharedHeap heap = SharedHeap.ofThisJvm();
   private long jobsWelcomed;
 
   private record News(WorkerEvent event, @Nullable Error fatal) {}
@@ -135,7 +137,7 @@ final class Runner {
   /** A job may come back while its last folders are still being removed. */
   private Guest welcome(RunnerJob setup) {
     String name = WorkerFolder.nameForJob(setup.getJob().getId(), ++jobsWelcomed);
-    return new Guest(setup, host.machineFor(setup), onEachDisk(name), classes);
+    return new Guest(setup, host.machineFor(setup), onEachDisk(name), classes, heap);
   }
 
   private List<Path> onEachDisk(String name) {

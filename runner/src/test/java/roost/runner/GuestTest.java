@@ -13,6 +13,7 @@ import roost.client.ClientConfig;
 import roost.client.RoostClient;
 import roost.folders.WorkerFolder;
 import roost.runner.attempt.Machine;
+import roost.runner.attempt.SharedHeap;
 import roost.wire.proto.RunnerJob;
 
 class GuestTest {
@@ -24,7 +25,9 @@ class GuestTest {
     Machine machine =
         new Machine(unused, unused.meta(), "", new WorkerFolder(List.of(first, second)));
     List<Path> folders = List.of(first.resolve("job"), second.resolve("job"));
-    Guest guest = new Guest(RunnerJob.getDefaultInstance(), machine, folders, _ -> null);
+    Guest guest =
+        new Guest(
+            RunnerJob.getDefaultInstance(), machine, folders, _ -> null, SharedHeap.ofThisJvm());
     Path locked = Files.createDirectories(folders.getFirst().resolve("locked"));
     Files.createFile(locked.resolve("file"));
     Files.setPosixFilePermissions(locked, Set.of());

@@ -87,6 +87,10 @@ public final class FitJob implements SharesScanMaps {
   }
 
   private static Fit fit(TaskContext context, ScanOptions options) throws IOException {
-    return Fit.of(context, options.readTable(context));
+    // The table may give way while the task waits, so the fit is fetched again.
+    context.reserve(Fit.of(context, options.readTable(context)).account().reservation());
+    Fit fit = Fit.of(context, options.readTable(context));
+    context.reserve(fit.account().reservation());
+    return fit;
   }
 }

@@ -12,8 +12,10 @@ import roost.api.TaskContext;
 import roost.scan.fit.CallFiles;
 import roost.scan.fit.ChosenCalls;
 import roost.scan.fit.Fit;
+import roost.scan.fit.FitAccount;
 import roost.scan.fit.FitPlan;
 import roost.scan.fit.FitReport;
+import roost.scan.fit.Places;
 import roost.scan.table.Phenotype;
 import roost.scan.text.ByteReader;
 
@@ -34,7 +36,9 @@ final class FitSummary {
     }
     text.count("Variants in the model", calls.variants());
     BitSet inBoth = matched.lists().inBoth();
-    int samples = FitPlan.usable(matched.table(), inBoth).cardinality();
+    BitSet usable = FitPlan.usable(matched.table(), inBoth);
+    new FitAccount(matched.table(), Places.of(matched.table(), usable), calls).check();
+    int samples = usable.cardinality();
     text.count(
         "Samples left out for a missing covariate",
         matched.lists().genotyped().cardinality() - samples);

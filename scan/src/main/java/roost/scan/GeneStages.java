@@ -119,6 +119,7 @@ final class GeneStages {
   }
 
   private Reducer<Bytes, Bytes> collector(TaskContext context) throws IOException {
+    context.reserve(MatchedTable.account(context, options).withEveryCore());
     MatchedTable matched = MatchedTable.of(context, options);
     Table table = matched.table();
     List<int[]> lists = matched.lists().rows();
@@ -239,15 +240,21 @@ final class GeneStages {
   }
 
   private Reducer<Bytes, Bytes> tester(TaskContext context) throws IOException {
-    GeneStudy study =
-        context.shared(
-            GeneStudy.class,
-            () -> {
-              try (DataInputStream in = handedOn(context, STUDY)) {
-                return new GeneStudy(in, Budget.of(context), context::progress);
-              }
-            });
-    return new GeneReducer(study, genes, options.filters(), options.table(), context);
+    return new GeneReducer(study(context), genes, options.filters(), options.table(), context);
+  }
+
+  private static GeneStudy study(TaskContext context) throws IOException {
+    return context.shared(
+        GeneStudy.class,
+        () -> {
+          try (DataInputStream in = handedOn(context, STUDY)) {
+            context.reserve(GeneStudy.bytesFor(Files.size(context.reference(STUDY))));
+            GeneStudy study =
+                new GeneStudy(in, Budget.of(context), context.heap(), context::progress);
+            context.reserve(study.reservation(Files.size(context.reference(STUDY))));
+            return study;
+          }
+        });
   }
 
   private static Start readStart(TaskContext context) throws IOException {

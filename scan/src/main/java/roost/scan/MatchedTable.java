@@ -4,6 +4,8 @@ import java.io.IOException;
 import roost.api.TaskContext;
 import roost.scan.fit.FitPlan;
 import roost.scan.fit.Places;
+import roost.scan.rows.Account;
+import roost.scan.rows.Budget;
 import roost.scan.table.Table;
 
 /** The table as it is tested, once the maps have shown which of its rows have genotypes. */
@@ -22,6 +24,16 @@ record MatchedTable(Table table, SampleLists lists) {
             FitPlan.leaveOutUnfit(
                 matched.table,
                 Places.of(matched.table, FitPlan.usable(matched.table, matched.lists.inBoth()))));
+  }
+
+  /** It doesn't hold the table, which can therefore give way while a task waits for its room. */
+  static Account account(TaskContext context, ScanOptions options) throws IOException {
+    return context.shared(
+        Account.class,
+        () -> {
+          MatchedTable matched = of(context, options);
+          return new Account(matched.table(), matched.lists().rows(), Budget.of(context));
+        });
   }
 
   private interface LastStep {

@@ -2,8 +2,8 @@ package roost.scan;
 
 import java.time.Duration;
 import roost.api.ReduceCost;
+import roost.scan.rows.Account;
 import roost.scan.rows.Budget;
-import roost.scan.rows.Limits;
 import roost.scan.rows.RowFilters;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Table;
@@ -62,7 +62,7 @@ final class ScanCost {
                     + phenotypes * START_NANOS_PER_PHENOTYPE.at(samples) / testedShare(options))),
         nanos / BYTES_PER_VARIANT.at(samples),
         options.filesPerPart(phenotypes),
-        !Limits.holdsAllContigs(table, budget));
+        !Account.holdsAllContigs(table, budget));
   }
 
   /** Someone waits for a follow-up, so it may as well have too many pieces. */

@@ -16,8 +16,8 @@ import roost.scan.genes.Definitions;
 import roost.scan.output.Format;
 import roost.scan.parquet.Footers;
 import roost.scan.parquet.ResultFile;
+import roost.scan.rows.Account;
 import roost.scan.rows.Budget;
-import roost.scan.rows.Limits;
 import roost.scan.selection.Regions;
 import roost.scan.support.StoredFile;
 
@@ -88,7 +88,7 @@ public final class ScanJob implements Job {
         sets.checkContigsForPredictions();
       }
     }
-    Limits.check(stage.readTable(context), Budget.of(context));
+    new Account(stage.readTable(context), List.of(), Budget.of(context)).check();
     whole.readListedVariants(context);
   }
 

@@ -1,6 +1,7 @@
 package roost.scan;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,11 +135,14 @@ public record ScanOptions(
         Table.class,
         () -> {
           List<Path> files = new ArrayList<>();
+          long fileBytes = 0;
           for (String path : table.paths()) {
             files.add(context.reference(path.substring(path.lastIndexOf('/') + 1)));
+            fileBytes += Files.size(files.getLast());
           }
           Budget budget = Budget.of(context);
           TableRoom room = new TableRoom(budget.machine() / TABLE_SHARE, budget.machine());
+          context.reserve(room.forReading(fileBytes));
           Table read = LatestTable.read(files, table, context.workFolder(), room);
           PredictionList list = table.predictions();
           return list == null

@@ -118,6 +118,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes>, AutoCloseable {
 
   /** One that tests each variant, and writes its rows. */
   static ScanReducer testing(TaskContext context, ScanOptions options) throws IOException {
+    context.reserve(MatchedTable.account(context, options).least());
     MatchedTable matched = MatchedTable.of(context, options);
     Table table = matched.table();
     List<int[]> lists = matched.lists().rows();

@@ -3,6 +3,7 @@ package roost.runner.attempt;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -76,6 +77,8 @@ public final class Attempt {
   private boolean emptyParts;
   private @Nullable Thread thread;
   private volatile boolean killed;
+  private final Object entering = new Object();
+  private volatile boolean enteredHeap;
 
   public Attempt(Machine machine, RunningJob job, Launch launch) {
     this.machine = machine;
@@ -118,6 +121,7 @@ public final class Attempt {
       release(jobObjects.pop());
     }
     release(outputFiles);
+    leaveHeap();
     release(() -> Trees.delete(folder));
     usage
         .setInput(inputBytes.total())
@@ -129,6 +133,28 @@ public final class Attempt {
         .setUsage(usage)
         .setLog(log.text())
         .build();
+  }
+
+  /** Waits until the job's reservation counts, which it then does until this attempt's end. */
+  void enterHeap() throws InterruptedIOException {
+    if (enteredHeap) {
+      return;
+    }
+    synchronized (entering) {
+      if (!enteredHeap) {
+        progress.step();
+        job.heap().enter(progress);
+        enteredHeap = true;
+      }
+    }
+  }
+
+  private void leaveHeap() {
+    synchronized (entering) {
+      if (enteredHeap) {
+        job.heap().leave();
+      }
+    }
   }
 
   public synchronized void kill() {

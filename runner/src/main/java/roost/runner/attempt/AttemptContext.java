@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.FileId;
+import roost.api.JobHeap;
 import roost.api.Split;
 import roost.api.TaskContext;
 import roost.client.FileReader;
@@ -148,6 +149,9 @@ final class AttemptContext implements TaskContext {
     // While another attempt builds the value, that one answers for the time.
     attempt.progress().beginWait();
     try (var _ = attempt.progress().setUp.run()) {
+      if (!referencesWithheld) {
+        attempt.enterHeap();
+      }
       return type.cast(attempt.job().shared(sharedValues, type, () -> build(builder)));
     } finally {
       attempt.progress().endWait();
@@ -371,6 +375,19 @@ final class AttemptContext implements TaskContext {
   @Override
   public long memory() {
     return taskHeapBytes();
+  }
+
+  @Override
+  public void reserve(long bytes) throws IOException {
+    try (var _ = attempt.progress().setUp.run()) {
+      attempt.enterHeap();
+      attempt.job().heap().reserve(bytes, attempt.progress());
+    }
+  }
+
+  @Override
+  public JobHeap heap() {
+    return attempt.job().heap();
   }
 
   static long taskHeapBytes() {

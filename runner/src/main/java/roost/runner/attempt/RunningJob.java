@@ -10,6 +10,7 @@ import roost.api.Pipeline;
 import roost.api.Stage;
 import roost.api.TaskContext;
 import roost.wire.Layout;
+import roost.wire.Priorities;
 import roost.wire.Runs;
 import roost.wire.proto.FileData;
 import roost.wire.proto.JobSpec;
@@ -34,15 +35,22 @@ public final class RunningJob {
   private final Loader loader;
   private final SharedValues definitions = new SharedValues();
   private final SharedValues ofKeptWork = new SharedValues();
-  private SharedValues ofOthers = new SharedValues();
+  private final SharedHeap.Tenant heap;
+  private volatile SharedValues ofOthers = new SharedValues();
   private @Nullable FileData lastGathered;
   private volatile RunnerJob setup;
   private volatile long lastBuild;
   private volatile boolean hasMadeAReducer;
 
-  public RunningJob(RunnerJob setup, Loader loader) {
+  public RunningJob(RunnerJob setup, Loader loader, SharedHeap runnersHeap) {
     this.setup = setup;
     this.loader = loader;
+    int rank = Priorities.rank(setup.getJob().getSpec().getPriority());
+    heap = runnersHeap.newTenant(setup.getJob().getId(), rank, stay -> ofOthers.pin(stay));
+  }
+
+  public SharedHeap.Tenant heap() {
+    return heap;
   }
 
   public void update(RunnerJob setup) {

@@ -2,6 +2,7 @@ package roost.runner.attempt;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.lang.ref.SoftReference;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
@@ -17,10 +18,28 @@ final class SharedValues {
   /** Whether one of them has called {@link TaskContext#open}. */
   volatile boolean openedFiles;
 
-  private final Map<Class<?>, Once> byType = new ConcurrentHashMap<>();
+  @SuppressWarnings("UnusedVariable") // It keeps them from the collector.
+  private @Nullable Map<Class<?>, Once> pinned = new ConcurrentHashMap<>();
+
+  /** They refer to each other, so they go all at once. */
+  private SoftReference<Map<Class<?>, Once>> loose = new SoftReference<>(pinned);
 
   Object get(Class<?> type, TaskContext.Builder<?> builder) throws IOException {
-    return byType.computeIfAbsent(type, _ -> new Once()).get(builder);
+    return byType().computeIfAbsent(type, _ -> new Once()).get(builder);
+  }
+
+  /** Unless they are pinned, they give way when the heap is short, and are built again. */
+  synchronized void pin(boolean stay) {
+    pinned = stay ? byType() : null;
+  }
+
+  private synchronized Map<Class<?>, Once> byType() {
+    Map<Class<?>, Once> values = loose.get();
+    if (values == null) {
+      values = new ConcurrentHashMap<>();
+      loose = new SoftReference<>(values);
+    }
+    return values;
   }
 
   /** Remembers only bad input. Other failures may be the building attempt's own, such as a kill. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
@@ -25,7 +26,7 @@ final class ReduceReader<K, V> implements ReduceInput<K, V>, AutoCloseable {
   private final Attempt attempt;
   private final Pipeline<?, K, V> pipeline;
   private final List<Layout.Read> reads;
-  private @Nullable Section ahead;
+  private final AtomicReference<@Nullable Section> ahead = new AtomicReference<>();
 
   ReduceReader(Attempt attempt, Pipeline<?, K, V> pipeline, List<Layout.Read> reads) {
     this.attempt = attempt;
@@ -35,15 +36,15 @@ final class ReduceReader<K, V> implements ReduceInput<K, V>, AutoCloseable {
 
   /** Starts on the first bytes, in case all records will be wanted. */
   void readAhead(int bytes) throws IOException {
-    ahead = reads.isEmpty() ? null : Section.of(attempt, reads, 0, bytes);
+    ahead.set(reads.isEmpty() ? null : Section.of(attempt, reads, 0, bytes));
   }
 
   @Override
   public void read(Taker<K, V> taker) throws IOException {
     boolean going = true;
     for (int i = 0; going && i < reads.size(); i++) {
-      Section section = ahead == null ? Section.of(attempt, reads, i, 0) : ahead;
-      ahead = null;
+      Section begun = ahead.getAndSet(null);
+      Section section = begun == null ? Section.of(attempt, reads, i, 0) : begun;
       going = feed(section, UnaryOperator.identity(), taker);
     }
   }
@@ -97,11 +98,12 @@ final class ReduceReader<K, V> implements ReduceInput<K, V>, AutoCloseable {
         });
   }
 
+  /** Drops what was read ahead, which holds its home's memory. Any thread may call it. */
   @Override
   public void close() {
-    if (ahead != null) {
-      ahead.close();
-      ahead = null;
+    Section begun = ahead.getAndSet(null);
+    if (begun != null) {
+      begun.close();
     }
   }
 }

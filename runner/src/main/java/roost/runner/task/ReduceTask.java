@@ -32,7 +32,8 @@ final class ReduceTask {
         attempt.launch().hasFragment()
             ? layout.readsOf(attempt.launch().getFragment())
             : layout.readsOf(attempt.id().getTask());
-    try (ReduceReader<K, V> input = new ReduceReader<>(attempt, pipeline, reads)) {
+    try (ReduceReader<K, V> input = new ReduceReader<>(attempt, pipeline, reads);
+        var _ = attempt.job().heap().onWait(input::close)) {
       if (pipeline.keptVersion() != null && !attempt.job().hasMadeAReducer()) {
         input.readAhead(BYTES_AHEAD);
       }

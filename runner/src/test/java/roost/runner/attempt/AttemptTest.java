@@ -52,7 +52,7 @@ class AttemptTest {
     RunnerJob.Builder setup = RunnerJob.newBuilder().setReduces(1).addScratchFolders("" + scratch);
     setup.getJobBuilder().getSpecBuilder().setInput("/_in/");
     Job idle = _ -> Pipeline.map((_, _) -> {}, Codec.LONG, Codec.LONG, _ -> (_, _) -> {});
-    job = new RunningJob(setup.build(), _ -> idle);
+    job = new RunningJob(setup.build(), _ -> idle, SharedHeap.ofThisJvm());
   }
 
   @Test
@@ -505,7 +505,7 @@ class AttemptTest {
   private AttemptEnded submit(Job code, JobSpec.Builder spec) {
     RunnerJob.Builder setup = job.setup().toBuilder();
     setup.getJobBuilder().setSpec(spec);
-    job = new RunningJob(setup.build(), _ -> code);
+    job = new RunningJob(setup.build(), _ -> code, SharedHeap.ofThisJvm());
     return attempt().run((_, _) -> {});
   }
 }

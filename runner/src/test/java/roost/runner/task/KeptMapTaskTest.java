@@ -29,6 +29,7 @@ import roost.folders.WorkerFolder;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Machine;
 import roost.runner.attempt.RunningJob;
+import roost.runner.attempt.SharedHeap;
 import roost.shuffle.JobShuffle;
 import roost.shuffle.Shuffle;
 import roost.throttle.Throttle;
@@ -349,7 +350,7 @@ class KeptMapTaskTest {
     AttemptEnded ended =
         new Attempt(
                 new Machine(client, meta, server.address(), disks),
-                new RunningJob(setup, _ -> _ -> pipeline),
+                new RunningJob(setup, _ -> _ -> pipeline, SharedHeap.ofThisJvm()),
                 launch.build())
             .run(Tasks::run);
     assertThat(ended.hasResult()).as(ended.toString()).isTrue();

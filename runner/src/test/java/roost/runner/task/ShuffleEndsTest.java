@@ -25,6 +25,7 @@ import roost.folders.WorkerFolder;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Machine;
 import roost.runner.attempt.RunningJob;
+import roost.runner.attempt.SharedHeap;
 import roost.shuffle.records.KeyRange;
 import roost.shuffle.records.Keys;
 import roost.shuffle.records.Origin;
@@ -269,7 +270,7 @@ class ShuffleEndsTest {
             meta, WorkerInfo.getDefaultInstance(), new WorkerFolder(scratch), Throttle.NONE);
     return new Attempt(
             new Machine(client, meta, worker.address(), null),
-            new RunningJob(setup, _ -> _ -> pipeline),
+            new RunningJob(setup, _ -> _ -> pipeline, SharedHeap.ofThisJvm()),
             Launch.newBuilder().setAttempt(id).build())
         .run(work);
   }

@@ -35,6 +35,12 @@ final class NumberedTexts {
     return size - 1;
   }
 
+  long heapBytes() {
+    return joined.capacity()
+        + (long) Integer.BYTES * bounds.length
+        + (long) Long.BYTES * slots.length;
+  }
+
   private void grow() {
     bounds = Arrays.copyOf(bounds, 2 * size);
     long[] old = slots;

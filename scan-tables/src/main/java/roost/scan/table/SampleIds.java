@@ -40,6 +40,10 @@ final class SampleIds {
     this.file = file;
   }
 
+  long heapBytes() {
+    return families.heapBytes() + keys.heapBytes() + (long) Integer.BYTES * familyOfRow.length;
+  }
+
   /** No decoded cell holds half a surrogate pair, so no IID is like this. */
   private static String key(String family, String id) {
     return family + Character.MIN_HIGH_SURROGATE + id;

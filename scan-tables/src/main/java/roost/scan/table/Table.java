@@ -467,6 +467,11 @@ public final class Table {
     return ids.size();
   }
 
+  /** About what its ids and values take, without the phenotypes' sets of rows. */
+  public long heapBytes() {
+    return ids.heapBytes() + room.values() - Math.max(0, heapLeft) + ValueStore.SLAB_BYTES;
+  }
+
   /**
    * The row of each sample of a genotype file, or {@link #NO_ROW}. Two may have one row, since a
    * VCF's id may be an IID or a FID_IID.

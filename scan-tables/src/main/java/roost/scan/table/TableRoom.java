@@ -21,6 +21,19 @@ public record TableRoom(long values, long machine) {
   /** A block of short cells takes up to an eighth of this. */
   private static final long HEAP_PER_BLOCK = 64 << 20;
 
+  /** Enough for nearly any table's ids and blocks. Its values have a share of their own. */
+  private static final long AMPLE_FOR_READING = 256 << 20;
+
+  /** A compressed file can hold so many times its size. */
+  private static final int MOST_EXPANSION = 16;
+
+  /** About the most that files of this size take while they are read and matched with samples. */
+  public long forReading(long fileBytes) {
+    return Math.min(
+        2L * ValueStore.SLAB_BYTES + MOST_EXPANSION * fileBytes,
+        Math.min(machine / 3, AMPLE_FOR_READING) + Math.min(values, fileBytes));
+  }
+
   /** How many blocks of lines may be parsed side by side. */
   int blocksAtOnce() {
     return Math.clamp(machine / HEAP_PER_BLOCK, 1, MOST_BLOCKS);

@@ -21,7 +21,7 @@ import roost.scan.text.CheckedBytes;
  * name. They stay readable after it is closed.
  */
 final class ValueStore implements Closeable {
-  private static final int SLAB_BYTES = 4_000_000;
+  static final int SLAB_BYTES = 4_000_000;
 
   /** Small, since rows are read in any order. What is added fills whole blocks. */
   static final int BLOCK_BYTES = 256;

@@ -11,12 +11,6 @@ import roost.scan.support.DoubleStore;
 
 /** Takes one block through level 0. The largest go first, so that the maps end together. */
 public final class BlockMapper implements Mapper<Split, Parcel, Bytes> {
-  /** Beside the calls: a full block's products, factors and weights. */
-  private static final long OTHER_BYTES = 140 << 20;
-
-  /** The targets may take this share of a machine's heap, and then lie in files. */
-  private static final int TARGETS_SHARE = 4;
-
   private final TaskContext context;
   private final Fit fit;
   private final Places places;
@@ -40,13 +34,12 @@ public final class BlockMapper implements Mapper<Split, Parcel, Bytes> {
     Sender sender = new Sender(fit.blocks().indexOf(block), out);
     Targets targets = targets();
     Ancestry ancestry = Ancestry.of(fit, context);
-    long bytes =
-        (long) block.size() * CallFiles.recordBytes(places) + Probes.bytesFor(places) + OTHER_BYTES;
-    Room.with(bytes, context, () -> run(block, targets, ancestry, sender));
+    Room.with(
+        fit.account().ofBlock(block.size()), context, () -> run(block, targets, ancestry, sender));
   }
 
   private Targets targets() throws IOException {
-    long heapBytes = Runtime.getRuntime().maxMemory() / TARGETS_SHARE;
+    long heapBytes = fit.account().forTargets();
     return context.shared(
         Targets.class,
         () ->

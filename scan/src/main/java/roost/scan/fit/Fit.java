@@ -27,6 +27,7 @@ import roost.scan.text.SplitStream;
 public final class Fit {
 
   private final FitPlan plan;
+  private final FitAccount account;
   private final Recipe recipe;
   private final Cohort cohort;
   private final List<CallFiles.Block> blocks;
@@ -51,10 +52,15 @@ public final class Fit {
     recipe = Recipe.of(table.covariates(), places, context::progress);
     cohort = new Cohort(table, places, recipe);
     blocks = plan.calls().blocks();
+    account = new FitAccount(table, places, plan.calls());
   }
 
   public static Fit of(TaskContext context, Table whole) throws IOException {
     return context.shared(Fit.class, () -> new Fit(context, whole));
+  }
+
+  public FitAccount account() {
+    return account;
   }
 
   public FitPlan plan() {

@@ -24,9 +24,9 @@ import roost.scan.support.Indexes;
  */
 final class LevelZero {
   /** So many phenotypes and probes share a pass over the calls, and the factors. */
-  private static final int GROUP = 256;
+  static final int GROUP = 256;
 
-  private static final int TILES_AT_ONCE = 8;
+  static final int TILES_AT_ONCE = 8;
 
   /** Floats can't tell less than this share of a variant's squares from nothing. */
   private static final double NOTHING_LEFT = 1e-5;

@@ -96,6 +96,12 @@ public final class PhenotypeReducer implements Reducer<Parcel, Bytes>, AutoClose
     }
   }
 
+  /** For the columns, and for their curvature. The rest of each lies in a file. */
+  private long roomForEach() {
+    long ofSpare = context.heap().spare() / Runtime.getRuntime().availableProcessors() / 2;
+    return Math.min(context.memory() / HEAP_SHARE, ofSpare);
+  }
+
   /** One phenotype's level 1. */
   private final class Stacking {
     private final int index;
@@ -119,7 +125,7 @@ public final class PhenotypeReducer implements Reducer<Parcel, Bytes>, AutoClose
       scaling = new Scaling(count, outcome);
       tile = new float[TILE / STRIP][count * STRIP];
       weights = new Weights(fit.variants(), fit.cohort().columns().size());
-      columns = new Columns(count, context.workFolder(), context.memory() / HEAP_SHARE);
+      columns = new Columns(count, context.workFolder(), roomForEach());
     }
 
     String fileName(String suffix) {
@@ -141,7 +147,7 @@ public final class PhenotypeReducer implements Reducer<Parcel, Bytes>, AutoClose
 
     private void solve() throws IOException {
       try (columns) {
-        DoubleStore store = new DoubleStore(context.workFolder(), context.memory() / HEAP_SHARE);
+        DoubleStore store = new DoubleStore(context.workFolder(), roomForEach());
         Curvature curvature = new Curvature(columns, scaling, outcome, store, progress);
         LevelOne.Fitted best =
             new LevelOne(places, columns, scaling, outcome, curvature, progress).fit();

@@ -17,7 +17,9 @@ final class Room {
 
   private static final int MIB_BITS = 20;
 
-  private final int all = (int) ((Runtime.getRuntime().maxMemory() >> MIB_BITS) / 3);
+  static final long BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+  private final int all = (int) (BYTES >> MIB_BITS);
   private final Semaphore free = new Semaphore(all, true);
 
   private Room() {}

@@ -39,7 +39,7 @@ final class GeneBuilder {
   private int fewestListed;
 
   GeneBuilder(GeneStudy study, Masks masks, boolean sums, Path folder) {
-    store = new SparseStore(folder.resolve("columns"), study.budget().task() / 4);
+    store = new SparseStore(folder.resolve("columns"), study.taskRoom() / 4);
     this.study = study;
     this.masks = masks;
     this.sums = sums;

@@ -47,7 +47,7 @@ public final class GeneReducer implements Reducer<Bytes, Bytes> {
         new GeneBuilder(study, Masks.of(context, options), options.sums(), context.workFolder());
     tester = new GeneTester(study, context::progress);
     text = new GeneText(study, filters, table.hasFolders(study.traits().size()), context);
-    long width = study.budget().task() / 8 / Float.BYTES / Math.max(1, study.lists().slots());
+    long width = study.taskRoom() / 8 / Float.BYTES / Math.max(1, study.lists().slots());
     for (int i = 0; i < Math.clamp(width, 1, study.traits().size()); i++) {
       buffers.add(new DoubleStore.Buffer());
     }
@@ -67,7 +67,7 @@ public final class GeneReducer implements Reducer<Bytes, Bytes> {
     }
     block.add(gene);
     blockBytes += gene.bytes();
-    if (blockBytes >= study.budget().task() / 8 || builder.usesFile()) {
+    if (blockBytes >= study.taskRoom() / 8 || builder.usesFile()) {
       testBlock();
     }
   }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import roost.api.JobHeap;
 import roost.scan.fit.Binary;
 import roost.scan.rows.Budget;
 import roost.scan.stats.Basis;
@@ -37,7 +38,15 @@ public final class GeneStudy {
       int usable,
       EffectScales scales) {}
 
+  /** The covariates are held raw, in each frame's design, and in a fit's copy. */
+  private static final int COPIES_OF_FILE = 5;
+
+  private static final int MODEL_BYTES_PER_SLOT = 16;
+  private static final int TASK_BYTES_PER_SLOT = 64;
+  private static final long LEAST_TASK_ROOM = 4 << 20;
+
   private final Budget budget;
+  private final JobHeap heap;
   private final int[] lines;
   private final Batches batches;
   private final CalledMeans calledMeans;
@@ -93,7 +102,9 @@ public final class GeneStudy {
   }
 
   /** Reads what {@link ModelFitter#writeStudy} wrote. */
-  public GeneStudy(DataInput in, Budget budget, Runnable progress) throws IOException {
+  public GeneStudy(DataInput in, Budget budget, JobHeap heap, Runnable progress)
+      throws IOException {
+    this.heap = heap;
     this.budget = budget;
     lines = Binary.readInts(in);
     Basis basis = new Basis(readLevels(in));
@@ -163,6 +174,23 @@ public final class GeneStudy {
 
   Budget budget() {
     return budget;
+  }
+
+  /** About the heap that one takes which is read from so many bytes. */
+  public static long bytesFor(long fileBytes) {
+    return COPIES_OF_FILE * fileBytes;
+  }
+
+  /** With its models, and the least for a reducer in every slot. */
+  public long reservation(long fileBytes) {
+    long perTask = LEAST_TASK_ROOM + (long) TASK_BYTES_PER_SLOT * lists().slots();
+    long models = (long) MODEL_BYTES_PER_SLOT * lists().slots() * traits.size() * models();
+    return bytesFor(fileBytes) + Math.min(models, budget.phenotypes()) + budget.slots() * perTask;
+  }
+
+  /** What a reducer's buffers are shares of: a slot's heap, or less if the heap is short. */
+  long taskRoom() {
+    return Math.min(budget.task(), LEAST_TASK_ROOM + heap.spare() / budget.slots());
   }
 
   /** That of a phenotype's models. */

@@ -52,7 +52,7 @@ public final class ModelFitter {
     slots = new Slots(table, sampleLists);
     phenotypes = table.phenotypes();
     studentP = table.studentP();
-    covariates = slots.covariates(Budget.of(context), context::progress);
+    covariates = slots.covariates(Budget.of(context), context);
     batches = new Batches(slots.lists());
     plainFrame = new Frame(covariates, Budget.of(context));
     batched = plainFrame.with(batches.strata(), context::progress);

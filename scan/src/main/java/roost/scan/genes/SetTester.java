@@ -60,7 +60,7 @@ final class SetTester {
     this.progress = progress;
     design = covariates.design();
     room = new GapSums.Room(design.slots());
-    sums = new GroupSums(new CarrierRows(covariates.design(), study.budget().task() / 8));
+    sums = new GroupSums(new CarrierRows(covariates.design(), study.taskRoom() / 8));
     overlaps = new Overlaps(progress);
     disease = new DiseaseColumn(tiles, mostPredicted, sums, progress);
     linearColumns = new LinearColumns();

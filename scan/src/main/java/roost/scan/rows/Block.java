@@ -77,6 +77,7 @@ final class Block implements Passes.Load<Block> {
   private final Models models;
   private final RowFilters filters;
   private final List<Part> parts;
+  private final Work work;
   private final Room room;
   private final int inAPass;
   private final long mostRows;
@@ -88,20 +89,21 @@ final class Block implements Passes.Load<Block> {
   private volatile boolean closed;
 
   /** Takes how many such blocks one pass is to hold. */
-  Block(Models models, RowFilters filters, List<Part> parts, int inAPass, long rowBytes) {
+  Block(Models models, RowFilters filters, List<Part> parts, int inAPass, Work work) {
     this.models = models;
     this.filters = filters;
     this.parts = parts;
     this.inAPass = inAPass;
-    room = models.room();
-    mostRows = rowBytes / ROW_BYTES;
+    room = models.room(work);
+    this.work = work;
+    mostRows = work.rows() / ROW_BYTES;
   }
 
   /** Cuts a pass over like blocks into its shares. */
   static List<Cores.Work<Core>> plan(List<Block> blocks, Runnable progress) {
     Block first = blocks.getFirst();
     List<Entry> all = blocks.stream().flatMap(block -> block.entries.stream()).toList();
-    Core.Task task = new Core.Task(first.models, first.filters, all, progress);
+    Core.Task task = new Core.Task(first.models, first.filters, first.work, all, progress);
     return first.models.shares().stream()
         .<Cores.Work<Core>>map(share -> core -> core.test(task, share))
         .toList();
@@ -112,6 +114,11 @@ final class Block implements Passes.Load<Block> {
     sumsBytes += room.each() + (models.isRare(variant.calls()) ? 0 : room.unlessRare());
     spansBytes += variant.calls().spans() == null ? 0 : room.ofSpans();
     copiedBytes += BlockSums.copiedBytes(variant.calls());
+  }
+
+  /** For its genotypes. */
+  long mostBytes() {
+    return work.block();
   }
 
   @Override

@@ -68,8 +68,8 @@ final class BlockTester {
     SpanSums.Stops stops = new SpanSums.Stops(calls);
     ListSums.Routes routes = new ListSums.Routes(study.lists(), calls);
     sums.take(calls);
-    tails.startBlock(study.budget().cells());
-    int atOnce = sums.panelsFitting(groups.getFirst().width(), study.budget().sums());
+    tails.startBlock(task.work().cells());
+    int atOnce = sums.panelsFitting(groups.getFirst().width(), task.work().sums());
     for (int first = 0; first < groups.size(); first += atOnce) {
       List<TraitGroup> some = groups.subList(first, Math.min(groups.size(), first + atOnce));
       sums.sumCommon(some.stream().map(this::sourceOf).toList(), progress);

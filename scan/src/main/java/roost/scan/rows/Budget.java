@@ -4,7 +4,8 @@ import roost.api.TaskContext;
 import roost.scan.table.TableRoom;
 
 /**
- * How the heap is shared out, in bytes. Results depend on none of it.
+ * The most that each part of a scan may take of the heap, in bytes. The {@link Account} says what
+ * there is room for. Results depend on none of it.
  *
  * @param task what one reducer may use
  * @param machine what all of a machine's tasks may use, who share one study
@@ -29,36 +30,6 @@ public record Budget(long task, long machine) {
    */
   public long phenotypes() {
     return TableRoom.forPhenotypes(machine);
-  }
-
-  /** For the one panel that a reducer has fetched from a file. */
-  long panel() {
-    return task / 8;
-  }
-
-  /** For the case/control rows that one core fits together. */
-  long exactRows() {
-    return task / 6;
-  }
-
-  /** For the genotypes of the variants that wait to be tested. */
-  long block() {
-    return task / 8;
-  }
-
-  /** For a pass's sums against one panel. Its spans' and its lists' may each take as much. */
-  long sums() {
-    return task / 16;
-  }
-
-  /** For the cells in which a pass's carriers gather. */
-  long cells() {
-    return task / 64;
-  }
-
-  /** For the rows that wait for their block's end. */
-  long rows() {
-    return task / 12;
   }
 
   /** For the ranks of the covariates among sets of samples. */

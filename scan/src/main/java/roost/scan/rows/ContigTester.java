@@ -15,24 +15,25 @@ final class ContigTester {
   private final Study study;
   private final Models models;
   private final RowFilters filters;
+  private final Work work;
   private final @Nullable DiseaseTester diseases;
 
-  ContigTester(Study study, Models models, RowFilters filters, Runnable progress) {
+  ContigTester(Study study, Models models, RowFilters filters, Work work, Runnable progress) {
     this.study = study;
     this.models = models;
     this.filters = filters;
+    this.work = work;
     Diseases fitted = models.diseases();
     diseases =
         fitted == null
             ? null
-            : new DiseaseTester(
-                fitted, study.budget().panel(), study.effectsUpTo(filters), progress);
+            : new DiseaseTester(fitted, work.panel(), study.effectsUpTo(filters), progress);
   }
 
   /** What the sums of one pass leave room for. */
   Block.Room room() {
     return new Block.Room(
-        Math.max(1, study.budget().sums()),
+        work.sums(),
         bytesPerVariant(),
         diseases == null ? 0 : diseases.bytesUnlessRare(),
         bytesForSpans());
@@ -58,8 +59,10 @@ final class ContigTester {
     return this.models.equals(models);
   }
 
-  boolean has(RowFilters filters) {
-    return this.filters.equals(filters);
+  boolean suits(Core.Task task) {
+    return isFor(task.models())
+        && filters.equals(task.filters())
+        && work.unit() == task.work().unit();
   }
 
   /** Hands each row to its block. */

@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,19 +38,23 @@ final class Cores<T> {
 
   private final List<T> cores;
   private final Deque<T> free;
+  private final IntSupplier allowed;
   private final Supplier<@Nullable Consumer<T>> next;
   private final BooleanSupplier isWanted;
   private long lastWorked = System.nanoTime();
 
   /**
+   * @param allowed how many the heap has room for, and at least one
    * @param next gives the work that is due, if there is any
    * @param isWanted says whether there is
    */
   Cores(
       int count,
+      IntSupplier allowed,
       Supplier<T> newCore,
       Supplier<@Nullable Consumer<T>> next,
       BooleanSupplier isWanted) {
+    this.allowed = allowed;
     this.next = next;
     this.isWanted = isWanted;
     cores = Stream.generate(newCore).limit(count).toList();
@@ -73,7 +78,7 @@ final class Cores<T> {
 
   /** Starts as much of the work that is due as has a core. The rest follows by itself. */
   synchronized void putToWork() {
-    while (!free.isEmpty()) {
+    while (hasRoom()) {
       Consumer<T> work = next.get();
       if (work == null) {
         return;
@@ -121,10 +126,14 @@ final class Cores<T> {
 
   private synchronized List<T> takeIdle(int most) {
     List<T> idle = new ArrayList<>();
-    while (!isWanted.getAsBoolean() && !free.isEmpty() && idle.size() < most) {
+    while (!isWanted.getAsBoolean() && hasRoom() && idle.size() < most) {
       idle.add(free.pop());
     }
     return idle;
+  }
+
+  private boolean hasRoom() {
+    return !free.isEmpty() && cores.size() - free.size() < allowed.getAsInt();
   }
 
   private void use(T core, Consumer<T> work) {

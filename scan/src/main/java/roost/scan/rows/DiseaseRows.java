@@ -90,7 +90,7 @@ final class DiseaseRows implements DiseaseTester.Rows {
     if (waiting.isEmpty()) {
       return;
     }
-    int most = ExactTester.together(study.diseaseSamples().tiles(), study.budget().exactRows());
+    int most = ExactTester.together(study.diseaseSamples().tiles(), task.work().exactRows());
     int batches = Math.ceilDiv(waiting.size(), most);
     List<Cores.Work<Core>> work = new ArrayList<>();
     for (int i = 0; i < batches; i++) {

@@ -6,10 +6,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -28,6 +32,7 @@ import roost.scan.sums.ListSums;
 import roost.scan.sums.Panel;
 import roost.scan.support.DoubleStore;
 import roost.scan.support.Indexes;
+import roost.scan.support.Lookups;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Predictions;
 import roost.scan.tails.Shape;
@@ -55,14 +60,43 @@ final class Models implements Residents.Sized {
   private final AtomicLong listSumsRoom;
   private final long listBytesEach;
   private final long bytes;
-  private Block.@Nullable Room room;
+
+  /** By {@link Work#unit}. */
+  private final Map<Long, Block.Room> rooms = new HashMap<>();
 
   /**
-   * Fits them, on all cores.
+   * Fits them, on as many cores as the heap has room for.
    *
    * @param line of the phenotypes' predictions, if they have any
    */
-  Models(Study study, int line, long roomBytes, TaskContext context) throws IOException {
+  static Models fit(Study study, int line, long roomBytes, TaskContext context) throws IOException {
+    Work work = study.work();
+    int cores = work.cores();
+    if (cores == study.budget().slots()) {
+      return new Models(study, line, roomBytes, work, context);
+    }
+    // Parallel streams use the pool of the thread that starts them.
+    try (ForkJoinPool few =
+        new ForkJoinPool(
+            cores,
+            ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+            null,
+            false,
+            0,
+            cores,
+            1,
+            _ -> true,
+            1,
+            TimeUnit.MINUTES)) {
+      FutureTask<Models> fit =
+          new FutureTask<>(() -> new Models(study, line, roomBytes, work, context));
+      few.execute(fit);
+      return Lookups.resultOf(fit);
+    }
+  }
+
+  private Models(Study study, int line, long roomBytes, Work work, TaskContext context)
+      throws IOException {
     this.study = study;
     design = study.design();
     phenotypes = study.table().phenotypes();
@@ -88,10 +122,15 @@ final class Models implements Residents.Sized {
     int lanes = linear.length == 0 ? 0 : linear.length + Panel.MAX_WIDTH;
     long panelBytes = Math.min(heapBytes / 2, (long) Double.BYTES * design.slots() * lanes);
     store = new DoubleStore(context.workFolder(), panelBytes);
-    int width = width(panelBytes < heapBytes / 2 ? heapBytes : study.budget().panel());
+    // A panel's residuals are held twice while it is made.
+    int width = width(work.panel() * (panelBytes < heapBytes / 2 ? 2 * work.cores() : 1), work);
     // Each kind has steps on one thread, which the other's work fills.
     InOrder<List<TraitGroup>> beside = new InOrder<>(groups::addAll);
-    beside.add(() -> fitLinear(linear, width, predictions, context));
+    if (work.cores() == study.budget().slots()) {
+      beside.add(() -> fitLinear(linear, width, predictions, context));
+    } else {
+      groups.addAll(fitLinear(linear, width, predictions, context));
+    }
     long others = shapeBytes + listBytes + panelBytes;
     DoubleStore diseaseStore = new DoubleStore(context.workFolder(), heapBytes - others);
     try (predictions) {
@@ -121,12 +160,12 @@ final class Models implements Residents.Sized {
     return IntStream.range(0, phenotypes.size()).filter(i -> phenotypes.get(i).kind() == kind);
   }
 
-  private int width(long panelBytes) {
+  private int width(long panelBytes, Work work) {
     long fitting =
         Math.min(
             panelBytes / Double.BYTES / Math.max(1, design.slots()),
             Panel.MAX_WIDTH
-                * study.budget().sums()
+                * work.sums()
                 / (LEAST_BLOCK * BlockSums.bytesPerVariant(design.layout(), Panel.MAX_WIDTH)));
     return Math.max(
         1, (int) Math.min(fitting, Panel.MAX_WIDTH) / Panel.WIDTH_STEP * Panel.WIDTH_STEP);
@@ -205,11 +244,9 @@ final class Models implements Residents.Sized {
   }
 
   /** Found on first use, which takes a tester's heap. */
-  synchronized Block.Room room() {
-    if (room == null) {
-      room = new ContigTester(study, this, RowFilters.NONE, () -> {}).room();
-    }
-    return room;
+  synchronized Block.Room room(Work work) {
+    return rooms.computeIfAbsent(
+        work.unit(), _ -> new ContigTester(study, this, RowFilters.NONE, work, () -> {}).room());
   }
 
   boolean isRare(Calls calls) {

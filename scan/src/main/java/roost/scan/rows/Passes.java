@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import roost.scan.support.Lookups;
@@ -100,14 +101,18 @@ final class Passes<B extends Passes.Load<B>, T> {
   private final Deque<Consumer<T>> shares = new ArrayDeque<>();
 
   /**
+   * @param allowed how many of the cores may work at once
    * @param planner cuts a pass into one share or more, from its blocks and what they are to call
    *     while they work. It must be quick, and can't fail
    */
   Passes(
-      int count, Supplier<T> newCore, BiFunction<List<B>, Runnable, List<Cores.Work<T>>> planner) {
+      int count,
+      IntSupplier allowed,
+      Supplier<T> newCore,
+      BiFunction<List<B>, Runnable, List<Cores.Work<T>>> planner) {
     this.planner = planner;
     halfOfCores = Math.ceilDiv(count, 2);
-    cores = new Cores<>(count, newCore, this::nextShare, this::hasWork);
+    cores = new Cores<>(count, allowed, newCore, this::nextShare, this::hasWork);
   }
 
   Cores<T> cores() {

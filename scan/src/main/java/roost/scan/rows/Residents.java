@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import roost.api.JobHeap;
 import roost.api.TaskContext;
 
 /**
@@ -28,6 +29,11 @@ final class Residents<M extends Residents.Sized> {
 
   /** A contig comes in if no more than this share of its models would lie in files. */
   private static final double MOST_IN_FILES = 0.125;
+
+  /**
+   * Of the heap that no job has reserved. The rest is for buffers, and for jobs that come later.
+   */
+  private static final double SHARE_OF_FREE = 0.6;
 
   /** What a contig needs to know of the machine's cores. */
   interface Users<M> {
@@ -58,7 +64,9 @@ final class Residents<M extends Residents.Sized> {
     private Lease(Resident resident, M models) {
       this.resident = resident;
       this.models = models;
-      resident.leases++;
+      if (resident.leases++ == 0) {
+        heap.hold(resident.onHeap);
+      }
     }
 
     M models() {
@@ -76,7 +84,9 @@ final class Residents<M extends Residents.Sized> {
     @Override
     public void close() {
       synchronized (Residents.this) {
-        resident.leases--;
+        if (--resident.leases == 0) {
+          heap.hold(-resident.onHeap);
+        }
         Residents.this.notifyAll();
       }
     }
@@ -87,15 +97,19 @@ final class Residents<M extends Residents.Sized> {
     final SoftReference<M> models;
 
     final long bytes;
+    final long onHeap;
     int leases;
 
-    Resident(M fitted) {
+    Resident(M fitted, long room) {
       models = new SoftReference<>(fitted);
       bytes = fitted.bytes();
+      onHeap = Math.min(bytes, room);
     }
   }
 
   private final long heapBytes;
+  private final long expectedBytes;
+  private final JobHeap heap;
   private final Fitter<M> fitter;
   private final Users<M> users;
 
@@ -104,8 +118,14 @@ final class Residents<M extends Residents.Sized> {
 
   private boolean fitting;
 
-  Residents(long heapBytes, Fitter<M> fitter, Users<M> users) {
+  /**
+   * @param heapBytes the most for all contigs
+   * @param expectedBytes what one is taken to need while it is fitted
+   */
+  Residents(long heapBytes, long expectedBytes, JobHeap heap, Fitter<M> fitter, Users<M> users) {
     this.heapBytes = heapBytes;
+    this.expectedBytes = expectedBytes;
+    this.heap = heap;
     this.fitter = fitter;
     this.users = users;
   }
@@ -125,11 +145,13 @@ final class Residents<M extends Residents.Sized> {
       }
       fitting = true;
       room = Math.max(0, free());
+      heap.hold(Math.min(room, expectedBytes));
     }
     try {
-      return admit(line, fitter.fit(line, room, context));
+      return admit(line, fitter.fit(line, room, context), room);
     } finally {
       synchronized (this) {
+        heap.hold(-Math.min(room, expectedBytes));
         fitting = false;
         notifyAll();
       }
@@ -139,11 +161,20 @@ final class Residents<M extends Residents.Sized> {
   private @Nullable Lease leaseIfHere(int line) {
     Resident resident = byLine.get(line);
     M models = resident == null ? null : resident.models.get();
-    return resident == null || models == null ? null : new Lease(resident, models);
+    if (resident == null || models == null) {
+      return null;
+    }
+    if (resident.leases == 0 && resident.onHeap > heap.free()) {
+      // Another job has been promised their room.
+      byLine.remove(line);
+      users.forget(models);
+      return null;
+    }
+    return new Lease(resident, models);
   }
 
-  private synchronized Lease admit(int line, M models) {
-    Resident resident = new Resident(models);
+  private synchronized Lease admit(int line, M models, long room) {
+    Resident resident = new Resident(models, room);
     byLine.put(line, resident);
     return new Lease(resident, models);
   }
@@ -167,7 +198,10 @@ final class Residents<M extends Residents.Sized> {
   }
 
   private long free() {
-    return heapBytes - byLine.values().stream().mapToLong(resident -> resident.bytes).sum();
+    long leased =
+        byLine.values().stream().mapToLong(each -> each.leases > 0 ? each.onHeap : 0).sum();
+    long most = Math.min(heapBytes, (long) (SHARE_OF_FREE * (heap.free() + leased)));
+    return most - byLine.values().stream().mapToLong(resident -> resident.bytes).sum();
   }
 
   @SuppressWarnings("WaitNotInLoop") // Its caller has the loop.

@@ -90,7 +90,6 @@ public final class RowWriter implements VariantSink {
       throws IOException {
     this.context = context;
     this.study = study;
-    Budget budget = study.budget();
     List<Trait> traits = study.traits();
     tally = new RowTally(traits.size());
     List<Tested> shown =
@@ -113,7 +112,7 @@ public final class RowWriter implements VariantSink {
             BLOCK_BYTES_PER_SLOT * study.lists().slots(),
             LEAST_BLOCK_BYTES,
             BLOCK_BYTES_PER_PHENOTYPE);
-    maxBlockBytes = Math.min(budget.block(), bytesEach * traits.size());
+    maxBlockBytes = bytesEach * traits.size();
     turn = study.passes().newTurn();
     RowText text = new RowText();
     for (Trait trait : traits) {
@@ -201,7 +200,7 @@ public final class RowWriter implements VariantSink {
     if (block == null) {
       calls.release();
       blockBytes = 0;
-    } else if (blockBytes >= maxBlockBytes) {
+    } else if (fills(block)) {
       testBlock();
     }
   }
@@ -231,7 +230,7 @@ public final class RowWriter implements VariantSink {
       lease = context.settingUp(() -> study.models(line, context));
     }
     int inAPass = study.passes().blocksInEach(lease.holders());
-    return new Block(lease.models(), filters, parts, inAPass, study.budget().rows());
+    return new Block(lease.models(), filters, parts, inAPass, study.work());
   }
 
   /** Leaves its contig. */
@@ -249,13 +248,17 @@ public final class RowWriter implements VariantSink {
     }
     block.add(variant);
     blockBytes += variant.bytes();
-    boolean isFull = blockBytes >= maxBlockBytes || block.isFull();
+    boolean isFull = fills(block) || block.isFull();
     if (++held <= FIRST_VARIANTS && filters.minMac() > 0) {
       noteCalls(variant);
     }
     if (isFull) {
       testBlock();
     }
+  }
+
+  private boolean fills(Block waiting) {
+    return blockBytes >= Math.min(maxBlockBytes, waiting.mostBytes());
   }
 
   private void noteCalls(Variant variant) {

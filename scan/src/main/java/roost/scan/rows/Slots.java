@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import roost.api.TaskContext;
 import roost.scan.added.Added;
 import roost.scan.stats.Basis;
 import roost.scan.stats.RawCovariates;
@@ -127,8 +128,10 @@ public final class Slots {
     return own;
   }
 
-  public RawCovariates covariates(Budget budget, Runnable progress) {
-    return new RawCovariates(design(progress), lists, columns(), budget.design(), budget.ranks());
+  public RawCovariates covariates(Budget budget, TaskContext context) {
+    // One copy is always allowed, and is part of the job's reservation.
+    long copies = Math.min(budget.design(), context.heap().free() / 4);
+    return new RawCovariates(design(context::progress), lists, columns(), copies, budget.ranks());
   }
 
   /** The columns, made orthogonal over all slots. */

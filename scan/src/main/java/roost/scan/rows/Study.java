@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import roost.api.JobHeap;
 import roost.api.TaskContext;
 import roost.scan.added.Added;
 import roost.scan.casecontrol.Samples;
@@ -26,6 +27,8 @@ import roost.scan.tails.Features;
 public final class Study {
   private final Table table;
   private final Budget budget;
+  private final Account account;
+  private final JobHeap heap;
   private final SampleLists lists;
   private final Design design;
   private final RawCovariates covariates;
@@ -47,24 +50,29 @@ public final class Study {
   /** Each sample list has the table's row for each column, or {@link Table#NO_ROW}. */
   public static Study build(
       Table table, List<int[]> sampleLists, Budget budget, TaskContext context) throws IOException {
-    return new Study(table, new Slots(table, sampleLists), budget, true, context);
+    return new Study(table, sampleLists, budget, true, context);
   }
 
   /** One whose rows skip the {@link ConditionalRows}, so that the plain model's can be checked. */
   static Study unconditional(
       Table table, List<int[]> sampleLists, Budget budget, TaskContext context) throws IOException {
-    return new Study(table, new Slots(table, sampleLists), budget, false, context);
+    return new Study(table, sampleLists, budget, false, context);
   }
 
-  private Study(Table table, Slots slots, Budget budget, boolean conditional, TaskContext context)
+  private Study(
+      Table table, List<int[]> sampleLists, Budget budget, boolean conditional, TaskContext context)
       throws IOException {
     this.conditional = conditional;
     tinyBatches = TinyBatches.among(slots.lists());
     hasSexCovariate = SexesOnX.areAmong(table.covariates().names());
     this.table = table;
     this.budget = budget;
+    account = new Account(table, sampleLists, budget);
+    context.reserve(account.least()); // The table may have been read again, which reserves less.
+    heap = context.heap();
+    Slots slots = new Slots(table, sampleLists);
     lists = slots.lists();
-    covariates = slots.covariates(budget, context::progress);
+    covariates = slots.covariates(budget, context);
     design = covariates.design();
     rowOfSlot = slots.rows();
     BitSet slotted = new BitSet();
@@ -72,13 +80,13 @@ public final class Study {
     traits =
         IntStream.range(0, table.phenotypes().size()).mapToObj(i -> trait(i, slotted)).toList();
     added = table.phenotypes().stream().map(slots::addedFor).toList();
-    long slotSets = (long) traits.size() * lists.slots() / Byte.SIZE;
-    long modelBytes = Limits.modelBytes(table, design.layout(), budget) - slotSets;
-    passes = new Passes<>(budget.slots(), () -> new Core(this), Block::plan);
+    passes = new Passes<>(budget.slots(), () -> work().cores(), () -> new Core(this), Block::plan);
     predicted = table.phenotypes().getFirst().predictions() != null;
     residents =
         new Residents<>(
-            modelBytes,
+            account.modelsShare(),
+            account.modelsAtMost(),
+            heap,
             this::fit,
             new Residents.Users<>() {
               @Override
@@ -113,7 +121,7 @@ public final class Study {
   }
 
   private Models fit(int line, long heapBytes, TaskContext context) throws IOException {
-    Models models = new Models(this, line, heapBytes, context);
+    Models models = Models.fit(this, line, heapBytes, context);
     cores().noteWork();
     return models;
   }
@@ -211,6 +219,11 @@ public final class Study {
 
   Budget budget() {
     return budget;
+  }
+
+  /** It changes as models and other scans come and go. */
+  Work work() {
+    return account.work(heap.spare());
   }
 
   SampleLists lists() {

@@ -3,6 +3,7 @@ package roost.scan.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,11 +31,12 @@ final class MemoryTask {
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {TaskContext.class},
-            (_, method, args) ->
+            (proxy, method, args) ->
                 switch (method.getName()) {
                   case "startsPart" -> true;
                   case "task" -> task;
                   case "lookUp" -> null;
+                  case "reserve", "heap" -> InvocationHandler.invokeDefault(proxy, method, args);
                   case "settingUp" -> ((TaskContext.Builder<?>) args[0]).build();
                   case "workFolder" -> folder;
                   case "status", "progress" -> {

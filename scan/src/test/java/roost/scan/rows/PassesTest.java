@@ -9,6 +9,7 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,9 +60,12 @@ class PassesTest {
   private final CompletableFuture<Boolean> go = new CompletableFuture<>();
   private Passes<Load, Object> passes = withCores(1);
 
+  private int allowed = Integer.MAX_VALUE;
+
   private Passes<Load, Object> withCores(int count) {
     return new Passes<>(
         count,
+        () -> Math.min(count, allowed),
         Object::new,
         (blocks, progress) -> {
           gathered.add(blocks.stream().map(Load::name).toList());
@@ -103,6 +108,17 @@ class PassesTest {
     test(together(3, used::add));
 
     assertThat(used).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void onlyAsManyCoresWorkAsTheHeapHasRoomFor() throws IOException {
+    passes = withCores(4);
+    allowed = 2;
+    List<Object> used = new CopyOnWriteArrayList<>();
+
+    test(Stream.concat(together(2, used::add).stream(), together(2, used::add).stream()).toList());
+
+    assertThat(Set.copyOf(used)).hasSize(2);
   }
 
   /** Work that ends only if all of it runs at once. */

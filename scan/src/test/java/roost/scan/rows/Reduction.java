@@ -113,7 +113,7 @@ final class Reduction {
     task = new MemoryTask(folder, progress);
     Budget budget = new Budget(memory, slots * memory);
     table = cohort.table(folder, phenotypes, new TableRoom(1 << 30, budget.machine()));
-    Limits.check(table, budget);
+    new Account(table, lists, budget).checkCovariates();
     study =
         conditional
             ? Study.build(table, lists, budget, task.context(0))

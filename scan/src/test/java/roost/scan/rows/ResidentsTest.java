@@ -12,6 +12,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.api.JobHeap;
 import roost.api.TaskContext;
 
 class ResidentsTest {
@@ -28,6 +29,7 @@ class ResidentsTest {
   private final List<Fit> forgotten = new CopyOnWriteArrayList<>();
   private final CountDownLatch waited = new CountDownLatch(1);
   private final TaskContext context;
+  private JobHeap heap = JobHeap.AMPLE;
   private Duration idleTime = Duration.ZERO;
 
   ResidentsTest(@TempDir Path folder) {
@@ -37,6 +39,8 @@ class ResidentsTest {
   private Residents<Fit> withHeap(long bytes) {
     return new Residents<>(
         bytes,
+        100,
+        heap,
         (line, heapBytes, _) -> {
           if (line == BAD_LINE) {
             throw new IOException("No such line");
@@ -95,6 +99,41 @@ class ResidentsTest {
     idleTime = Residents.STALLED;
     try (var _ = residents.lease(1, context)) {
       assertThat(residents.lease(2, context).models()).isEqualTo(new Fit(2, 0));
+    }
+  }
+
+  @Test
+  void modelsTakeOnlyPartOfWhatOtherJobsLeaveAndHoldItOnlyWhileTheyAreUsed() throws IOException {
+    Crowded crowded = new Crowded();
+    heap = crowded;
+    Residents<Fit> residents = withHeap(1000);
+    try (var _ = residents.lease(1, context)) {
+      assertThat(crowded.free).isEqualTo(40);
+    }
+    assertThat(crowded.free).isEqualTo(100);
+
+    crowded.free = 50;
+    residents.lease(1, context).close();
+
+    assertThat(fitted).containsExactly(new Fit(1, 60), new Fit(1, 30));
+  }
+
+  private static final class Crowded implements JobHeap {
+    long free = 100;
+
+    @Override
+    public long free() {
+      return free;
+    }
+
+    @Override
+    public long spare() {
+      return free;
+    }
+
+    @Override
+    public void hold(long bytes) {
+      free -= bytes;
     }
   }
 
