@@ -42,10 +42,13 @@ public final class FitAccount {
     long triangle = Double.BYTES * variants * variants / 2;
     long cross = Double.BYTES * variants * targets;
     long weights = Float.BYTES * (variants + covariates) * SHARES * targets;
-    // A fold that is being solved has two more triangles, and two more of the cross products.
-    long folds = (FOLDS + 2L * Math.min(FOLDS, slots)) * (triangle + cross) + FOLDS * weights;
+    // A fold that is being solved has two more of both. The predictions come afterwards.
+    long solving = 2L * Math.min(FOLDS, slots) * (triangle + cross);
     long predictions = LevelZero.TILES_AT_ONCE * targets * SHARES * TILE * Float.BYTES;
-    return variants * CallFiles.recordBytes(places) + Probes.bytesFor(places) + folds + predictions;
+    return variants * CallFiles.recordBytes(places)
+        + Probes.bytesFor(places)
+        + FOLDS * (triangle + cross + weights)
+        + Math.max(solving, predictions);
   }
 
   /** For the targets that are kept on the heap. */

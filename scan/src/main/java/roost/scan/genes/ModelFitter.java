@@ -3,6 +3,7 @@ package roost.scan.genes;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -96,9 +97,9 @@ public final class ModelFitter {
         IntStream.range(0, phenotypes.size())
             .filter(index -> index % context.tasks() == context.task())
             .toArray();
-    DataOutputStream[] files = new DataOutputStream[share.length];
+    OutputStream[] files = new OutputStream[share.length];
     for (int i = 0; i < share.length; i++) {
-      files[i] = Binary.to(context.create(fileOf(share[i])));
+      files[i] = context.create(fileOf(share[i]));
     }
     long fitting = context.memory() / (BYTES_PER_SLOT * (slots.rows().length + 1L));
     int atOnce = Math.clamp(fitting, 1, Runtime.getRuntime().availableProcessors());
@@ -115,8 +116,9 @@ public final class ModelFitter {
       for (int line : lines) {
         List<OfLine> fitted = fit(some, line, context);
         for (int i = 0; i < fitted.size(); i++) {
-          fitted.get(i).write(files[first + i]);
-          files[first + i].flush();
+          DataOutputStream buffered = Binary.to(files[first + i]);
+          fitted.get(i).write(buffered);
+          buffered.flush();
         }
       }
     }
