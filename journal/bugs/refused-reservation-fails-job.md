@@ -10,8 +10,11 @@
 
 **Test.** `ReservationsTest`.
 
-**Left.** It doesn't wait for jobs of its own priority, or ask the trash. A task whose full disk is not the worker's says the same, and would never end on a busy cluster.
+**Left.** It doesn't ask the trash.
 
 **Cost.** Such a false word can make lower jobs start over.
 
 **Several small jobs.** An independent tester (a model) found that five low jobs kept their room, since each was judged alone. Their bytes on a worker are now summed, and all that hold any there give way. See `ReservationsTest.soDoSeveralThatHoldMuchOnlyTogether`.
+
+**Jobs of no lower priority.** The task now waits for those that hold as much, by further free tries. A task whose full disk is not the worker's says the same, so only the jobs that were there at first are waited for, and none that is stuck or waits for this one.
+Such a false word now fails its job only once they have freed their room. The expected failure for this became `itWaitsForTheRoomOfAJobOfNoLowerPriorityAndFailsIfThatDoesNotHelp`. It was not tried on a real cluster.

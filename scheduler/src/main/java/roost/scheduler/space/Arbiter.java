@@ -4,9 +4,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import roost.wire.Runs;
@@ -20,7 +23,7 @@ import roost.wire.SpaceUses;
  * <p>Jobs rank by priority and then by age. The first never gives way, so one always ends.
  */
 public final class Arbiter {
-  private static final Comparator<Tenant> BY_RANK =
+  static final Comparator<Tenant> BY_RANK =
       Comparator.comparingInt((Tenant job) -> -job.priority())
           .thenComparingLong(job -> Runs.jobOf(job.run()));
 
@@ -63,6 +66,9 @@ public final class Arbiter {
   private long newestThatWaits;
   private long nobodyYieldsUntil;
   private long nobodyFailsUntil;
+
+  /** Of the runs involved in that, until the disks show that the ended ones' files have gone. */
+  private final Set<Prospects> awaitingFiles = new HashSet<>();
 
   public Arbiter(Ledgers ledgers) {
     this.ledgers = ledgers;
@@ -127,6 +133,10 @@ public final class Arbiter {
     }
 
     void judgeAll() {
+      if (now >= nobodyFailsUntil || (!awaitingFiles.isEmpty() && filesHaveGone())) {
+        awaitingFiles.clear();
+        nobodyFailsUntil = Math.min(nobodyFailsUntil, nobodyYieldsUntil);
+      }
       for (int rank = 0; rank < ranked.size() && !runsEnded; rank++) {
         if (ranked.get(rank).job.refusals().isStuck()) {
           judge(ranked.get(rank), ranked.subList(rank + 1, ranked.size()));
@@ -134,14 +144,29 @@ public final class Arbiter {
       }
     }
 
+    /** They have if running jobs make use of all the room that was lost since those runs began. */
+    private boolean filesHaveGone() {
+      Map<Ledgers.Volumes, Long> rooms = ledgers.rooms();
+      long filled = awaitingFiles.stream().mapToLong(run -> run.filledBytes(rooms)).max().orElse(0);
+      long inUse =
+          sum(
+              ranked,
+              each -> each.job.usefulBytes() + SpaceUses.total(ledgers.useOf(each.job.run())));
+      return ranked.stream()
+          .filter(each -> each.job.refusals().isStuck())
+          .noneMatch(stuck -> matters(filled - inUse, stuck));
+    }
+
     private void judge(Holding stuck, List<Holding> after) {
       Tenant job = stuck.job;
       Prospects prospects = job.prospects();
       boolean roomIsDue = Runs.jobOf(job.run()) <= newestThatWaits;
       boolean inItsOwnWay = matters(job.stoppedBytesInItsWay(ledgers.roomBytes()), stuck);
+      OptionalDouble toCome = job.outputToCome();
+      boolean lacksRoom = toCome.isEmpty() || !ledgers.couldStore((long) toCome.getAsDouble());
       job.refusals()
           .pauseWritersIf(
-              inItsOwnWay && !ledgers.couldStore((long) job.outputToCome().orElse(0)), now);
+              lacksRoom && (inItsOwnWay || (roomIsDue && !awaitingFiles.isEmpty())), now);
       boolean excused =
           stuck.share < SMALL_SHARE
               || (roomIsDue && now < nobodyFailsUntil)
@@ -198,6 +223,9 @@ public final class Arbiter {
       // Far less than the stuck job has is seldom what it lacks, so it gets one try with that.
       boolean much = FAR_MORE * sum(ending, Holding::bytes) >= stuck.bytes;
       nobodyFailsUntil = files && much ? now + ABANDONED_NANOS : nobodyYieldsUntil;
+      if (files && much) {
+        ranked.forEach(each -> awaitingFiles.add(each.job.prospects()));
+      }
       runsEnded = true;
       ending.forEach(each -> how.accept(each.job));
     }

@@ -15,8 +15,13 @@ public interface Tenant {
 
   Prospects prospects();
 
+  Reservations reservations();
+
   /** All copies of what it has written to files, with those of running and refused attempts. */
   long storedBytes();
+
+  /** The same without those of attempts that have ended in vain. */
+  long usefulBytes();
 
   /**
    * All copies of its {@link StoppedOutput}, if its parts so far show that it would fit without

@@ -11,10 +11,9 @@ import java.util.List;
 import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Script;
-import roost.testing.KnownBug;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.Command;
@@ -49,19 +48,38 @@ class ReservationsTest extends SpaceScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"LOW, 100", "NORMAL, 2", "HIGH, 2"})
-  void noOtherJobLosesItsWork(Priority priority, int partOfADisk) {
-    submitBeside(priority, DISK_BYTES / partOfADisk);
+  @EnumSource(names = {"LOW", "NORMAL", "HIGH"})
+  void aJobThatHoldsLittleLosesNothingAndIsNotWaitedFor(Priority priority) {
+    submitBeside(priority, DISK_BYTES / 100);
     refuseFor(10);
     assertThat(ends()).containsExactly(tuple(JOB, 0L));
   }
 
-  @Test
-  @KnownBug("A refused reservation looks like a full disk that is not the worker's")
-  void itWaitsForTheRoomOfAJobOfItsOwnPriority() {
-    submitBeside(Priority.NORMAL, DISK_BYTES / 2);
-    refuseFor(30);
+  @ParameterizedTest
+  @EnumSource(names = {"NORMAL", "HIGH"})
+  void itWaitsForTheRoomOfAJobOfNoLowerPriorityAndFailsIfThatDoesNotHelp(Priority priority) {
+    submitBeside(priority, DISK_BYTES / 2);
+    refuseFor(120);
     assertThat(ends()).isEmpty();
+
+    hasRoom("a1", DISK_BYTES);
+    holds("a1", 2, 0);
+    refuseFor(120);
+    assertThat(ends()).containsExactly(tuple(JOB, 0L));
+  }
+
+  @Test
+  void twoSuchJobsDoNotWaitForEachOther() {
+    submitBeside(Priority.NORMAL, DISK_BYTES / 3);
+    holds("a1", JOB, DISK_BYTES / 3);
+    var failure = AttemptFailure.newBuilder().setUnprovenBytes(0);
+    eachSecond(
+        120,
+        () ->
+            script
+                .running(MAP)
+                .forEach(run -> script.end(run, AttemptEnded.newBuilder().setFailure(failure))));
+    assertThat(ends()).contains(tuple(JOB, 0L));
   }
 
   private void submitBeside(Priority other, long heldBytes) {

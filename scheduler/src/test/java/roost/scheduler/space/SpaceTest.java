@@ -255,6 +255,43 @@ class SpaceTest extends SpaceScenario {
     assertThat(script.proposed).anyMatch(command -> command.getEndJob().getJob() == JOB);
   }
 
+  @Test
+  void besideALargeOneItLeavesTheDisksAloneUntilThatRoomIsBackAndFailsAfterOneTryWithIt() {
+    yieldALargeJobsFiles();
+    bothFillTheDisks(4, 150);
+    assertThat(script.running(MAP)).isEmpty();
+    assertThat(script.proposed).hasSize(1);
+
+    measure(Trash.NOTHING, DISK_BYTES, DISK_BYTES, DISK_BYTES);
+    script.pass(Duration.ofSeconds(15));
+    assertThat(script.running(MAP)).hasSize(1);
+    assertThat(script.proposed).hasSize(1);
+
+    measure(Trash.NOTHING, 0, 0, 0);
+    bothFillTheDisks(4, 30);
+    assertThat(script.proposed.getLast().getEndJob().getJob()).isEqualTo(JOB);
+  }
+
+  @Test
+  void butItIsSparedWhileSomeOfThatRoomIsStillToCome() {
+    yieldALargeJobsFiles();
+    measure(Trash.NOTHING, 4 * DISK_BYTES / 5, 4 * DISK_BYTES / 5, 4 * DISK_BYTES / 5);
+    bothFillTheDisks(4, 800);
+    assertThat(script.proposed).hasSize(1);
+  }
+
+  private void yieldALargeJobsFiles() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    submitSecondJob();
+    measure(Trash.NOTHING, DISK_BYTES, DISK_BYTES, DISK_BYTES);
+    script.pass(Duration.ofSeconds(3));
+    measure(Trash.NOTHING, 0, 0, 0);
+    for (int seconds = 0; seconds < 120 && script.proposed.isEmpty(); seconds++) {
+      bothFillTheDisks(4, 1);
+    }
+    assertThat(script.proposed.element().getEndJob().getYieldsTo()).isEqualTo(JOB);
+  }
+
   private void bothFillTheDisks(int othersPartOfADisk, int seconds) {
     eachSecond(
         seconds,

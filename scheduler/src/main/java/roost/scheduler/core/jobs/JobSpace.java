@@ -42,6 +42,7 @@ final class JobSpace implements Tenant {
   private final Job job;
   private final Refusals refusals;
   private final Litter litter;
+  private final Reservations reservations = new Reservations();
   private final Prospects prospects;
 
   /** What earlier stages' files still hold. */
@@ -88,7 +89,7 @@ final class JobSpace implements Tenant {
   /** See {@link Reservations}. Returns whether room is coming. */
   boolean claimRoom(Task task, List<JobSpace> others) {
     Set<String> gaining =
-        Reservations.claim(this, names(job.crew.inService()), others, context.ledgers);
+        reservations.claim(this, names(job.crew.inService()), others, context.ledgers);
     task.avoided.removeAll(gaining);
     return !gaining.isEmpty();
   }
@@ -114,6 +115,7 @@ final class JobSpace implements Tenant {
   void succeeded(Task task) {
     if (!task.wasDone) {
       tasksDone++;
+      reservations.gotFurther();
       litter.gotFurther();
     }
     if (task.lackedRoom || refusals.isStuck()) {
@@ -154,6 +156,9 @@ final class JobSpace implements Tenant {
       return Optional.of(
           "The output is expected to need more room than the disks have free. Tasks pause for up to"
               + " four minutes, in case stopped attempts still hold it");
+    }
+    if (reservations.isWaiting()) {
+      return Optional.of("A task was refused room that other jobs may hold, and waits for them");
     }
     boolean writersWait = waitingOutputBytes().isPresent();
     boolean getsOn =
@@ -209,6 +214,17 @@ final class JobSpace implements Tenant {
   @Override
   public long storedBytes() {
     return Frames.COPIES * (temporaryBytes + outputBytes() + unfinishedOutput().getSum());
+  }
+
+  @Override
+  public long usefulBytes() {
+    return Frames.COPIES
+        * (temporaryBytes + outputBytes() + running().mapToLong(Attempt::outputBytes).sum());
+  }
+
+  @Override
+  public Reservations reservations() {
+    return reservations;
   }
 
   /** The most that an attempt has written, for each task that is not done and has written any. */
