@@ -11,6 +11,4 @@ It is still spared for two minutes, and for 15 while room is missing, as when so
 
 **Tests.** In `SpaceTest`, `besideALargeOneItLeavesTheDisksAloneUntilThatRoomIsBackAndFailsAfterOneTryWithIt` and the one after it.
 
-SPACE
-
 **Cost.** A job without an estimate of its output waits for all of that room, or four minutes, even if a part would do. Files that are removed meanwhile pass for that room.

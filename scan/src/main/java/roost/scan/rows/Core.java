@@ -19,8 +19,6 @@ final class Core {
     }
   }
 
-  private static final Runnable IDLE = () -> {};
-
   private final Study study;
 
   /** Between shares it gives way, since only the cores at work are in the heap's account. */
@@ -29,7 +27,7 @@ final class Core {
 
   private final Spare<BlockTester> linear;
   private final Spare<ExactTester> exact;
-  private Runnable progress = IDLE;
+  private Runnable progress = () -> {};
   private ShareClock clock = new ShareClock();
 
   Core(Study study) {
@@ -52,7 +50,7 @@ final class Core {
       clock.stop(share.linear() ? RowPath.LINEAR : RowPath.FIRST_STEP, task.entries());
     } finally {
       // Both lead to the task's models, which must be free to go with their last lease.
-      progress = IDLE;
+      progress = () -> {};
       clock = new ShareClock();
     }
   }
@@ -77,8 +75,11 @@ final class Core {
 
   /** Any thread may call it, for models that no task has. */
   void forget(Models models) {
-    kept.updateAndGet(
-        old -> old.get() instanceof ContigTester tester && tester.isFor(models) ? none() : old);
+    SoftReference<@Nullable ContigTester> last = kept.get();
+    ContigTester tester = last.get();
+    if (tester != null && tester.isFor(models)) {
+      kept.compareAndSet(last, none());
+    }
   }
 
   private static SoftReference<@Nullable ContigTester> none() {

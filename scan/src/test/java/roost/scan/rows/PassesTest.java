@@ -1,5 +1,6 @@
 package roost.scan.rows;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -116,7 +117,10 @@ class PassesTest {
     allowed = 2;
     List<Object> used = new CopyOnWriteArrayList<>();
 
-    test(Stream.concat(together(2, used::add).stream(), together(2, used::add).stream()).toList());
+    List<Cores.Work<Object>> shares = new ArrayList<>(together(2, used::add));
+    shares.addAll(Collections.nCopies(4, used::add));
+
+    test(shares);
 
     assertThat(Set.copyOf(used)).hasSize(2);
   }
