@@ -46,7 +46,8 @@ public final class RunningJob {
     this.setup = setup;
     this.loader = loader;
     int rank = Priorities.rank(setup.getJob().getSpec().getPriority());
-    heap = runnersHeap.newTenant(Runs.jobOf(setup.getJob().getId()), rank, stay -> ofOthers.pin(stay));
+    heap =
+        runnersHeap.newTenant(Runs.jobOf(setup.getJob().getId()), rank, stay -> ofOthers.pin(stay));
   }
 
   public SharedHeap.Tenant heap() {
