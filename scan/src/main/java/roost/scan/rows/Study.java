@@ -63,7 +63,6 @@ public final class Study {
       Table table, List<int[]> sampleLists, Budget budget, boolean conditional, TaskContext context)
       throws IOException {
     this.conditional = conditional;
-    tinyBatches = TinyBatches.among(slots.lists());
     hasSexCovariate = SexesOnX.areAmong(table.covariates().names());
     this.table = table;
     this.budget = budget;
@@ -72,6 +71,7 @@ public final class Study {
     heap = context.heap();
     Slots slots = new Slots(table, sampleLists);
     lists = slots.lists();
+    tinyBatches = TinyBatches.among(lists);
     covariates = slots.covariates(budget, context);
     design = covariates.design();
     rowOfSlot = slots.rows();
