@@ -53,6 +53,22 @@ class LogAndSnapshotTest {
     }
   }
 
+  @Test
+  void anEmptiedMemberLoadsTheStateInPlaceOfReplayingALongLog() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, Limits.DEFAULT).startAll()) {
+      for (int round = 0; round < 25; round++) {
+        group.write(100);
+      }
+      List<String> wiped = group.followers().subList(0, 1);
+      group.stop(wiped);
+      group.wipe(wiped);
+
+      group.startAll().assertAllHoldAcknowledged();
+
+      assertThat(group.node(wiped.getFirst()).reloads).hasValueGreaterThan(1);
+    }
+  }
+
   /** A test's node runs on after its failure, which shows how often the leader tries. */
   @Test
   void aMemberThatCannotStoreASnapshotStopsAndIsNotFlooded() throws Exception {

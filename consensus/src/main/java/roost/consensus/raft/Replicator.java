@@ -33,6 +33,9 @@ final class Replicator extends LogAppenderBase {
 
   private static final int BATCH_BYTES = 4 << 20;
 
+  /** Applying so many entries takes longer than loading the state that they have made. */
+  private static final int WORTH_A_SNAPSHOT = 2000;
+
   private final String member;
   private final LeaderProof proof;
   private final MajorityWatch majority;
@@ -44,6 +47,7 @@ final class Replicator extends LogAppenderBase {
   private boolean matched;
 
   private boolean reachable = true;
+  private boolean triedToSpareAReplay;
   private volatile boolean voter;
   private long sentRound;
   private long sentCommit;
@@ -122,6 +126,12 @@ final class Replicator extends LogAppenderBase {
       }
       return;
     }
+    if (matched && next == 0 && sentCommit >= WORTH_A_SNAPSHOT && !triedToSpareAReplay) {
+      // Only once: the log serves too, and needs no room on this disk.
+      triedToSpareAReplay = true;
+      sendSnapshot();
+      return;
+    }
     List<LogEntryProto> entries;
     try {
       entries = matched ? entriesFrom(next) : List.of();
@@ -158,6 +168,7 @@ final class Replicator extends LogAppenderBase {
       }
       getFollower().updateNextIndex(last + 1);
       if (!entries.isEmpty() || next == getRaftLog().getNextIndex()) {
+        triedToSpareAReplay = false;
         snapshotDueNanos = System.nanoTime();
         snapshotPauseNanos = FIRST_SNAPSHOT_PAUSE.toNanos();
       }
