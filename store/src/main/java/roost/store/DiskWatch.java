@@ -21,6 +21,7 @@ final class DiskWatch {
   static final String HUNG = "it hung for a minute";
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
+  private static final Duration LONGEST_PROBE = Duration.ofSeconds(2);
   private static final int LOOKS_PER_WRITE = 20;
 
   /** Counted in another disk's looks, so that neither a pause nor a stall of all disks counts. */
@@ -48,8 +49,13 @@ final class DiskWatch {
     return probingSince.values().stream().anyMatch(start -> now - start > Disk.HUNG_NANOS);
   }
 
+  /** Lets a probe end that is under way, so that none writes later. That of a hung disk may. */
   void stop() {
     stopped = true;
+    long deadline = System.nanoTime() + LONGEST_PROBE.toNanos();
+    while (!probingSince.isEmpty() && System.nanoTime() < deadline) {
+      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+    }
   }
 
   private void watch(List<Presence> disks, int own, AtomicLongArray looks) {
@@ -72,7 +78,9 @@ final class DiskWatch {
   private void look(Presence disk, boolean write) {
     probingSince.put(disk, System.nanoTime());
     try {
-      DiskProbe.check(disk, write);
+      if (!stopped) {
+        DiskProbe.check(disk, write);
+      }
     } catch (IOException first) {
       try {
         if (rest()) {
