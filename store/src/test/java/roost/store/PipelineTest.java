@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static roost.store.TestCluster.frames;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,7 +29,9 @@ import roost.wire.Frames;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Extent;
 import roost.wire.proto.ReplicateRequest;
+import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WriteAck;
+import roost.wire.rpc.Addresses;
 import roost.wire.rpc.Exchange;
 
 class PipelineTest {
@@ -117,6 +122,35 @@ class PipelineTest {
         session.send(1 << 20);
       }
       assertThat(verdict.get().getFailedWorker()).isEqualTo(member);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void aLongWaitForTheNextMembersHandshakeIsNotTakenForAHungDisk() throws IOException {
+    try (ServerSocket late = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      int port = Addresses.parse(cluster.address("a2")).getPort();
+      Thread.startVirtualThread(() -> trickleHalfAGreeting(port, late));
+      WorkerInfo member = cluster.node("a2").localWorker().self();
+      cluster.meta.register(
+          member.toBuilder().setAddress("127.0.0.1:" + late.getLocalPort()).build());
+
+      try (Session session = cluster.session()) {
+        assertThat(Session.nextAck(session.exchange).getFailedWorker()).isEqualTo("a2");
+      }
+    }
+  }
+
+  /** For longer than a disk may hang. */
+  private static void trickleHalfAGreeting(int port, ServerSocket to) {
+    try (Socket caller = to.accept();
+        Socket node = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      for (byte each : node.getInputStream().readNBytes(24)) {
+        caller.getOutputStream().write(each);
+        Thread.sleep(Duration.ofMillis(950));
+      }
+    } catch (IOException | InterruptedException ignored) {
+      // The caller has given up.
     }
   }
 

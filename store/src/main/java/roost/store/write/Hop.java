@@ -39,6 +39,7 @@ final class Hop {
   private final AwakeClock clock =
       new AwakeClock(Duration.ofNanos(2 * Acknowledger.TICK_NANOS), System.nanoTime());
   private final AtomicInteger looksSinceBytes = new AtomicInteger();
+  private volatile boolean connecting = true;
   private volatile boolean inPayload;
   private volatile @Nullable Replica replica;
   private volatile @Nullable Downstream downstream;
@@ -107,6 +108,7 @@ final class Hop {
     if (next < place.getPipelineCount()) {
       downstream = Downstream.open(rpc, place.toBuilder().setHop(next).build(), upstream);
     }
+    connecting = false;
     return downstream;
   }
 
@@ -204,7 +206,7 @@ final class Hop {
   private void watchDisk() {
     long now = clock.advance(System.nanoTime());
     Replica copy = replica;
-    if (copy != null && !copy.madeNoProgress() && !localWorker.disk().isJammed()) {
+    if (connecting || (copy != null && !copy.madeNoProgress() && !localWorker.disk().isJammed())) {
       diskWorkedAt = now;
     } else if (now - diskWorkedAt >= STUCK_DISK.toNanos()) {
       breakOff("its disk hung for " + STUCK_DISK.toSeconds() + " s");
