@@ -23,6 +23,9 @@ public record Demand(int stallSeconds, int rerunPercent) {
   /** Nothing is broken, and calls only queue. */
   public static final Demand LOAD = new Demand(60, 0);
 
+  /** One analyst asks for too much, and the calls are those of others. */
+  public static final Demand CROWD = new Demand(20, 0);
+
   private static final Pattern TEXT = Pattern.compile("stall (\\d+) s, rerun (\\d+)%");
 
   /** Empty unless the operation is a fault with a demand. */

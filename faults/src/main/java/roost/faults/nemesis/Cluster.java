@@ -23,6 +23,7 @@ import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Empty;
 import roost.wire.proto.Health;
 import roost.wire.proto.MemberStatus;
+import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerState;
 
@@ -138,6 +139,15 @@ public final class Cluster implements AutoCloseable {
     return serving == workers().size()
         ? replicated()
         : Result.of(Outcome.FAILED, "only " + serving + " workers have caught up");
+  }
+
+  /** The workers that the leader takes for silent or cut off. */
+  List<String> doubted() throws IOException {
+    return peers().getWorkersList().stream()
+        .map(WorkerState::getWorker)
+        .filter(worker -> worker.getSilent() || worker.getCutOff())
+        .map(WorkerInfo::getName)
+        .toList();
   }
 
   Result allReport() throws IOException {

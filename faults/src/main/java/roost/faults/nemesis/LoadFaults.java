@@ -16,7 +16,6 @@ import roost.faults.history.Result;
 import roost.faults.nemesis.Stage.Moment;
 import roost.faults.workload.JobKind;
 import roost.faults.workload.SideJobs;
-import roost.wire.proto.WorkerState;
 
 /** Links, disks and slots that run out. */
 final class LoadFaults {
@@ -83,10 +82,7 @@ final class LoadFaults {
             History.retry(
                 FLOOD_LASTS,
                 () -> {
-                  stage.cluster().peers().getWorkersList().stream()
-                      .map(WorkerState::getWorker)
-                      .filter(worker -> worker.getSilent() || worker.getCutOff())
-                      .forEach(worker -> doubted.add(worker.getName()));
+                  doubted.addAll(stage.cluster().doubted());
                   longestBytes.accumulate(Racks.longestQueueBytes());
                   return Result.unless(job.isAlive(), "the shuffle has not ended");
                 }));

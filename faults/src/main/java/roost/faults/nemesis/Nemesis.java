@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import roost.faults.history.History;
 import roost.faults.history.Op;
 import roost.faults.history.Op.Outcome;
@@ -98,36 +99,59 @@ public final class Nemesis {
               entry("slow-home", KeptFaults::slowHome),
               entry("flip-shuffle", DiskFaults::flipShuffle)));
 
+  /** These end each round and have draws of their own, so a seed means the same with or without. */
+  private static final SortedMap<String, Fault> OVERLOADS =
+      new TreeMap<>(
+          Map.<String, Fault>of(
+              "burst", Overloads::burst,
+              "crowd", Overloads::crowd,
+              "starved-home", Overloads::starvedHome));
+
   private final Cluster cluster;
   private final History history;
   private final Random random;
+  private final Random forOverloads;
 
   public Nemesis(Cluster cluster, History history, long seed) {
     this.cluster = cluster;
     this.history = history;
-    random = new Random(new SplittableRandom(seed).nextLong());
+    SplittableRandom seeds = new SplittableRandom(seed);
+    random = new Random(seeds.nextLong());
+    forOverloads = new Random(seeds.nextLong());
   }
 
   public static List<String> faults() {
-    return List.copyOf(FAULTS.keySet());
+    return Stream.concat(FAULTS.keySet().stream(), OVERLOADS.keySet().stream()).toList();
   }
 
   /** Inflicts each of the faults in every round, and stops early if the cluster does not heal. */
   public void run(Workload workload, List<String> faults, int rounds)
       throws IOException, InterruptedException {
     for (int round = 0; round < rounds; round++) {
-      List<String> deck = new ArrayList<>(faults);
-      Collections.shuffle(deck, random);
-      for (String name : deck) {
-        Stage stage = new Stage(name, cluster, workload, history, new Random(random.nextLong()));
-        Objects.requireNonNull(FAULTS.get(name), name).strike(stage);
-        if (!heal(name)) {
-          stage.say("the cluster did not heal");
-          return;
-        }
-        awaitEarlierJobs(name);
+      if (!deal(workload, faults, FAULTS, random)
+          || !deal(workload, faults, OVERLOADS, forOverloads)) {
+        return;
       }
     }
+  }
+
+  /** Inflicts those of the chosen that are among these. False if the cluster did not heal. */
+  private boolean deal(
+      Workload workload, List<String> chosen, Map<String, Fault> among, Random draws)
+      throws IOException, InterruptedException {
+    List<String> deck = new ArrayList<>(chosen);
+    deck.retainAll(among.keySet());
+    Collections.shuffle(deck, draws);
+    for (String name : deck) {
+      Stage stage = new Stage(name, cluster, workload, history, new Random(draws.nextLong()));
+      Objects.requireNonNull(among.get(name), name).strike(stage);
+      if (!heal(name)) {
+        stage.say("the cluster did not heal");
+        return false;
+      }
+      awaitEarlierJobs(name);
+    }
+    return true;
   }
 
   /** Undoes every fault, starts what is down, and waits until the cluster is whole. */
