@@ -109,13 +109,14 @@ public final class WorkerCommand implements Callable<Integer> {
     if (throttles.uplinkMibS > 0 && uplinkFile == null) {
       throw new IllegalArgumentException("--uplink-mib-s needs --uplink-file");
     }
-    NodeFile file = NodeFile.load(conf.file());
     WorkerMemory shares =
         WorkerMemory.of(
             Objects.requireNonNullElseGet(memory.totalBytes, WorkerMemory::ofMachine),
             memory.shuffleBytes);
     List<String> runnerOptions = runnerOptions(shares);
+    // It starts Java afresh, so whatever comes before it is done twice.
     Jvm.requireOptions(shares.workerOptions());
+    NodeFile file = NodeFile.load(conf.file());
     String machineLabel = machine == null ? InetAddress.getLocalHost().getHostName() : machine;
     String nodeName = name == null ? machineLabel : name;
     Confinement confinement =
