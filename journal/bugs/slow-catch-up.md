@@ -6,4 +6,11 @@
 
 **Wrong guesses.** Both nodes had ended within 1.2 s of each other, which pointed at the leader, or at Ratis reading a segment again for each entry. RocksDB's tombstones were another guess. No dump showed any of these.
 
-**No fix.** Nothing waits or repeats work. A metadata node needs a core of its own. In the fault runner, eleven nodes and all clients share one machine, so `--all-clients` needs more cores than those runs had.
+**At first there was no fix,** since nothing waits or repeats work. It showed again at the end of a run on saturated cores, which failed its two minutes.
+
+**Fix.** An emptied node replayed the log only because that had never been trimmed. If the log has 2,000 entries, the leader now sends the state, as it does later in a cluster's life. If that fails, the log serves.
+A node that has a part of the log still applies the rest, and needs a core for that.
+
+**Test.** `LogAndSnapshotTest.anEmptiedMemberLoadsTheStateInPlaceOfReplayingALongLog`.
+
+**Cost.** A checkpoint on the leader.
