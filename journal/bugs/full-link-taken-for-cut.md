@@ -8,6 +8,7 @@ Their maps ran again, and the last ended at 113 s, where nine tenths had at 85.
 **Cause.** Any two reports of one link, 2 to 10 s apart, made a cut. The job then also dropped every other end of a reported link, and whoever the leader blamed at that instant. Among 360,000 links that is soon met.
 
 **Fix.** Reports count only while they follow each other. A link, or the leader's verdict, must last for as long as slowness must, which is 8 s on 600 workers. A link that the leader doesn't confirm must last three times as long.
+The next run had a machine that really was sick, whose workers were cut off on and off, and were dropped one by one over 100 s. So breaks of up to 5 s don't end the leader's verdict, and a machine that a job has once found sick gets no further doubt.
 
 **Test.** `SlowWorkersTest.aSourceThatAHomeFailsToReachForAWhileKeepsItsOutputUnlessTheLeaderFindsItCutOff`. It was not shown on real processes, and why those pulls failed is not known.
 

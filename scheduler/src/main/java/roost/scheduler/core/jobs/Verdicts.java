@@ -175,7 +175,7 @@ final class Verdicts {
     double toMove =
         PASSES_TO_MOVE * slowness.usualSeconds() + SECONDS_TO_MOVE + roster.roundSeconds();
     long suspected = context.now() - suspectSince.getOrDefault(worker, context.now());
-    if (!job.crew.has(worker) || suspected < roster.doubtNanos()) {
+    if (!job.crew.has(worker) || suspected < job.crew.doubtNanos(worker)) {
       return;
     }
     boolean spares = job.crew.employs(worker) && others > 0 && slowness.secondsToWait() > toMove;

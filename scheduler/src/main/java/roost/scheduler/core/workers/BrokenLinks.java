@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import roost.wire.health.Cuts;
 
 /**
@@ -42,11 +43,13 @@ public final class BrokenLinks {
 
   private final Context context;
   private final Roster roster;
+  private final ToLongFunction<Worker> doubts;
   private final Map<Link, Reported> links = new LinkedHashMap<>();
   private final Map<Worker, Worker> unread = new HashMap<>();
   private boolean heldUp;
 
-  BrokenLinks(Context context, Roster roster) {
+  BrokenLinks(Context context, Roster roster, ToLongFunction<Worker> doubts) {
+    this.doubts = doubts;
     this.context = context;
     this.roster = roster;
   }
@@ -101,19 +104,21 @@ public final class BrokenLinks {
   /** For so long, beyond the doubt that a large cluster calls for. */
   private boolean hasLasted(Link link, long nanos) {
     Reported reported = Objects.requireNonNull(links.get(link));
-    boolean confirmed =
-        roster.staysCutOff(link.reader.name()) || roster.staysCutOff(link.source.name());
-    long doubt =
-        reported.certain ? 0 : roster.doubtNanos() * (confirmed ? 1 : DOUBTS_IF_UNCONFIRMED);
+    long doubt = reported.certain ? 0 : Math.min(doubtOf(link.reader), doubtOf(link.source));
     return reported.last - reported.first >= nanos + doubt;
+  }
+
+  private long doubtOf(Worker end) {
+    boolean confirmed = roster.keepsBeingCutOff(end.name(), LASTING_NANOS);
+    return doubts.applyAsLong(end) * (confirmed ? 1 : DOUBTS_IF_UNCONFIRMED);
   }
 
   /** Starts from the leader's choice, so that the job gathers where new blocks are placed. */
   private List<Worker> cover(List<Link> broken) {
     Set<String> names = new TreeSet<>();
     roster.cutOff().stream()
+        .filter(worker -> roster.keepsBeingCutOff(worker.name(), doubts.applyAsLong(worker)))
         .map(Worker::name)
-        .filter(name -> roster.isCutOffFor(name, roster.doubtNanos()))
         .forEach(names::add);
     Map<String, List<String>> lostByReader = new TreeMap<>();
     for (Link link : broken) {

@@ -42,7 +42,7 @@ public final class Crew {
     this.context = context;
     this.roster = roster;
     this.jobCode = jobCode;
-    links = new BrokenLinks(context, roster);
+    links = new BrokenLinks(context, roster, this::doubtNanos);
     upToDateAt = context.now();
   }
 
@@ -67,6 +67,13 @@ public final class Crew {
   public void spare(Worker worker) {
     spared.add(worker.name());
     troubledMachines.add(worker.info().getMachine());
+  }
+
+  /**
+   * For how long this worker must seem sick. No time, if its machine has been found sick before.
+   */
+  public long doubtNanos(Worker worker) {
+    return troubledMachines.contains(worker.info().getMachine()) ? 0 : roster.doubtNanos();
   }
 
   public void stopSparing(String worker) {

@@ -36,12 +36,17 @@ public final class Roster {
   private static final long GATHERING_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long LONGEST_REBOOT_MILLIS = Duration.ofMinutes(10).toMillis();
 
+  private static final long LONGEST_BREAK_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record Spell(long first, long last) {}
+
   private final Context context;
   private final HealthView health;
   private final SortedMap<String, Worker> inNameOrder = new TreeMap<>();
   private final Map<String, Worker> byName = new HashMap<>();
   private final Map<Long, Worker> bySession = new HashMap<>();
   private final SortedMap<String, Long> cutOffSince = new TreeMap<>();
+  private final Map<String, Spell> cutOffSpells = new HashMap<>();
   private Set<Worker> woken = new LinkedHashSet<>();
   private Set<String> draining = Set.of();
   private Set<String> inMaintenance = Set.of();
@@ -263,7 +268,12 @@ public final class Roster {
 
   public void setCutOff(Set<String> names) {
     cutOffSince.keySet().retainAll(names);
-    names.forEach(name -> cutOffSince.putIfAbsent(name, context.now()));
+    Spell now = new Spell(context.now(), context.now());
+    cutOffSpells.values().removeIf(spell -> now.last - spell.last > LONGEST_BREAK_NANOS);
+    for (String name : names) {
+      cutOffSince.putIfAbsent(name, now.first);
+      cutOffSpells.merge(name, now, (old, _) -> new Spell(old.first, now.last));
+    }
     settleCuts();
   }
 
@@ -284,12 +294,15 @@ public final class Roster {
 
   /** At first the leader may blame the wrong end of a link. */
   boolean staysCutOff(String worker) {
-    return isCutOffFor(worker, CUT_SETTLING_NANOS);
+    Long since = cutOffSince.get(worker);
+    return since != null && context.now() - since >= CUT_SETTLING_NANOS;
   }
 
-  boolean isCutOffFor(String worker, long nanos) {
-    Long since = cutOffSince.get(worker);
-    return since != null && context.now() - since >= nanos;
+  /** The same for so long, but with short breaks, as a swamped machine has them. */
+  boolean keepsBeingCutOff(String worker, long nanos) {
+    Spell spell = cutOffSpells.get(worker);
+    return spell != null
+        && (cutOffSince.containsKey(worker) ? context.now() : spell.last) - spell.first >= nanos;
   }
 
   /** What a new home needs to ask every source once. */
@@ -301,7 +314,7 @@ public final class Roster {
    * For how long a worker must seem sick before a job acts on it. Among hundreds, some always do
    * for a moment, and waiting out a round at most doubles what moving its partitions takes.
    */
-  public long doubtNanos() {
+  long doubtNanos() {
     return Duration.ofSeconds((long) roundSeconds()).toNanos();
   }
 

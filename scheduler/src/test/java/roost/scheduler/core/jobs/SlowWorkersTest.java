@@ -76,6 +76,17 @@ class SlowWorkersTest {
     assertThat(script.running(MAP)).hasSize(1);
   }
 
+  @Test
+  void aWorkerThatKeepsBeingCutOffForMomentsCountsAsCutOff() {
+    int map = finishMaps();
+    for (int second = 0; second < 6; second++) {
+      script.on(new Event.CutOff(second % 2 == 0 ? Set.of(SLOW) : Set.of()));
+      failToReach(map, 1);
+    }
+
+    assertThat(script.only(MAP).id().getTask()).isEqualTo(map);
+  }
+
   /** Returns the one that the slow worker ran. */
   private int finishMaps() {
     script.submit(spec().clearInput().setMaps(200).setReduces(200));
