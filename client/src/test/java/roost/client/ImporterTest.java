@@ -25,6 +25,7 @@ import roost.client.tree.TreeImport;
 import roost.client.tree.UnfinishedFiles;
 import roost.client.tree.Vanished;
 import roost.testing.KnownBug;
+import roost.wire.proto.ErrorCode;
 
 class ImporterTest extends ClusterTestBase {
   @TempDir Path source;
@@ -245,6 +246,7 @@ class ImporterTest extends ClusterTestBase {
   @Test
   void beforeFormat8TheSourceIsLookedAtAgainBeforeACommit() throws IOException {
     Path withdrawn = file("withdrawn");
+    file("kept");
     Progress withdrawing =
         new Progress() {
           @Override
@@ -258,6 +260,38 @@ class ImporterTest extends ClusterTestBase {
     client.importer(ImportSource.of(source), "/t", withdrawing).copy(share.iterator(), 0, 1, 0);
 
     assertThat(cluster.meta.entries).doesNotContainKey("/t/withdrawn");
+  }
+
+  @Test
+  void aStoredCopyThatCannotBeReadNowIsNoFaultOfItsSource() throws IOException {
+    Path file = file("f");
+    try (OutputStream undated = client.create("/t/f")) {
+      undated.write(Files.readAllBytes(file));
+    }
+    List<ImportEntry> share = deal();
+    for (FakeWorker worker : cluster.workers) {
+      worker.close();
+    }
+
+    assertFails(
+        ErrorCode.UNAVAILABLE, "with /t/f", () -> importer().copy(share.iterator(), 0, 1, 0));
+    assertThat(problems).isEmpty();
+  }
+
+  @Test
+  void aSourceThatIsUnmountedMeanwhileFailsEachStep() throws IOException {
+    Path stored = file("stored");
+    importer().copy(deal().iterator(), 0, 1, 0);
+    Path fresh = file("new");
+    List<ImportEntry> share = deal();
+    Files.delete(stored);
+    Files.delete(fresh);
+
+    assertThatThrownBy(this::deal).hasMessageContaining("Mount it");
+    assertThatThrownBy(() -> importer().copy(share.iterator(), 0, 1, 0))
+        .hasMessageContaining("Mount it");
+    assertThatThrownBy(() -> importer().vanished().remove("/t/stored", 0, 1))
+        .hasMessageContaining("Mount it");
   }
 
   /** Java can't set such a time. */

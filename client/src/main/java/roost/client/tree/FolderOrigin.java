@@ -32,6 +32,12 @@ record FolderOrigin(Path root, String path) implements Origin {
         root + " is empty or is not a folder on this worker. Mount it on every worker.");
   }
 
+  /** The files of a mount that has gone look as if each had been deleted. */
+  @Override
+  public void requireStillPresent() throws IOException {
+    requirePresent();
+  }
+
   @Override
   public boolean holds(Path relative) {
     return Files.exists(root.resolve(relative), NOFOLLOW_LINKS);
@@ -46,6 +52,7 @@ record FolderOrigin(Path root, String path) implements Origin {
         waves.accept(wave.parallelStream().map(ImportEntry::of).toList());
       }
     }
+    requireStillPresent();
     return unwanted.met().stream()
         .map(file -> RoostPaths.child(path, root.relativize(file).toString()))
         .collect(Collectors.toSet());

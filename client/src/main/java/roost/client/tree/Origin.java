@@ -17,6 +17,9 @@ interface Origin {
   /** Fails if it isn't there, or is empty: that would pass for a source with nothing new. */
   void requirePresent() throws IOException;
 
+  /** Fails if what has been learned of single files may instead be the absence of all. */
+  default void requireStillPresent() throws IOException {}
+
   /** Whether it has a file or folder of this name. */
   boolean holds(Path relative) throws IOException;
 

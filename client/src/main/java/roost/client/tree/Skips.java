@@ -44,8 +44,12 @@ final class Skips {
     progress.skipped(problem);
   }
 
+  synchronized boolean any() {
+    return count > 0;
+  }
+
   synchronized void failIfAny() throws RoostException {
-    if (count > 0) {
+    if (any()) {
       throw new RoostException(
           ErrorCode.INTERNAL,
           "Left out %d local file(s), the first being %s. Fix them, and put again with --resume."

@@ -231,6 +231,9 @@ public final class TreeImport {
           .load(() -> nextWave(share, taken, naming, job), all);
       crossRackBytes += all.crossRackBytes();
     }
+    if (skips.any()) {
+      origin.requireStillPresent();
+    }
   }
 
   /** Tells of an entry that was dealt as changed, before {@link #copy} takes it. */

@@ -22,9 +22,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import roost.client.Progress;
 import roost.client.cluster.Namespace;
+import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FoundEqual;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Occupants;
@@ -40,6 +42,12 @@ final class Unstored {
   private static final int COMPARING_THREADS = 8;
   private static final int COMPARISONS_PER_COMMIT = 256;
   static final int CTIMES_SINCE_FORMAT = 8;
+
+  /**
+   * The cluster's answers about a stored file. Its other failures may pass, so they end the try.
+   */
+  private static final Set<ErrorCode> OF_ONE_FILE =
+      Set.of(ErrorCode.NOT_FOUND, ErrorCode.DENIED, ErrorCode.INVALID);
 
   /**
    * What a look-up leaves to do.
@@ -157,6 +165,12 @@ final class Unstored {
         skips.add(local, entry.changed());
       }
     } catch (IOException e) {
+      if (e instanceof RoostException fault && !OF_ONE_FILE.contains(fault.code())) {
+        throw new RoostException(
+            fault.code(),
+            "Cannot compare %s with %s: %s".formatted(local, entry.target(), fault.getMessage()),
+            fault);
+      }
       String reason = Loader.Unreadable.from(e).reason;
       skips.add(local, "it could not be compared with " + entry.target() + ": " + reason);
     }

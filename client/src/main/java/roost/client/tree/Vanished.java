@@ -147,13 +147,15 @@ public final class Vanished {
   }
 
   private boolean originLacks(String target) throws IOException {
+    boolean lacks = false;
     try {
-      return origin.lacks(target);
+      lacks = origin.lacks(target);
     } catch (IOException e) {
       String reason = Loader.Unreadable.from(e).reason;
       skips.add(origin.nameOf(target), "its copy stays, since it can't be looked for: " + reason);
-      return false;
     }
+    origin.requireStillPresent();
+    return lacks;
   }
 
   long calls() {
