@@ -10,6 +10,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import roost.wire.RoostException;
@@ -33,7 +36,12 @@ final class Machines {
   /** Empty for all. */
   private final List<String> named;
 
-  private Machines(Consent consent, List<Machine> left, List<String> named) {
+  /** The hosts of nodes that may be running, which could be other names of any machine. */
+  private final Set<String> unresolved;
+
+  private Machines(
+      Consent consent, List<Machine> left, List<String> named, Set<String> unresolved) {
+    this.unresolved = unresolved;
     this.named = named;
     this.consent = consent;
     this.left = left;
@@ -44,19 +52,24 @@ final class Machines {
     Map<String, Machine> byLabel = new LinkedHashMap<>();
     Map<String, String> labelByPlace = new HashMap<>();
     List<String> retired = new ArrayList<>();
+    Set<String> unresolved = new TreeSet<>();
     for (WorkerState state : consent.workers().getWorkersList()) {
       WorkerInfo worker = state.getWorker();
       if (state.getDrain().getDone() && worker.getSilent()) {
         retired.add(worker.getName());
       }
+      Consumer<String> ifUnresolved = worker.getSilent() ? _ -> {} : unresolved::add;
       String label =
           labelByPlace.computeIfAbsent(
-              placeOf(worker.getAddress(), worker.getMachine()), _ -> worker.getMachine());
+              placeOf(worker.getAddress(), worker.getMachine(), ifUnresolved),
+              _ -> worker.getMachine());
       at(label, worker.getAddress(), byLabel).workers.add(worker.getName());
     }
     for (Map.Entry<String, String> member : consent.census().addresses().entrySet()) {
       String name = member.getKey();
-      String label = labelByPlace.computeIfAbsent(placeOf(member.getValue(), name), _ -> name);
+      String label =
+          labelByPlace.computeIfAbsent(
+              placeOf(member.getValue(), name, unresolved::add), _ -> name);
       at(label, member.getValue(), byLabel).members.add(name);
     }
     List<Machine> all = new ArrayList<>(byLabel.values());
@@ -71,7 +84,7 @@ final class Machines {
     all.forEach(machine -> machine.workers.removeAll(retired));
     all.removeIf(machine -> machine.nodes().isEmpty());
     all.removeIf(machine -> !nodes.isEmpty() && Collections.disjoint(machine.nodes(), nodes));
-    return new Machines(consent, all, nodes);
+    return new Machines(consent, all, nodes, unresolved);
   }
 
   private static Machine at(String label, String address, Map<String, Machine> byLabel) {
@@ -80,11 +93,12 @@ final class Machines {
   }
 
   /** Equal for the nodes of one host. On loopback, nodes only stand for machines. */
-  private static String placeOf(String address, String label) {
+  private static String placeOf(String address, String label, Consumer<String> ifUnresolved) {
     try {
       InetAddress host = InetAddress.getByName(hostOf(address));
       return host.isLoopbackAddress() ? label : host.getHostAddress();
     } catch (UnknownHostException e) {
+      ifUnresolved.accept(hostOf(address));
       return hostOf(address);
     }
   }
@@ -115,6 +129,12 @@ final class Machines {
    * only their worker was named: on the way back from an upgrade, the newer leader should stay.
    */
   List<List<Machine>> waves(List<Machine> without) throws IOException {
+    if (!unresolved.isEmpty()) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE,
+          "Cannot tell which nodes share a machine, since this one can't look up %s. Mend that, and try again."
+              .formatted(String.join(", ", unresolved)));
+    }
     List<Machine> due = left.stream().filter(machine -> !without.contains(machine)).toList();
     Map<Boolean, List<List<Machine>>> byHaste =
         ofMembers(due).stream()

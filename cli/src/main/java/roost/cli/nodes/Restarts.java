@@ -49,8 +49,10 @@ final class Restarts implements AutoCloseable {
   boolean isBack(String node, Census now) {
     MemberStatus member = now.members().get(node);
     if (member != null) {
-      MemberStatus earlier = before.members().getOrDefault(node, MemberStatus.getDefaultInstance());
-      return member.getCaughtUp() && member.getIncarnation() != earlier.getIncarnation();
+      MemberStatus earlier = before.members().get(node);
+      return earlier != null
+          && member.getCaughtUp()
+          && member.getIncarnation() != earlier.getIncarnation();
     }
     WorkerState worker = now.workers().get(node);
     WorkerState earlier = before.workers().get(node);

@@ -89,6 +89,14 @@ final class Roll {
     }
     wave = machines.waves(absent).getFirst();
     List<String> nodes = Machines.nodesOf(wave);
+    for (Machine machine : wave) {
+      for (String member : machine.members()) {
+        // Its restart shows only beside an answer from before.
+        if (!census.members().containsKey(member)) {
+          return member + " is silent";
+        }
+      }
+    }
     latest = census;
     return keepsMaintenance(list) ? consent.reserve(nodes, time) : consent.objections(nodes);
   }

@@ -8,14 +8,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.client.ClientConfig;
 import roost.client.RoostClient;
+import roost.wire.RoostException;
 import roost.wire.methods.MemberMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Drain;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.Objections;
 import roost.wire.proto.WorkerInfo;
@@ -71,6 +74,43 @@ class RollTest {
   @Test
   void aWorkerThatNeverStoppedHasNotRestarted() {
     assertThatThrownBy(() -> roll("true", "w2")).hasMessageContaining("w2 did not restart");
+  }
+
+  @Test
+  void norHasAMetadataNodeThatWasSilentAsItsWaveWasPlanned() throws IOException {
+    try (RpcServer slow = new RpcServer("127.0.0.1:0", "secret")) {
+      AtomicInteger silences = new AtomicInteger();
+      slow.handle(
+          MemberMethods.STATUS,
+          _ -> {
+            if (silences.getAndDecrement() > 0) {
+              throw new RoostException(ErrorCode.UNAVAILABLE, "paused");
+            }
+            return MemberStatus.newBuilder()
+                .setName("meta2")
+                .setCaughtUp(true)
+                .setIncarnation(7)
+                .build();
+          });
+      slow.start();
+      Consent both =
+          new Consent(Map.of("meta1", leader.address(), "meta2", slow.address()), client.meta());
+      Machines machines = Machines.of(both, List.of("meta2"));
+      silences.set(1);
+
+      assertThatThrownBy(new Roll(both, machines, "true", Duration.ofSeconds(1))::run)
+          .hasMessageContaining("meta2 did not restart");
+    }
+  }
+
+  @Test
+  void aHostThatCannotBeLookedUpIsNotTakenForAMachineOfItsOwn() throws IOException {
+    // No address, and refused without asking a name server.
+    shared.getWorkerBuilder().setAddress("[::g]:1");
+    assertThatThrownBy(this::plan).hasMessageContaining("can't look up ::g");
+
+    shared.getWorkerBuilder().setSilent(true);
+    assertThat(plan()).hasSize(3);
   }
 
   private int roll(String command, String node) throws IOException, InterruptedException {
