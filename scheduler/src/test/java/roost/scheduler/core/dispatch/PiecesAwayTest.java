@@ -76,7 +76,7 @@ class PiecesAwayTest {
   @Test
   void aPieceThatWaitsItsTurnAtTheCoresIsNotDivided() {
     WORKERS.forEach(name -> script.attach(Script.hello(name).setSlots(8)));
-    begin(2, Duration.ofSeconds(40));
+    begin(2, Duration.ofSeconds(20));
 
     for (int second = 1; second <= 30; second++) {
       reduce(script.running(REDUCE).getFirst(), second / 31f, 2);
