@@ -19,6 +19,7 @@ import roost.client.cluster.RoostPaths;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
@@ -70,18 +71,15 @@ final class FakeMeta {
 
   volatile BooleanSupplier holdsBack = () -> false;
 
+  volatile RpcServer.Handler<Command, Reply> onCommand = this::apply;
+
   private final FakeCluster cluster;
 
   FakeMeta(FakeCluster cluster) throws IOException {
     this.cluster = cluster;
     addFolder("/");
-    server.handle(MetaMethods.LOG_CLOCK, _ -> Reply.getDefaultInstance());
-    server.handle(
-        MetaMethods.MUTATE,
-        command ->
-            holdsBack.getAsBoolean()
-                ? Reply.newBuilder().setOvertaken(true).build()
-                : create(command.getCreateFiles()));
+    server.handle(MetaMethods.LOG_CLOCK, _ -> Reply.newBuilder().setLogIndex(1).build());
+    server.handle(MetaMethods.MUTATE, command -> onCommand.handle(command));
     server.handle(MetaMethods.STAT, request -> stat(request.getPath()));
     server.handle(MetaMethods.OCCUPANTS, this::occupants);
     server.stream(MetaMethods.LIST, this::list);
@@ -104,6 +102,12 @@ final class FakeMeta {
               .build();
         });
     server.start();
+  }
+
+  Reply apply(Command command) {
+    return holdsBack.getAsBoolean()
+        ? Reply.newBuilder().setOvertaken(true).build()
+        : create(command.getCreateFiles());
   }
 
   String address() {

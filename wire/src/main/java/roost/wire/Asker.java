@@ -14,6 +14,11 @@ public interface Asker {
   /** Fails with FENCED if nobody waits for the answer any more. */
   void requireWaiting() throws IOException;
 
+  /** The same before a try whose reply was lost is repeated, which alone can tell its outcome. */
+  default void requireWaitingForOutcome() throws IOException {
+    requireWaiting();
+  }
+
   /**
    * Fails unless the change suits what is at its names now. If they change before it is applied,
    * this is asked again.
@@ -30,6 +35,11 @@ public interface Asker {
     @Override
     public void requireWaiting() throws IOException {
       asker.requireWaiting();
+    }
+
+    @Override
+    public void requireWaitingForOutcome() throws IOException {
+      asker.requireWaitingForOutcome();
     }
 
     @Override

@@ -115,6 +115,11 @@ final class CommandDates {
       return reply;
     }
 
+    @Override
+    public boolean mayBeApplied() {
+      return mayBeApplied;
+    }
+
     private Reply sendInTurn(String address) throws IOException {
       boolean hasTurn = awaitTurn();
       try {
@@ -135,11 +140,16 @@ final class CommandDates {
     private Reply send(String address) throws IOException {
       // In this order, so that whatever follows the asker's giving up lies beyond the reading.
       Reading reading = reading(address);
+      boolean repeatsLostTry = mayBeApplied && checkedAt != null;
       if (checkedAt == null) {
         asker.requireConditions();
         checkedAt = reading.logIndex;
       }
-      asker.requireWaiting();
+      if (repeatsLostTry) {
+        asker.requireWaitingForOutcome();
+      } else {
+        asker.requireWaiting();
+      }
       if (dated == null) {
         dated =
             draft.setId(ByteString.copyFrom(Nonces.next())).setLogMillis(reading.logMillis).build();
@@ -149,6 +159,8 @@ final class CommandDates {
         Reply reply = rpc.call(address, MetaMethods.MUTATE, wanted, MetaClient.MEMBER_TIMEOUT);
         learn(reply);
         if (reply.getOvertaken()) {
+          // The log knew of no earlier try, and will hold back any that had an index too.
+          mayBeApplied &= wanted.getWantedAt() == 0;
           checkedAt = null;
         }
         return reply;

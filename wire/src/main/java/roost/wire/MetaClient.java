@@ -37,6 +37,11 @@ public final class MetaClient {
   /** One try against one member. It may be run again, against another. */
   public interface Attempt<R> {
     R against(String address) throws IOException;
+
+    /** False once an answer has shown that no earlier try was applied, or ever will be. */
+    default boolean mayBeApplied() {
+      return true;
+    }
   }
 
   /** Names the follower that a call tries after a failure, or null for the leader. */
@@ -53,13 +58,14 @@ public final class MetaClient {
   private final ReadSpread spread;
   private final LeaderSearch leader;
   private final Retries retries = new Retries();
+  private final AtomicLong served = new AtomicLong();
   private volatile WorkerList lastPeers = WorkerList.getDefaultInstance();
 
   public MetaClient(Rpc rpc, List<String> members) {
     this(rpc, members, DEFAULT_PATIENCE);
   }
 
-  /** A client that gives up on a call after {@code patience}. */
+  /** A client that gives up on a call once it has gone unserved for {@code patience}. */
   public MetaClient(Rpc rpc, List<String> members, Duration patience) {
     this.rpc = rpc;
     this.members = new MemberList(rpc, members);
@@ -149,7 +155,9 @@ public final class MetaClient {
     return reply;
   }
 
-  /** Makes a repeatable change. After a lost reply, it fails only with OUTCOME_UNKNOWN. */
+  /**
+   * Makes a repeatable change. While a lost try may be applied, it fails only with OUTCOME_UNKNOWN.
+   */
   public <R> R change(Attempt<R> attempt) throws IOException {
     return retry(
         attempt, ErrorCode.OUTCOME_UNKNOWN, choose(), Diversion.NONE, Patience.forChange(patience));
@@ -178,11 +186,10 @@ public final class MetaClient {
     Set<String> refusers = new HashSet<>();
     for (int tries = 0; ; tries++) {
       long tried = System.nanoTime();
+      long servedBefore = served.get();
       try {
         R reply = attempt.against(address);
-        if (tries > 0) {
-          retries.gotThrough();
-        }
+        noteServed(tries);
         return reply;
       } catch (RoostException e) {
         if (e.isRefusedConnection()) {
@@ -193,8 +200,15 @@ public final class MetaClient {
         switch (outvoted ? ErrorCode.UNREACHABLE : e.code()) {
           case NOT_LEADER, UNREACHABLE -> {}
           case CONNECTION_LOST, OUTCOME_UNKNOWN -> verdict = afterLostReply;
-          // A refusal now says nothing of an earlier try that may still be in a log.
-          default -> throw verdict == ErrorCode.OUTCOME_UNKNOWN ? gaveUp(verdict, e) : e;
+          default -> {
+            if (isAnswer(e)) {
+              noteServed(tries);
+            }
+            // A refusal now says nothing of an earlier try that may still be in a log.
+            throw verdict == ErrorCode.OUTCOME_UNKNOWN && attempt.mayBeApplied()
+                ? gaveUp(verdict, e)
+                : e;
+          }
         }
         if (e.failure().getNeedsOperator()) {
           passOn(e);
@@ -205,6 +219,9 @@ public final class MetaClient {
         if (!e.failure().getHeldBack()) {
           leader.moveOn(address, e.failure().getLeader(), tries);
           left.memberFailed(now - tried, members().size());
+        }
+        if (served.get() != servedBefore) {
+          left.othersWereServed(now);
         }
         int toldMillis = e.failure().getRetryAfterMillis();
         if (toldMillis > 0) {
@@ -228,6 +245,20 @@ public final class MetaClient {
         }
       }
     }
+  }
+
+  private void noteServed(int failedTries) {
+    served.incrementAndGet();
+    if (failedTries > 0) {
+      retries.gotThrough();
+    }
+  }
+
+  /** Such as "not found". The others may come without a word from the service. */
+  private static boolean isAnswer(RoostException refusal) {
+    return !refusal.isRefusedConnection()
+        && refusal.code() != ErrorCode.UNAVAILABLE
+        && refusal.code() != ErrorCode.FENCED;
   }
 
   /** A process may have thousands of calls waiting, and tells its user only now and then. */

@@ -10,10 +10,14 @@ final class Patience {
   /** Far longer than a silent member takes to fail: such a one showed life, and got nowhere. */
   private static final Duration STALL = Duration.ofSeconds(15);
 
+  /** Enough for dozens of failovers. It ends a call that fails by itself among sound ones. */
+  private static final int MOST_RENEWALS = 100;
+
   private final long nanos;
   private final long queuesUntil;
   private long start = System.nanoTime();
   private int stalls;
+  private int renewals;
 
   private Patience(Duration length, int timesInAQueue) {
     nanos = length.toNanos();
@@ -32,6 +36,13 @@ final class Patience {
   void memberFailed(long afterNanos, int members) {
     if (afterNanos >= STALL.toNanos() && stalls++ < members / 2) {
       start += afterNanos;
+    }
+  }
+
+  /** A try has failed while others were served. It may have stood in line behind them. */
+  void othersWereServed(long now) {
+    if (renewals++ < MOST_RENEWALS) {
+      start = now;
     }
   }
 

@@ -27,7 +27,7 @@ final class Retries {
     }
   }
 
-  /** A call that had failed has succeeded. */
+  /** A call that had failed has been answered. */
   synchronized void gotThrough() {
     waiting.forEach(CountDownLatch::countDown);
     waiting.clear();

@@ -231,6 +231,53 @@ class MetaClientTest {
   }
 
   @Test
+  void aCallThatWaitsWhileOthersAreServedKeepsItsPatience() throws IOException {
+    String leader = member(_ -> Reply.getDefaultInstance());
+    MetaClient client = new MetaClient(rpc, List.of(leader), Duration.ZERO);
+    AtomicInteger tries = new AtomicInteger();
+    MetaClient.Attempt<String> notFound =
+        _ -> {
+          throw new RoostException(ErrorCode.NOT_FOUND, "No such file");
+        };
+
+    MetaClient.Attempt<String> lastInLine =
+        _ -> {
+          switch (tries.incrementAndGet()) {
+            case 1, 3 -> client.mutate(Command.newBuilder());
+            case 2 -> assertThatThrownBy(() -> client.retry(notFound)).hasMessage("No such file");
+            default -> {
+              return "served";
+            }
+          }
+          throw new RoostException(ErrorCode.UNREACHABLE, "The leader has gone");
+        };
+
+    assertThat(client.change(lastInLine)).isEqualTo("served");
+  }
+
+  @Test
+  void aFailureIsDefiniteOnceALostTryHasBeenHeldBack() throws IOException {
+    String leader =
+        member(
+            _ -> {
+              if (ids.size() == 1) {
+                throw new RoostException(ErrorCode.OUTCOME_UNKNOWN, "lost");
+              }
+              return Reply.newBuilder().setOvertaken(true).build();
+            });
+    MetaClient client = new MetaClient(rpc, List.of(leader));
+    Asker asker =
+        Asker.CALLER.onlyIf(
+            () -> {
+              throw new RoostException(ErrorCode.ALREADY_EXISTS, "Taken meanwhile");
+            });
+
+    assertThatThrownBy(() -> client.mutate(Command.newBuilder().setWantedAt(5), asker))
+        .isInstanceOfSatisfying(
+            RoostException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.ALREADY_EXISTS));
+  }
+
+  @Test
   void silentMembersDoNotUseUpACallsPatience() throws IOException {
     String leader = member(_ -> Reply.getDefaultInstance());
     try (ServerSocket frozen = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {

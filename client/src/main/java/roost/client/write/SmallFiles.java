@@ -21,6 +21,9 @@ final class SmallFiles {
   private static final int MOST_FLIGHTS = 6;
   private static final int FILES_PER_FLIGHT = 128;
 
+  /** The audit trail takes more for a folder that is saved in bulk, and leaves their names out. */
+  private static final int FILES_PER_COMMAND = 64;
+
   private record Closing(
       NamedFile described, ByteBuffer content, Asker asker, CompletableFuture<String> saved) {
     String path() {
@@ -32,6 +35,56 @@ final class SmallFiles {
         throw new RoostException(ErrorCode.FENCED, "The close of " + path() + " was interrupted");
       }
       asker.requireWaiting();
+    }
+
+    boolean isWaiting() {
+      try {
+        requireWaiting();
+        return true;
+      } catch (IOException gone) {
+        return false;
+      }
+    }
+  }
+
+  /** Those who share one command. If it fails with FENCED, each gets a command of her own. */
+  private static final class Closers implements Asker {
+    /** A command that is held back more often has a name that others keep changing. */
+    private static final int MOST_CHECKS = 4;
+
+    private final List<Closing> files;
+    private int checks;
+
+    Closers(List<Closing> files) {
+      this.files = files;
+    }
+
+    @Override
+    public void requireWaiting() throws IOException {
+      for (Closing file : files) {
+        file.requireWaiting();
+      }
+    }
+
+    /** Those who still wait need the outcome, and the repeat does no more than the lost try may. */
+    @Override
+    public void requireWaitingForOutcome() throws IOException {
+      for (Closing file : files) {
+        if (file.isWaiting()) {
+          return;
+        }
+      }
+      requireWaiting();
+    }
+
+    @Override
+    public void requireConditions() throws IOException {
+      if (files.size() > 1 && ++checks > MOST_CHECKS) {
+        throw new RoostException(ErrorCode.FENCED, "Others keep changing one of these names");
+      }
+      for (Asker asker : files.stream().map(Closing::asker).distinct().toList()) {
+        asker.requireConditions();
+      }
     }
   }
 
@@ -66,7 +119,12 @@ final class SmallFiles {
 
   private void fly(List<Closing> files) {
     try (Batch batch = writer.batch()) {
-      commit(batch, files, write(batch, files));
+      List<NamedFile> synced = write(batch, files);
+      if (files.size() <= FILES_PER_COMMAND) {
+        commit(batch, files, synced);
+      } else {
+        commitBy(FILES_PER_COMMAND, batch, files, synced);
+      }
     } catch (IOException | RuntimeException | Error e) {
       files.forEach(file -> file.saved().completeExceptionally(e));
     }
@@ -83,20 +141,8 @@ final class SmallFiles {
   }
 
   private static void commit(Batch batch, List<Closing> files, List<NamedFile> synced) {
-    Asker all =
-        () -> {
-          for (Closing file : files) {
-            file.requireWaiting();
-          }
-        };
-    Asker.Conditions ofAll =
-        () -> {
-          for (Asker asker : files.stream().map(Closing::asker).distinct().toList()) {
-            asker.requireConditions();
-          }
-        };
     try {
-      batch.commit(synced, named -> Namespace.create(named, List.of()), all.onlyIf(ofAll));
+      batch.commit(synced, named -> Namespace.create(named, List.of()), new Closers(files));
       files.forEach(file -> file.saved().complete(file.path()));
     } catch (IOException e) {
       boolean ofOneFile =
@@ -107,24 +153,28 @@ final class SmallFiles {
                   || refusal.code() == ErrorCode.FENCED
                   || refusal.code() == ErrorCode.DENIED);
       if (ofOneFile && files.size() > 1) {
-        commitApart(batch, files, synced);
+        // A refused command changed nothing, and one file's name must not fail the others.
+        commitBy(1, batch, files, synced);
       } else {
         files.forEach(file -> file.saved().completeExceptionally(e));
       }
     }
   }
 
-  /** A refused command changed nothing, and one file's name must not fail the others. */
-  private static void commitApart(Batch batch, List<Closing> files, List<NamedFile> synced) {
+  /** Commits the files at once, with so many in each command. */
+  private static void commitBy(int each, Batch batch, List<Closing> files, List<NamedFile> synced) {
     List<Runnable> commits = new ArrayList<>();
-    for (int i = 0; i < files.size(); i++) {
-      List<Closing> file = List.of(files.get(i));
-      List<NamedFile> named = List.of(synced.get(i));
-      commits.add(() -> commit(batch, file, named));
+    for (int from = 0; from < files.size(); from += each) {
+      int to = Math.min(from + each, files.size());
+      List<Closing> some = files.subList(from, to);
+      List<NamedFile> named = synced.subList(from, to);
+      commits.add(() -> commit(batch, some, named));
     }
     Threads.runAll(commits);
     for (Closing file : files) {
-      file.saved().completeExceptionally(new IOException("its commit ended without an answer"));
+      if (!file.saved().isDone()) {
+        file.saved().completeExceptionally(new IOException("its commit ended without an answer"));
+      }
     }
   }
 }
