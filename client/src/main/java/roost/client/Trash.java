@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import roost.client.cluster.RoostPaths;
+import roost.wire.Asker;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -54,8 +55,11 @@ public final class Trash {
 
   /** The same, with the folders without files that S3 and Hadoop clients have removed. */
   public void listAll(String path, Visitor visitor) throws IOException {
-    RemovedRequest.Builder request =
-        RemovedRequest.newBuilder().setPath(RoostPaths.normalize(path));
+    listFrom(0, RoostPaths.normalize(path), visitor);
+  }
+
+  private void listFrom(long id, String path, Visitor visitor) throws IOException {
+    RemovedRequest.Builder request = RemovedRequest.newBuilder().setPath(path).setFromId(id);
     do {
       RemovedPage page = meta.call(MetaMethods.REMOVED, request.build());
       for (Removed removed : page.getRemovedList()) {
@@ -67,12 +71,16 @@ public final class Trash {
 
   /** What last went from this path, alone or with a folder above it. */
   public RemovedPart latest(String path) throws IOException {
-    String wanted = RoostPaths.normalize(path);
+    return latestFrom(0, RoostPaths.normalize(path));
+  }
+
+  private RemovedPart latestFrom(long id, String wanted) throws IOException {
     RemovedPart.Builder latest = RemovedPart.newBuilder();
-    list(
+    listFrom(
+        id,
         wanted,
         removed -> {
-          if (removed.getPart().getPath().equals(wanted)) {
+          if (!removed.getUnlisted() && removed.getPart().getPath().equals(wanted)) {
             latest.mergeFrom(removed.getPart());
           }
         });
@@ -102,17 +110,26 @@ public final class Trash {
       new KeyRestore(meta, folder, RoostPaths.normalize(to)).run(keys);
       return;
     }
-    Restore.Builder restore = Restore.newBuilder().setTo(RoostPaths.normalize(to)).setOrLater(true);
+    Restore.Builder restore = Restore.newBuilder().setTo(RoostPaths.normalize(to));
     while (true) {
-      restore.setPart(latest(path));
+      RemovedPart part = latest(folder);
       try {
-        meta.mutate(Command.newBuilder().setRestore(restore));
+        // The log can't search a large trash in one step, but it notices any change at the path.
+        meta.mutate(
+            Command.newBuilder().setRestore(restore.setPart(part)),
+            Asker.CALLER.onlyIf(() -> requireLatest(part)));
         return;
       } catch (RoostException e) {
         if (e.code() != ErrorCode.NOT_FOUND) {
           throw e;
         }
       }
+    }
+  }
+
+  private void requireLatest(RemovedPart part) throws IOException {
+    if (!latestFrom(part.getId(), part.getPath()).equals(part)) {
+      throw new RoostException(ErrorCode.NOT_FOUND, part.getPath() + " has been removed again");
     }
   }
 
