@@ -26,6 +26,11 @@ final class Intake {
     }
   }
 
+  /** The scheduler may be a new one. */
+  void reportAgain() {
+    reported = PullProgress.newBuilder().setJob(progress.getJob()).build();
+  }
+
   /** What to tell the scheduler now. The first and the last news go at once. */
   Optional<PullProgress> due(boolean whole, boolean outOfSpace, long now) {
     PullProgress latest = progress.setOutOfSpace(outOfSpace).build();

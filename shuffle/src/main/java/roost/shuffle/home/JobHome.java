@@ -153,6 +153,7 @@ public final class JobHome implements AutoCloseable {
   }
 
   public synchronized void reportAgain() {
+    intake.reportAgain();
     reported = PartitionsReady.getDefaultInstance();
     notifyAll();
   }
